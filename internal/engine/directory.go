@@ -34,7 +34,8 @@ type route struct {
 	verifyAt      time.Duration
 	probeCount    int
 	isScheduled   bool
-	hasServed     bool
+	// hasStarted is set once a leader has reported that the shard is serving or halted.
+	hasStarted bool
 	// admission limits pendingCount, the number of calls with an id that this node has at the shard.
 	pendingCount int
 	admission    admission
@@ -100,8 +101,9 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 			directory.engine.router.resendCalls(notice.Shard)
 		}
 	}
+	route.hasStarted = route.hasStarted || notice.IsHalted
 	if notice.IsServing && notice.Term == route.term {
-		route.hasServed = true
+		route.hasStarted = true
 		route.resetProbing()
 	}
 }
@@ -110,7 +112,9 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 func (directory *directory) describeLeader(shard topology.ShardID) protocol.LeaderNotice {
 	engine := directory.engine
 	if leader := engine.findLeader(shard); leader != nil {
-		return protocol.LeaderNotice{Shard: shard, Node: engine.config.Node, Term: leader.leadership.GetTerm(), IsServing: leader.IsServing()}
+		return protocol.LeaderNotice{
+			Shard: shard, Node: engine.config.Node, Term: leader.leadership.GetTerm(), IsServing: leader.IsServing(), IsHalted: leader.IsHalted(),
+		}
 	}
 	if node, term, found := engine.host.GetLeader(shard); found && node != engine.config.Node {
 		directory.handleNotice(protocol.LeaderNotice{Shard: shard, Node: node, Term: term})

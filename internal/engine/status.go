@@ -8,14 +8,13 @@ import (
 )
 
 // IsReady reports whether the node's replicas have caught up and its own shard is being served. A
-// halted shard that it leads does not count, since waiting cannot change that. Readiness depends on
+// halted shard does not count, since waiting cannot change that. Readiness depends on
 // nothing outside the site, except when the cluster is first created. While the answer is no, calling
 // it also makes the node look for that shard's leader.
 func (engine *Engine) IsReady() bool {
 	node := engine.config.Node
 	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
-	leader := engine.findLeader(ownShard)
-	if route := engine.directory.getRoute(ownShard); !route.hasServed && (leader == nil || !leader.IsHalted()) {
+	if route := engine.directory.getRoute(ownShard); !route.hasStarted {
 		engine.directory.expectReply(route)
 		return false
 	}

@@ -68,6 +68,8 @@ type LeaderNotice struct {
 	Term  uint64
 	// IsServing is set if Node is the sender and still leads the shard.
 	IsServing bool
+	// IsHalted is set instead if the sender leads a shard that will never serve again.
+	IsHalted bool
 }
 
 // Envelope batches the messages from one shard's leader to another's, across pools.

@@ -746,12 +746,13 @@ func (z HandoffKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaderNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendBool(o, z.IsServing)
+	o = msgp.AppendBool(o, z.IsHalted)
 	return
 }
 
@@ -763,8 +764,8 @@ func (z *LeaderNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -795,13 +796,18 @@ func (z *LeaderNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsServing")
 		return
 	}
+	z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsHalted")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaderNotice) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -132,6 +132,11 @@ func TestShardThatLostEveryCopyHalts(t *testing.T) {
 				})
 			})
 			scenario.pollUntil("the halted shard's leader is ready", 10*time.Second, scenario.nodes[lost.GetPreferredNode()].isReady)
+			// The last of these spares takes its readiness from the halted shard.
+			for range lost.GetIndex() + 1 {
+				scenario.AddSpare(0)
+			}
+			scenario.WaitUntilReady()
 			retry := scenario.submitOnce(scenario.drawSiteNode(0), grant.Request)
 			scenario.require(retry.Response.Code == protocol.CodeHomeUnreachable, "%v, expected home_unreachable", retry)
 
