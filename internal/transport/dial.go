@@ -93,7 +93,7 @@ func (peer *peer) connectSocket() connectResult {
 		if !isNeeded {
 			return connectResult{err: errConnectionNotNeeded}
 		}
-		if !peer.isSilent.Load() || peer.site.acquireDialPermit(now) {
+		if !peer.isSilent.Load() || peer.site.acquireDialPermit() {
 			peer.transport.goroutines.Go(func() { peer.attemptConnect(ctx, results) })
 		}
 		select {
@@ -107,9 +107,8 @@ func (peer *peer) connectSocket() connectResult {
 	}
 }
 
-func (site *siteLink) acquireDialPermit(now time.Duration) bool {
-	next := site.nextDialTime.Load()
-	return !site.isSuspected() || (int64(now) >= next && site.nextDialTime.CompareAndSwap(next, int64(now+siteDialInterval)))
+func (site *siteLink) acquireDialPermit() bool {
+	return site.silentPeerCount.Load() < suspicionThreshold || site.dialLimiter.Allow()
 }
 
 func (peer *peer) attemptConnect(ctx context.Context, results chan<- connectResult) {

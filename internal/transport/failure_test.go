@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -22,13 +23,14 @@ func newWideAreaNetwork(t *testing.T, siteCount int) *testNetwork {
 	return newTestNetwork(t, networkOptions{siteCount: siteCount, nodesPerSite: 3, roundTrip: testRoundTrip, useTLS: true})
 }
 
-func (network *testNetwork) isRelayed(from, to topology.NodeID) bool {
+// getLink returns the zero value if from does not list to.
+func (network *testNetwork) getLink(from, to topology.NodeID) protocol.LinkStatus {
 	for _, link := range network.nodes[from].GetLinks() {
 		if link.Peer == to {
-			return link.Relayed
+			return link
 		}
 	}
-	return false
+	return protocol.LinkStatus{}
 }
 
 // requireDirectPath waits until requests use no relay any more.
@@ -39,7 +41,7 @@ func (network *testNetwork) requireDirectPath(from, to topology.NodeID) {
 		for range 3 {
 			network.requireResponse(from, to, healLimit)
 		}
-		return network.sumCounters().MessagesRelayed == before && !network.isRelayed(from, to)
+		return network.sumCounters().MessagesRelayed == before && !network.getLink(from, to).Relayed
 	})
 }
 
@@ -51,7 +53,7 @@ func TestRoundTripIsEmulatedAndMeasured(t *testing.T) {
 		for range 5 {
 			fastest = min(fastest, network.requireResponse(localNode, remoteNode, testTimeout))
 		}
-		measured := network.nodes[localNode].GetLinks()[0].RoundTrip
+		measured := network.getLink(localNode, remoteNode).RoundTrip
 		t.Logf("roundTrip=%s: fastest request %s, reported %s", roundTrip, fastest, measured)
 		if fastest < roundTrip || fastest > roundTrip+20*time.Millisecond || measured < roundTrip/3 || measured > 2*roundTrip {
 			t.Errorf("roundTrip=%s: fastest request %s, reported %s", roundTrip, fastest, measured)
@@ -85,7 +87,7 @@ func TestFailedLinkIsRelayedUntilItHeals(t *testing.T) {
 				slowest = max(slowest, network.requireResponse(localNode, remoteNode, healLimit))
 			}
 			t.Log("slowest later request:", slowest)
-			if !network.isRelayed(localNode, remoteNode) {
+			if !network.getLink(localNode, remoteNode).Relayed {
 				t.Errorf("links=%+v do not report the relay", network.nodes[localNode].GetLinks())
 			}
 			network.links.HealAll()

@@ -17,28 +17,17 @@ const MaxPayloadSize = 64 << 20
 
 // A frame is little-endian:
 //
-//	checksum(4) payloadSize(4) kind(1) flags(1) endpoint(4) timestamp(4) echo(4) payload
+//	checksum(4) payloadSize(4) flags(1) source(4) destination(4) timestamp(4) echo(4) payload
 //
 // The checksum is the CRC-32C of everything after it.
 const (
 	checksumSize = 4
-	headerSize   = 22
+	headerSize   = 25
 
 	readBufferSize = 4 << 10
 	// readChunkSize bounds how far an allocation runs ahead of the bytes that have arrived.
 	readChunkSize       = 64 << 10
 	maxPooledBufferSize = 1 << 20
-)
-
-type frameKind uint8
-
-const (
-	// kindDirect carries a payload from the sender to the receiver.
-	kindDirect frameKind = iota
-	// kindForward asks the receiver to relay the payload to the endpoint.
-	kindForward
-	// kindRelayed carries a payload that the sender relays from the endpoint.
-	kindRelayed
 )
 
 type frameFlags uint8
@@ -48,14 +37,14 @@ const (
 	flagAck frameFlags = 1 << iota
 	// flagFreshEcho says that the sender has just heard the receiver, so both directions work.
 	flagFreshEcho
-	// flagDirectPathFailed asks the final receiver of a relayed frame to answer through a relay.
-	flagDirectPathFailed
+	// flagLinkFailed asks the destination's site to answer through a relay.
+	flagLinkFailed
 )
 
 type frameHeader struct {
-	kind     frameKind
-	flags    frameFlags
-	endpoint topology.NodeID
+	flags frameFlags
+	// source and destination are the two ends of the payload's path. A frame without one is not routed.
+	source, destination topology.NodeID
 	// timestamp is the sender's clock in microseconds. echo is the last timestamp that the sender
 	// received plus the time since, so the receiver's clock minus echo is the round trip.
 	timestamp, echo uint32
@@ -79,8 +68,9 @@ func appendFrame(output []byte, header frameHeader, payload []byte) []byte {
 	start := len(output)
 	output = binary.LittleEndian.AppendUint32(output, 0)
 	output = binary.LittleEndian.AppendUint32(output, uint32(len(payload)))
-	output = append(output, byte(header.kind), byte(header.flags))
-	output = binary.LittleEndian.AppendUint32(output, uint32(header.endpoint))
+	output = append(output, byte(header.flags))
+	output = binary.LittleEndian.AppendUint32(output, uint32(header.source))
+	output = binary.LittleEndian.AppendUint32(output, uint32(header.destination))
 	output = binary.LittleEndian.AppendUint32(output, header.timestamp)
 	output = binary.LittleEndian.AppendUint32(output, header.echo)
 	output = append(output, payload...)
@@ -153,14 +143,11 @@ func (decoder frameDecoder) decodeFrame(frame []byte) error {
 		return fmt.Errorf("frame checksum=%08x differs from the computed checksum=%08x", stored, computed)
 	}
 	header := frameHeader{
-		kind:      frameKind(frame[8]),
-		flags:     frameFlags(frame[9]),
-		endpoint:  topology.NodeID(binary.LittleEndian.Uint32(frame[10:])),
-		timestamp: binary.LittleEndian.Uint32(frame[14:]),
-		echo:      binary.LittleEndian.Uint32(frame[18:]),
-	}
-	if header.kind > kindRelayed {
-		return fmt.Errorf("frame kind=%d is unknown", header.kind)
+		flags:       frameFlags(frame[8]),
+		source:      topology.NodeID(binary.LittleEndian.Uint32(frame[9:])),
+		destination: topology.NodeID(binary.LittleEndian.Uint32(frame[13:])),
+		timestamp:   binary.LittleEndian.Uint32(frame[17:]),
+		echo:        binary.LittleEndian.Uint32(frame[21:]),
 	}
 	decoder.handleFrame(header, frame[headerSize:])
 	return nil

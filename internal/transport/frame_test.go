@@ -28,11 +28,11 @@ func TestDecoderStopsAtTheFirstDamagedFrame(t *testing.T) {
 		for range rapid.IntRange(1, 5).Draw(t, "frameCount") {
 			size := rapid.SampledFrom([]int{2, readBufferSize - headerSize, readChunkSize - headerSize, 3 * readChunkSize}).Draw(t, "size")
 			header := frameHeader{
-				kind:      frameKind(rapid.IntRange(0, int(kindRelayed)).Draw(t, "kind")),
-				flags:     frameFlags(rapid.Byte().Draw(t, "flags")),
-				endpoint:  topology.NodeID(rapid.Uint32().Draw(t, "endpoint")),
-				timestamp: rapid.Uint32().Draw(t, "timestamp"),
-				echo:      rapid.Uint32().Draw(t, "echo"),
+				flags:       frameFlags(rapid.Byte().Draw(t, "flags")),
+				source:      topology.NodeID(rapid.Uint32().Draw(t, "source")),
+				destination: topology.NodeID(rapid.Uint32().Draw(t, "destination")),
+				timestamp:   rapid.Uint32().Draw(t, "timestamp"),
+				echo:        rapid.Uint32().Draw(t, "echo"),
 			}
 			stream = appendFrame(stream, header, bytes.Repeat([]byte{byte(len(stream))}, size+rapid.IntRange(-2, 2).Draw(t, "offset")))
 			frameEnds = append(frameEnds, len(stream))
@@ -67,10 +67,10 @@ func TestDeclaredSizeAllocatesNothingAhead(t *testing.T) {
 }
 
 func FuzzFrameDecoder(f *testing.F) {
-	small := appendFrame(nil, frameHeader{kind: kindForward, flags: flagAck, endpoint: 7}, []byte("payload"))
+	small := appendFrame(nil, frameHeader{flags: flagAck, source: 3, destination: 7}, []byte("payload"))
 	f.Add(small)
 	f.Add(appendFrame(small, frameHeader{}, make([]byte, readBufferSize)))
-	f.Add(appendFrame(nil, frameHeader{kind: kindRelayed + 1}, nil))
+	f.Add(appendFrame(nil, frameHeader{}, nil))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		if accepted := reencodeStream(stream); !bytes.HasPrefix(stream, accepted) {
 			t.Fatalf("accepted frames %x are not a prefix of the stream", accepted)

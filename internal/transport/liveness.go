@@ -14,8 +14,8 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// freshEchoLifetime covers a delayed acknowledgement, and ends well before a cut is detected.
 	freshEchoLifetime = 3 * tickInterval
-	// silenceAllowance is added to the round trip before a peer counts as silent. Traffic is then
-	// also relayed.
+	// silenceAllowance is added to the round trip before a peer counts as silent. Traffic then
+	// takes another path.
 	silenceAllowance = 250 * time.Millisecond
 	// redialDelay and disconnectDelay count from the silence timeout. A silent connection stays in
 	// use until it is replaced or disconnected, because a peer that is short of CPU looks the same.
@@ -69,7 +69,7 @@ func (peer *peer) beginDelivery(now time.Duration, source *connection, header fr
 	peer.freshEchoDeadline = now + freshEchoLifetime
 	peer.owesAck = peer.owesAck || header.flags&flagAck == 0
 	if header.flags&flagFreshEcho != 0 {
-		peer.confirmDirectPath(now)
+		peer.site.confirmLink()
 		peer.recordRoundTrip(time.Duration(toTimestamp(now)-header.echo) * time.Microsecond)
 	}
 	// After simultaneous dials the higher id follows the lower one, so that TCP's own
@@ -121,8 +121,7 @@ func (peer *peer) getSilenceTimeout() time.Duration {
 	return silenceAllowance + roundTrip
 }
 
-// advanceTimers reports whether the peer has just become silent while this node has traffic for it.
-func (peer *peer) advanceTimers(now time.Duration) (needsRelay bool) {
+func (peer *peer) advanceTimers(now time.Duration) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	isDelivering := peer.deliveryCount.Load() > 0
@@ -130,13 +129,13 @@ func (peer *peer) advanceTimers(now time.Duration) (needsRelay bool) {
 		// Back-pressure stops the reader, which is not a failure of the link for either end.
 		peer.owesAck = true
 	} else if peer.isAwaitingAck {
-		needsRelay = peer.advanceSilence() && now < peer.localDemandDeadline
+		peer.advanceSilence()
 	}
 	if peer.current == nil {
 		peer.owesAck = false
 	}
 	if peer.owesAck && peer.isAckDue {
-		peer.writeFrame(now, frameHeader{kind: kindDirect}, nil)
+		peer.writeFrame(now, frameHeader{}, nil)
 	}
 	peer.isAckDue = peer.owesAck
 	peer.expirePendingFrames(now)
@@ -144,31 +143,29 @@ func (peer *peer) advanceTimers(now time.Duration) (needsRelay bool) {
 
 	isUndecided := peer.isAwaitingAck && (peer.current != nil || !peer.isSilent.Load())
 	peer.needsTick.Store(isDelivering || isUndecided || peer.owesAck || len(peer.pending) > 0)
-	return needsRelay
 }
 
 // advanceSilence requires the mutex.
-func (peer *peer) advanceSilence() (becameSilent bool) {
+func (peer *peer) advanceSilence() {
 	peer.silence += tickInterval
 	timeout := peer.getSilenceTimeout()
 	if peer.silence > timeout+disconnectDelay {
 		peer.closeConnections((*connection).discardAndClose)
 	}
 	if peer.silence <= timeout || peer.isSilent.Swap(true) {
-		return false
+		return
 	}
 	peer.site.silentPeerCount.Add(1)
 	if peer.allowAbsenceLog() {
 		peer.transport.logger.Info("peer is silent", "peer", peer.getName(), "timeout", timeout)
 	}
-	return true
 }
 
 func (peer *peer) getStatus(now time.Duration) (status protocol.LinkStatus, isKnown bool) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	isDirect := peer.current != nil && !peer.isSilent.Load()
-	isRelayed := !isDirect && peer.getConfirmedRelay(now) != nil
+	isDirect := peer.hasWorkingConnection()
+	isRelayed := !isDirect && peer.site.relay.getNeighbour(now) != nil
 	status = protocol.LinkStatus{Peer: peer.id, Reachable: isDirect || isRelayed, Relayed: isRelayed, RoundTrip: peer.roundTrip}
-	return status, status.Reachable || (peer.isSilent.Load() && now < peer.demandDeadline)
+	return status, isDirect || (peer.isSilent.Load() && now < peer.demandDeadline)
 }

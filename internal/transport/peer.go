@@ -43,6 +43,8 @@ type peer struct {
 	wasConnected atomic.Bool
 	// deliveryCount is the number of this peer's frames that are inside Receive.
 	deliveryCount atomic.Int32
+	// returnHop is the node of the local site that last forwarded a frame from this peer.
+	returnHop learnedHop
 
 	mutex sync.Mutex
 	// Simultaneous dials leave two connections. Both are read; current is the one that is written.
@@ -52,27 +54,20 @@ type peer struct {
 	isDialling, isClosed       bool
 	// isHandshaking is set while a dial has a TCP connection, but no hello yet.
 	isHandshaking bool
-	// Dialling continues until demandDeadline. localDemandDeadline ignores relayed traffic.
-	demandDeadline, localDemandDeadline time.Duration
+	// Dialling continues until demandDeadline.
+	demandDeadline time.Duration
 	liveness
-	relaying
 }
 
 // sendFrame sends on the direct path, and dials it if necessary.
 func (peer *peer) sendFrame(now time.Duration, header frameHeader, payload []byte) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.needsTick.Store(true)
-	peer.demandDeadline = now + demandLifetime
-	if header.kind == kindDirect {
-		peer.localDemandDeadline = peer.demandDeadline
-	}
+	peer.recordDemand(now)
 	if peer.current != nil {
 		peer.writeFrame(now, header, payload)
 		return
 	}
-	peer.isAwaitingAck = true
-	peer.startDialling(now)
 	if peer.pendingSize >= maxPendingSize {
 		peer.transport.messagesDropped.Add(1)
 		return
@@ -80,6 +75,34 @@ func (peer *peer) sendFrame(now time.Duration, header frameHeader, payload []byt
 	peer.pending = append(peer.pending, pendingFrame{queuedAt: now, header: header, payload: bytes.Clone(payload)})
 	peer.pendingSize += headerSize + len(payload)
 }
+
+// keepConnected dials the peer unless it has a working connection.
+func (peer *peer) keepConnected(now time.Duration) {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	if !peer.hasWorkingConnection() {
+		peer.recordDemand(now)
+	}
+}
+
+// recordDemand requires the mutex.
+func (peer *peer) recordDemand(now time.Duration) {
+	peer.needsTick.Store(true)
+	peer.demandDeadline = now + demandLifetime
+	if peer.current == nil {
+		peer.isAwaitingAck = true
+		peer.startDialling(now)
+	}
+}
+
+func (peer *peer) isUsable() bool {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	return peer.hasWorkingConnection()
+}
+
+// hasWorkingConnection requires the mutex.
+func (peer *peer) hasWorkingConnection() bool { return peer.current != nil && !peer.isSilent.Load() }
 
 // writeFrame requires the mutex and a current connection.
 func (peer *peer) writeFrame(now time.Duration, header frameHeader, payload []byte) {
@@ -126,7 +149,7 @@ func (peer *peer) adoptConnection(slot **connection, adopted *connection) {
 	now := peer.transport.getNow()
 	peer.clearSilence()
 	peer.wasConnected.Store(true)
-	peer.confirmDirectPath(now)
+	peer.site.confirmLink()
 	peer.needsTick.Store(true)
 	for _, frame := range peer.pending {
 		peer.writeFrame(now, frame.header, frame.payload)

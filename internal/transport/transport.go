@@ -1,8 +1,8 @@
 // Package transport carries datagrams between the nodes of a cluster over TCP.
 //
 // A payload may be lost, duplicated or reordered, but is never altered; the layers above retransmit.
-// Connections are dialled on first use and kept. While traffic flows, a silent connection is
-// detected and redialled, and traffic for another site is relayed through a third one.
+// Connections are dialled on first use and kept: to any node of the local site, and to a few gateways
+// in each other site. While traffic flows, a silent connection is detected, bypassed and redialled.
 package transport
 
 import (
@@ -45,7 +45,7 @@ type Counters struct {
 	// MessagesSent counts every frame, including bare acknowledgements and relayed frames.
 	MessagesSent uint64
 	BytesSent    uint64
-	// MessagesRelayed counts the frames that this node relayed for others.
+	// MessagesRelayed counts the frames that this node relayed between two other sites.
 	MessagesRelayed uint64
 	// MessagesDropped counts frames that met a full queue or expired while no connection existed.
 	MessagesDropped uint64
@@ -68,10 +68,11 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	sites  []siteLink
-	layout atomic.Pointer[layout]
-	// hasDialledRelays is set by the first message to another site.
-	hasDialledRelays atomic.Bool
+	sites   []*siteLink
+	ownSite *siteLink
+	layout  atomic.Pointer[layout]
+	// hasDialledGateways is set by the first message to another site.
+	hasDialledGateways atomic.Bool
 	// absenceLogLimiter is shared by the peers that have never been connected.
 	absenceLogLimiter *rate.Limiter
 
@@ -83,6 +84,8 @@ type layout struct {
 	cluster *topology.Cluster
 	// peers is indexed by site and node. The local node and removed nodes are nil.
 	peers [][]*peer
+	// gatewayOrders lists each site's peers in order of preference as a gateway.
+	gatewayOrders [][]*peer
 }
 
 func (layout *layout) rangePeers(yield func(*peer) bool) {
@@ -107,13 +110,16 @@ func New(config Config) *Transport {
 		receive:          config.Receive,
 		reportDisconnect: config.ReportDisconnect,
 		startTime:        time.Now(),
-		sites:            make([]siteLink, len(config.Cluster.Sites)),
 	}
 	transport.absenceLogLimiter = rate.NewLimiter(rate.Every(absenceLogInterval), 1)
 	transport.lifetime, transport.cancel = context.WithCancel(context.Background())
-	for index := range transport.sites {
-		if index != config.Node.GetSiteIndex() {
-			transport.sites[index].roundTrip.Store(int64(assumedRoundTrip))
+	for index := range config.Cluster.Sites {
+		site := newSiteLink(index)
+		transport.sites = append(transport.sites, site)
+		if index == config.Node.GetSiteIndex() {
+			transport.ownSite = site
+		} else {
+			site.roundTrip.Store(int64(assumedRoundTrip))
 		}
 	}
 	transport.layout.Store(&layout{})
@@ -131,9 +137,7 @@ func (transport *Transport) Send(to topology.NodeID, payload []byte) {
 		transport.messagesDropped.Add(1)
 		return
 	}
-	now := transport.getNow()
-	destination.sendFrame(now, frameHeader{kind: kindDirect}, payload)
-	destination.sendThroughRelays(now, payload)
+	transport.routeFrame(transport.getNow(), destination, frameHeader{source: transport.node, destination: to}, payload)
 }
 
 // SetCluster switches to a legal successor of the current layout, and disconnects removed nodes.
@@ -145,9 +149,12 @@ func (transport *Transport) SetCluster(cluster *topology.Cluster) {
 		if id == transport.node || cluster.GetNode(id).IsRemoved() {
 			entry = nil
 		} else if entry == nil {
-			entry = &peer{transport: transport, id: id, site: &transport.sites[id.GetSiteIndex()]}
+			entry = &peer{transport: transport, id: id, site: transport.sites[id.GetSiteIndex()]}
 		}
 		next.peers[id.GetSiteIndex()] = append(next.peers[id.GetSiteIndex()], entry)
+	}
+	for _, sitePeers := range next.peers {
+		next.gatewayOrders = append(next.gatewayOrders, orderGateways(sitePeers, transport.node))
 	}
 	for peer := range transport.layout.Swap(next).rangePeers {
 		if transport.getPeer(peer.id) == nil {
@@ -156,7 +163,7 @@ func (transport *Transport) SetCluster(cluster *topology.Cluster) {
 	}
 }
 
-// GetLinks describes the path to each peer that is connected, relayed, or failing to answer. A path
+// GetLinks describes the path to each neighbour that is connected, relayed, or failing to answer. A path
 // is judged only while it is in use: an idle connection counts as reachable, and a failed path that
 // has no traffic is omitted.
 func (transport *Transport) GetLinks() []protocol.LinkStatus {
@@ -220,9 +227,8 @@ func (transport *Transport) runTimers() {
 	for transport.sleepFor(tickInterval) {
 		now := transport.getNow()
 		for peer := range transport.layout.Load().rangePeers {
-			if peer.needsTick.Load() && peer.advanceTimers(now) {
-				// The relays connect while the layer above waits to retransmit.
-				peer.sendThroughRelays(now, nil)
+			if peer.needsTick.Load() {
+				peer.advanceTimers(now)
 			}
 		}
 	}
@@ -235,31 +241,13 @@ func (transport *Transport) readConnection(sender *peer, connection *connection)
 		handleFrame: func(header frameHeader, payload []byte) {
 			now := transport.getNow()
 			sender.beginDelivery(now, connection, header)
-			transport.routeFrame(now, sender, header, payload)
+			if len(payload) > 0 {
+				transport.receiveFrame(now, sender, header, payload)
+			}
 			sender.deliveryCount.Add(-1)
 		},
 	}.decodeStream(connection.stream)
 	if sender.dropConnection(connection, err) && transport.reportDisconnect != nil {
 		transport.reportDisconnect(sender.id)
-	}
-}
-
-func (transport *Transport) routeFrame(now time.Duration, sender *peer, header frameHeader, payload []byte) {
-	source := sender
-	if header.kind != kindDirect {
-		endpoint := transport.getPeer(header.endpoint)
-		if endpoint == nil {
-			return
-		}
-		if header.kind == kindForward {
-			transport.messagesRelayed.Add(1)
-			endpoint.sendFrame(now, frameHeader{kind: kindRelayed, flags: header.flags & flagDirectPathFailed, endpoint: sender.id}, payload)
-			return
-		}
-		source = endpoint
-		source.recordRelayedFrame(now, sender, header.flags)
-	}
-	if len(payload) > 0 {
-		transport.receive(source.id, payload)
 	}
 }

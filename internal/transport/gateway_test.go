@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/topology"
+)
+
+const largeSiteSize = 16
+
+func newLargeNetwork(t *testing.T, siteCount int) *testNetwork {
+	t.Parallel()
+	return newTestNetwork(t, networkOptions{siteCount: siteCount, nodesPerSite: largeSiteSize, roundTrip: testRoundTrip})
+}
+
+// requestFromSite sends a request to every node of site 1 at once, and returns the number answered.
+func (network *testNetwork) requestFromSite(from topology.NodeID, timeout time.Duration) (answeredCount int) {
+	var requests sync.WaitGroup
+	answers := make(chan struct{}, largeSiteSize)
+	for index := range largeSiteSize {
+		requests.Go(func() {
+			if _, isAnswered := network.tryRequest(from, topology.MakeNodeID(1, index), timeout); isAnswered {
+				answers <- struct{}{}
+			}
+		})
+	}
+	requests.Wait()
+	return len(answers)
+}
+
+func (network *testNetwork) countConnections(from topology.NodeID, siteIndex int) (connectionCount int) {
+	for _, link := range network.nodes[from].GetLinks() {
+		if link.Peer.GetSiteIndex() == siteIndex && link.Reachable && !link.Relayed {
+			connectionCount++
+		}
+	}
+	return connectionCount
+}
+
+func TestHealNeedsFewConnections(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	requireAllAnswers := func(stage string) {
+		answeredCount := network.requestFromSite(localNode, healLimit)
+		// The other site dials this node too, and a cut adds the extra gateways that were being dialled.
+		const limit = 2*gatewaysPerSite - 1 + int(demandLifetime/extraGatewayInterval) + 1
+		if connectionCount := network.countConnections(localNode, 1); answeredCount != largeSiteSize || connectionCount > limit {
+			t.Errorf("%s: answeredCount=%d and connectionCount=%d, expected %d and at most %d", stage, answeredCount, connectionCount, largeSiteSize, limit)
+		}
+	}
+	requireAllAnswers("at the start")
+	network.cutLink(0, 1)
+	if answeredCount := network.requestFromSite(localNode, 4*time.Second); answeredCount != 0 {
+		t.Fatalf("answeredCount=%d during the cut", answeredCount)
+	}
+	network.links.HealAll()
+	requireAllAnswers("after the heal")
+}
+
+func TestSilentGatewayIsBypassed(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	destination := remoteNode + largeSiteSize/2
+	network.requireResponse(localNode, destination, testTimeout)
+
+	// Holding the mutex stops the gateway's reader and its acknowledgements, as a pause does.
+	blocked := network.nodes[remoteNode].getPeer(localNode)
+	blocked.mutex.Lock()
+	defer blocked.mutex.Unlock()
+	t.Log("first response through the second gateway:", network.requireResponse(localNode, destination, time.Second))
+}
+
+func TestSiteIsReachedWithoutItsGateways(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	for index := range topology.NodeID(gatewaysPerSite) {
+		network.nodes[remoteNode+index].Close()
+	}
+	t.Log("first response through an extra gateway:", network.requireResponse(localNode, remoteNode+largeSiteSize/2, testTimeout))
+}
+
+func TestFailedLinkIsRelayedToEveryNode(t *testing.T) {
+	network := newLargeNetwork(t, 3).startAllNodes()
+	network.requestFromSite(localNode, testTimeout)
+	network.cutLink(0, 1)
+	if answeredCount := network.requestFromSite(localNode, healLimit); answeredCount != largeSiteSize {
+		t.Errorf("answeredCount=%d, expected %d", answeredCount, largeSiteSize)
+	}
+}
+
+func TestCutOffSiteCausesFewRelayedFrames(t *testing.T) {
+	network := newLargeNetwork(t, 3).startAllNodes()
+	network.cutLink(0, 1)
+	network.cutLink(2, 1)
+	startTime := time.Now()
+	network.requestFromSite(localNode, 3*time.Second)
+	limit := searchBurst + uint64(time.Since(startTime).Seconds()*float64(searchRate))
+	if relayedCount := network.sumCounters().MessagesRelayed; relayedCount == 0 || relayedCount > limit {
+		t.Errorf("MessagesRelayed=%d, expected 1 to %d", relayedCount, limit)
+	}
+}
