@@ -112,12 +112,15 @@ func Load(path string) (*Workload, error) {
 	return workload, nil
 }
 
-// Parse decodes and validates a workload. Unknown and repeated fields are errors.
+// Parse decodes and validates a workload. Unknown fields, repeated fields and null are errors.
 func Parse(data []byte) (*Workload, error) {
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	workload := &Workload{}
 	if err := json.Unmarshal(data, workload, json.RejectUnknownMembers(true)); err != nil {
 		return nil, describeJSONError(data, err)
+	}
+	if err := rejectNull(data); err != nil {
+		return nil, err
 	}
 	if err := workload.validate(); err != nil {
 		return nil, err
@@ -125,19 +128,32 @@ func Parse(data []byte) (*Workload, error) {
 	return workload, nil
 }
 
+// rejectNull finds the first null in valid JSON. json.Unmarshal reads it as a zero value.
+func rejectNull(data []byte) error {
+	for decoder := jsontext.NewDecoder(bytes.NewReader(data)); decoder.PeekKind() != 0; {
+		if token, _ := decoder.ReadToken(); token.Kind() == 'n' {
+			return fmt.Errorf("line %d: field %q must not be null", getLine(data, decoder.InputOffset()), decoder.StackPointer())
+		}
+	}
+	return nil
+}
+
+func getLine(data []byte, offset int64) int {
+	return 1 + bytes.Count(data[:min(int(offset), len(data))], []byte("\n"))
+}
+
 func describeJSONError(data []byte, err error) error {
-	getLine := func(offset int64) int { return 1 + bytes.Count(data[:min(int(offset), len(data))], []byte("\n")) }
 	if syntaxError, found := errors.AsType[*jsontext.SyntacticError](err); found {
-		return fmt.Errorf("line %d: invalid JSON at %q: %w", getLine(syntaxError.ByteOffset), syntaxError.JSONPointer, syntaxError.Err)
+		return fmt.Errorf("line %d: invalid JSON at %q: %w", getLine(data, syntaxError.ByteOffset), syntaxError.JSONPointer, syntaxError.Err)
 	}
 	semanticError, found := errors.AsType[*json.SemanticError](err)
 	switch {
 	case !found:
 		return err
 	case errors.Is(err, json.ErrUnknownName):
-		return fmt.Errorf("line %d: unknown field %q", getLine(semanticError.ByteOffset), semanticError.JSONPointer)
+		return fmt.Errorf("line %d: unknown field %q", getLine(data, semanticError.ByteOffset), semanticError.JSONPointer)
 	}
-	return fmt.Errorf("line %d: field %q: %w", getLine(semanticError.ByteOffset), semanticError.JSONPointer, err)
+	return fmt.Errorf("line %d: field %q: %w", getLine(data, semanticError.ByteOffset), semanticError.JSONPointer, err)
 }
 
 // ListLimits returns the limit of each pool.
