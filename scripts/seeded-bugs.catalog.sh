@@ -81,11 +81,11 @@ check_bug promise_of_uncommitted_count simulator internal/lease/grantor.go \
 check_bug promise_without_new_commit spin:grantor:bug_promise_without_new_commit internal/allocator/allocator.go \
   'if subscription.Level == protocol.LeaseLevelShard {' 'if false {'
 check_bug floor_ignores_publication simulator internal/lease/lowering.go \
-  'floor.Count = pool.account.GetCount() - pool.publishingUnits' 'floor.Count = pool.account.GetCount()'
+  'floor.Count = pool.GetUnpublishedCount(pool.account)' 'floor.Count = pool.account.GetCount()'
 check_bug promise_keeps_slack simulator internal/lease/lowering.go \
   'pool.promisedCount = count' 'pool.promisedCount = min(pool.promisedCount, count)'
 check_bug slack_measured_from_last_floor simulator internal/lease/lowering.go \
-  'pool.account.GetCount()-pool.publishingUnits-pool.promisedCount' 'pool.account.GetCount()-pool.promisedCount'
+  'pool.GetUnpublishedCount(pool.account)-pool.promisedCount' 'pool.account.GetCount()-pool.promisedCount'
 check_bug new_leader_does_not_wait simulator internal/lease/pool.go \
   'pool.inheritedUntil = leader.electedAt + Duration' ''
 # Publications are also postponed until then, so no run can reach this guard.

@@ -23,7 +23,7 @@ func (pool *Pool) GetSlack(now time.Duration) int64 {
 	if len(grantor.holders) == 0 && now >= pool.inheritedUntil {
 		return protocol.MaxUnits
 	}
-	return max(0, pool.account.GetCount()-pool.publishingUnits-pool.promisedCount)
+	return max(0, pool.GetUnpublishedCount(pool.account)-pool.promisedCount)
 }
 
 // GetUnpublishedCount returns the shard's count as it will be when every publication has finished.
@@ -62,7 +62,7 @@ func (pool *Pool) getOwnFloor() protocol.Floor {
 	if pool.account == nil {
 		return floor
 	}
-	floor.Count = pool.account.GetCount() - pool.publishingUnits
+	floor.Count = pool.GetUnpublishedCount(pool.account)
 	floor.HasOrigin = tree.Cluster.GetOrigin(pool.name) == tree.Shard
 	floor.FreeUnits = pool.account.GetFree() + pool.publishingUnits
 	for _, link := range pool.account.GetLinks() {
