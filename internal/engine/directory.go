@@ -12,6 +12,9 @@ const (
 	// firstProbeDelay is longer than an inter-site round trip and shorter than an election.
 	firstProbeDelay = 250 * time.Millisecond
 	probeInterval   = 50 * time.Millisecond
+	// Only every leaderProbePeriod-th probe goes to the silent node itself. If it is silent for lack of
+	// CPU, each probe makes that worse, and every peer sends them.
+	leaderProbePeriod = 5
 	// A shard is unreachable after this many unanswered probes, about 1 s. Counting probes instead of
 	// time keeps a node that was itself paused from blaming its peers.
 	unreachableProbeCount    = 15
@@ -164,25 +167,44 @@ func (directory *directory) advance() {
 	}
 }
 
-// sendProbe asks the presumed leader and, if that has not answered before, one other node of its
-// site. It returns the interval to the next probe.
+// sendProbe asks the presumed leader, or another node of its site that may know of a new one. It
+// returns the interval to the next probe.
 func (directory *directory) sendProbe(route *route) time.Duration {
-	config := &directory.engine.config
+	engine := directory.engine
 	directory.handleNotice(directory.describeLeader(route.shard))
-	siteIndex := route.shard.GetSiteIndex()
-	targets := []topology.NodeID{route.node}
-	if nodeCount := len(config.Cluster.Sites[siteIndex].Nodes); route.probeCount > 0 && nodeCount > 1 {
-		offset := 1 + route.probeCount%(nodeCount-1)
-		targets = append(targets, topology.MakeNodeID(siteIndex, (route.node.GetIndex()+offset)%nodeCount))
+	interval, isLeaderDue := probeInterval, route.probeCount%leaderProbePeriod == 0
+	if route.probeCount >= unreachableProbeCount {
+		interval, isLeaderDue = unreachableProbeInterval, true
 	}
-	for _, target := range targets {
-		if target != config.Node {
-			packet := directory.engine.packets.getPacket(target)
-			packet.LeaderQueries = append(packet.LeaderQueries, route.shard)
-		}
+	if isLeaderDue {
+		directory.sendQuery(route.node, route.shard)
+	}
+	// In the local site, this only replaces an announcement that was lost.
+	isRemote := route.shard.GetSiteIndex() != engine.config.Node.GetSiteIndex()
+	if route.probeCount > 0 && (isRemote || isLeaderDue) {
+		directory.sendQuery(directory.selectInformant(route, interval), route.shard)
 	}
 	if route.probeCount++; route.probeCount < unreachableProbeCount {
 		return probeInterval
 	}
 	return unreachableProbeInterval
+}
+
+// selectInformant returns a node to ask about a route's leader. It changes with each interval, and
+// is the same for a site's routes, so that their queries share a packet.
+func (directory *directory) selectInformant(route *route, interval time.Duration) topology.NodeID {
+	engine, siteIndex := directory.engine, route.shard.GetSiteIndex()
+	nodeCount := len(engine.config.Cluster.Sites[siteIndex].Nodes)
+	index := (engine.config.Node.GetIndex() + int(engine.now.Monotonic/interval)) % nodeCount
+	if index == route.node.GetIndex() {
+		index = (index + 1) % nodeCount
+	}
+	return topology.MakeNodeID(siteIndex, index)
+}
+
+func (directory *directory) sendQuery(to topology.NodeID, shard topology.ShardID) {
+	if to != directory.engine.config.Node {
+		packet := directory.engine.packets.getPacket(to)
+		packet.LeaderQueries = append(packet.LeaderQueries, shard)
+	}
 }
