@@ -85,7 +85,10 @@ func (outbox *outbox) requireNewEntry() { outbox.needsNewEntry = true }
 
 func (outbox *outbox) addAnswer(caller Caller, response *protocol.Response) {
 	outbox.openAnswers = append(outbox.openAnswers, answer{caller, *response})
-	outbox.requireNewEntry()
+	// A retryable code claims nothing. During a cut, retries would otherwise fill the log.
+	if !response.Code.IsRetryable() {
+		outbox.requireNewEntry()
+	}
 }
 
 func (outbox *outbox) flush(now time.Duration) {
@@ -96,7 +99,7 @@ func (outbox *outbox) flush(now time.Duration) {
 		outbox.Log.Propose(now)
 		outbox.needsNewEntry = false
 		outbox.sealOpenOutput()
-	} else if !needsBatch && len(outbox.durable.envelopes) > 0 {
+	} else if !needsBatch && len(outbox.durable.envelopes)+len(outbox.openAnswers) > 0 {
 		outbox.sealOpenOutput()
 	}
 	outbox.emitCommitted()
