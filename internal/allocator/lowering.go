@@ -25,7 +25,7 @@ const (
 	maxSearchTime = 700 * time.Millisecond
 	// maxPublicationDelay is the longest that a publication is postponed. A failed holder has lapsed by then.
 	maxPublicationDelay = lease.Duration
-	// maxMatchedLowerings bounds the search. Lowerings beyond it outnumber the buyers anyway.
+	// maxMatchedLowerings bounds the search. That many without a match outnumber the buyers anyway.
 	maxMatchedLowerings = 64
 )
 

@@ -1,35 +1,44 @@
 package allocator
 
-import "github.com/escrowd/escrowd/internal/protocol"
+import "slices"
 
-// matchLowerings applies the oldest lowerings, one by one or else all at once, together with waiters
-// that take the units, so that the count stays above its floor. It reports whether it found a match.
+// matchLowerings applies lowerings, oldest first, together with waiters that take the units, so that
+// the count stays above its floor. Those without a match of their own are tried as a group, and a
+// full group without a match ends the search. It reports whether it found a match.
 func (allocator *Allocator) matchLowerings(pool *pool) bool {
-	if len(pool.waiters) == 0 {
+	if len(pool.waiters) == 0 || pool.rights.Account.IsDeleted() || !slices.ContainsFunc(pool.lowerings, (*lowering).isMatchable) {
 		return false
 	}
-	var candidates []*lowering
-	for _, lowering := range pool.lowerings {
-		if lowering.stage < stagePublished && !lowering.isMint() && len(candidates) < maxMatchedLowerings {
-			candidates = append(candidates, lowering)
+	buyers, loweringCount := newBuyerIndex(pool.waiters), len(pool.lowerings)
+	var group []*lowering
+	for index, lowering := range pool.lowerings {
+		if !lowering.isMatchable() || allocator.applyMatch(pool, pool.lowerings[index:index+1], buyers) {
+			continue
+		}
+		if group = append(group, lowering); len(group) == maxMatchedLowerings {
+			if !allocator.applyMatch(pool, group, buyers) {
+				break
+			}
+			group = group[:0]
 		}
 	}
-	hasMatch := false
-	for index := range candidates {
-		hasMatch = allocator.applyMatch(pool, candidates[index:index+1]) || hasMatch
+	if len(group) > 1 && len(group) < maxMatchedLowerings {
+		allocator.applyMatch(pool, group, buyers)
 	}
-	if hasMatch = hasMatch || (len(candidates) > 1 && allocator.applyMatch(pool, candidates)); hasMatch {
-		pool.dropFinishedCalls()
-	}
-	return hasMatch
+	pool.dropFinishedCalls()
+	return len(pool.lowerings) < loweringCount
 }
 
-func (allocator *Allocator) applyMatch(pool *pool, lowerings []*lowering) bool {
+func (lowering *lowering) isMatchable() bool {
+	return lowering.stage < stagePublished && !lowering.isMint()
+}
+
+func (allocator *Allocator) applyMatch(pool *pool, lowerings []*lowering, index *buyerIndex) bool {
 	var units int64
 	for _, lowering := range lowerings {
 		units += lowering.units
 	}
-	buyers := selectBuyers(pool.waiters, units-allocator.getAllowance(pool), units+pool.rights.Account.GetFree())
+	buyers := index.takeBuyers(units-allocator.getAllowance(pool), units+pool.rights.Account.GetFree())
 	if len(buyers) == 0 {
 		return false
 	}
@@ -37,32 +46,10 @@ func (allocator *Allocator) applyMatch(pool *pool, lowerings []*lowering) bool {
 		allocator.applyLowering(pool, lowering, lowering.call)
 	}
 	for _, buyer := range buyers {
-		allocator.consumeUnits(pool, buyer)
+		allocator.consumeUnits(pool, buyer.call)
 	}
 	allocator.Counters.MatchedReleases += uint64(len(lowerings))
 	return true
-}
-
-// selectBuyers returns unanswered waiters whose quantities add up to between minUnits and maxUnits, or nil.
-// It tries the oldest waiters that fit, then any single one.
-func selectBuyers(waiters []*call, minUnits, maxUnits int64) []*call {
-	var oldest, single []*call
-	var sum int64
-	for index, waiter := range waiters {
-		if !waiter.isParked || waiter.request.Operation == protocol.OperationDeletePool {
-			continue
-		}
-		units := waiter.getUnits()
-		if sum+units <= maxUnits {
-			sum += units
-			if oldest = append(oldest, waiter); sum >= minUnits {
-				return oldest
-			}
-		} else if single == nil && minUnits <= units && units <= maxUnits {
-			single = waiters[index : index+1 : index+1]
-		}
-	}
-	return single
 }
 
 // getReservableUnits returns how many units of buyers should wait for a release instead of being

@@ -109,7 +109,9 @@ func (allocator *Allocator) advancePool(pool *pool) {
 	now, wakeAt := allocator.now.Monotonic, deadline.Never
 	var need broker.Need
 	for isProgressing := true; isProgressing && pool.hasWaitingRequests() && !pool.rights.Account.IsDeleted(); {
-		isProgressing = allocator.applyLowerings(pool) || allocator.grantWaiters(pool) || allocator.matchLowerings(pool)
+		// No step is skipped: with a slack of one unit, the first two would finish only one call per round.
+		hasApplied, hasGranted, hasMatched := allocator.applyLowerings(pool), allocator.grantWaiters(pool), allocator.matchLowerings(pool)
+		isProgressing = hasApplied || hasGranted || hasMatched
 	}
 	if pool.rights.Account.IsDeleted() {
 		allocator.failPoolRequests(pool)
