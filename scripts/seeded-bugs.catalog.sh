@@ -18,6 +18,7 @@ check_bug two_deciders simulator internal/engine/router.go \
 	}'
 check_bug release_applied_twice simulator internal/allocator/lifecycle.go \
   'allocator.ledger.PutRelease(request.ID, request.ReleaseID, release)' '_ = request'
+check_bug held_counted_twice simulator internal/ledger/pool.go 'Held: pool.row.Held' 'Held: 2 * pool.row.Held'
 check_bug late_copy_takes_effect simulator internal/allocator/call.go \
   'allocator.ledger.SaveAnswer(current.caller, response.Code)' ''
 check_bug missing_fsync simulator internal/storage/wal.go \

@@ -17,8 +17,6 @@ type committedState struct {
 	shards        map[topology.ShardID]*committedShard
 	pools         map[string]*committedPool
 	lastAppliedAt time.Duration
-	// tombstoneTimes holds, in order, when any shard committed the deletion of any pool.
-	tombstoneTimes []time.Duration
 	// onUnitsReturned, unless nil, runs when a pool's unallocated units have risen.
 	onUnitsReturned func(pool string)
 }
@@ -37,6 +35,8 @@ type committedPool struct {
 	totals PoolTotals
 	// timeline has one sample for each change of the unallocated units.
 	timeline []sample
+	// deletedAt holds the time at which each shard committed the pool's tombstone.
+	deletedAt map[topology.ShardID]time.Duration
 }
 
 type sample struct {
@@ -74,7 +74,7 @@ func (state *committedState) getShard(id topology.ShardID) *committedShard {
 
 func (state *committedState) getPool(name string) *committedPool {
 	if state.pools[name] == nil {
-		state.pools[name] = &committedPool{timeline: []sample{{}}}
+		state.pools[name] = &committedPool{timeline: []sample{{}}, deletedAt: map[topology.ShardID]time.Duration{}}
 	}
 	return state.pools[name]
 }
@@ -91,9 +91,35 @@ func (state *committedState) findMinUnallocated(name string, start time.Duration
 	return minimum
 }
 
-func (state *committedState) hasDeletionDuring(call *Call) bool {
-	index, _ := slices.BinarySearch(state.tombstoneTimes, call.Start)
-	return index < len(state.tombstoneTimes) && state.tombstoneTimes[index] <= call.End
+// hasDeletionDuring reports whether a shard that executes a call with an id deleted the call's pool
+// while the call was in progress.
+func (simulator *Simulator) hasDeletionDuring(call *Call) bool {
+	request := &call.Request
+	pools := simulator.recorder.poolsByID[request.ID]
+	if isClaim(request) {
+		pools = []string{request.Pool}
+	}
+	return slices.ContainsFunc(pools, func(pool string) bool {
+		isDeletedAt := func(id topology.ShardID) bool {
+			deletedAt, found := simulator.committed.getPool(pool).deletedAt[id]
+			return found && call.Start <= deletedAt && deletedAt <= call.End
+		}
+		isRaise := request.Operation == protocol.OperationAdjust && request.Quantity > 0
+		return isDeletedAt(simulator.getHome(request.ID)) || isRaise && isDeletedAt(simulator.cluster.GetOrigin(pool))
+	})
+}
+
+// sumHandoffUnits returns the units of a pool's unanswered handoffs. Their targets may have freed
+// them, while their homes still count them as held.
+func (state *committedState) sumHandoffUnits(pool string) (units int64) {
+	for _, committed := range state.shards {
+		for _, handoff := range committed.ledger.GetLoadedHandoffs() {
+			if handoff.Row.Pool == pool {
+				units += handoff.Row.Units
+			}
+		}
+	}
+	return units
 }
 
 // GetTotals returns a pool's true counters.
@@ -213,7 +239,7 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 		pool.totals.addCounters(&previousCounters, -1)
 	}
 	if current.IsDeleted() && !previous.IsDeleted() {
-		simulator.committed.tombstoneTimes = append(simulator.committed.tombstoneTimes, simulator.now)
+		pool.deletedAt[id] = simulator.now
 	}
 	pool.totals.addCounters(&counters, 1)
 	totals := pool.totals
@@ -237,6 +263,8 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 		return fmt.Errorf("conservation: limit=%d was minted outside the origin", counters.Limit)
 	case totals.Allocated > totals.Limit || totals.Free+totals.InFlight+totals.Allocated != totals.Limit:
 		return fmt.Errorf("conservation: totals=%+v do not balance", totals)
+	case totals.Held > totals.Allocated && totals.Held > totals.Allocated+simulator.committed.sumHandoffUnits(current.Name):
+		return fmt.Errorf("conservation: totals=%+v have more units held than allocated or in handoffs", totals)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -44,6 +45,11 @@ func (simulator *Simulator) healRunningNodes() {
 func (simulator *Simulator) checkProgressDuringOutage() {
 	simulator.healRunningNodes()
 	simulator.RunFor(outageSettlingTime)
+	for _, id := range simulator.cluster.ListShards() {
+		simulator.pollUntil(fmt.Sprintf("shard %s has a leader or no quorum", formatID(id)), progressDelay, func() bool {
+			return simulator.hasLeadership(id) || !simulator.hasQuorum(id)
+		})
+	}
 	for _, pool := range simulator.listLivePools() {
 		serving, failureCount := simulator.listServingShards(), simulator.statistics["fault: "+fatalErrorFault]
 		var reachableUnits int64
@@ -67,8 +73,40 @@ func (simulator *Simulator) checkProgressDuringOutage() {
 
 func (simulator *Simulator) listServingShards() []topology.ShardID {
 	return slices.DeleteFunc(simulator.cluster.ListShards(), func(id topology.ShardID) bool {
-		process := simulator.nodes[simulator.GetLeader(id)].process
-		return process == nil || !simulator.committed.getShard(id).ledger.GetIdentity().IsRegistered ||
-			!slices.ContainsFunc(process.engine.GetHost().GetLeaderships(), func(led *shard.Leadership) bool { return led.GetShard() == id })
+		return !simulator.hasLeadership(id) || !simulator.committed.getShard(id).ledger.GetIdentity().IsRegistered
 	})
+}
+
+func (simulator *Simulator) hasLeadership(id topology.ShardID) bool {
+	process := simulator.nodes[simulator.GetLeader(id)].process
+	return process != nil &&
+		slices.ContainsFunc(process.engine.GetHost().GetLeaderships(), func(led *shard.Leadership) bool { return led.GetShard() == id })
+}
+
+// hasQuorum reports whether the running nodes suffice for a shard, by the rules of docs/replication.md.
+func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
+	var newest shard.ReplicaStatus
+	var recovered []topology.NodeID
+	for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
+		status, found := simulator.nodes[node].findReplica(id)
+		if found && (status.AppliedIndex > newest.AppliedIndex || status.AppliedIndex == newest.AppliedIndex && newest.Role != shard.RoleLeader) {
+			newest = status
+		}
+		if found && status.Problem == "" {
+			recovered = append(recovered, node)
+		}
+	}
+	isDown := func(node topology.NodeID) bool { return simulator.nodes[node].process == nil }
+	if !slices.ContainsFunc(slices.Concat(newest.Voters, newest.Learners), isDown) {
+		return len(newest.Voters) > 0
+	}
+	// A pending demotion commits only on both remaining voters. A status does not list that change, and
+	// shows only its effect: an elected leader that cannot commit.
+	if newest.Role == shard.RoleLeader && newest.CommitIndex < newest.LastIndex && slices.ContainsFunc(newest.Voters, isDown) {
+		simulator.statistics["check: shard skipped for a pending demotion"]++
+		return false
+	}
+	// A restarted replica waits for a silent voter, so only the recovered ones count.
+	recovered = slices.DeleteFunc(recovered, func(node topology.NodeID) bool { return !slices.Contains(newest.Voters, node) })
+	return len(recovered) > len(newest.Voters)/2
 }

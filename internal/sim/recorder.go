@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -56,7 +57,9 @@ var historyStates = map[protocol.State]history.State{
 type recorder struct {
 	calls []*Call
 	// firstCalls holds the first call of each request id.
-	firstCalls       map[string]*Call
+	firstCalls map[string]*Call
+	// poolsByID holds the pools that grants and adjustments with each id have named.
+	poolsByID        map[string][]string
 	pendingCount     int
 	generatedIDCount int
 	audits           []history.Audit
@@ -65,7 +68,7 @@ type recorder struct {
 }
 
 func newRecorder() recorder {
-	return recorder{firstCalls: map[string]*Call{}, numbers: map[string]uint32{"": 0}}
+	return recorder{firstCalls: map[string]*Call{}, poolsByID: map[string][]string{}, numbers: map[string]uint32{"": 0}}
 }
 
 func (recorder *recorder) addCall(call *Call) {
@@ -74,6 +77,9 @@ func (recorder *recorder) addCall(call *Call) {
 	recorder.pendingCount++
 	if recorder.firstCalls[call.Request.ID] == nil {
 		recorder.firstCalls[call.Request.ID] = call
+	}
+	if request := &call.Request; isClaim(request) && !slices.Contains(recorder.poolsByID[request.ID], request.Pool) {
+		recorder.poolsByID[request.ID] = append(recorder.poolsByID[request.ID], request.Pool)
 	}
 }
 
@@ -98,7 +104,7 @@ func (simulator *Simulator) convertCall(call *Call) history.Call {
 	case response.Code == 0:
 	case response.Code.IsRetryable():
 		converted.Result = history.ResultUnavailable
-	case response.Code == protocol.CodePoolNotFound && request.ID != "" && simulator.committed.hasDeletionDuring(call):
+	case response.Code == protocol.CodePoolNotFound && request.ID != "" && simulator.hasDeletionDuring(call):
 		// Outcomes last as long as their pool, so an earlier copy of the call may have taken effect.
 		converted.Result = history.ResultUnavailable
 	case response.Code != protocol.CodeOK:
