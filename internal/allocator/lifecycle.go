@@ -1,6 +1,8 @@
 package allocator
 
 import (
+	"cmp"
+
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
@@ -28,7 +30,7 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 		allocator.finishWithCode(current, protocol.CodePoolNotFound)
 	case operation == protocol.OperationExpire:
 		if isHeld {
-			allocator.lowerCount(&lowering{units: record.Remaining, record: record}, current)
+			allocator.releaseUnits(current, &record, record.Remaining)
 		}
 	case isHeld && record.ExpiresAtMillis <= allocator.now.WallMillis:
 		// The expiry goes first. If it has to wait, so does this call, which would reveal it.
@@ -83,10 +85,8 @@ func (allocator *Allocator) executeRelease(current *call, record *ledger.Record)
 		allocator.finish(current, &protocol.Response{Code: protocol.CodeReleaseExceedsGrant, Grant: record.Describe(request.ID)})
 	case record.Remaining == 0:
 		allocator.saveRelease(current, 0, record)
-	case request.Quantity == 0:
-		allocator.lowerCount(&lowering{units: record.Remaining, record: *record}, current)
 	default:
-		allocator.lowerCount(&lowering{units: request.Quantity, record: *record}, current)
+		allocator.releaseUnits(current, record, cmp.Or(request.Quantity, record.Remaining))
 	}
 }
 
@@ -105,7 +105,7 @@ func (allocator *Allocator) finishRelease(current *call, release ledger.ReleaseR
 
 func (allocator *Allocator) executeCancel(current *call, record *ledger.Record) {
 	if record.Remaining > 0 {
-		allocator.lowerCount(&lowering{units: record.Remaining, record: *record}, current)
+		allocator.releaseUnits(current, record, record.Remaining)
 		return
 	}
 	isReplay := record.HasCancelAnswer

@@ -42,8 +42,9 @@ const (
 
 // lowering is a release, cancel, expiry or mint. It has no effect until it is applied.
 type lowering struct {
-	call   *call
-	units  int64
+	call  *call
+	units int64
+	// record is the grant that the units return from. A mint and a foreign release have none.
 	record ledger.Record
 	// foreign is set if the grant's id is homed at another shard.
 	foreign *foreignRelease
@@ -73,14 +74,18 @@ func (allocator *Allocator) getAllowance(pool *pool) int64 {
 	return min(pool.leases.GetSlack(allocator.now.Monotonic), allocator.getCountReserve(pool))
 }
 
+// releaseUnits starts a release, cancel or expiry of a grant that is homed at this shard.
+func (allocator *Allocator) releaseUnits(current *call, record *ledger.Record, units int64) {
+	allocator.lowerCount(allocator.touchPool(record.Pool), &lowering{units: units, record: *record}, current)
+}
+
 // lowerCount applies a lowering at once if nothing forbids it, and makes it wait otherwise.
-func (allocator *Allocator) lowerCount(planned *lowering, current *call) {
-	pool := allocator.touchPool(planned.record.Pool)
+func (allocator *Allocator) lowerCount(pool *pool, planned *lowering, current *call) {
 	if planned.units <= allocator.getAllowance(pool) {
 		allocator.applyLowering(pool, planned, current)
 		return
 	}
-	allocator.addLowering(pool, &lowering{call: allocator.park(current), units: planned.units, record: planned.record})
+	allocator.addLowering(pool, &lowering{call: allocator.park(current), units: planned.units, record: planned.record, stage: planned.stage})
 }
 
 func (allocator *Allocator) addLowering(pool *pool, added *lowering) {
@@ -152,7 +157,7 @@ func (allocator *Allocator) searchForMatch(pool *pool, lowering *lowering, hasBu
 	now := allocator.now.Monotonic
 	switch age := now - lowering.call.arrivedAt; {
 	case lowering.stage > stageOffered || (lowering.stage == stageOffered && now-lowering.offeredAt < broker.OfferLifetime):
-	case lowering.isMint() || isSurplus || age >= maxSearchTime:
+	case isSurplus || age >= maxSearchTime:
 		lowering.stage = stageUnmatched
 	case lowering.foreign != nil:
 		if !hasBuyers || age >= foreignMatchTime {

@@ -93,7 +93,9 @@ func (allocator *Allocator) reserveMint(current *call) {
 			return
 		}
 	}
-	allocator.lowerCount(&lowering{units: request.Quantity, record: ledger.Record{Pool: request.Pool}}, current)
+	allocator.markTouched(pool)
+	// Minted units are spread over the sites, so no buyer can be their match.
+	allocator.lowerCount(pool, &lowering{units: request.Quantity, stage: stageUnmatched}, current)
 }
 
 // exceedsMaxLimit is conservative: the origin does not know of units burned elsewhere.
