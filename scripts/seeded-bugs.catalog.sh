@@ -79,7 +79,7 @@ check_bug ack_below_barrier_accepted simulator internal/lease/grantor.go \
   'max(holder.oldestVersion, ack.Version)' 'pool.leader.version'
 check_bug promise_of_uncommitted_count simulator internal/lease/grantor.go \
   'pool.leader.tree.Peers.GetDurableEnvelope(holder.shard)' 'pool.leader.tree.Peers.GetEnvelope(holder.shard)'
-check_bug promise_without_new_commit spin:grantor:bug_promise_without_new_commit internal/allocator/allocator.go \
+check_bug promise_without_new_commit spin:grantor:bug_promise_without_new_commit internal/allocator/renewal.go \
   'if subscription.Level == protocol.LeaseLevelShard {' 'if false {'
 check_bug floor_ignores_publication simulator internal/lease/lowering.go \
   'floor.Count = pool.GetUnpublishedCount(pool.account)' 'floor.Count = pool.account.GetCount()'

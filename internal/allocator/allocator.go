@@ -85,6 +85,9 @@ type Allocator struct {
 	parkedExpiryCount int
 	resumedCalls      []*call
 
+	// deferredRenewals are in order of arrival.
+	deferredRenewals []deferredRenewal
+
 	// nextExpiriesAt is the earliest time for the next group of paced expiries.
 	nextExpiriesAt time.Duration
 
@@ -134,11 +137,7 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 		allocator.handlePoolNotice(from, &envelope.PoolNotices[index])
 	}
 	for index := range envelope.Subscriptions {
-		subscription := &envelope.Subscriptions[index]
-		if subscription.Level == protocol.LeaseLevelShard {
-			allocator.outbox.requireNewEntry()
-		}
-		allocator.getLeases(allocator.touchPool(subscription.Pool)).HandleSubscription(monotonic, from, term, subscription)
+		allocator.receiveSubscription(from, term, &envelope.Subscriptions[index])
 	}
 	for index := range envelope.Demands {
 		demand := &envelope.Demands[index]
@@ -182,6 +181,7 @@ func (allocator *Allocator) Advance(now Time) error {
 	allocator.advanceRegistration()
 	if allocator.IsServing() {
 		allocator.expireHolds()
+		allocator.handleDeferredRenewals()
 		allocator.advancePools()
 	}
 	if allocator.err != nil {
@@ -220,7 +220,7 @@ func (allocator *Allocator) GetNextDeadline() time.Duration {
 	if !allocator.IsServing() {
 		return allocator.registration.retryAt
 	}
-	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline())
+	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline(), allocator.getRenewalDeadline())
 }
 
 // Stop sends every unanswered caller to the next leader, which finds out what was committed.

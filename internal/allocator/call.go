@@ -27,6 +27,7 @@ type call struct {
 	// bidID and refusalPostponedUntil are set while a waiter bids in the broker's market.
 	bidID                 uint64
 	refusalPostponedUntil time.Duration
+	hasBid                bool
 	isParked              bool
 	// isInternal is set if the call has no caller to answer.
 	isInternal bool

@@ -27,13 +27,13 @@ func (allocator *Allocator) takeID() uint64 {
 
 // shouldBid reports whether a request that the bound refuses should first try the broker's offers.
 func (allocator *Allocator) shouldBid(pool *pool, bound lease.Bound, current *call) bool {
-	return bound.WantsBids && current.request.Operation == protocol.OperationGrant && allocator.now.Monotonic >= pool.nextBidAt
+	return bound.WantsBids && !current.hasBid && current.request.Operation == protocol.OperationGrant && allocator.now.Monotonic >= pool.nextBidAt
 }
 
 func (allocator *Allocator) sendBid(pool *pool, waiter *call) {
 	now := allocator.now.Monotonic
 	pool.nextBidAt = now + pool.market.GetBidInterval()
-	waiter.bidID, waiter.refusalPostponedUntil = allocator.takeID(), now+bidTimeout
+	waiter.hasBid, waiter.bidID, waiter.refusalPostponedUntil = true, allocator.takeID(), now+bidTimeout
 	pool.market.SendToBroker(protocol.MarketNotice{Kind: protocol.MarketBid, Units: waiter.getUnits(), BidID: waiter.bidID})
 }
 
@@ -49,7 +49,7 @@ func (allocator *Allocator) handleMarketNotice(from topology.ShardID, notice *pr
 	leases := allocator.getLeases(pool)
 	switch notice.Kind {
 	case protocol.MarketOffer, protocol.MarketForwardedOffer:
-		pool.market.HandleOffer(now, *notice, leases.ListDemands(now, protocol.LeaseLevelSite))
+		pool.market.HandleOffer(now, *notice, leases.ListDemands(now, protocol.LeaseLevelSite), leases)
 	case protocol.MarketBid:
 		pool.market.HandleBid(now, from, *notice)
 	case protocol.MarketAssignment, protocol.MarketOfferDeclined:

@@ -91,9 +91,13 @@ func (outbox *outbox) addAnswer(caller Caller, response *protocol.Response) {
 	}
 }
 
+func (outbox *outbox) needsBatch() bool {
+	return outbox.needsNewEntry || outbox.ledger.HasUnflushedRows() || outbox.Log.GetOpenBatchSize() > 0
+}
+
 func (outbox *outbox) flush(now time.Duration) {
 	outbox.sendEnvelopes(outbox.immediate.takeEnvelopes())
-	needsBatch := outbox.needsNewEntry || outbox.ledger.HasUnflushedRows() || outbox.Log.GetOpenBatchSize() > 0
+	needsBatch := outbox.needsBatch()
 	if needsBatch && outbox.Log.CanPropose(now) {
 		outbox.ledger.Flush()
 		outbox.Log.Propose(now)

@@ -120,7 +120,7 @@ func (allocator *Allocator) advancePool(pool *pool) {
 		need, wakeAt = allocator.resolveWaiters(pool)
 		wakeAt = min(wakeAt, allocator.advanceLowerings(pool))
 	}
-	wakeAt = min(wakeAt, pool.rights.Advance(now, need, pool.leases.GetBound(now).IsNearlyZero()), allocator.advanceCreation(pool))
+	wakeAt = min(wakeAt, pool.rights.Advance(now, need, pool.leases), allocator.advanceCreation(pool))
 	if pool.rights.IsScarce() {
 		allocator.getLeases(pool).PrepareBound(now)
 	}

@@ -46,6 +46,10 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (need broker.Need, wakeAt
 	isStarving := false
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
 		units, age := waiter.getUnits(), now-waiter.arrivedAt
+		// Under thin demand, most buyers arrive at a shard that has no bound yet.
+		if bound.ProvesSoldOut(units) && allocator.shouldBid(pool, bound, waiter) {
+			allocator.sendBid(pool, waiter)
+		}
 		switch {
 		case bound.ProvesSoldOut(units) && now < waiter.refusalPostponedUntil:
 			return false

@@ -54,6 +54,16 @@ func (pool *Pool) dropExpiredDemands(now time.Duration) {
 	pool.inbound = slices.DeleteFunc(pool.inbound, func(demand inboundDemand) bool { return demand.expiresAt <= now })
 }
 
+// dropRefusedDemands forgets the demands between a shard and its broker whose requests all exceed
+// maxUnallocated. Both ends do so, which saves the search for units and the withdrawal.
+func (pool *Pool) dropRefusedDemands(maxUnallocated int64) {
+	isRefused := func(demand *protocol.Demand) bool {
+		return demand.Direction == protocol.DirectionUp && demand.Waiting > 0 && demand.Minimum > maxUnallocated
+	}
+	pool.inbound = slices.DeleteFunc(pool.inbound, func(demand inboundDemand) bool { return isRefused(&demand.Demand) })
+	pool.outbound = slices.DeleteFunc(pool.outbound, func(demand outboundDemand) bool { return isRefused(&demand.sent) })
+}
+
 func (pool *Pool) getEarliestInboundExpiry() time.Duration {
 	earliest := deadline.Never
 	for index := range pool.inbound {

@@ -15,6 +15,11 @@ const (
 	FrequentBuyerRate = 150
 	// minMarketRate is the rate at which a site is likely to bid for any common quantity in time.
 	minMarketRate = 60
+	// minSoldOutMarketRate replaces it once every request is refused, and so bids. A fifth of the releases
+	// of a rare quantity then find no buyer, but a publication would keep all buyers waiting.
+	minSoldOutMarketRate = 20
+	// A site that has enough buyers keeps an offer, unless another has busierSiteFactor times as many.
+	busierSiteFactor = 3
 	// bidPeriod keeps the shards bidding between offers, since telling them costs a message each.
 	bidPeriod = 2 * time.Second
 	// maxOffers bounds the book. More releases than this outnumber the buyers anyway.
@@ -78,16 +83,20 @@ func (market *Market) SendToBroker(notice protocol.MarketNotice) {
 }
 
 // HandleOffer directs an offer to a site with buyers, given each site's demand.
-func (market *Market) HandleOffer(now time.Duration, notice protocol.MarketNotice, sites []ResaleDemand) {
-	best := ResaleDemand{Shard: market.tree.Shard, ShortageRate: minMarketRate}
+func (market *Market) HandleOffer(now time.Duration, notice protocol.MarketNotice, sites []ResaleDemand, leases Leases) {
+	minRate := float64(minMarketRate)
+	if leases.GetMaxUnallocated(now) < exhaustionThreshold {
+		minRate = minSoldOutMarketRate
+	}
+	best := ResaleDemand{Shard: market.tree.Shard, ShortageRate: minRate}
 	if notice.Kind == protocol.MarketOffer {
-		best = market.selectSite(sites)
+		best = market.selectSite(sites, minRate)
 	}
 	market.offers = slices.DeleteFunc(market.offers, func(offer offer) bool { return offer.expiresAt <= now })
 	siteIndex := best.Shard.GetSiteIndex()
 	shardCount := market.tree.Cluster.Sites[siteIndex].ShardCount
 	switch {
-	case best.ShortageRate < minMarketRate || len(market.offers) >= maxOffers:
+	case best.ShortageRate < minRate || len(market.offers) >= maxOffers:
 		market.Send(notice.Shard, protocol.MarketNotice{Kind: protocol.MarketOfferDeclined, OfferID: notice.OfferID})
 	case siteIndex == market.tree.GetSiteIndex():
 		market.offers = append(market.offers, offer{notice, now + OfferLifetime})
@@ -103,14 +112,18 @@ func (market *Market) HandleOffer(now time.Duration, notice protocol.MarketNotic
 }
 
 // selectSite prefers the own site if that has enough buyers, and else returns the busiest.
-func (market *Market) selectSite(sites []ResaleDemand) (busiest ResaleDemand) {
+func (market *Market) selectSite(sites []ResaleDemand, minRate float64) ResaleDemand {
+	var own, busiest ResaleDemand
 	for _, site := range sites {
-		if site.Shard == market.tree.Shard && site.ShortageRate >= 2*minMarketRate {
-			return site
+		if site.Shard == market.tree.Shard {
+			own = site
 		}
 		if site.ShortageRate > busiest.ShortageRate && !market.tree.Peers.IsSuspected(site.Shard) {
 			busiest = site
 		}
+	}
+	if own.ShortageRate >= min(2*minMarketRate, max(minRate, busiest.ShortageRate/busierSiteFactor)) {
+		return own
 	}
 	return busiest
 }

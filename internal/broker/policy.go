@@ -26,6 +26,8 @@ const (
 	// After this long without giving, a drained site takes back what the busy one no longer needs,
 	// so that it can still sell if it is cut off.
 	restoreDelay = 3 * time.Second
+	// A pool that is known to have fewer unallocated units is exhausted: none are worth prefetching.
+	exhaustionThreshold = 64
 	// smallQuantity is the largest request that always counts as an ordinary one.
 	smallQuantity = 64
 )
@@ -103,7 +105,7 @@ func (pool *Pool) rebalanceAsMember(now time.Duration, need Need, broker topolog
 	})
 }
 
-func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need) {
+func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, leases Leases) {
 	for index := range pool.inbound {
 		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
 			if lacking := pool.serveWaiting(now, demand, true); lacking > 0 {
@@ -145,7 +147,9 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need) {
 	}
 	if !isEmpty(&recall) {
 		for _, member := range pool.tree.ListMembers(pool.name, pool.Account) {
-			pool.setDemand(member, recall)
+			if !leases.IsMemberEmpty(now, member) {
+				pool.setDemand(member, recall)
+			}
 		}
 	}
 }

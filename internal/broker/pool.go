@@ -6,6 +6,7 @@ import (
 	"github.com/escrowd/escrowd/internal/deadline"
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/topology"
 )
 
 const (
@@ -31,6 +32,14 @@ func (need *Need) Add(units, minimum int64) {
 		need.Minimum = minimum
 	}
 	need.Units = min(need.Units+units, protocol.MaxUnits)
+}
+
+// Leases is what the sold-out leases tell a shard about a pool. Only waits and message counts depend on it.
+type Leases interface {
+	// GetMaxUnallocated returns an upper bound on the pool's unallocated units, or math.MaxInt64.
+	GetMaxUnallocated(now time.Duration) int64
+	// IsMemberEmpty reports whether a shard of this site has no free units, and will report any that it gets.
+	IsMemberEmpty(now time.Duration, member topology.ShardID) bool
 }
 
 // Pool is one shard leader's volatile rebalancing state for one pool.
@@ -77,10 +86,12 @@ func (pool *Pool) GetLastAttemptTime() time.Duration { return pool.attempts.last
 func (pool *Pool) IsScarce() bool { return pool.isScarce }
 
 // Advance serves other shards' demands and updates this shard's own. The caller has already
-// granted every request that the free units cover; need describes the rest. isExhausted stops
-// prefetching. It returns the next deadline.
-func (pool *Pool) Advance(now time.Duration, need Need, isExhausted bool) time.Duration {
-	pool.isExhausted = isExhausted
+// granted every request that the free units cover; need describes the rest. It returns the next
+// deadline.
+func (pool *Pool) Advance(now time.Duration, need Need, leases Leases) time.Duration {
+	maxUnallocated := leases.GetMaxUnallocated(now)
+	pool.isExhausted = maxUnallocated < exhaustionThreshold
+	pool.dropRefusedDemands(maxUnallocated)
 	pool.announceLinks(now)
 	pool.dropExpiredDemands(now)
 	pool.isScarce = false
@@ -95,7 +106,7 @@ func (pool *Pool) Advance(now time.Duration, need Need, isExhausted bool) time.D
 		pool.outbound[index].current = protocol.Demand{}
 	}
 	if broker := pool.tree.SelectBroker(pool.name, pool.tree.GetSiteIndex()); broker == pool.tree.Shard || pool.isAddressedAsBroker() {
-		pool.rebalanceAsBroker(now, need)
+		pool.rebalanceAsBroker(now, need, leases)
 	} else {
 		pool.rebalanceAsMember(now, need, broker)
 	}

@@ -149,6 +149,8 @@ func (pool *Pool) getPromiseTime(now time.Duration, level protocol.LeaseLevel, h
 		return now
 	case isWorthSending(level, holder, floor):
 		return pushAt
+	case level == protocol.LeaseLevelPool && expiry-holder.sentExpiry >= minExtension:
+		return max(pushAt, getNextTick(holder.sentExpiry-Duration/2))
 	case expiry-holder.sentExpiry >= minExtension:
 		return max(pushAt, holder.sentExpiry-Duration/2)
 	default:
@@ -168,6 +170,9 @@ func isWorthSending(level protocol.LeaseLevel, holder *holder, floor protocol.Fl
 	if floor.HasOrigin != sent.HasOrigin || floor.IsComplete != sent.IsComplete || floor.HasUnreachable != sent.HasUnreachable ||
 		floor.WantsBids != sent.WantsBids {
 		return true
+	}
+	if level == protocol.LeaseLevelShard && sent.FreeUnits == 0 && floor.FreeUnits > 0 {
+		return true // The broker recalls nothing from a shard that it believes to be empty.
 	}
 	rise := floor.Count - sent.Count
 	return rise > 0 && (level != protocol.LeaseLevelShard || floor.FreeUnits < 2*rise)

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/broker"
@@ -17,6 +16,8 @@ type input struct {
 	createdAt   time.Duration
 	requestedAt time.Duration
 	wantsPause  bool // as last sent
+	// renewAt is the first tick after the first use since requestedAt. It is at most requestedAt until that use.
+	renewAt time.Duration
 
 	term      uint64
 	version   uint64
@@ -34,17 +35,24 @@ type pendingAck struct {
 	barrier barrier
 }
 
+func (pool *Pool) findInput(level protocol.LeaseLevel, source topology.ShardID) *input {
+	for index := range pool.inputs[level] {
+		if input := &pool.inputs[level][index]; input.source == source {
+			return input
+		}
+	}
+	return nil
+}
+
 // HandlePromise accepts a newer promise from the source of an input.
 func (pool *Pool) HandlePromise(now time.Duration, from topology.ShardID, term uint64, promise *protocol.Promise) {
 	if promise.Level >= protocol.LeaseLevelCount || promise.HolderTerm != pool.leader.term {
 		return
 	}
-	inputs := pool.inputs[promise.Level]
-	index := slices.IndexFunc(inputs, func(input input) bool { return input.source == from })
-	if index < 0 {
+	input := pool.findInput(promise.Level, from)
+	if input == nil {
 		return
 	}
-	input := &inputs[index]
 	if promise.RequestedAt < input.createdAt || term < input.term || (term == input.term && promise.Version <= input.version) {
 		return
 	}
@@ -124,8 +132,11 @@ func (pool *Pool) renewInputs(now time.Duration, level protocol.LeaseLevel, want
 	earliest := usedAt + Duration + broker.RetryInterval + broker.TimerResolution
 	for index := range pool.inputs[level] {
 		input := &pool.inputs[level][index]
+		if usedAt > input.requestedAt && input.renewAt <= input.requestedAt {
+			input.renewAt = getNextTick(usedAt)
+		}
 		if input.getRenewalTime(now, usedAt, wantsPause) <= now {
-			input.requestedAt, input.wantsPause = now, wantsPause
+			input.requestedAt, input.renewAt, input.wantsPause = now, now, wantsPause
 			envelope := pool.leader.tree.Peers.GetEnvelope(input.source)
 			envelope.Subscriptions = append(envelope.Subscriptions, protocol.Subscription{
 				Pool: pool.name, Level: level, RequestedAt: now, Quantity: pool.neededQuantity, WantsPause: wantsPause,
@@ -141,17 +152,23 @@ func (pool *Pool) renewInputs(now time.Duration, level protocol.LeaseLevel, want
 }
 
 func (input *input) getRenewalTime(now, usedAt time.Duration, wantsPause bool) time.Duration {
-	interval := broker.RetryInterval
 	switch {
 	case wantsPause != input.wantsPause:
 		return now
 	case usedAt <= input.requestedAt:
 		return deadline.Never
 	case wantsPause || input.expiresAt <= now || !input.floor.IsComplete:
-		interval = broker.UrgentRetryInterval
+		return broker.GetRetryTime(input.requestedAt, broker.UrgentRetryInterval)
+	case input.expiresAt-input.renewAt < minRemainingLease:
+		return min(input.renewAt, broker.GetRetryTime(input.requestedAt, broker.RetryInterval))
+	default:
+		return input.renewAt
 	}
-	return broker.GetRetryTime(input.requestedAt, interval)
 }
+
+// getNextTick returns the first time from at on when routine lease messages leave. Those of all pools
+// then share one packet per peer.
+func getNextTick(at time.Duration) time.Duration { return deadline.AlignUp(at, broker.RetryInterval) }
 
 // sumInputs adds up the unexpired leases of a level, and returns when the sum stops being valid.
 func (pool *Pool) sumInputs(now time.Duration, level protocol.LeaseLevel) (sum protocol.Floor, expiresAt time.Duration) {

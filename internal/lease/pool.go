@@ -23,6 +23,8 @@ const (
 	pushIntervalPerHolder = 3 * time.Millisecond
 	// minExtension is the gain in expiry that justifies a promise that was not asked for.
 	minExtension = 400 * time.Millisecond
+	// A renewal waits for the next tick only if the lease then still lasts minRemainingLease.
+	minRemainingLease = 300 * time.Millisecond
 	// memberAnswerTimeout is how long a broker waits for its shards before it reports a partial sum.
 	memberAnswerTimeout = 40 * time.Millisecond
 	// A bound below usefulBound is sent to every holder, since it may refuse the next buyer.
@@ -115,9 +117,6 @@ func (pool *Pool) GetBound(now time.Duration) Bound {
 func (bound Bound) ProvesSoldOut(quantity int64) bool {
 	return bound.HasOrigin && -bound.Count < quantity
 }
-
-// IsNearlyZero reports whether too few units are left to be worth fetching ahead of a request.
-func (bound Bound) IsNearlyZero() bool { return bound.ProvesSoldOut(usefulBound) }
 
 // RequestBound keeps the pool-level lease renewed on behalf of requests for quantity units.
 func (pool *Pool) RequestBound(now time.Duration, quantity int64) {
