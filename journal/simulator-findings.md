@@ -38,6 +38,20 @@ model-labelled.
 | Outage check: a shard with a Raft leader and two of three nodes up did not serve | Its demotion of a silent voter was pending, and the other remaining voter then died. Two voters tolerate no failure | A shard counts as serving only while it has a leadership |
 | No leader 2 s after healing | Heartbeats of the dead leader, delayed by up to 3 s, were still arriving | Healing delivers all delayed packets at once. Starting the 2 s after the last arrival would have been weaker |
 
+## Checks that were too loose
+
+| Check | Now | Shown to fail by |
+| --- | --- | --- |
+| `held` had no upper bound | A pool's held units are at most its allocated units plus those of unanswered handoffs. A bound per shard would be wrong, because a handoff's target lowers its own `allocated` | The seeded bug `held_counted_twice`, which passed 100 seeds before |
+| Any pool's deletion excused a `pool_not_found` | Only the call's own pool, deleted at the id's home or, for a raise, at the origin | `TestOnlyOwnPoolsDeletionExcusesPoolNotFound` |
+| The outage check skipped every shard without a leadership | A shard must have one if all its members run, or a majority of its voters have recovered | `TestOutageCheckReportsQuorumWithoutLeader` |
+
+None found a bug in the product in 6,500 seeds. The first form of the third failed seed 116 of 1,500, on
+the documented stall above: a pending demotion whose other remaining voter had died. A replica's status
+does not list pending changes, so the check recognizes that stall by its effect, an elected leader that
+cannot commit while a voter is down. A build that exposed the pending membership confirmed it for that seed,
+and for all four shards that were skipped in the 6,500. Listing it in the status would make the check exact.
+
 ## What made the simulator sensitive
 
 - **Healing everything hides liveness bugs.** 2,500 seeds passed the check on a fully healed cluster.
