@@ -50,6 +50,16 @@ func (pool *Pool) HandleDemand(now time.Duration, from topology.ShardID, demand 
 	pool.inbound = append(pool.inbound, updated)
 }
 
+// endPrefetchRecall forgets the prefetch that a broker has recalled, because it has since sent a refill.
+// Returning the refill would make the shard ask for the next one, for as long as the recall stands.
+func (pool *Pool) endPrefetchRecall(broker topology.ShardID) {
+	for index := range pool.inbound {
+		if demand := &pool.inbound[index]; demand.peer == broker && demand.Direction == protocol.DirectionDown {
+			demand.Prefetch = 0
+		}
+	}
+}
+
 func (pool *Pool) dropExpiredDemands(now time.Duration) {
 	pool.inbound = slices.DeleteFunc(pool.inbound, func(demand inboundDemand) bool { return demand.expiresAt <= now })
 }

@@ -15,9 +15,9 @@ const (
 	FrequentBuyerRate = 150
 	// minMarketRate is the rate at which a site is likely to bid for any common quantity in time.
 	minMarketRate = 60
-	// minSoldOutMarketRate replaces it once every request is refused, and so bids. A fifth of the releases
-	// of a rare quantity then find no buyer, but a publication would keep all buyers waiting.
-	minSoldOutMarketRate = 20
+	// For an exhausted pool, that rate falls by 1 per shard of the site, down to minLargeSiteMarketRate,
+	// because a publication costs packets at every shard. journal/sold-out-cost.md has the trade-off.
+	minLargeSiteMarketRate = 20
 	// A site that has enough buyers keeps an offer, unless another has busierSiteFactor times as many.
 	busierSiteFactor = 3
 	// bidPeriod keeps the shards bidding between offers, since telling them costs a message each.
@@ -86,7 +86,7 @@ func (market *Market) SendToBroker(notice protocol.MarketNotice) {
 func (market *Market) HandleOffer(now time.Duration, notice protocol.MarketNotice, sites []ResaleDemand, leases Leases) {
 	minRate := float64(minMarketRate)
 	if leases.GetMaxUnallocated(now) < exhaustionThreshold {
-		minRate = minSoldOutMarketRate
+		minRate = max(minLargeSiteMarketRate, minRate-float64(market.tree.getSiteShardCount()))
 	}
 	best := ResaleDemand{Shard: market.tree.Shard, ShortageRate: minRate}
 	if notice.Kind == protocol.MarketOffer {

@@ -23,6 +23,9 @@ func (pool *Pool) HandleTransfer(now time.Duration, from topology.ShardID, trans
 	if err != nil {
 		return 0, err
 	}
+	if credited > 0 {
+		pool.endPrefetchRecall(from)
+	}
 	if owed := link.GetRow().Owed; owed > 0 {
 		link.SetOwed(0)
 		pool.give(now, from, min(owed, pool.Account.GetFree()))

@@ -149,8 +149,6 @@ func (pool *Pool) getPromiseTime(now time.Duration, level protocol.LeaseLevel, h
 		return now
 	case isWorthSending(level, holder, floor):
 		return pushAt
-	case level == protocol.LeaseLevelPool && expiry-holder.sentExpiry >= minExtension:
-		return max(pushAt, getNextTick(holder.sentExpiry-Duration/2))
 	case expiry-holder.sentExpiry >= minExtension:
 		return max(pushAt, holder.sentExpiry-Duration/2)
 	default:

@@ -16,7 +16,8 @@ type input struct {
 	createdAt   time.Duration
 	requestedAt time.Duration
 	wantsPause  bool // as last sent
-	// renewAt is the first tick after the first use since requestedAt. It is at most requestedAt until that use.
+	// renewAt is the tick that follows the first use since requestedAt, and at most requestedAt until that
+	// use. All pools have the same ticks, so their renewals share one packet per peer.
 	renewAt time.Duration
 
 	term      uint64
@@ -133,7 +134,7 @@ func (pool *Pool) renewInputs(now time.Duration, level protocol.LeaseLevel, want
 	for index := range pool.inputs[level] {
 		input := &pool.inputs[level][index]
 		if usedAt > input.requestedAt && input.renewAt <= input.requestedAt {
-			input.renewAt = getNextTick(usedAt)
+			input.renewAt = deadline.AlignUp(usedAt, broker.RetryInterval)
 		}
 		if input.getRenewalTime(now, usedAt, wantsPause) <= now {
 			input.requestedAt, input.renewAt, input.wantsPause = now, now, wantsPause
@@ -165,10 +166,6 @@ func (input *input) getRenewalTime(now, usedAt time.Duration, wantsPause bool) t
 		return input.renewAt
 	}
 }
-
-// getNextTick returns the first time from at on when routine lease messages leave. Those of all pools
-// then share one packet per peer.
-func getNextTick(at time.Duration) time.Duration { return deadline.AlignUp(at, broker.RetryInterval) }
 
 // sumInputs adds up the unexpired leases of a level, and returns when the sum stops being valid.
 func (pool *Pool) sumInputs(now time.Duration, level protocol.LeaseLevel) (sum protocol.Floor, expiresAt time.Duration) {

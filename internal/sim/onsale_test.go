@@ -28,6 +28,8 @@ const (
 	// search at the site that the demand has left.
 	releaseWait      = 350 * time.Millisecond
 	movedReleaseWait = time.Second
+	// maxMessagesPerAttempt is exceeded if units circulate between a broker and its shards.
+	maxMessagesPerAttempt = 5
 )
 
 var onSales = []onSale{
@@ -62,10 +64,11 @@ func TestOnSaleWaits(t *testing.T) {
 			seatP99, refusalP99, releaseP99 := getWaitQuantile(withSeats, 0.99), getWaitQuantile(refusals, 0.99), getWaitQuantile(releases, 0.99)
 			after := scenario.GetStatistics()
 			countEvents := func(name string) uint64 { return after["event: "+name] - before["event: "+name] }
+			messagesPerAttempt := float64(countEvents("rebalance message")) / float64(len(attempts))
 			t.Logf("p99: withSeats=%v refusals=%v releases=%v; releases=%d handedOff=%d published=%d; messagesPerAttempt=%.2f",
 				seatP99.Round(100*time.Microsecond), refusalP99.Round(100*time.Microsecond), releaseP99.Round(time.Millisecond),
-				len(releases), countEvents("handed-off release"), countEvents("published release"),
-				float64(countEvents("rebalance message"))/float64(len(attempts)))
+				len(releases), countEvents("handed-off release"), countEvents("published release"), messagesPerAttempt)
+			scenario.require(messagesPerAttempt <= maxMessagesPerAttempt, "expected at most maxMessagesPerAttempt=%v", maxMessagesPerAttempt)
 			scenario.require(seatP99 <= sale.maxSeatWait && refusalP99 <= sale.maxRefusalWait && releaseP99 <= sale.maxReleaseWait,
 				"expected at most withSeats=%v refusals=%v releases=%v", sale.maxSeatWait, sale.maxRefusalWait, sale.maxReleaseWait)
 			scenario.finish()
