@@ -41,6 +41,7 @@ awk '/^ +[0-9]+  [a-z]/ { count = $1; $1 = ""; totals[$0] += count } END { for (
 print_count 'refusal from a lease, without a message' allocator/decision.go '		allocator.refuse(current)'
 print_count 'buyer kept waiting for a release' allocator/waiter.go 'reservableUnits -= units'
 print_count 'new leader inherits leases' lease/pool.go 'pool.inheritedUntil = leader.electedAt'
+print_count 'stalled publication withdrawn' lease/lowering.go 'pool.promisedCount += publication.units'
 print_count 'lease acknowledgement repeated' lease/holder.go 'pool.sendAck(promise.Level, input, input.ackedVersion)'
 print_count 'lease source changed to or from a stand-in' lease/holder.go 'pool.inputs[level][index] = added'
 print_count 'rights received through a stand-in' broker/transfer.go 'pool.announce(now, pool.Account.OpenLink(primary), false)'

@@ -139,7 +139,11 @@ func (allocator *Allocator) advanceLowerings(pool *pool) time.Duration {
 	isPostponed := pool.leases.ShouldPostponePublications(now)
 	for index, lowering := range pool.lowerings {
 		allocator.searchForMatch(pool, lowering, hasBuyers, index >= maxMatchedLowerings)
-		if lowering.stage == stageUnmatched && (!isPostponed || now-lowering.call.arrivedAt >= maxPublicationDelay) {
+		mayWait := now-lowering.call.arrivedAt < maxPublicationDelay
+		if lowering.stage == stagePublished && mayWait && pool.leases.WithdrawStalledPublication(now, lowering.publication) {
+			lowering.stage, lowering.publication = stageUnmatched, nil
+		}
+		if lowering.stage == stageUnmatched && (!isPostponed || !mayWait) {
 			allocator.resolveUnmatched(pool, lowering)
 		}
 		if lowering.stage == stageHandedOff {

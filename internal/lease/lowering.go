@@ -56,6 +56,18 @@ func (pool *Pool) FinishPublication(now time.Duration, publication *Publication)
 	return true
 }
 
+// WithdrawStalledPublication ends a publication that is probably waiting for a failed holder to lapse,
+// so that the other holders can refuse again. It adds no slack, and reports whether it did so.
+func (pool *Pool) WithdrawStalledPublication(now time.Duration, publication *Publication) bool {
+	if startedAt := publication.barrier.deadline - Duration; now-startedAt < publicationStallTime || !pool.ShouldPostponePublications(now) {
+		return false
+	}
+	pool.publishingUnits -= publication.units
+	pool.promisedCount += publication.units
+	pool.isDirty = true
+	return true
+}
+
 func (pool *Pool) getOwnFloor() protocol.Floor {
 	tree := pool.leader.tree
 	floor := protocol.Floor{IsComplete: true}

@@ -25,6 +25,8 @@ const (
 	minExtension = 400 * time.Millisecond
 	// A renewal waits for the next tick only if the lease then still lasts minRemainingLease.
 	minRemainingLease = 300 * time.Millisecond
+	// publicationStallTime covers an inter-site round trip and the pacing of a broker's promises.
+	publicationStallTime = 400 * time.Millisecond
 	// memberAnswerTimeout is how long a broker waits for its shards before it reports a partial sum.
 	memberAnswerTimeout = 40 * time.Millisecond
 	// A bound below usefulBound is sent to every holder, since it may refuse the next buyer.

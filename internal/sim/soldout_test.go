@@ -57,11 +57,16 @@ func TestPacketsDoNotGrowWithSoldOutShows(t *testing.T) {
 	}
 }
 
+// Publications that start before the failure is detected wait for the failed broker's leases to end.
 func TestFailoverWithManySoldOutShows(t *testing.T) {
 	t.Parallel()
-	result := runSoldOutSale(t, soldOutSale{shardsPerSite: 4, showCount: 30, soldOutCount: 30, rate: 600, duration: 3 * time.Second, crashesBroker: true})
-	if maxWait := getWaitQuantile(result.refusals, 1); maxWait >= time.Second {
-		t.Errorf("refusals have maxWait=%v, expected under 1s", maxWait)
+	result := runSoldOutSale(t, soldOutSale{
+		shardsPerSite: 4, showCount: 20, soldOutCount: 20, rate: 600, releaseFraction: 0.03, duration: 3 * time.Second, crashesBroker: true,
+	})
+	maxWait := getWaitQuantile(slices.Concat(result.refusals, result.resales), 1)
+	t.Logf("maxWait=%v", maxWait)
+	if maxWait >= time.Second {
+		t.Errorf("a buyer waited maxWait=%v, expected under 1s", maxWait)
 	}
 }
 
