@@ -182,7 +182,9 @@ func (directory *directory) sendProbe(route *route) time.Duration {
 	// In the local site, this only replaces an announcement that was lost.
 	isRemote := route.shard.GetSiteIndex() != engine.config.Node.GetSiteIndex()
 	if route.probeCount > 0 && (isRemote || isLeaderDue) {
-		directory.sendQuery(directory.selectInformant(route, interval), route.shard)
+		if informant := directory.selectInformant(route, interval); informant != route.node {
+			directory.sendQuery(informant, route.shard)
+		}
 	}
 	if route.probeCount++; route.probeCount < unreachableProbeCount {
 		return probeInterval

@@ -17,7 +17,7 @@ const (
 	// backoff would outlast the heal of a link by many seconds.
 	dialInterval   = 250 * time.Millisecond
 	connectTimeout = 3 * time.Second
-	// siteDialInterval spaces the attempts to all silent peers of a suspected site. One success shows
+	// siteDialInterval spaces the attempts to all peers of a suspected site. One success shows
 	// that the link has healed.
 	siteDialInterval = dialInterval / 4
 	// handshakeAllowance is added to the round trips that a handshake needs. It is also the gap
@@ -93,7 +93,7 @@ func (peer *peer) connectSocket() connectResult {
 		if !isNeeded {
 			return connectResult{err: errConnectionNotNeeded}
 		}
-		if !peer.isSilent.Load() || peer.site.acquireDialPermit() {
+		if peer.site.acquireDialPermit() {
 			peer.transport.goroutines.Go(func() { peer.attemptConnect(ctx, results) })
 		}
 		select {
@@ -127,7 +127,7 @@ func (peer *peer) attemptConnect(ctx context.Context, results chan<- connectResu
 	}
 	if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
 		// The peer's kernel answered, so the link works even if the process is paused or dead.
-		peer.site.silentPeerCount.Store(0)
+		peer.site.confirmLink()
 	}
 	select {
 	case results <- connectResult{conn: conn, elapsed: time.Since(startTime), err: err}:

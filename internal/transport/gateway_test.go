@@ -43,8 +43,8 @@ func TestHealNeedsFewConnections(t *testing.T) {
 	network := newLargeNetwork(t, 2).startAllNodes()
 	requireAllAnswers := func(stage string) {
 		answeredCount := network.requestFromSite(localNode, healLimit)
-		// The other site dials this node too, and a cut adds the extra gateways that were being dialled.
-		const limit = 2*gatewaysPerSite - 1 + int(demandLifetime/extraGatewayInterval) + 1
+		// The other site dials this node too, and a cut adds the few peers that were being dialled.
+		const limit = 2*gatewaysPerSite - 1 + int(demandLifetime/extraGatewayInterval) + 1 + bypassBurst
 		if connectionCount := network.countConnections(localNode, 1); answeredCount != largeSiteSize || connectionCount > limit {
 			t.Errorf("%s: answeredCount=%d and connectionCount=%d, expected %d and at most %d", stage, answeredCount, connectionCount, largeSiteSize, limit)
 		}
@@ -63,19 +63,32 @@ func TestSilentGatewayIsBypassed(t *testing.T) {
 	destination := remoteNode + largeSiteSize/2
 	network.requireResponse(localNode, destination, testTimeout)
 
-	// Holding the mutex stops the gateway's reader and its acknowledgements, as a pause does.
+	// After this frame, the next request would carry an acknowledgement and need none.
+	network.nodes[remoteNode].Send(localNode, []byte("from the gateway"))
+	time.Sleep(testRoundTrip)
+
+	// Like a pause, this stops the gateway's handshakes, its reader and its acknowledgements.
+	network.requireNoError(network.listeners[remoteNode].Close())
 	blocked := network.nodes[remoteNode].getPeer(localNode)
 	blocked.mutex.Lock()
 	defer blocked.mutex.Unlock()
 	t.Log("first response through the second gateway:", network.requireResponse(localNode, destination, time.Second))
 }
 
+func TestGatewayThatDoesNotDeliverIsBypassed(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	destination := remoteNode + largeSiteSize/2
+	network.requireResponse(localNode, destination, testTimeout)
+	network.nodes[remoteNode].getPeer(destination).closePermanently()
+	t.Log("first response on a direct connection:", network.requireResponse(localNode, destination, healLimit))
+}
+
 func TestSiteIsReachedWithoutItsGateways(t *testing.T) {
 	network := newLargeNetwork(t, 2).startAllNodes()
-	for index := range topology.NodeID(gatewaysPerSite) {
+	for index := range topology.NodeID(largeSiteSize / 2) {
 		network.nodes[remoteNode+index].Close()
 	}
-	t.Log("first response through an extra gateway:", network.requireResponse(localNode, remoteNode+largeSiteSize/2, testTimeout))
+	t.Log("first response:", network.requireResponse(localNode, remoteNode+largeSiteSize/2, healLimit))
 }
 
 func TestFailedLinkIsRelayedToEveryNode(t *testing.T) {

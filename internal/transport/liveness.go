@@ -50,12 +50,14 @@ func (peer *peer) stampHeader(now time.Duration, header *frameHeader) {
 	if now < peer.freshEchoDeadline {
 		header.flags |= flagFreshEcho
 	}
-	if peer.owesAck {
+	// Nothing above the transport would notice that a gateway, and not the destination, has stopped.
+	needsForwarding := header.source != header.destination && header.destination != peer.id
+	if peer.owesAck && !needsForwarding {
 		header.flags |= flagAck
-		peer.owesAck, peer.isAckDue = false, false
 	} else {
 		peer.isAwaitingAck = true
 	}
+	peer.owesAck, peer.isAckDue = false, false
 }
 
 // beginDelivery records the arrival of a frame. The caller decrements deliveryCount afterwards.
@@ -165,7 +167,7 @@ func (peer *peer) getStatus(now time.Duration) (status protocol.LinkStatus, isKn
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	isDirect := peer.hasWorkingConnection()
-	isRelayed := !isDirect && peer.site.relay.getNeighbour(now) != nil
+	isRelayed := !isDirect && (now < peer.forwardedUntil || int64(now) < peer.site.relayedUntil.Load())
 	status = protocol.LinkStatus{Peer: peer.id, Reachable: isDirect || isRelayed, Relayed: isRelayed, RoundTrip: peer.roundTrip}
 	return status, isDirect || (peer.isSilent.Load() && now < peer.demandDeadline)
 }

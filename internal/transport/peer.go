@@ -57,6 +57,7 @@ type peer struct {
 	// Dialling continues until demandDeadline.
 	demandDeadline time.Duration
 	liveness
+	forwarding
 }
 
 // sendFrame sends on the direct path, and dials it if necessary.

@@ -2,8 +2,6 @@ package transport
 
 import (
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,14 +14,20 @@ import (
 //
 // If a site's link is in doubt, a second copy goes through a relay: a gateway in a third site. A wrong
 // suspicion thus costs duplicates and never a loss, and the switch back after a heal needs no protocol.
-// journal/link-failures.md has the measurements.
+// journal/gateways.md has the measurements.
 const (
 	// gatewaysPerSite leaves a connection ready when the first gateway fails.
 	gatewaysPerSite = 2
 	// extraGatewayInterval spaces the dials to random nodes of a site that has no working gateway.
 	extraGatewayInterval = time.Second
+	// A destination that gives no answer through a gateway for pathLifetime is dialled itself, in case
+	// the gateway is at fault. The rate is limited, because an overloaded site looks the same.
+	bypassRate  = rate.Limit(2)
+	bypassBurst = 4
 	// pathLifetime is how long a forwarded frame confirms the path that it took.
 	pathLifetime = 600 * time.Millisecond
+	// failureHoldTime keeps the relay in use while a link flaps.
+	failureHoldTime = time.Second
 	// Without a confirmed relay, a frame goes through up to maxSearchWidth sites at once. The rate is
 	// limited, because a site that is cut off is probed for as long as the cut lasts.
 	maxSearchWidth = 3
@@ -33,66 +37,14 @@ const (
 	suspicionThreshold = 2
 )
 
-// siteLink is what the peers of one site reveal about the link to it.
-type siteLink struct {
-	index     int
-	roundTrip atomic.Int64
-	// silentPeerCount counts the peers that have become silent since the site's last sign of life.
-	silentPeerCount atomic.Int32
-	// relayRequestedUntil is in the future while the site reports that the link has failed.
-	relayRequestedUntil atomic.Int64
-	searchCount         atomic.Uint32
-
-	dialLimiter, extraGatewayLimiter, searchLimiter *rate.Limiter
-	relay                                           learnedHop
-}
-
-func newSiteLink(index int) *siteLink {
-	return &siteLink{
-		index:               index,
-		dialLimiter:         rate.NewLimiter(rate.Every(siteDialInterval), 1),
-		extraGatewayLimiter: rate.NewLimiter(rate.Every(extraGatewayInterval), 1),
-		searchLimiter:       rate.NewLimiter(searchRate, searchBurst),
-	}
-}
-
-// confirmLink records evidence that both directions work.
-func (site *siteLink) confirmLink() {
-	site.silentPeerCount.Store(0)
-	site.relayRequestedUntil.Store(0)
-}
-
-// learnedHop is the neighbour through which frames have recently arrived, and so can return.
-type learnedHop struct {
-	mutex     sync.Mutex
-	neighbour *peer
-	expiresAt time.Duration
-}
-
-func (hop *learnedHop) recordArrival(now time.Duration, neighbour *peer) {
-	hop.mutex.Lock()
-	defer hop.mutex.Unlock()
-	// Slower copies of a search must not displace the neighbour that was first.
-	if neighbour == hop.neighbour || now >= hop.expiresAt-pathLifetime/2 || hop.neighbour.isSilent.Load() {
-		hop.neighbour, hop.expiresAt = neighbour, now+pathLifetime
-	}
-}
-
-// getNeighbour returns nil if there is none.
-func (hop *learnedHop) getNeighbour(now time.Duration) *peer {
-	hop.mutex.Lock()
-	defer hop.mutex.Unlock()
-	if now >= hop.expiresAt || hop.neighbour.isSilent.Load() {
-		return nil
-	}
-	return hop.neighbour
-}
-
 // receiveFrame delivers or forwards a payload that arrived from the neighbour sender.
 func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header frameHeader, payload []byte) {
 	source := transport.getPeer(header.source)
 	if source == nil {
 		return
+	}
+	if sender != source {
+		source.recordForwardedArrival(now)
 	}
 	switch sender.site {
 	case source.site:
@@ -100,6 +52,7 @@ func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header
 		source.returnHop.recordArrival(now, sender)
 	default:
 		source.site.relay.recordArrival(now, sender)
+		source.site.relayedUntil.Store(int64(now + demandLifetime))
 		if header.flags&flagLinkFailed != 0 {
 			source.site.relayRequestedUntil.Store(int64(now + pathLifetime))
 		}
@@ -121,33 +74,40 @@ func (transport *Transport) routeFrame(now time.Duration, destination *peer, hea
 	if !transport.hasDialledGateways.Swap(true) {
 		transport.dialAllGateways(now)
 	}
-	// An answer that retraces its request depends on no further node, and carries the acknowledgements.
-	if header.source == transport.node {
-		if neighbour := destination.returnHop.getNeighbour(now); neighbour != nil {
-			neighbour.sendFrame(now, header, payload)
-			return
-		}
-	}
-	nextHop := destination
-	if gateway := transport.selectGateway(now, destination.site); gateway != nil && !destination.isUsable() {
-		nextHop = gateway
-	}
+	nextHop := transport.selectNextHop(now, destination, header.source)
 	nextHop.sendFrame(now, header, payload)
-	if header.source.GetSiteIndex() == transport.ownSite.index {
-		transport.sendThroughRelays(now, nextHop, header, payload)
-	} else {
+	if header.source.GetSiteIndex() != transport.ownSite.index {
 		transport.messagesRelayed.Add(1)
+		return
 	}
-}
-
-// sendThroughRelays sends copies of a frame through other sites if the link to nextHop is in doubt.
-func (transport *Transport) sendThroughRelays(now time.Duration, nextHop *peer, header frameHeader, payload []byte) {
-	site := nextHop.site
+	site := destination.site
 	if nextHop.isSilent.Load() || site.silentPeerCount.Load() > 0 {
+		site.failedUntil.Store(int64(now + failureHoldTime))
+	}
+	if int64(now) < site.failedUntil.Load() {
 		header.flags = flagLinkFailed
 	} else if int64(now) >= site.relayRequestedUntil.Load() {
 		return
 	}
+	transport.sendThroughRelays(now, site, header, payload)
+}
+
+// selectNextHop returns the neighbour that gets a frame for another site.
+func (transport *Transport) selectNextHop(now time.Duration, destination *peer, source topology.NodeID) *peer {
+	// An answer that retraces its request depends on no further node, and carries the acknowledgements.
+	if neighbour := destination.returnHop.getNeighbour(now); neighbour != nil && source == transport.node {
+		return neighbour
+	}
+	gateway := transport.selectGateway(now, destination.site)
+	if gateway == nil || destination.isUsable() {
+		return destination
+	}
+	destination.recordForwardedSend(now)
+	return gateway
+}
+
+// sendThroughRelays sends copies of a frame for site through other sites.
+func (transport *Transport) sendThroughRelays(now time.Duration, site *siteLink, header frameHeader, payload []byte) {
 	if relay := site.relay.getNeighbour(now); relay != nil {
 		relay.sendFrame(now, header, payload)
 		return
