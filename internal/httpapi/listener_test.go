@@ -1,25 +1,60 @@
 package httpapi
 
 import (
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/rawio"
 )
 
-// backloggedListener always has a connection waiting.
-type backloggedListener struct{ net.Listener }
+// queuedListener accepts the connections of a channel, until that is closed.
+type queuedListener struct {
+	net.Listener
+	backlog chan net.Conn
+}
 
-func (backloggedListener) Accept() (net.Conn, error) { return &net.TCPConn{}, nil }
+func (listener queuedListener) Accept() (net.Conn, error) {
+	if conn, isOpen := <-listener.backlog; isOpen {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+type numberedConn struct {
+	net.Conn
+	number   int
+	isClosed atomic.Bool
+}
+
+func (conn *numberedConn) Close() error {
+	conn.isClosed.Store(true)
+	return nil
+}
+
+// addConnections must run in a synctest bubble.
+func (listener queuedListener) addConnections(count int) (added []*numberedConn) {
+	for number := range count {
+		added = append(added, &numberedConn{number: number})
+		listener.backlog <- added[number]
+	}
+	synctest.Wait()
+	return added
+}
 
 func TestConnectionsBeyondTheBurstArePaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var requestCount atomic.Int64
-		listener := newPacedListener(backloggedListener{}, &requestCount)
+		source := queuedListener{backlog: make(chan net.Conn)}
+		defer close(source.backlog)
+		listener := newPacedListener(source, &requestCount)
 		measureAccepts := func(count int) time.Duration {
 			start := time.Now()
 			for range count {
+				source.addConnections(1)
 				if _, err := listener.Accept(); err != nil {
 					t.Fatal(err)
 				}
@@ -37,4 +72,52 @@ func TestConnectionsBeyondTheBurstArePaced(t *testing.T) {
 			t.Errorf("one second's connections took elapsed=%v on a busy node", elapsed)
 		}
 	})
+}
+
+func TestNewestConnectionGoesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := queuedListener{backlog: make(chan net.Conn)}
+		listener := newPacedListener(source, &atomic.Int64{})
+		added := source.addConnections(maxWaitingConnections + 1)
+		if conn, err := listener.Accept(); conn != added[maxWaitingConnections] {
+			t.Errorf("conn=%+v err=%v, expected the newest connection", conn, err)
+		}
+		if !added[0].isClosed.Load() || added[1].isClosed.Load() {
+			t.Error("expected only the oldest connection to be closed")
+		}
+		close(source.backlog)
+		synctest.Wait()
+		if _, err := listener.Accept(); !errors.Is(err, net.ErrClosed) || !added[1].isClosed.Load() {
+			t.Errorf("err=%v, expected the waiting connections to end with the listener", err)
+		}
+	})
+}
+
+func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	sendHello := func() net.Conn {
+		conn, err := net.Dial("tcp", socket.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = conn.Write([]byte("hello"))
+		return conn
+	}
+	_ = sendHello().Close()
+	waiting := sendHello()
+	defer waiting.Close()
+	_ = sendHello().Close()
+
+	conn, err := newPacedListener(rawio.Listener{Listener: socket}, &atomic.Int64{}).Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if conn.RemoteAddr().String() != waiting.LocalAddr().String() {
+		t.Errorf("accepted address=%s, expected the waiting client at %s", conn.RemoteAddr(), waiting.LocalAddr())
+	}
 }

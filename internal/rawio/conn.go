@@ -11,6 +11,8 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Conn is a TCP connection for one reader and one writer at a time. Deadlines work as usual.
@@ -63,6 +65,15 @@ func (conn *Conn) Write(data []byte) (int, error) {
 func (conn *Conn) WriteWithoutWaiting(data []byte) (int, error) {
 	conn.writer.mayWait = false
 	return conn.writer.run("write", conn.raw.Write, data)
+}
+
+// HasPeerClosed reports whether the other end has closed or reset the connection, even if data is unread.
+func (conn *Conn) HasPeerClosed() (hasClosed bool) {
+	_ = conn.raw.Control(func(descriptor uintptr) { // Fails only if this end is closed.
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: peerClosedEvent}}, 0)
+		hasClosed = readyCount > 0
+	})
+	return hasClosed
 }
 
 func (transfer *transfer) run(operation string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {

@@ -3,7 +3,11 @@ package rawio
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
+
+const peerClosedEvent = unix.POLLRDHUP
 
 func readRaw(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	return callRaw(syscall.SYS_READ, descriptor, buffer)

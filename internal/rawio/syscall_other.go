@@ -2,7 +2,13 @@
 
 package rawio
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const peerClosedEvent = unix.POLLHUP
 
 // Other systems have no stable system call numbers, so they use ordinary calls.
 
