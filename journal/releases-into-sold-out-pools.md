@@ -70,7 +70,8 @@ site with at least 150 buyers a second per shard needs no bids: the release goes
 
 ## Publications must not starve refusals
 
-Where no site has 60 buyers a second, releases are still published, and the bound may never reach 0.
+Where no site has enough buyers (20 to 60 a second, see `journal/sold-out-cost.md`), releases are still
+published, and the bound may never reach 0.
 
 - *Holders postpone accepting a lowering.* Two sites postpone at different times, and neither sees an
   exact bound.

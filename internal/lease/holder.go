@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/broker"
@@ -37,10 +38,8 @@ type pendingAck struct {
 }
 
 func (pool *Pool) findInput(level protocol.LeaseLevel, source topology.ShardID) *input {
-	for index := range pool.inputs[level] {
-		if input := &pool.inputs[level][index]; input.source == source {
-			return input
-		}
+	if index := slices.IndexFunc(pool.inputs[level], func(input input) bool { return input.source == source }); index >= 0 {
+		return &pool.inputs[level][index]
 	}
 	return nil
 }
