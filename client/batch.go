@@ -202,9 +202,8 @@ func (queue *batchQueue) sendBatch(slotTimeout time.Duration) {
 		doublingCount = max(doublingCount, min(item.attemptCount, maxSilenceDoublings))
 	}
 	client := queue.client
-	var target batchTarget
-	target.url, target.isCandidate = client.router.selectShardNode(queue.shard)
-	err := client.exchangeBatch(target, body, queue.silenceTimeout<<doublingCount, items, handleResponse)
+	target, silenceTimeout := queue.selectTarget()
+	err := client.exchangeBatch(target, body, silenceTimeout<<doublingCount, items, handleResponse)
 	client.recordResult(target.url, err)
 	for _, item := range items {
 		if item != nil {
@@ -212,6 +211,14 @@ func (queue *batchQueue) sendBatch(slotTimeout time.Duration) {
 			item.done <- struct{}{}
 		}
 	}
+}
+
+func (queue *batchQueue) selectTarget() (target batchTarget, silenceTimeout time.Duration) {
+	if url, found := queue.client.router.selectForwarder(queue.shard); found {
+		return batchTarget{url: url}, localSilenceTimeout
+	}
+	target.url, target.isCandidate = queue.client.router.selectShardNode(queue.shard)
+	return target, queue.silenceTimeout
 }
 
 var lineReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}

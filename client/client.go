@@ -1,9 +1,11 @@
 // Package client is the Go client for escrowd.
 //
-// A Client sends each request straight to the node that decides its id, and batches concurrent
-// calls without delaying a lone one. It repeats a request with the same id until the request is
-// decided or the context ends, so every call should have a deadline. After a context error or
-// ErrRightsUnreachable the outcome is unknown: repeat the call with the same id, or call Cancel.
+// A Client sends each request of its own site straight to the node that decides its id, and batches
+// concurrent calls without delaying a lone one.
+//
+// It repeats a request with the same id until the request is decided or the context ends, so every
+// call should have a deadline. After a context error or ErrRightsUnreachable the outcome is unknown:
+// repeat the call with the same id, or call Cancel.
 package client
 
 import (
@@ -110,7 +112,7 @@ func (client *Client) setLayout(cluster Cluster, site string) error {
 	if _, found := client.layout.FindSite(client.site); !found {
 		return fmt.Errorf("escrowd: site=%q is not in the cluster", client.site)
 	}
-	client.router.update(cluster)
+	client.router.update(cluster, client.site)
 	return nil
 }
 

@@ -20,12 +20,13 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-func TestConcurrentCallsReachTheirHomeAndGetTheirOwnAnswers(t *testing.T) {
+func TestConcurrentCallsReachTheirNodeAndGetTheirOwnAnswers(t *testing.T) {
 	layout := apitest.NewCluster(3, "fra", "nyc")
 	fixture := startFixture(t, noNode, func(node topology.NodeID, request protocol.Request) protocol.Response {
-		// Replayed marks a call that missed its home, as one may after a spurious timeout.
+		// Replayed marks a call that missed its node, as one may after a spurious timeout. An id
+		// homed in nyc goes to the node of fra that has its index.
 		home, _ := layout.GetHomeShard(request.ID)
-		return protocol.Response{Code: protocol.CodeOK, Released: request.Quantity, Replayed: home.GetPreferredNode() != node}
+		return protocol.Response{Code: protocol.CodeOK, Released: request.Quantity, Replayed: node != topology.MakeNodeID(0, home.GetIndex())}
 	})
 	const callerCount, callCount = 64, 30
 	var callers sync.WaitGroup
@@ -45,8 +46,8 @@ func TestConcurrentCallsReachTheirHomeAndGetTheirOwnAnswers(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	if count := forwardedCount.Load(); count > callerCount*callCount/2 {
-		t.Errorf("forwarded_count=%d calls missed their home", count)
+	if count := forwardedCount.Load(); count > callerCount*callCount/4 {
+		t.Errorf("forwarded_count=%d calls missed their node", count)
 	}
 }
 

@@ -28,6 +28,8 @@ type router struct {
 	mutex sync.Mutex
 	// candidates lists each shard's nodes by preference.
 	candidates map[topology.ShardID][]string
+	// forwarders lists, for each shard of another site, the nodes of the client's site that get its batches.
+	forwarders map[topology.ShardID][]string
 	// suspects is the set of nodes that failed a request and have not passed a probe since.
 	suspects map[string]bool
 	// rotation spreads attempts over candidates that are all suspected.
@@ -46,7 +48,7 @@ func (router *router) hasEndpointScheme(url string) bool {
 	return strings.HasPrefix(url, scheme)
 }
 
-func (router *router) update(cluster Cluster) {
+func (router *router) update(cluster Cluster, ownSite string) {
 	urlsByName, urlsBySite := map[string]string{}, map[string][]string{}
 	for _, node := range cluster.Nodes {
 		if router.hasEndpointScheme(node.URL) {
@@ -54,26 +56,51 @@ func (router *router) update(cluster Cluster) {
 			urlsBySite[node.Site] = append(urlsBySite[node.Site], node.URL)
 		}
 	}
-	candidates := map[topology.ShardID][]string{}
+	candidates, forwarders := map[topology.ShardID][]string{}, map[topology.ShardID][]string{}
 	for _, shard := range cluster.Shards {
 		var urls []string
 		if leaderURL, found := urlsByName[shard.Leader]; found {
 			urls = append(urls, leaderURL)
 		}
-		// A shard's replicas start on the nodes that follow its index.
-		siteURLs := urlsBySite[shard.Site]
-		for offset := range min(siteCandidateCount, len(siteURLs)) {
-			urls = append(urls, siteURLs[(shard.Index+offset)%len(siteURLs)])
-		}
 		siteIndex := slices.IndexFunc(cluster.Sites, func(site Site) bool { return site.Name == shard.Site })
-		candidates[topology.MakeShardID(siteIndex, shard.Index)] = urls
+		id := topology.MakeShardID(siteIndex, shard.Index)
+		candidates[id] = append(urls, listRingNodes(urlsBySite[shard.Site], shard.Index)...)
+		if shard.Site != ownSite {
+			forwarders[id] = listRingNodes(urlsBySite[ownSite], shard.Index)
+		}
 	}
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
-	router.candidates = candidates
+	router.candidates, router.forwarders = candidates, forwarders
 	maps.DeleteFunc(router.suspects, func(url string, _ bool) bool {
 		return !slices.Contains(router.endpoints, url) && !slices.ContainsFunc(cluster.Nodes, func(node Node) bool { return node.URL == url })
 	})
+}
+
+// listRingNodes returns the nodes of a site from index on. A shard's replicas start on those, and
+// they have connections to the nodes at that index in the other sites.
+func listRingNodes(siteURLs []string, index int) (urls []string) {
+	for offset := range min(siteCandidateCount, len(siteURLs)) {
+		urls = append(urls, siteURLs[(index+offset)%len(siteURLs)])
+	}
+	return urls
+}
+
+// selectForwarder returns a node of the client's site for a shard of another site. Such a node has a
+// connection ready and follows a failover within its site's silence timeout. The client would need
+// three inter-site round trips to connect, to each of hundreds of nodes.
+func (router *router) selectForwarder(shard topology.ShardID) (url string, found bool) {
+	router.mutex.Lock()
+	defer router.mutex.Unlock()
+	return router.findUnsuspected(router.forwarders[shard])
+}
+
+// findUnsuspected requires the mutex.
+func (router *router) findUnsuspected(urls []string) (url string, found bool) {
+	if index := slices.IndexFunc(urls, func(url string) bool { return !router.suspects[url] }); index >= 0 {
+		return urls[index], true
+	}
+	return "", false
 }
 
 // selectShardNode also reports whether the node is one of the shard's own candidates. If not, it is the
@@ -82,8 +109,8 @@ func (router *router) selectShardNode(shard topology.ShardID) (url string, isCan
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
 	candidates := router.candidates[shard]
-	if index := slices.IndexFunc(candidates, func(url string) bool { return !router.suspects[url] }); index >= 0 {
-		return candidates[index], true
+	if url, found := router.findUnsuspected(candidates); found {
+		return url, true
 	}
 	router.endpointIndex = (router.endpointIndex + 1) % len(router.endpoints)
 	url = router.selectCandidate(slices.Concat(router.endpoints[router.endpointIndex:], router.endpoints[:router.endpointIndex], candidates))
@@ -98,10 +125,8 @@ func (router *router) selectAnyNode(fallbackShard topology.ShardID) string {
 }
 
 func (router *router) selectCandidate(candidates []string) string {
-	for _, candidate := range candidates {
-		if !router.suspects[candidate] {
-			return candidate
-		}
+	if url, found := router.findUnsuspected(candidates); found {
+		return url
 	}
 	router.rotation++
 	return candidates[router.rotation%len(candidates)]
@@ -149,7 +174,7 @@ func (client *Client) maintainRoutes() {
 		if time.Since(layoutReadAt) >= layoutInterval {
 			layoutReadAt = time.Now()
 			if cluster, err := client.GetCluster(ctx); err == nil {
-				client.router.update(cluster)
+				client.router.update(cluster, client.site)
 			}
 		}
 		probes.Wait()

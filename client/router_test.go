@@ -6,6 +6,21 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
+func TestBatchGoesToTheHomeSiteOnlyWithoutForwarders(t *testing.T) {
+	queue := newBatchQueue(&Client{router: newRouter([]string{"http://fra-0"})}, topology.MakeShardID(1, 1), false)
+	cluster := Cluster{Sites: []Site{{Name: "fra"}, {Name: "nyc"}}, Shards: []Shard{{Site: "nyc", Index: 1}}}
+	for _, name := range []string{"fra-0", "fra-1", "nyc-0", "nyc-1"} {
+		cluster.Nodes = append(cluster.Nodes, Node{Name: name, Site: name[:3], URL: "http://" + name})
+	}
+	queue.client.router.update(cluster, "fra")
+	for _, expected := range []batchTarget{{"http://fra-1", false}, {"http://fra-0", false}, {"http://nyc-1", true}} {
+		if target, _ := queue.selectTarget(); target != expected {
+			t.Fatalf("target=%+v, expected %+v", target, expected)
+		}
+		queue.client.router.addSuspect(expected.url)
+	}
+}
+
 func TestCallsForCutOffSiteSpreadOverEndpoints(t *testing.T) {
 	router, shard := newRouter([]string{"http://fra-0", "http://fra-1", "http://fra-2"}), topology.MakeShardID(1, 0)
 	router.candidates = map[topology.ShardID][]string{shard: {"http://nyc-0"}}

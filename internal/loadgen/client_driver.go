@@ -61,7 +61,7 @@ func (driver *clientDriver) send(ctx context.Context, try try, call *history.Cal
 	if driver.callCount.Add(1) > maxClientCalls {
 		return reasonNotSent
 	}
-	// A client sends to the id's home wherever it runs, so a duplicate needs no client of its own.
+	// A client would send a duplicate to the id's home too, so the original's client sends it.
 	connected, id := driver.clients[try.attempt.Site], driver.target.formatID(try.attempt)
 	var grant client.Grant
 	var release client.Release
