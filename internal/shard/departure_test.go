@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/escrowd/escrowd/internal/topology"
@@ -55,14 +56,59 @@ func TestDrainedVotersDoNotPassLeadershipAround(t *testing.T) {
 
 func TestLeaderElectedAfterItsDemotionStepsDown(t *testing.T) {
 	s := startTestSite(t, 3, 0)
+	commitDemotionOnLeaderOnly(s)
+	s.waitUntil(time.Second, "node 1 wins an election", func() bool { return s.nodes[1].host.findReplica(0).supervisor != nil })
+	s.nodes[0].restartWith(s.nodes[0].fs)
+	s.isDropped = nil
+	s.waitForCommit(2*time.Second, 0)
+	s.requireSteadyState(5 * time.Second)
+}
+
+// commitDemotionOnLeaderOnly commits the demotion of node 1 on node 0, whose messages are lost from then on.
+func commitDemotionOnLeaderOnly(s *testSite) membership {
 	first := s.nodes[0].host.findReplica(0)
-	// Node 1 receives its own demotion, but only node 0 learns that it has committed.
 	s.isDropped = func(from, _ topology.NodeID, _ *envelope) bool {
 		return from == 0 && first.state.membership.Version > 0
 	}
 	s.nodes[0].runOnLoop(s.nodes[0].host, func() { first.supervisor.proposeChange(raftpb.ConfChangeAddLearnerNode, makeMemberID(0, 1)) })
+	s.waitUntil(time.Second, "node 0 applies the demotion", func() bool { return first.state.membership.Version > 0 })
+	return first.state.membership
+}
+
+func TestCandidateThatLearnsOfItsDemotionIsNotElected(t *testing.T) {
+	for _, role := range []raft.StateType{raft.StatePreCandidate, raft.StateCandidate} {
+		t.Run(role.String(), func(t *testing.T) {
+			s := startTestSite(t, 3, 0)
+			committed := commitDemotionOnLeaderOnly(s)
+			demoted := s.nodes[1].host.findReplica(0)
+			for deadline := s.now + time.Second; demoted.role != role; s.runFor(10 * time.Microsecond) {
+				if s.now > deadline {
+					t.Fatalf("node 1 did not reach role=%v\n%s", role, s.describe())
+				}
+			}
+			s.nodes[1].deliverEnvelope(&envelope{
+				From: makeMemberID(0, 0), To: demoted.id, PollAnswer: &pollAnswer{Nonce: demoted.recovery.nonce, Newest: committed},
+			})
+			s.runFor(tickInterval / 2)
+			if demoted.role != raft.StateFollower {
+				t.Errorf("node 1 has role=%v after it learned of its demotion", demoted.role)
+			}
+			s.nodes[0].restartWith(s.nodes[0].fs)
+			s.isDropped = nil
+			s.waitForCommit(2*time.Second, 0)
+			s.requireSteadyState(5 * time.Second)
+		})
+	}
+}
+
+// Node 0 ignores the demoted leader, but the membership version in its envelopes is the older, applied one.
+func TestDemotedLeaderStepsDownIfNoVoterHasAppliedTheDemotion(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	oldDisk := s.nodes[0].fs.Clone()
+	committed := commitDemotionOnLeaderOnly(s)
 	s.waitUntil(time.Second, "node 1 wins an election", func() bool { return s.nodes[1].host.findReplica(0).supervisor != nil })
-	s.nodes[0].restartWith(s.nodes[0].fs)
+	s.nodes[0].restartWith(oldDisk)
+	s.nodes[0].host.findReplica(0).learnMembership(committed) // As from a learner's poll answer.
 	s.isDropped = nil
 	s.waitForCommit(2*time.Second, 0)
 	s.requireSteadyState(5 * time.Second)

@@ -21,10 +21,6 @@ func (r *replica) receiveEnvelope(received *envelope) {
 		}
 	case received.PollRequest != nil:
 		r.answerPoll(received.From, received.PollRequest)
-		if r.supervisor != nil && received.MembershipVersion > r.newest.Version {
-			// That membership may have demoted this leader, whose messages the sender then ignores.
-			r.sendEnvelope(&envelope{To: received.From, PollRequest: &pollRequest{Nonce: r.recovery.nonce}})
-		}
 	case received.To != r.id || r.phase == phaseRemoved:
 	case received.PollAnswer != nil:
 		r.receivePollAnswer(received.From, received.PollAnswer)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -71,8 +73,8 @@ func (r *replica) receivePollAnswer(from memberID, answer *pollAnswer) {
 		r.replaceWithEmpty(r.id)
 		return
 	}
-	if r.supervisor != nil && !r.newest.hasVoter(r.id) {
-		r.restartRaft() // Steps down: it was elected after its demotion had committed, and can commit nothing.
+	if r.role != raft.StateFollower && !r.newest.hasVoter(r.id) {
+		r.restartRaft() // Ends its campaign or its term as leader, in which it could commit nothing.
 	}
 	if r.phase == phaseActive {
 		return
