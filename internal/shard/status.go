@@ -27,6 +27,8 @@ type ReplicaStatus struct {
 	HasLeader bool
 	Voters    []topology.NodeID
 	Learners  []topology.NodeID
+	// PendingVoters are the voters after the log's last membership change, or nil if that is known to have committed.
+	PendingVoters []topology.NodeID
 	// Problem says why the replica cannot take the place of another voter, or is "".
 	Problem                              string
 	LastIndex, CommitIndex, AppliedIndex uint64
@@ -77,6 +79,9 @@ func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 			LastIndex:    r.log.getLast().Index,
 			CommitIndex:  r.hardState.Commit,
 			AppliedIndex: r.state.applied.Index,
+		}
+		if pending := r.listPendingMemberships(); len(pending) > 0 && pending[len(pending)-1].Version > r.newest.Version {
+			status.PendingVoters = listNodes(pending[len(pending)-1].Voters)
 		}
 		status.Leader, _, status.HasLeader = h.GetLeader(r.shard)
 		statuses = append(statuses, status)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/shard"
 )
 
 // A retry may lose its outcome only to the deletion of its own pool.
@@ -39,5 +40,22 @@ func TestOutageCheckReportsQuorumWithoutLeader(t *testing.T) {
 	scenario.checkProgressDuringOutage()
 	if err := scenario.GetError(); err == nil || !strings.Contains(err.Error(), "has a leader or no quorum") {
 		t.Errorf("err=%v, expected a violation for a shard without a leader", err)
+	}
+}
+
+// Only a pending demotion excuses an elected leader that cannot commit while a voter is down.
+func TestOutageCheckExpectsLeaderWithoutPendingDemotionToCommit(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 10)
+	nodes, id := scenario.ListSiteNodes(0), scenario.cluster.ListShards()[0]
+	scenario.Crash(nodes[0])
+	if !scenario.runUntil(time.Second, func() bool {
+		status, _ := scenario.nodes[nodes[1]].findReplica(id)
+		return status.Role == shard.RoleLeader && status.CommitIndex < status.LastIndex
+	}) {
+		t.Fatal("node 1 was not elected")
+	}
+	if !scenario.hasQuorum(id) {
+		t.Error("hasQuorum=false for two running voters and no pending change")
 	}
 }

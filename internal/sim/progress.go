@@ -45,11 +45,19 @@ func (simulator *Simulator) healRunningNodes() {
 func (simulator *Simulator) checkProgressDuringOutage() {
 	simulator.healRunningNodes()
 	simulator.RunFor(outageSettlingTime)
-	for _, id := range simulator.cluster.ListShards() {
-		simulator.pollUntil(fmt.Sprintf("shard %s has a leader or no quorum", formatID(id)), progressDelay, func() bool {
-			return simulator.hasLeadership(id) || !simulator.hasQuorum(id)
+	// The requests go first, so that the wait for a leader does not give the other shards more time.
+	isLeaderless := func(id topology.ShardID) bool { return !simulator.hasLeadership(id) && simulator.hasQuorum(id) }
+	leaderless := slices.DeleteFunc(simulator.cluster.ListShards(), func(id topology.ShardID) bool { return !isLeaderless(id) })
+	leaderDeadline := simulator.now + progressDelay
+	simulator.requestReachableUnits()
+	for _, id := range leaderless {
+		simulator.pollUntil(fmt.Sprintf("shard %s has a leader or no quorum", formatID(id)), max(0, leaderDeadline-simulator.now), func() bool {
+			return !isLeaderless(id)
 		})
 	}
+}
+
+func (simulator *Simulator) requestReachableUnits() {
 	for _, pool := range simulator.listLivePools() {
 		serving, failureCount := simulator.listServingShards(), simulator.statistics["fault: "+fatalErrorFault]
 		var reachableUnits int64
@@ -86,7 +94,7 @@ func (simulator *Simulator) hasLeadership(id topology.ShardID) bool {
 // hasQuorum reports whether the running nodes suffice for a shard, by the rules of docs/replication.md.
 func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 	var newest shard.ReplicaStatus
-	var recovered []topology.NodeID
+	var recovered, pendingVoters []topology.NodeID
 	for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
 		status, found := simulator.nodes[node].findReplica(id)
 		if found && (status.AppliedIndex > newest.AppliedIndex || status.AppliedIndex == newest.AppliedIndex && newest.Role != shard.RoleLeader) {
@@ -95,14 +103,14 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 		if found && status.Problem == "" {
 			recovered = append(recovered, node)
 		}
+		pendingVoters = append(pendingVoters, status.PendingVoters...)
 	}
 	isDown := func(node topology.NodeID) bool { return simulator.nodes[node].process == nil }
-	if !slices.ContainsFunc(slices.Concat(newest.Voters, newest.Learners), isDown) {
+	if !slices.ContainsFunc(slices.Concat(newest.Voters, pendingVoters), isDown) {
 		return len(newest.Voters) > 0
 	}
-	// A pending demotion commits only on both remaining voters. A status does not list that change, and
-	// shows only its effect: an elected leader that cannot commit.
-	if newest.Role == shard.RoleLeader && newest.CommitIndex < newest.LastIndex && slices.ContainsFunc(newest.Voters, isDown) {
+	// A change that leaves two voters commits only on both of them.
+	if newest.Role == shard.RoleLeader && len(newest.PendingVoters) == 2 && slices.ContainsFunc(newest.PendingVoters, isDown) {
 		simulator.statistics["check: shard skipped for a pending demotion"]++
 		return false
 	}
