@@ -191,7 +191,7 @@ func TestPacingFollowsCommitLatency(t *testing.T) {
 	s.runFor(200 * time.Millisecond)
 	leadership := s.nodes[0].writers[0].leadership
 	before := leadership.GetProposedCount()
-	s.runFor(100 * maxPacingInterval)
+	s.runFor(100 * maxBaseInterval)
 	if count := leadership.GetProposedCount() - before; count < 95 || count > 102 {
 		t.Errorf("batchCount=%d, expected about 100", count)
 	}

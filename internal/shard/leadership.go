@@ -14,17 +14,8 @@ import (
 // journal/flush-pacing.md has the measurements behind these values.
 const (
 	maxInflightBatches = 4
-	// maxPacingInterval caps the interval between batches, which follows the commit latency.
-	maxPacingInterval = 4 * time.Millisecond
-	// minPacedLatency is the commit latency below which a node is not saturated. Timers have a
-	// resolution of 1 ms, so shorter intervals would only add that much to a wait.
-	minPacedLatency = 2 * time.Millisecond
-	// pacingBurst is the number of batches by which a leader may run ahead of that interval.
-	pacingBurst = 1
 	// unpacedBatchBytes is the size of a batch that amortizes its messages and fsyncs without waiting.
 	unpacedBatchBytes = 64 << 10
-	// latencySmoothing is the reciprocal of a sample's weight in the average commit latency.
-	latencySmoothing = 8
 )
 
 // Leadership is the right to write to one shard during one Raft term. Writes go into an open batch,
@@ -42,9 +33,7 @@ type Leadership struct {
 	spareBatches   []*batch
 	committedCount uint64
 
-	commitLatency time.Duration
-	// pacedUntil advances by one interval per batch, and never lags the last proposal.
-	pacedUntil time.Duration
+	pacer pacer
 	// pacingDeadline is when the last CanPropose call that pacing refused would succeed.
 	pacingDeadline time.Duration
 }
@@ -126,7 +115,7 @@ func (l *Leadership) CanPropose(now time.Duration) bool {
 	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.replica.host.log.isBacklogged() {
 		return false
 	}
-	earliest := l.pacedUntil - pacingBurst*l.getPacingInterval()
+	earliest := l.pacer.getEarliestProposal()
 	if now < earliest && len(l.open.data) < unpacedBatchBytes {
 		l.pacingDeadline = earliest
 		return false
@@ -138,14 +127,6 @@ func (l *Leadership) isBlocked() bool {
 	return l.hasEnded || l.replica.host.err != nil || l.replica.supervisor.isBlockingProposals()
 }
 
-// getPacingInterval follows the commit latency, which rises when the CPU or the disk is saturated.
-func (l *Leadership) getPacingInterval() time.Duration {
-	if l.commitLatency < minPacedLatency {
-		return 0
-	}
-	return min(l.commitLatency, maxPacingInterval)
-}
-
 // Propose seals the open batch, which may be empty, as batch number GetProposedCount()+1. Its commit also
 // proves that this Leadership was current at some instant after the call. If the leader or the membership
 // is changing, the call has no effect.
@@ -155,8 +136,7 @@ func (l *Leadership) Propose(now time.Duration) {
 		return
 	}
 	r.drainReady()
-	interval := l.getPacingInterval()
-	l.pacedUntil = min(max(l.pacedUntil, now)+interval, now+(pacingBurst+1)*interval)
+	l.pacer.recordProposal(now)
 	l.pacingDeadline = 0
 	l.inflight = append(l.inflight, proposal{batch: l.open, proposedAt: now})
 	if spareCount := len(l.spareBatches); spareCount > 0 {
@@ -171,9 +151,7 @@ func (l *Leadership) commitBatch() {
 	oldest := l.inflight[0]
 	l.inflight = slices.Delete(l.inflight, 0, 1)
 	l.committedCount++
-	// The cap keeps one stall from slowing the batches after it.
-	latency := min(l.replica.host.now-oldest.proposedAt, 2*maxPacingInterval)
-	l.commitLatency += (latency - l.commitLatency) / latencySmoothing
+	l.pacer.recordCommit(l.replica.host.now - oldest.proposedAt)
 	if cap(oldest.batch.data) <= maxReusedBufferBytes {
 		oldest.batch.reset()
 		l.spareBatches = append(l.spareBatches, oldest.batch)
