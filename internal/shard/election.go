@@ -51,6 +51,28 @@ func (r *replica) resetElectionTimer() {
 	r.setElectionTimer(electionTimeout << min(failedCount, maxBackoffShift))
 }
 
+// cancelBackoff leaves at most an ordinary timeout. It is for an election that is known to have failed,
+// in which no vote is waiting for a slow disk.
+func (r *replica) cancelBackoff() {
+	if r.isBackingOff() {
+		previous := r.election.deadline
+		r.setElectionTimer(electionTimeout)
+		r.election.deadline = min(r.election.deadline, previous)
+	}
+}
+
+func (r *replica) isBackingOff() bool { return r.election.campaignCount > 1 }
+
+// repeatVoteRequests keeps a lost request or vote from costing the whole backoff. The term must be durable.
+func (r *replica) repeatVoteRequests() {
+	last := r.log.getLast()
+	for _, voter := range r.state.membership.Voters {
+		if voter != r.id {
+			r.sendEnvelope(&envelope{To: voter, Raft: &raftMessage{Type: raftpb.MsgVote, Term: r.hardState.Term, LogTerm: last.Term, Index: last.Index}})
+		}
+	}
+}
+
 func (r *replica) setElectionTimer(delay time.Duration) {
 	jitter := time.Duration(r.host.config.Random.Int64N(int64(electionJitter)))
 	r.election.deadline = r.host.clock + delay + time.Duration(r.getRank())*rankDelay + jitter

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/escrowd/escrowd/internal/topology"
@@ -195,4 +196,46 @@ func TestPacingFollowsCommitLatency(t *testing.T) {
 	if count := leadership.GetProposedCount() - before; count < 95 || count > 102 {
 		t.Errorf("batchCount=%d, expected about 100", count)
 	}
+}
+
+// startSiteWithBackedOffCandidate returns a site in which node 1 has lost enough elections to wait for
+// the longest timeout, and has just requested votes again. Node 0 is down, and every vote is lost.
+func startSiteWithBackedOffCandidate(t *testing.T) (*testSite, *replica) {
+	s := startTestSite(t, 3, 0)
+	s.nodes[0].crash()
+	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
+		return sent.Raft != nil && (sent.Raft.Type == raftpb.MsgVoteResp || from == 2 && sent.Raft.Type == raftpb.MsgPreVote)
+	}
+	candidate := s.nodes[1].host.findReplica(0)
+	s.waitUntil(10*time.Second, "node 1 has backed off", func() bool { return candidate.election.campaignCount > maxBackoffShift })
+	s.runFor(tickInterval / 2)
+	return s, candidate
+}
+
+func TestBackedOffCandidateRepeatsItsVoteRequest(t *testing.T) {
+	s, _ := startSiteWithBackedOffCandidate(t)
+	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
+		return from == 2 && sent.Raft != nil && sent.Raft.Type == raftpb.MsgPreVote
+	}
+	s.waitForCommit(time.Second, 0)
+}
+
+func TestBackoffEndsWhenTheElectionIsLost(t *testing.T) {
+	s, candidate := startSiteWithBackedOffCandidate(t)
+	for _, node := range []topology.NodeID{0, 2} {
+		s.nodes[1].deliverEnvelope(&envelope{
+			From: makeMemberID(0, node), To: candidate.id, Raft: &raftMessage{Type: raftpb.MsgVoteResp, Term: candidate.hardState.Term, Reject: true},
+		})
+	}
+	term := candidate.hardState.Term
+	s.waitUntil(time.Second, "node 1 campaigns again", func() bool { return candidate.hardState.Term > term })
+}
+
+func TestBackoffOfAVoterEndsWhenItsCandidateRestarts(t *testing.T) {
+	s, _ := startSiteWithBackedOffCandidate(t)
+	voter := s.nodes[2].host.findReplica(0)
+	voter.election.campaignCount = maxBackoffShift + 1
+	voter.resetElectionTimer()
+	s.nodes[1].restartWith(s.nodes[1].fs) // It polls, but cannot campaign while node 0 is silent.
+	s.waitUntil(time.Second, "node 2 starts a pre-vote", func() bool { return voter.role == raft.StatePreCandidate })
 }

@@ -21,6 +21,9 @@ func (r *replica) receiveEnvelope(received *envelope) {
 		}
 	case received.PollRequest != nil:
 		r.answerPoll(received.From, received.PollRequest)
+		if uint64(received.From) == r.hardState.Vote {
+			r.cancelBackoff() // The candidate has restarted or timed out.
+		}
 	case received.To != r.id || r.phase == phaseRemoved:
 	case received.PollAnswer != nil:
 		r.receivePollAnswer(received.From, received.PollAnswer)
@@ -34,7 +37,7 @@ func (r *replica) receiveEnvelope(received *envelope) {
 // receiveRaftMessage applies the rules that the library lacks, then steps it.
 func (r *replica) receiveRaftMessage(received *envelope) {
 	message, from := received.Raft, received.From
-	wasLeader := r.role == raft.StateLeader
+	wasLeader, wasCandidate := r.role == raft.StateLeader, r.role == raft.StateCandidate
 	isResponse := raft.IsResponseMsg(message.Type)
 	var isAdmitted bool
 	switch {
@@ -56,6 +59,9 @@ func (r *replica) receiveRaftMessage(received *envelope) {
 	if isResponse && wasLeader && r.role != raft.StateLeader {
 		// A follower raised its term to reset this leader's progress. No rival is campaigning.
 		r.election.deadline = r.host.clock
+	}
+	if message.Type == raftpb.MsgVoteResp && wasCandidate && r.role == raft.StateFollower {
+		r.cancelBackoff() // It has lost the election.
 	}
 	r.checkCaughtUp()
 }

@@ -233,6 +233,9 @@ func (r *replica) runTimers(isTick bool) {
 	if r.hasElectionTimer() && r.host.clock >= r.election.deadline {
 		r.handleElectionTimeout()
 	}
+	if isTick && r.role == raft.StateCandidate && r.isBackingOff() && r.isLogDurable() {
+		r.repeatVoteRequests()
+	}
 	if isTick && r.supervisor != nil {
 		r.raft.Tick()
 		r.drainReady()
