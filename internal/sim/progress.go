@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -45,15 +44,20 @@ func (simulator *Simulator) healRunningNodes() {
 func (simulator *Simulator) checkProgressDuringOutage() {
 	simulator.healRunningNodes()
 	simulator.RunFor(outageSettlingTime)
-	// The requests go first, so that the wait for a leader does not give the other shards more time.
-	isLeaderless := func(id topology.ShardID) bool { return !simulator.hasLeadership(id) && simulator.hasQuorum(id) }
-	leaderless := slices.DeleteFunc(simulator.cluster.ListShards(), func(id topology.ShardID) bool { return !isLeaderless(id) })
-	leaderDeadline := simulator.now + progressDelay
+	// The wait for leaders runs alongside the requests, so that it does not give those more time.
+	leaderless, leaderDeadline := simulator.cluster.ListShards(), simulator.now+progressDelay
+	var pollLeaders func()
+	pollLeaders = func() {
+		leaderless = slices.DeleteFunc(leaderless, func(id topology.ShardID) bool { return simulator.hasLeadership(id) || !simulator.hasQuorum(id) })
+		if len(leaderless) > 0 && simulator.now < leaderDeadline {
+			simulator.Schedule(pollInterval, pollLeaders)
+		}
+	}
+	pollLeaders()
 	simulator.requestReachableUnits()
-	for _, id := range leaderless {
-		simulator.pollUntil(fmt.Sprintf("shard %s has a leader or no quorum", formatID(id)), max(0, leaderDeadline-simulator.now), func() bool {
-			return !isLeaderless(id)
-		})
+	simulator.runUntil(max(0, leaderDeadline-simulator.now), func() bool { return len(leaderless) == 0 })
+	if len(leaderless) > 0 {
+		simulator.reportViolation("none of shards=%v has a leader or no quorum after timeout=%v", formatIDs(leaderless), progressDelay)
 	}
 }
 

@@ -113,9 +113,10 @@ func (simulator *Simulator) WaitUntilReady() {
 	}
 }
 
+const pollInterval = 20 * time.Millisecond
+
 // pollUntil is WaitUntil for a condition that is too slow to evaluate after every event.
 func (simulator *Simulator) pollUntil(description string, timeout time.Duration, condition func() bool) {
-	const pollInterval = 20 * time.Millisecond
 	for end := simulator.now + timeout; simulator.err == nil && !condition(); simulator.RunFor(pollInterval) {
 		if simulator.now >= end {
 			simulator.reportViolation("condition=%q does not hold after timeout=%v", description, timeout)
