@@ -41,3 +41,24 @@ on the CPU saved, at a cost of about 0.1 ms at the median when cores are free.
 
 With the whole product in the path, that cost was 0.3 to 0.4 ms, since a timer has a resolution of 1 ms.
 Pacing therefore starts only at a commit latency of 2 ms: see `journal/thread-wakeups.md`.
+
+## On saturated machines
+
+Five sites of 40 one-core machines each took 433 HTTP requests/s per node, with another setting in each site. The
+second run rotated the settings.
+
+| Interval | p50, ms | p99, ms | Disk writes/s per node |
+| --- | --- | --- | --- |
+| The commit latency, at most 4 ms | 48, 43 | 522, 676 | 755, 899 |
+| The same, at most 8 ms | 44, 41 | 1,278, 520 | 712, 706 |
+| The same, at most 16 ms | 36, 45 | 655, 557 | 746, 646 |
+| Twice the latency, at most 16 ms | 40, 31 | 1,016, 418 | 645, 566 |
+| Twice the latency, at most 32 ms, no burst | 28, 30 | 293, 272 | 569, 536 |
+
+**Wrong guess: the cap was the limit.** An interval equal to the latency leaves the pipeline always busy, so a
+higher cap gains nothing. The last row would, however, halve the rate of a lone caller on a slow disk. The
+interval therefore grows only with the latency above 7 ms and above twice its minimum, which is queueing.
+A first threshold of 4 ms mistook the jitter of a test's network for that.
+
+On `onsale-200`, in three alternating runs, this rule alone took the ordinary p99 from 180–187 ms to 147–173 ms.
+That is less than the table promised, since only one site in five is saturated.

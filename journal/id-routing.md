@@ -47,4 +47,4 @@ second, and acknowledged a raise that had not happened.
 Broadcasting each election to every node costs 1,000 messages and as many connections per failover.
 Instead a new leader tells its own site, and a node elsewhere that hears nothing for 250 ms asks
 other nodes of that site every 50 ms. An election takes longer than that, so the probes add at most one
-round trip to a failover.
+round trip to a failover. [gateways.md](gateways.md) tells why the silent node itself is now asked less often.

@@ -63,7 +63,7 @@ was deleted. This kernel has no `netem`, so real delay was not tested.
 On 200 dev nodes with 100 requests/s from random `fra` nodes to ids homed in `iad`, cutting that link failed
 no request. The slowest took 0.71 s, and the median went from 85 to 172 ms.
 
-## Limits
+## What replaced the full mesh
 
-There is one relay hop and none inside a site. A failure between just two hosts of different sites is not
-relayed while the rest of the link works; it looks like a dead peer.
+Everything above had one connection, one relay and one search per pair of nodes. That did not survive 200
+machines: see [gateways.md](gateways.md).
