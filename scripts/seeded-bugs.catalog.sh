@@ -87,7 +87,7 @@ check_bug promise_keeps_slack simulator internal/lease/lowering.go \
   'pool.promisedCount = count' 'pool.promisedCount = min(pool.promisedCount, count)'
 check_bug slack_measured_from_last_floor simulator internal/lease/lowering.go \
   'pool.GetUnpublishedCount(pool.account)-pool.promisedCount' 'pool.account.GetCount()-pool.promisedCount'
-check_bug withdrawn_publication_adds_slack spin:grantor:bug_withdrawn_publication_adds_slack internal/lease/lowering.go \
+check_bug withdrawn_publication_adds_slack test:TestWithdrawnPublicationAddsNoSlack internal/lease/lowering.go \
   'pool.promisedCount += publication.units' ''
 check_bug new_leader_does_not_wait simulator internal/lease/pool.go \
   'pool.inheritedUntil = leader.electedAt + Duration' ''

@@ -32,7 +32,7 @@ run_checker() {
     go test -vet=off ./internal/sim -timeout 0 -run '^TestSeeds$' -seeds "$seed_count" -max-failures 1 2>&1 |
       grep -m 1 -oE 'seed=[0-9]+ time=.{0,100}' | sed -E 's/ time=[^ ]+//'
     ;;
-  test) go test -vet=off ./internal/shard ./internal/sim -run "^$name\$" 2>&1 | grep -m 1 -oE -- "--- FAIL: $name" | sed 's/--- FAIL:/test/' ;;
+  test) go test -vet=off ./internal/{lease,shard,sim} -run "^$name\$" 2>&1 | grep -m 1 -oE -- "--- FAIL: $name" | sed 's/--- FAIL:/test/' ;;
   spin) grep -qE "^  $variant\b" "spec/$name.pml" && echo "Spin variant $name $variant" ;;
   esac
 }
