@@ -39,6 +39,24 @@ are covered otherwise, which takes three more rules:
 
 These rules are outside the Spin model. The seeded fault test is their only check.
 
+## A demoted leader
+
+A demotion can commit while only the old leader knows it. The other voter may then elect the demoted one.
+That leader commits nothing, since the old leader ignores it, but its heartbeats keep its one follower from
+campaigning. Safety holds, and the shard stalls with every node up.
+
+The first fix made a leader poll any peer whose poll carried a newer membership version, and step down on the
+answer. It had two holes:
+
+| Hole | Found by |
+| --- | --- |
+| The replica learns of its demotion as a candidate, and wins anyway. No version is then newer than its own. | The simulator, seed 168 |
+| The old leader has heard of the demotion but not applied it. Envelopes carry the applied version. | Reading the code for the first, then a scenario test |
+
+Ending the campaign closes only the first. So the leader no longer waits for a sign: a committed demotion is
+in the log of every later leader, and one that finds its own pending polls the voters on every tick. Both
+changes only make a replica give up a role, so rules 1 to 7 and their model are unchanged.
+
 ## Committing before the leader's fsync
 
 The library lets two followers commit an entry that the leader has not synced. Spin showed that one poll

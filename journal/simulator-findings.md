@@ -19,10 +19,19 @@ fix that could recur has a directed test or a seeded bug instead of a pinned see
 | Two drained voters passed leadership back and forth every tick, so no lease wait ever ended. | Progress and quiescence checks, seeds 4502, 6149 and 9594 | A drained node is never a successor |
 | A voter was elected after its own demotion had committed. It could commit nothing, held its one follower, and was ignored by the other voter: a permanent stall with all nodes up. | Progress check, seed 4246 of 10,000 | It polls a peer that reports a newer membership, and steps down |
 | Under light load, a window that held only releases waiting for a lease passed for a standing queue. A backlog of retries after a heal was then refused as `overloaded`. | Progress check, seed 6668 of 10,000 | A limit needs at least 128 calls in progress |
+| A candidate learned of its own committed demotion, and still won. Knowing the newest membership, it never polled again: the same permanent stall as in seed 4246. | Progress check, seed 168 | It ends its campaign, and a leader whose own demotion is pending polls on every tick ([restart-rule.md](restart-rule.md#a-demoted-leader)) |
+| Votes lost during a fault raised the election backoff to 2.8 s. The only replica with an electable log waited that long after the heal. | Progress check, seed 8312 of 10,000 | A candidate that backs off repeats its request, and a lost or abandoned election ends the backoff |
+| After probes were thinned out, a node asked only two peers in its own site for a moved shard's leader. With five nodes, both questions went to the same peer. | Progress check, seeds 247, 1982, 2970 and 8609, in two runs of 10,000 | Ask a peer on every probe, as for a remote site |
 
 No run found a violation of conservation or a false `sold_out` in unmodified code. Both protocols had
 been modelled first, and every bug above lies in code that no model covers. Four runs of 10,000 seeds,
-each on newer code, had 5, 2, 0 and 1 failures; the fifth had none.
+each on newer code, had 5, 2, 0 and 1 failures; the fifth had none. After further speed work, two runs had
+4 and 3 in the product, and the second had none with the change to the probes.
+
+Lowering the backoff's cap to 1.4 s would also have fixed seed 8312, but no election could then finish on
+slower disks. Ending the backoff at the first rejection was not built either: on slow disks two candidates
+share most terms, and the rival's rejection arrives before the deciding vote. With fsyncs of up to 0.5, 1 and
+2.5 s at both survivors, the median failover over 60 seeds went from 2.9, 7.4 and 23.6 s to 2.9, 7.4 and 22.9 s.
 
 ## Checks that were wrong
 
@@ -47,10 +56,16 @@ model-labelled.
 | The outage check skipped every shard without a leadership | A shard must have one if all its members run, or a majority of its voters have recovered | `TestOutageCheckReportsQuorumWithoutLeader` |
 
 None found a bug in the product in 6,500 seeds. The first form of the third failed seed 116 of 1,500, on
-the documented stall above: a pending demotion whose other remaining voter had died. A replica's status
-does not list pending changes, so the check recognizes that stall by its effect, an elected leader that
-cannot commit while a voter is down. A build that exposed the pending membership confirmed it for that seed,
-and for all four shards that were skipped in the 6,500. Listing it in the status would make the check exact.
+the documented stall above: a pending demotion whose other remaining voter had died. The check first
+recognized that stall by its effect, an elected leader that cannot commit while a voter is down. That form
+had three gaps, now closed:
+
+- It excused any other reason not to commit. The status now lists the pending voters, and the check requires
+  two, one of them down. That skips 10 shards in 10,000 seeds.
+- A learner that was down excused a voter that never finished its recovery.
+- The wait for a leader delayed the requests that follow, which gave them more time than before. Waiting
+  after the requests instead was wrong: in seed 4737 it left 0.34 s, which fell between two terms of an
+  excused leader. The two now run side by side.
 
 ## What made the simulator sensitive
 
