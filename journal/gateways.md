@@ -25,11 +25,11 @@ chosen per site, and searches are limited to 10 a second.
 
 | 200 processes on one machine, `site-cut-200` at 0.3×, three alternating runs | Mesh | Gateways |
 | --- | --- | --- |
-| Cores before the cut | 15–23 | 14–17 |
 | Peer messages per answer | 12.6–13.2 | 10.8–11.2 |
 | Ordinary p90, ms | 778–7,209 | 72–528 |
 
-That machine was saturated by the end of each cut, with either design, so it could not time the heal.
+That machine was saturated by the end of each cut, with either design, so it could not time the heal. In a
+second series the host withheld CPU time, and both designs left requests unanswered in two runs of three.
 [scale-runs.md](scale-runs.md) has the separate machines.
 
 ## What the first version got wrong
@@ -59,8 +59,9 @@ A 200-process run collapsed on a machine that other work had saturated. Counting
 that about 70% were leader probes and their answers. Each silent route sent 20 a second to the silent node and
 20 to other nodes, and a node that lacks CPU is silent to all its peers at once.
 
-The silent node now gets four a second. The other queries go to one node per site and round, in one packet,
-and not at all inside the local site, where a new leader announces itself. Twenty silent shards cost 122
+The silent node now gets four a second. The other queries go to one node per site and round, in one packet.
+Skipping most of them in the local site, where a new leader announces itself, failed 3 of 10,000 seeds: a
+restarted node has missed the announcement. Twenty silent shards cost 122
 packets in their first second instead of 346. In a second saturated run, which was not controlled, probes were about a fifth
 of the packets.
 

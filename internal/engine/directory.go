@@ -170,7 +170,6 @@ func (directory *directory) advance() {
 // sendProbe asks the presumed leader, or another node of its site that may know of a new one. It
 // returns the interval to the next probe.
 func (directory *directory) sendProbe(route *route) time.Duration {
-	engine := directory.engine
 	directory.handleNotice(directory.describeLeader(route.shard))
 	interval, isLeaderDue := probeInterval, route.probeCount%leaderProbePeriod == 0
 	if route.probeCount >= unreachableProbeCount {
@@ -179,9 +178,8 @@ func (directory *directory) sendProbe(route *route) time.Duration {
 	if isLeaderDue {
 		directory.sendQuery(route.node, route.shard)
 	}
-	// In the local site, this only replaces an announcement that was lost.
-	isRemote := route.shard.GetSiteIndex() != engine.config.Node.GetSiteIndex()
-	if route.probeCount > 0 && (isRemote || isLeaderDue) {
+	// In the local site too: after restarts, only the shard's replicas may know its leader.
+	if route.probeCount > 0 {
 		if informant := directory.selectInformant(route, interval); informant != route.node {
 			directory.sendQuery(informant, route.shard)
 		}

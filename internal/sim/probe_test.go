@@ -33,3 +33,29 @@ func TestSilentShardsGetFewProbes(t *testing.T) {
 	scenario.require(len(selectCalls(calls, protocol.CodeHomeUnreachable)) == shardCount, "calls=%v, expected home_unreachable", calls)
 	scenario.finish()
 }
+
+// A restarted node has missed the announcement, and presumes that the drained preferred node leads.
+func TestRestartedNodeFindsAMovedShardOfItsOwnSite(t *testing.T) {
+	t.Parallel()
+	for nodeCount := 5; nodeCount <= 10; nodeCount++ {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 100)
+		for range nodeCount - 3 {
+			scenario.AddSpare(0)
+		}
+		moved, nodes := topology.MakeShardID(0, 0), scenario.ListSiteNodes(0)
+		scenario.Drain(nodes[0])
+		scenario.RunFor(5 * time.Second)
+		for _, caller := range nodes {
+			for _, id := range nodes {
+				if _, found := scenario.nodes[id].findReplica(moved); !found {
+					scenario.Crash(id)
+					scenario.Start(id)
+				}
+			}
+			call := scenario.Submit(caller, protocol.Request{Operation: protocol.OperationGetGrant, ID: scenario.MakeHomedID(moved)}, nil)
+			scenario.WaitForAnswers(call)
+			scenario.require(call.IsFinal(), "nodeCount=%d: %v, expected a final answer", nodeCount, call)
+		}
+		scenario.finish()
+	}
+}
