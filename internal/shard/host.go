@@ -157,6 +157,9 @@ func (h *Host) GetNextDeadline() time.Duration {
 		if r.hasElectionTimer() {
 			deadline = min(deadline, r.election.deadline)
 		}
+		if r.download != nil && r.download.nextRequestAt > h.clock {
+			deadline = min(deadline, r.download.nextRequestAt)
+		}
 	}
 	deadline = h.now + max(0, deadline-h.clock)
 	for _, leadership := range h.leaderships {

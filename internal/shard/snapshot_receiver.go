@@ -12,14 +12,19 @@ import (
 
 const (
 	// chunkTimeout is the time after which a chunk request is repeated.
-	chunkTimeout = tickInterval
+	chunkTimeout = 2 * tickInterval
+	// A chunk that takes longer than idleChunkLatency has competed with live traffic. The follower then
+	// pauses for chunkPauseFactor times the excess, up to maxChunkPause.
+	idleChunkLatency = 5 * time.Millisecond
+	chunkPauseFactor = 4
+	maxChunkPause    = 2 * tickInterval
 	// maxUnsyncedChunks bounds the fetched records that are not yet durable, so that the sync before
 	// the install is short and does not delay the WAL.
-	maxUnsyncedChunks = 8
+	maxUnsyncedChunks = 16
 )
 
-// download is a follower's snapshot transfer. The follower pulls one chunk at a time, so it sets the pace
-// and cannot crowd out live traffic. It fetches, in order:
+// download is a follower's snapshot transfer. The follower pulls one chunk at a time, and pauses between
+// them on busy machines, so that it cannot crowd out live traffic. It fetches, in order:
 //
 //  1. records, until it is within one chunk of the end of the leader's record log;
 //  2. an image, which the leader captures only then, and retains the log after;
@@ -30,8 +35,10 @@ const (
 type download struct {
 	leader     memberID
 	leaderTerm uint64
-	// retryDeadline is the Host.clock value before which a response is awaited.
-	retryDeadline time.Duration
+	// requestedAt and nextRequestAt are Host.clock values.
+	requestedAt, nextRequestAt time.Duration
+	// missingBytes is how far the record log was behind the leader's after the last chunk.
+	missingBytes int64
 
 	isNearEnd  bool
 	imageIndex uint64
@@ -60,7 +67,7 @@ func (r *replica) advanceDownload() {
 		if !r.checkpointer.isWriting {
 			r.host.setError(r.host.wrapShardError(r.shard, r.installImage()))
 		}
-	case r.host.clock < d.retryDeadline || records.IsBacklogged() || d.unsyncedChunks >= maxUnsyncedChunks:
+	case r.host.clock < d.nextRequestAt || records.IsBacklogged() || d.unsyncedChunks >= maxUnsyncedChunks:
 	default:
 		request := &chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: int64(len(d.imageData))}
 		if !d.isNearEnd || d.image != nil {
@@ -68,7 +75,7 @@ func (r *replica) advanceDownload() {
 			r.host.setError(r.host.wrapShardError(r.shard, err))
 			request = &chunkRequest{Offset: records.GetLength(), Checksum: checksum}
 		}
-		d.retryDeadline = r.host.clock + chunkTimeout
+		d.requestedAt, d.nextRequestAt = r.host.clock, r.host.clock+chunkTimeout
 		r.sendEnvelope(&envelope{To: d.leader, ChunkRequest: request})
 	}
 }
@@ -100,11 +107,20 @@ func (r *replica) receiveRecordChunk(received *chunk) error {
 	} else if err != nil {
 		return err
 	}
-	d.isNearEnd = d.isNearEnd || received.TotalSize-records.GetLength() <= int64(r.host.config.Tuning.ChunkBytes)
-	d.retryDeadline = 0
+	d.scheduleRecordChunk(r.host.clock, received.TotalSize-records.GetLength())
+	d.isNearEnd = d.isNearEnd || d.missingBytes <= int64(r.host.config.Tuning.ChunkBytes)
 	d.unsyncedChunks++
 	r.syncDownload(d)
 	return nil
+}
+
+// scheduleRecordChunk pauses only while the follower is gaining on the leader, so the transfer ends.
+func (d *download) scheduleRecordChunk(now time.Duration, missingBytes int64) {
+	d.nextRequestAt = now
+	if missingBytes > 0 && missingBytes < d.missingBytes {
+		d.nextRequestAt += min(chunkPauseFactor*max(0, now-d.requestedAt-idleChunkLatency), maxChunkPause)
+	}
+	d.missingBytes = missingBytes
 }
 
 func (r *replica) syncDownload(d *download) {
@@ -131,7 +147,7 @@ func (r *replica) receiveImageChunk(received *chunk) {
 	if received.ImageIndex != d.imageIndex || received.Offset != int64(len(d.imageData)) {
 		return
 	}
-	d.retryDeadline = 0
+	d.nextRequestAt = 0
 	if d.imageData = append(d.imageData, received.Data...); int64(len(d.imageData)) < received.TotalSize {
 		return
 	}
