@@ -88,3 +88,8 @@ One chunk is in flight at a time. `BenchmarkRebuild` rebuilt a replica while the
 | 256 KiB | 46 s | 1,464 MiB |
 
 The smaller chunk blocks the follower's event loop for less time, but outruns the leader by too little.
+
+On one-core machines, however, three rebuilds at full speed made attempts wait up to 1.6 s. The follower now
+pauses after a slow chunk, and asks for a small one next. The first version paused whenever the gap had
+shrunk at all, and a review showed that each pause then lost what the chunk before had gained: a gap of
+100 MiB grew to 300. It now pauses only after a net gain since the last pause.

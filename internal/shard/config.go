@@ -33,7 +33,7 @@ type Tuning struct {
 	// LogCacheBytes is the size of the applied entries that a replica keeps in memory. A follower
 	// that is further behind needs a snapshot. The default is 2 MiB.
 	LogCacheBytes int
-	// ChunkBytes is the size of one snapshot message. The default is 256 KiB.
+	// ChunkBytes is the size of one snapshot message. The default is 1 MiB.
 	ChunkBytes int
 	// DemotionTimeout is the silence after which a voter becomes a learner. The default is 5 s.
 	DemotionTimeout time.Duration
@@ -45,7 +45,7 @@ func (tuning Tuning) applyDefaults() Tuning {
 	return Tuning{
 		CheckpointBytes:    cmp.Or(tuning.CheckpointBytes, 32<<20),
 		LogCacheBytes:      cmp.Or(tuning.LogCacheBytes, 2<<20),
-		ChunkBytes:         cmp.Or(tuning.ChunkBytes, 256<<10),
+		ChunkBytes:         cmp.Or(tuning.ChunkBytes, 1<<20),
 		DemotionTimeout:    cmp.Or(tuning.DemotionTimeout, 5*time.Second),
 		ReplacementTimeout: cmp.Or(tuning.ReplacementTimeout, 15*time.Second),
 	}

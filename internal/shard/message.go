@@ -100,6 +100,8 @@ type chunkRequest struct {
 	ImageIndex uint64
 	// Checksum covers the first Offset bytes of the sender's record log.
 	Checksum uint32
+	// IsSmall asks for a chunk of records that is smallChunkDivisor times smaller.
+	IsSmall bool
 }
 
 // chunk answers a chunkRequest.

@@ -80,12 +80,13 @@ func (z *chunk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.IsImage)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendUint64(o, z.ImageIndex)
 	o = msgp.AppendUint32(o, z.Checksum)
+	o = msgp.AppendBool(o, z.IsSmall)
 	return
 }
 
@@ -97,8 +98,8 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.IsImage, bts, err = msgp.ReadBoolBytes(bts)
@@ -121,13 +122,18 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Checksum")
 		return
 	}
+	z.IsSmall, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsSmall")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunkRequest) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

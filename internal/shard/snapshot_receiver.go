@@ -14,13 +14,14 @@ const (
 	// chunkTimeout is the time after which a chunk request is repeated.
 	chunkTimeout = 2 * tickInterval
 	// A chunk that takes longer than idleChunkLatency has competed with live traffic. The follower then
-	// pauses for chunkPauseFactor times the excess, up to maxChunkPause.
-	idleChunkLatency = 5 * time.Millisecond
-	chunkPauseFactor = 4
-	maxChunkPause    = 2 * tickInterval
+	// pauses for chunkPauseFactor times the excess, up to maxChunkPause, and asks for a small chunk.
+	idleChunkLatency  = 20 * time.Millisecond
+	smallChunkDivisor = 4
+	chunkPauseFactor  = 4
+	maxChunkPause     = 2 * tickInterval
 	// maxUnsyncedChunks bounds the fetched records that are not yet durable, so that the sync before
 	// the install is short and does not delay the WAL.
-	maxUnsyncedChunks = 16
+	maxUnsyncedChunks = 8
 )
 
 // download is a follower's snapshot transfer. The follower pulls one chunk at a time, and pauses between
@@ -37,8 +38,9 @@ type download struct {
 	leaderTerm uint64
 	// requestedAt and nextRequestAt are Host.clock values.
 	requestedAt, nextRequestAt time.Duration
-	// missingBytes is how far the record log was behind the leader's after the last chunk.
+	// missingBytes is how far the record log was behind the leader's at the last pause.
 	missingBytes int64
+	isChunkSmall bool
 
 	isNearEnd  bool
 	imageIndex uint64
@@ -73,7 +75,7 @@ func (r *replica) advanceDownload() {
 		if !d.isNearEnd || d.image != nil {
 			checksum, err := records.GetChecksum(records.GetLength())
 			r.host.setError(r.host.wrapShardError(r.shard, err))
-			request = &chunkRequest{Offset: records.GetLength(), Checksum: checksum}
+			request = &chunkRequest{Offset: records.GetLength(), Checksum: checksum, IsSmall: d.isChunkSmall}
 		}
 		d.requestedAt, d.nextRequestAt = r.host.clock, r.host.clock+chunkTimeout
 		r.sendEnvelope(&envelope{To: d.leader, ChunkRequest: request})
@@ -107,20 +109,27 @@ func (r *replica) receiveRecordChunk(received *chunk) error {
 	} else if err != nil {
 		return err
 	}
-	d.scheduleRecordChunk(r.host.clock, received.TotalSize-records.GetLength())
-	d.isNearEnd = d.isNearEnd || d.missingBytes <= int64(r.host.config.Tuning.ChunkBytes)
+	missingBytes, chunkBytes := received.TotalSize-records.GetLength(), int64(r.host.config.Tuning.ChunkBytes)
+	d.scheduleRecordChunk(r.host.clock, missingBytes, chunkBytes/(2*smallChunkDivisor))
+	d.isNearEnd = d.isNearEnd || missingBytes <= chunkBytes
 	d.unsyncedChunks++
 	r.syncDownload(d)
 	return nil
 }
 
-// scheduleRecordChunk pauses only while the follower is gaining on the leader, so the transfer ends.
-func (d *download) scheduleRecordChunk(now time.Duration, missingBytes int64) {
-	d.nextRequestAt = now
-	if missingBytes > 0 && missingBytes < d.missingBytes {
-		d.nextRequestAt += min(chunkPauseFactor*max(0, now-d.requestedAt-idleChunkLatency), maxChunkPause)
+// scheduleRecordChunk pauses only if missingBytes has fallen by minGainBytes since the last pause, so
+// the transfer ends if it would without pauses.
+func (d *download) scheduleRecordChunk(now time.Duration, missingBytes, minGainBytes int64) {
+	idleLatency, pause := idleChunkLatency, time.Duration(0)
+	if d.isChunkSmall {
+		idleLatency /= smallChunkDivisor
 	}
-	d.missingBytes = missingBytes
+	if d.missingBytes == 0 {
+		d.missingBytes = missingBytes
+	} else if missingBytes > 0 && d.missingBytes-missingBytes >= minGainBytes {
+		d.missingBytes, pause = missingBytes, min(chunkPauseFactor*max(0, now-d.requestedAt-idleLatency), maxChunkPause)
+	}
+	d.nextRequestAt, d.isChunkSmall = now+pause, pause > 0
 }
 
 func (r *replica) syncDownload(d *download) {

@@ -51,7 +51,11 @@ func (s *supervisor) readRecordChunk(request *chunkRequest) (*chunk, error) {
 	if response.IsMismatch = checksum != request.Checksum; err != nil || response.IsMismatch {
 		return response, err
 	}
-	response.Data, err = records.ReadRaw(request.Offset, s.replica.host.config.Tuning.ChunkBytes)
+	chunkBytes := s.replica.host.config.Tuning.ChunkBytes
+	if request.IsSmall {
+		chunkBytes = max(1, chunkBytes/smallChunkDivisor)
+	}
+	response.Data, err = records.ReadRaw(request.Offset, chunkBytes)
 	return response, err
 }
 

@@ -111,3 +111,16 @@ func TestCutOffSiteCausesFewRelayedFrames(t *testing.T) {
 		t.Errorf("MessagesRelayed=%d, expected 1 to %d", relayedCount, limit)
 	}
 }
+
+func TestBypassIsRepeatedAfterACut(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	destination := remoteNode + largeSiteSize/2
+	network.requireResponse(localNode, destination, testTimeout)
+	network.nodes[remoteNode].getPeer(destination).closePermanently()
+	network.nodes[remoteNode+1].getPeer(destination).closePermanently()
+	network.cutLink(0, 1)
+	const cutDuration = 2 * demandLifetime
+	heal := time.AfterFunc(cutDuration, network.links.HealAll)
+	defer heal.Stop()
+	t.Log("first response after the heal:", network.requireResponse(localNode, destination, cutDuration+2*healLimit)-cutDuration)
+}

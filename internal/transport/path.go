@@ -80,15 +80,19 @@ func (peer *peer) recordForwardedArrival(now time.Duration) {
 	peer.forwarding = forwarding{forwardedUntil: now + demandLifetime}
 }
 
-// recordForwardedSend dials the peer, once per series of frames, if the series has lasted too long.
-func (peer *peer) recordForwardedSend(now time.Duration) {
+// recordForwardedSend dials the peer if a series of frames has lasted too long. Without a working
+// gateway it does so only once, because every dial in progress is a handshake at the heal.
+func (peer *peer) recordForwardedSend(now time.Duration, isGatewayWorking bool) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	if peer.lastSendTime == 0 || now-peer.lastSendTime > pathLifetime {
 		peer.unansweredSince, peer.hasBypassed = now, false
 	}
 	peer.lastSendTime = now
-	if !peer.hasBypassed && now-peer.unansweredSince > pathLifetime && peer.site.bypassLimiter.Allow() {
+	if peer.hasBypassed && !isGatewayWorking {
+		peer.unansweredSince = now
+	}
+	if now >= peer.demandDeadline && now-peer.unansweredSince > pathLifetime && peer.site.bypassLimiter.Allow() {
 		peer.hasBypassed = true
 		peer.recordDemand(now)
 	}

@@ -102,7 +102,7 @@ func (transport *Transport) selectNextHop(now time.Duration, destination *peer, 
 	if gateway == nil || destination.isUsable() {
 		return destination
 	}
-	destination.recordForwardedSend(now)
+	destination.recordForwardedSend(now, gateway.isUsable())
 	return gateway
 }
 
