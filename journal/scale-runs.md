@@ -1,8 +1,8 @@
 # Runs on separate machines
 
-[docs/scale.md](../docs/scale.md) has the current figures and the hardware. This page has the runs that
-went wrong. Each figure is from one run; there was no time to alternate old and new three times, and
-other commits landed between some pairs, so small differences mean nothing.
+[docs/performance.md](../docs/performance.md#separate-machines) has the current figures and the hardware. This
+page has the runs that went wrong. A figure is from one run unless it says otherwise, and other commits landed
+between some pairs, so small differences mean nothing.
 
 ## What the machines cost
 
@@ -13,6 +13,11 @@ About 4,300 packets/s each way saturate such a node, so packets and fsyncs set t
 The tail follows the time that the hypervisor takes away. In one run at 10×, the mean time of a batch inside
 a node was 2.7 ms on the best nodes (1 to 3% steal), 5.5 ms on the median one (7%), and 10 to 25 ms on the
 worst 16 (10 to 51%). One node has 2.5% of its site's ids, so a single slow one decides the site's p99.
+
+On one-core machines, the p99 of successive seconds alternated between about 25 and 90 ms, even in sites that
+were far from saturated. I suspected the generator's scraping of `/metrics`, but a scrape costs 2 ms. An idle
+machine showed the cause: every 2 s the tunnel sends 850 packets to its 211 peers, which takes about 50 ms of
+the only core. That is 2.5% of the time, so no design can reach a p99 of 10 ms there.
 
 ## The Go client stopped the cluster
 
@@ -87,16 +92,52 @@ The asynchronous WAL write first met a power loss on 15 nodes (f03069e): one mac
 under load. Nothing acknowledged was lost. The loss of one of three saturated nodes stopped its site for 6 s,
 through the same storm of handshakes.
 
+The tool that cuts the power keeps `O_DIRECT` writes, so these runs cannot show a missing sync of the WAL.
+[promise-check.md](promise-check.md) has a buffered build that can.
+
+## The heal, and two failures at once
+
+The first runs missed both time limits badly. These changes followed; [gateways.md](gateways.md),
+[sold-out-cost.md](sold-out-cost.md) and [flush-pacing.md](flush-pacing.md) have their own figures.
+
+| 200 one-core nodes, Go client | Longest attempt, with a pause and a power loss | Last `503`, from the start of the heal | Ordinary p99 of the run with the cut |
+| --- | --- | --- | --- |
+| Full mesh, 925fd9e | 6.6 s | 5.5 s | 3,162 ms |
+| Gateways, fewer probes, cheaper leases | 1.3 s | 4.0 s | 401 ms |
+| The client sends through its own site; more pacing in two of the three cuts | 1.7, 1.7 s | 3.5, 3.1, 3.0 s | 193, 172, 139 ms |
+| Rebuilds pause between chunks | 3.1, 1.2, 0.83 s | Not run | Not run |
+
+The heal command itself takes 1.4 to 1.8 s. The third row's longest waits came 15 s after each failure, when
+three neighbours began to rebuild the failed node's replicas at full speed. The second row had missed that,
+probably because its stores were smaller. The 3.1 s was far from both failures: one machine in another site was
+silent for 300 ms at a time, and never for long enough to lose its shard.
+
+Over plain HTTP, alternating on the same machines, the ordinary p99 was 610 and 262 ms before all these
+changes, and 180 and 147 ms after them, the first without the new pacing.
+
+## A paused site never came back
+
+The promise check paused a whole site for 20 s. Afterwards its nodes were healthy, and answered almost nothing
+for 220 s, until the clients gave up. The limit of 250 handshakes a second, which had cured the collapse above,
+took connections from the kernel's backlog in order. That backlog holds 4,096, or 16 s of them, so each
+client had timed out before its turn. The node now drains the backlog, serves the newest connection first,
+and skips those whose client has left.
+
+## Lost runs
+
+- A script restarted all nodes before the old processes had released their directories. Five stayed down, and
+  their shards stalled, as the restart rule requires. The load ran for 6 minutes against missing pools.
+- Three runs missed their start time, because copying files and drawing the workload took longer than allowed.
+
 ## Open problems
 
 - **One slow machine sets its site's p99.** A leader yields when its disk stalls, but not when its CPU is
-  slow. Moving leadership by commit latency was not tried.
-- **A heal can take over 2 s.** On one-core nodes every site stalled for about 5 s. The likely cause is that
-  all nodes redial and handshake with up to 160 peers at once; it was not profiled.
-- **Sold-out shows cost CPU while they have buyers.** Over 75 s on one-core nodes, the cluster went from 26
-  to 34 cores as eight shows sold out, and their refusals had a p99 of 2.8 s.
-- **Not measured:** `GOMAXPROCS=2` on one core, pacing alone, 1,000 nodes without `--by-shard` or with
-  faults, and the rate at which 200 pinned nodes saturate.
-
-The servers of the pinned and shared runs were at 59c54eb. The load machines were too, except for the pinned runs
-at 10× and above and the second cut, which had the client of 5ec47a9.
+  slow. Moving leadership by commit latency was not built: over HTTP the slow node would still take its share of
+  the requests, and on saturated machines its neighbour would get twice the load.
+- **A waiting call holds its batch's connection.** When many calls wait at once, at a sell-out or a heal, the Go
+  client opens more connections: 13 to 28 per node in the second of a sell-out, with one client per node. That is the
+  likely cause of the stall at a heal, and of the sell-out on 1,000 nodes, which took 1.0 s in the first run and 1.6 and
+  2.0 s in the last two. In the simulator, with 200 shards in the hot site, no attempt waits over 0.11 s with either commit. A stream
+  that carries many batches would remove it, and needs a new interface.
+- **Not measured:** `GOMAXPROCS=2` on one core, 1,000 nodes without `--by-shard` or with faults, hundreds of
+  sold-out shows outside the simulator, and the rate at which 200 pinned nodes saturate.
