@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -19,8 +20,11 @@ const (
 	// bring more requests to wait.
 	busyRequestsPerCore = 64
 	busySlowdown        = 16
-	// Beyond maxWaitingConnections, the oldest is closed.
+	// The oldest connection is closed beyond maxWaitingConnections, or after maxConnectionWait. A client
+	// that queues its requests behind slow dials sends each just before its deadline, and then closes the
+	// connection to cancel it. A prompt failure makes it back off instead.
 	maxWaitingConnections = 4096
+	maxConnectionWait     = time.Second
 )
 
 // pacedListener limits the rate of new connections. Clients open more connections when answers are
@@ -39,8 +43,13 @@ type pacedListener struct {
 
 	// changed guards waiting and err.
 	changed *sync.Cond
-	waiting []net.Conn
+	waiting []waitingConnection
 	err     error
+}
+
+type waitingConnection struct {
+	net.Conn
+	acceptedAt time.Time
 }
 
 func newPacedListener(listener net.Listener, requestCount *atomic.Int64) *pacedListener {
@@ -64,12 +73,18 @@ func (listener *pacedListener) addConnection(conn net.Conn, err error) bool {
 	listener.changed.Broadcast()
 	limit := 0
 	if listener.err = err; err == nil {
-		listener.waiting, limit = append(listener.waiting, conn), maxWaitingConnections
+		listener.waiting, limit = append(listener.waiting, waitingConnection{conn, time.Now()}), maxWaitingConnections
 	}
-	for ; len(listener.waiting) > limit; listener.waiting = listener.waiting[1:] {
-		_ = listener.waiting[0].Close()
-	}
+	listener.closeOldConnections(limit)
 	return err == nil
+}
+
+// closeOldConnections leaves at most limit connections, none of them overdue. It requires the lock.
+func (listener *pacedListener) closeOldConnections(limit int) {
+	for len(listener.waiting) > limit || len(listener.waiting) > 0 && time.Since(listener.waiting[0].acceptedAt) > maxConnectionWait {
+		_ = listener.waiting[0].Close()
+		listener.waiting = listener.waiting[1:]
+	}
 }
 
 func (listener *pacedListener) Accept() (net.Conn, error) {
@@ -100,7 +115,8 @@ func (listener *pacedListener) takeNewestConnection() (net.Conn, error) {
 		listener.changed.Wait()
 	}
 	lastIndex := len(listener.waiting) - 1
-	conn := listener.waiting[lastIndex]
+	conn := listener.waiting[lastIndex].Conn
 	listener.waiting = slices.Delete(listener.waiting, lastIndex, lastIndex+1)
+	listener.closeOldConnections(maxWaitingConnections)
 	return conn, nil
 }

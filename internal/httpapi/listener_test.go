@@ -93,6 +93,21 @@ func TestNewestConnectionGoesFirst(t *testing.T) {
 	})
 }
 
+func TestOverdueConnectionIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := queuedListener{backlog: make(chan net.Conn)}
+		defer close(source.backlog)
+		listener := newPacedListener(source, &atomic.Int64{})
+		older := source.addConnections(1)[0]
+		time.Sleep(maxConnectionWait / 2)
+		newer := source.addConnections(2)[0]
+		time.Sleep(maxConnectionWait * 3 / 4)
+		if _, err := listener.Accept(); err != nil || !older.isClosed.Load() || newer.isClosed.Load() {
+			t.Errorf("err=%v, expected only the older connection to be closed", err)
+		}
+	})
+}
+
 func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
