@@ -114,7 +114,26 @@ The same model reviewed each change that made a test or a checker accept more.
 | The sweep of the confirm's offset (8868fa4) | As strict: same range and assertions |
 | Fewer hedges, `--by-shard` and the retry limit (6db11b1, 925fd9e) | They hide no wait, which still runs from the scheduled arrival. They do lighten the load, so the figures for a heal assume clients that limit their retries |
 
+The three loose checks have since been tightened, and two further models checked the result.
+
+## On separate machines
+
+A third model wrote a harness for 12 one-core servers in three sites, with TLS and 600 orders a second. Its 15
+faults include power loss of a machine, a site and every machine, a replaced machine, cuts between and inside
+sites, a lossy network and wall-clock jumps. It finds each fault's interval from heartbeats, and detected all nine
+defects planted in a record.
+
+The power losses keep `O_DIRECT` writes, so they cannot show a missing sync. A build that writes through the page
+cache passed three power losses of every machine, and the same build without `fdatasync` lost 5,960
+acknowledged outcomes, as it should.
+
+| Commit | Orders | Safety | Time limits |
+| --- | --- | --- | --- |
+| 6509fcb, separate machines | 330,438 in the main run | Held | A site that was paused for 20 s [never came back](scale-runs.md#a-paused-site-never-came-back) |
+| 23525b9, one machine | 392,550 | Held | Held, also through the Go client and across gateways |
+| 23525b9, separate machines | 449,887 | Held | Held in all 15 faults. The paused site recovered for one client, and took 24 s for another |
+
 ## Not checked
 
-Clock jumps, failed fsyncs and power loss, which real processes on one machine cannot show; more than 25
-nodes; faults under TLS; the dashboard, systemd and Docker.
+Failed fsyncs on real disks; more than 25 nodes, where only the project's own checker has run; the dashboard,
+systemd and Docker.

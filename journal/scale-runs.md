@@ -123,6 +123,19 @@ took connections from the kernel's backlog in order. That backlog holds 4,096, o
 client had timed out before its turn. The node now drains the backlog, serves the newest connection first,
 and skips those whose client has left.
 
+That fixed a client with a handshake timeout of 3 s, and not one with Go's default of 10 s.
+
+| The second client, after the resume | Backlog answered after |
+| --- | --- |
+| Newest first | 24 s |
+| Also pause when the accept loop's timer is late | Over 20 s |
+| Also 16 handshakes/s while over 256 connections wait | Not within 85 s |
+| Newest first, and close a connection that has waited 1 s (chosen) | 8 s |
+
+**Wrong guess: the handshakes starved the node.** In the third row the nodes were over half idle, and the client cancelled
+exactly as many requests as it got new connections. Its requests queued behind its dials, each left just before
+its deadline, and cancelling one closes the connection. Failing the dials early empties that queue.
+
 ## Lost runs
 
 - A script restarted all nodes before the old processes had released their directories. Five stayed down, and
@@ -139,5 +152,8 @@ and skips those whose client has left.
   likely cause of the stall at a heal, and of the sell-out on 1,000 nodes, which took 1.0 s in the first run and 1.6 and
   2.0 s in the last two. In the simulator, with 200 shards in the hot site, no attempt waits over 0.11 s with either commit. A stream
   that carries many batches would remove it, and needs a new interface.
+- **The endgame's refusals became slower.** In three alternating runs of `endgame-200`, their p99 went from 225–395 ms
+  to 315–631 ms between e7016d3 and b503f48. The batched renewals are the likely cause; it was not isolated. One run of
+  `onsale-15-faults` had an ordinary p99 of 28 ms against 4.2, and was not repeated.
 - **Not measured:** `GOMAXPROCS=2` on one core, 1,000 nodes without `--by-shard` or with faults, hundreds of
   sold-out shows outside the simulator, and the rate at which 200 pinned nodes saturate.
