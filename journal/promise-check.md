@@ -132,6 +132,8 @@ acknowledged outcomes, as it should.
 | 6509fcb, separate machines | 330,438 in the main run | Held | A site that was paused for 20 s [never came back](scale-runs.md#a-paused-site-never-came-back) |
 | 23525b9, one machine | 392,550 | Held | Held, also through the Go client and across gateways |
 | 23525b9, separate machines | 449,887 | Held | Held in all 15 faults. The paused site recovered for one client, and took 24 s for another |
+| b503f48, one machine | 258,008 | Held | Held |
+| b503f48, separate machines | 415,127 | Held | **Two misses.** That second client took 13.8 s, against the 10 s of the requirements. After a power loss of every machine, four requests got `503` up to 2.17 s after the restart |
 
 ## Not checked
 
