@@ -25,6 +25,7 @@ type call struct {
 	// shortageSince is the time from which the bound has shown too few reachable units, or 0.
 	shortageSince time.Duration
 	// bidID and refusalPostponedUntil are set while a waiter bids in the broker's market.
+	// hasBid stays set after a declined bid, so that a waiter bids only once.
 	bidID                 uint64
 	refusalPostponedUntil time.Duration
 	hasBid                bool

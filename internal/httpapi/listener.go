@@ -59,24 +59,36 @@ func newPacedListener(listener net.Listener, requestCount *atomic.Int64) *pacedL
 		limiter: rate.NewLimiter(rate.Limit(coreCount*handshakesPerCoreSecond), coreCount*handshakeBurstPerCore),
 		changed: sync.NewCond(&sync.Mutex{}),
 	}
-	go func() {
-		for paced.addConnection(listener.Accept()) {
-		}
-	}()
+	go paced.drainBacklog()
 	return paced
 }
 
-// addConnection reports false if err ends the listener.
-func (listener *pacedListener) addConnection(conn net.Conn, err error) bool {
+// drainBacklog moves connections from the kernel's backlog to waiting, until the listener fails.
+func (listener *pacedListener) drainBacklog() {
+	for {
+		conn, err := listener.Listener.Accept()
+		if err != nil {
+			listener.recordFailure(err)
+			return
+		}
+		listener.addConnection(conn)
+	}
+}
+
+func (listener *pacedListener) addConnection(conn net.Conn) {
 	listener.changed.L.Lock()
 	defer listener.changed.L.Unlock()
+	listener.waiting = append(listener.waiting, waitingConnection{conn, time.Now()})
+	listener.closeOldConnections(maxWaitingConnections)
 	listener.changed.Broadcast()
-	limit := 0
-	if listener.err = err; err == nil {
-		listener.waiting, limit = append(listener.waiting, waitingConnection{conn, time.Now()}), maxWaitingConnections
-	}
-	listener.closeOldConnections(limit)
-	return err == nil
+}
+
+func (listener *pacedListener) recordFailure(err error) {
+	listener.changed.L.Lock()
+	defer listener.changed.L.Unlock()
+	listener.err = err
+	listener.closeOldConnections(0)
+	listener.changed.Broadcast()
 }
 
 // closeOldConnections leaves at most limit connections, none of them overdue. It requires the lock.
