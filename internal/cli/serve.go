@@ -17,7 +17,6 @@ import (
 	"github.com/escrowd/escrowd/internal/dashboard"
 	"github.com/escrowd/escrowd/internal/httpapi"
 	"github.com/escrowd/escrowd/internal/node"
-	"github.com/escrowd/escrowd/internal/rawio"
 	"github.com/escrowd/escrowd/internal/transport/emulation"
 )
 
@@ -116,7 +115,7 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 		if err != nil {
 			return err
 		}
-		group.Go(func() error { return server.Serve(rawio.Listener{Listener: listener}) })
+		group.Go(func() error { return server.Serve(listener) })
 		logger.Info("serving", "client_address", clientAddress, "data_directory", options.dataDirectory)
 		<-ctx.Done()
 		stopGracefully(running, server, logger)

@@ -11,9 +11,9 @@ import (
 
 // admitCaller reports whether the caller may use the route. If not, it rejects the request.
 func (server *Server) admitCaller(exchange *exchange, route *route) bool {
-	if exchange.http.ConnRequestNum() == 1 && server.http.GetOpenConnectionsCount() > maxConnections {
+	if exchange.http.ConnRequestNum() == 1 && int(server.http.GetOpenConnectionsCount()) > server.connectionLimit {
 		exchange.http.SetConnectionClose()
-		server.reject(exchange, problemOverloaded, fmt.Sprintf("the node has more than %d connections", maxConnections))
+		server.reject(exchange, problemOverloaded, fmt.Sprintf("the node has more than %d connections", server.connectionLimit))
 		return false
 	}
 	if route.role == rolePublic {

@@ -1,133 +1,178 @@
 package httpapi
 
 import (
-	"errors"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/apitest"
+	"github.com/escrowd/escrowd/internal/credentials"
+	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/rawio"
 )
 
-// queuedListener accepts the connections of a channel, until that is closed.
-type queuedListener struct {
+// floodedListener always has another connection, after interval.
+type floodedListener struct {
 	net.Listener
-	backlog chan net.Conn
+	interval    time.Duration
+	closedCount int
 }
 
-func (listener queuedListener) Accept() (net.Conn, error) {
-	if conn, isOpen := <-listener.backlog; isOpen {
-		return conn, nil
-	}
-	return nil, net.ErrClosed
+func (listener *floodedListener) Accept() (net.Conn, error) {
+	time.Sleep(listener.interval)
+	return countedConn{listener: listener}, nil
 }
 
-type numberedConn struct {
+type countedConn struct {
 	net.Conn
-	number   int
-	isClosed atomic.Bool
+	listener *floodedListener
 }
 
-func (conn *numberedConn) Close() error {
-	conn.isClosed.Store(true)
+func (conn countedConn) Close() error {
+	conn.listener.closedCount++
 	return nil
 }
 
-// addConnections must run in a synctest bubble.
-func (listener queuedListener) addConnections(count int) (added []*numberedConn) {
-	for number := range count {
-		added = append(added, &numberedConn{number: number})
-		listener.backlog <- added[number]
+func newTestPacer() *connectionPacer { return newConnectionPacer(slog.New(slog.DiscardHandler)) }
+
+func measureAccepts(t *testing.T, listener net.Listener, count int) time.Duration {
+	start := time.Now()
+	for range count {
+		if _, err := listener.Accept(); err != nil {
+			t.Fatal(err)
+		}
 	}
-	synctest.Wait()
-	return added
+	return time.Since(start).Round(time.Millisecond)
 }
 
 func TestConnectionsBeyondTheBurstArePaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var requestCount atomic.Int64
-		source := queuedListener{backlog: make(chan net.Conn)}
-		defer close(source.backlog)
-		listener := newPacedListener(source, &requestCount)
-		measureAccepts := func(count int) time.Duration {
-			start := time.Now()
-			for range count {
-				source.addConnections(1)
-				if _, err := listener.Accept(); err != nil {
-					t.Fatal(err)
-				}
-			}
-			return time.Since(start).Round(time.Millisecond)
-		}
-		if elapsed := measureAccepts(listener.limiter.Burst()); elapsed != 0 {
+		pacer := newTestPacer()
+		listener := pacedListener{&floodedListener{}, pacer}
+		if elapsed := measureAccepts(t, listener, pacer.handshakes.Burst()); elapsed != 0 {
 			t.Errorf("the burst took elapsed=%v, expected 0", elapsed)
 		}
-		if elapsed := measureAccepts(int(listener.limiter.Limit())); elapsed != time.Second {
+		if elapsed := measureAccepts(t, listener, int(pacer.handshakes.Limit())); elapsed != time.Second {
 			t.Errorf("one second's connections took elapsed=%v", elapsed)
 		}
-		requestCount.Store(listener.busyCount)
-		if elapsed := measureAccepts(int(listener.limiter.Limit())); elapsed != busySlowdown*time.Second {
+		pacer.requestCount.Store(int64(pacer.coreCount * busyRequestsPerCore))
+		if elapsed := measureAccepts(t, listener, int(pacer.handshakes.Limit())); elapsed != busySlowdown*time.Second {
 			t.Errorf("one second's connections took elapsed=%v on a busy node", elapsed)
 		}
 	})
 }
 
-func TestNewestConnectionGoesFirst(t *testing.T) {
+func TestOnlyManyStaleRequestsShedConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source := queuedListener{backlog: make(chan net.Conn)}
-		listener := newPacedListener(source, &atomic.Int64{})
-		added := source.addConnections(maxWaitingConnections + 1)
-		if conn, err := listener.Accept(); conn != added[maxWaitingConnections] {
-			t.Errorf("conn=%+v err=%v, expected the newest connection", conn, err)
+		pacer, source := newTestPacer(), &floodedListener{interval: time.Millisecond}
+		listener := pacedListener{source, pacer}
+		for range pacer.staleRequests.Burst() {
+			pacer.recordStaleRequest()
 		}
-		if !added[0].isClosed.Load() || added[1].isClosed.Load() {
-			t.Error("expected only the oldest connection to be closed")
+		if measureAccepts(t, listener, 1); source.closedCount != 0 {
+			t.Errorf("closedCount=%d below the limit, expected 0", source.closedCount)
 		}
-		close(source.backlog)
-		synctest.Wait()
-		if _, err := listener.Accept(); !errors.Is(err, net.ErrClosed) || !added[1].isClosed.Load() {
-			t.Errorf("err=%v, expected the waiting connections to end with the listener", err)
+		for range 2 {
+			pacer.recordStaleRequest()
+		}
+		if elapsed := measureAccepts(t, listener, 1); elapsed < sheddingPeriod || elapsed > sheddingPeriod+source.interval || source.closedCount == 0 {
+			t.Errorf("elapsed=%v closedCount=%d, expected every connection to be closed for period=%v", elapsed, source.closedCount, sheddingPeriod)
 		}
 	})
 }
 
-func TestOverdueConnectionIsClosed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := queuedListener{backlog: make(chan net.Conn)}
-		defer close(source.backlog)
-		listener := newPacedListener(source, &atomic.Int64{})
-		older := source.addConnections(1)[0]
-		time.Sleep(maxConnectionWait / 2)
-		newer := source.addConnections(2)[0]
-		time.Sleep(maxConnectionWait * 3 / 4)
-		if _, err := listener.Accept(); err != nil || !older.isClosed.Load() || newer.isClosed.Load() {
-			t.Errorf("err=%v, expected only the older connection to be closed", err)
-		}
-	})
+func TestStaleRequestIsRecognized(t *testing.T) {
+	created := apitest.CreateCredentials(t)
+	sellToken := created.ReadToken(t, credentials.RoleSell)
+	for _, test := range []struct {
+		name              string
+		token             string
+		earlierCount      int
+		answerTime        time.Duration
+		isClosed, isStale bool
+	}{
+		{name: "closed at once", token: sellToken, isClosed: true, isStale: true},
+		{name: "still open", token: sellToken},
+		{name: "slow answer", token: sellToken, answerTime: promptAnswerTime, isClosed: true},
+		{name: "old connection", token: sellToken, earlierCount: initialRequestCount, isClosed: true},
+		{name: "anonymous", token: "wrong", isClosed: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			isSent := make(chan struct{})
+			fixture := startConfiguredFixture(t, func(request protocol.Request) protocol.Response {
+				<-isSent
+				time.Sleep(test.answerTime)
+				return answerSuccess(request)
+			}, Config{Logger: slog.New(slog.DiscardHandler), Credentials: created.Store})
+			conn, err := tls.Dial("tcp", fixture.address, created.TLS)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			staleRequests := fixture.server.pacer.staleRequests
+			staleRequests.SetLimit(1e-9) // Keeps the count from being forgotten.
+			for range test.earlierCount {
+				fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			}
+			fmt.Fprintf(conn, "POST /v1/grants HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+				test.token, len(validGrant), validGrant)
+			if test.isClosed {
+				_ = conn.NetConn().(*net.TCPConn).CloseWrite() // The end of the answer then shows that the handler has returned.
+			}
+			close(isSent)
+			_, _ = io.Copy(io.Discard, conn)
+			if isStale := int(staleRequests.Tokens()) < staleRequests.Burst(); isStale != test.isStale {
+				t.Errorf("isStale=%t, expected %t", isStale, test.isStale)
+			}
+		})
+	}
 }
 
-func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
+func TestHandshakesDoNotStarveOpenConnections(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	socket := listenOnLoopback(t)
+	sender := dialAndSend(t, socket, "")
+	receiver, err := socket.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer socket.Close()
-	sendHello := func() net.Conn {
-		conn, err := net.Dial("tcp", socket.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		_, _ = conn.Write([]byte("hello"))
-		return conn
-	}
-	_ = sendHello().Close()
-	waiting := sendHello()
-	defer waiting.Close()
-	_ = sendHello().Close()
+	defer receiver.Close()
+	var isReceived atomic.Bool
+	go func() {
+		_, _ = receiver.Read(make([]byte, 1))
+		isReceived.Store(true)
+	}()
+	runtime.Gosched()
 
-	conn, err := newPacedListener(rawio.Listener{Listener: socket}, &atomic.Int64{}).Accept()
+	listener := pacedListener{&floodedListener{}, newTestPacer()}
+	_, _ = sender.Write([]byte{0})
+	handshakeCount := 0
+	for ; handshakeCount < handshakeBurstPerCore && !isReceived.Load(); handshakeCount++ {
+		measureAccepts(t, listener, 1)
+		go func() {
+			for start := time.Now(); time.Since(start) < 5*time.Millisecond; {
+				continue
+			}
+		}()
+	}
+	if handshakeCount == handshakeBurstPerCore {
+		t.Errorf("handshakeCount=%d started before an open connection was read", handshakeCount)
+	}
+}
+
+func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
+	socket := listenOnLoopback(t)
+	_ = dialAndSend(t, socket, "hello").Close()
+	waiting := dialAndSend(t, socket, "hello")
+
+	conn, err := pacedListener{socket, newTestPacer()}.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -135,4 +180,42 @@ func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
 	if conn.RemoteAddr().String() != waiting.LocalAddr().String() {
 		t.Errorf("accepted address=%s, expected the waiting client at %s", conn.RemoteAddr(), waiting.LocalAddr())
 	}
+}
+
+func TestBacklogIsBounded(t *testing.T) {
+	const backlog = 4
+	socket := listenOnLoopback(t)
+	if err := socket.SetBacklog(backlog); err != nil {
+		t.Fatal(err)
+	}
+	for range backlog {
+		dialAndSend(t, socket, "hello")
+	}
+	for range backlog { // Kernels allow a few more.
+		conn, err := net.DialTimeout("tcp", socket.Addr().String(), 100*time.Millisecond)
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+	}
+	t.Errorf("the kernel queued connectionCount=%d with backlog=%d", 2*backlog, backlog)
+}
+
+func listenOnLoopback(t *testing.T) rawio.Listener {
+	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { socket.Close() })
+	return rawio.Listener{TCPListener: socket}
+}
+
+func dialAndSend(t *testing.T, listener net.Listener, text string) net.Conn {
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	fmt.Fprint(conn, text)
+	return conn
 }

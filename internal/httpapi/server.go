@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -17,6 +18,7 @@ import (
 	"github.com/escrowd/escrowd/internal/dashboard"
 	"github.com/escrowd/escrowd/internal/poolview"
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/rawio"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -24,10 +26,11 @@ const (
 	readTimeout  = 10 * time.Second
 	writeTimeout = 10 * time.Second
 	// idleTimeout exceeds the 60 to 90 seconds of common clients and proxies, so that they close first.
-	idleTimeout   = 2 * time.Minute
-	maxHeaderSize = 8 << 10
-	// maxConnections is the number of connections above which a new one gets 503 overloaded.
+	idleTimeout    = 2 * time.Minute
+	maxHeaderSize  = 8 << 10
 	maxConnections = 16384
+	// reservedDescriptors are left to the disk and the peers, since a node that cannot open a file stops.
+	reservedDescriptors = 1024
 )
 
 // Backend is the node behind the API. Its methods are called from many goroutines at once.
@@ -62,10 +65,11 @@ type Server struct {
 	dashboard   *dashboard.Dashboard
 	metrics     *metrics
 	http        *fasthttp.Server
+	pacer       *connectionPacer
+	// connectionLimit is the number of connections above which a new one gets 503 overloaded.
+	connectionLimit int
 	// bufferedBytes is the memory reserved by the large request bodies in progress.
 	bufferedBytes atomic.Int64
-	// requestCount is the number of requests inside handleRequest.
-	requestCount atomic.Int64
 }
 
 // NewServer returns a server that is not yet listening.
@@ -75,7 +79,11 @@ func NewServer(config Config) *Server {
 		credentials: config.Credentials,
 		view:        poolview.New(config.Backend),
 		metrics:     newMetrics(nodeCollector{config.Backend, config.Credentials}),
+		pacer:       newConnectionPacer(config.Logger),
 	}
+	var descriptors syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // Fails only for an invalid argument.
+	server.connectionLimit = int(min(maxConnections, (descriptors.Cur-min(descriptors.Cur/4, reservedDescriptors))/5*4))
 	server.dashboard = dashboard.New(dashboard.Config{
 		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
 	})
@@ -87,8 +95,8 @@ func NewServer(config Config) *Server {
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		ReadBufferSize: maxHeaderSize,
-		// The excess over maxConnections is the room in which to answer with a problem document.
-		Concurrency: maxConnections + maxConnections/4,
+		// The excess over connectionLimit is the room in which to answer with a problem document.
+		Concurrency: server.connectionLimit + server.connectionLimit/4,
 		// The handler reads bodies itself, after it has checked the token and reserved the memory.
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
@@ -99,13 +107,17 @@ func NewServer(config Config) *Server {
 	return server
 }
 
-// Serve accepts connections until Shutdown, and then returns nil. It adds TLS to the listener if the
+// Serve accepts connections from a TCP listener until Shutdown, and then returns nil. It adds TLS if the
 // server has credentials.
 func (server *Server) Serve(listener net.Listener) error {
-	if server.credentials != nil {
-		listener = tls.NewListener(newPacedListener(listener, &server.requestCount), server.credentials.GetServerConfig())
+	socket := rawio.Listener{TCPListener: listener.(*net.TCPListener)}
+	if server.credentials == nil {
+		return server.http.Serve(socket)
 	}
-	return server.http.Serve(listener)
+	if err := socket.SetBacklog(server.pacer.coreCount * backlogPerCore); err != nil {
+		return err
+	}
+	return server.http.Serve(tls.NewListener(pacedListener{socket, server.pacer}, server.credentials.GetServerConfig()))
 }
 
 // Shutdown closes the listener and waits until every request in progress is answered or ctx ends.
@@ -114,14 +126,18 @@ func (server *Server) Shutdown(ctx context.Context) error {
 }
 
 func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
-	server.requestCount.Add(1)
-	defer server.requestCount.Add(-1)
+	server.pacer.requestCount.Add(1)
+	defer server.pacer.requestCount.Add(-1)
 	exchange := exchangePool.Get().(*exchange)
 	exchange.http = request
 	route := server.findRoute(exchange)
 	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) {
 		route.handle(server, exchange)
-		server.metrics.observeDuration(route, time.Since(request.Time()))
+		duration := time.Since(request.Time())
+		server.metrics.observeDuration(route, duration)
+		if route.role == credentials.RoleSell { // Anonymous callers must not be able to start the shedding.
+			server.pacer.observeAnswer(request, duration)
+		}
 	} else {
 		discardBody(request)
 	}

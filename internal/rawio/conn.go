@@ -104,13 +104,20 @@ func (transfer *transfer) attemptWrite(descriptor uintptr) bool {
 }
 
 // Listener accepts a Conn for each connection of a TCP listener.
-type Listener struct{ net.Listener }
+type Listener struct{ *net.TCPListener }
 
 // Accept implements net.Listener.
 func (listener Listener) Accept() (net.Conn, error) {
-	conn, err := listener.Listener.Accept()
+	conn, err := listener.AcceptTCP()
 	if err != nil {
 		return nil, err
 	}
-	return NewConn(conn.(*net.TCPConn)), nil
+	return NewConn(conn), nil
+}
+
+// SetBacklog limits the connections that the kernel queues. It ignores further attempts, which clients repeat.
+func (listener Listener) SetBacklog(connectionCount int) (err error) {
+	raw, _ := listener.SyscallConn() // Fails only for a nil listener.
+	controlErr := raw.Control(func(descriptor uintptr) { err = unix.Listen(int(descriptor), connectionCount) })
+	return errors.Join(controlErr, os.NewSyscallError("listen", err))
 }

@@ -22,7 +22,7 @@ func connectPair(t *testing.T) (client *Conn, server net.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if server, err = (Listener{listener}).Accept(); err != nil {
+	if server, err = (Listener{listener.(*net.TCPListener)}).Accept(); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = dialled.Close(), server.Close() })
