@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -10,8 +11,14 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// checkpointAmortization is the least ratio of WAL bytes to the checkpoint bytes that they trigger.
-const checkpointAmortization = 2
+const (
+	// checkpointAmortization is the least ratio of WAL bytes to the checkpoint bytes that they trigger.
+	checkpointAmortization = 2
+	// After checkpointInterval, Tuning.CheckpointBytes is divided by lateCheckpointDivisor. A restart replays
+	// the WAL at about 12 ms per MiB, which a lightly loaded node can avoid at little cost.
+	checkpointInterval    = time.Minute
+	lateCheckpointDivisor = 8
+)
 
 // checkpointer is the state of a replica's checkpoint file, which has one writer at a time.
 type checkpointer struct {
@@ -62,11 +69,15 @@ func (h *Host) advanceCheckpoints() {
 		}
 	}
 	if h.log.checkpointSegment == 0 {
-		if h.log.appendedOffset-h.log.checkpointOffset < max(h.config.Tuning.CheckpointBytes, checkpointAmortization*rowBytes) {
+		threshold := h.config.Tuning.CheckpointBytes
+		if h.clock-h.log.checkpointTime >= checkpointInterval {
+			threshold /= lateCheckpointDivisor
+		}
+		if h.log.appendedOffset-h.log.checkpointOffset < max(threshold, checkpointAmortization*rowBytes) {
 			return
 		}
 		h.log.wal.Rotate()
-		h.log.checkpointOffset, h.log.checkpointSegment = h.log.appendedOffset, h.log.wal.GetSegment()
+		h.log.checkpointOffset, h.log.checkpointTime, h.log.checkpointSegment = h.log.appendedOffset, h.clock, h.log.wal.GetSegment()
 	}
 	for _, r := range h.replicas {
 		if r.phase != phaseRemoved && r.checkpointer.segment < h.log.checkpointSegment {

@@ -28,7 +28,7 @@ type Config struct {
 // Tuning holds the thresholds that simulations lower in order to reach rare paths. A zero field
 // selects its default.
 type Tuning struct {
-	// CheckpointBytes is the WAL growth that triggers a checkpoint. The default is 32 MiB.
+	// CheckpointBytes is the WAL growth that triggers a checkpoint at once. The default is 32 MiB.
 	CheckpointBytes int
 	// LogCacheBytes is the size of the applied entries that a replica keeps in memory. A follower
 	// that is further behind needs a snapshot. The default is 2 MiB.

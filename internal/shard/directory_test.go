@@ -125,6 +125,30 @@ func TestDiskAndMemoryStayBounded(t *testing.T) {
 	}
 }
 
+func TestShortLogIsCheckpointedAfterTheInterval(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(1, 0, 1))
+	s.tuning.CheckpointBytes = 1 << 20
+	s.startAll()
+	host := s.nodes[0].host
+	writeBytes := func(byteCount int) {
+		s.writeInterval = time.Millisecond
+		end := host.log.appendedOffset + byteCount
+		s.waitUntil(checkpointInterval/2, "the WAL has grown", func() bool { return host.log.appendedOffset >= end })
+		s.writeInterval = 0
+	}
+	for expectedCount := range uint64(2) {
+		writeBytes(s.tuning.CheckpointBytes / lateCheckpointDivisor)
+		if count := host.GetCounters().Checkpoints; count != expectedCount {
+			t.Fatalf("checkpointCount=%d before the interval, expected %d", count, expectedCount)
+		}
+		s.waitUntil(checkpointInterval, "a checkpoint is written", func() bool { return host.GetCounters().Checkpoints > expectedCount })
+	}
+	s.runFor(2 * checkpointInterval)
+	if count := host.GetCounters().Checkpoints; count != 2 {
+		t.Errorf("checkpointCount=%d on an idle node, expected 2", count)
+	}
+}
+
 func TestSingleReplica(t *testing.T) {
 	for _, prefix := range damagedFilePrefixes {
 		s := newTestSite(t, 1, newTestCluster(1, 0, 1))

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,8 +20,9 @@ type sharedLog struct {
 	durableOffset  int
 	buffer         []byte
 
-	// checkpointOffset is the value of appendedOffset when the last checkpoint round began.
+	// checkpointOffset and checkpointTime are appendedOffset and Host.clock when the last checkpoint round began.
 	checkpointOffset int
+	checkpointTime   time.Duration
 	// checkpointSegment is the first segment that the current checkpoint round retains, or 0.
 	checkpointSegment uint64
 }
