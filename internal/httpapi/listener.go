@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"net/netip"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,20 +20,27 @@ const (
 	// A TLS handshake costs 1 to 5 ms of CPU, depending on the machine.
 	handshakesPerCoreSecond = 250
 	handshakeBurstPerCore   = 64
-	// backlogPerCore is one second of handshakes. In a longer queue, every client times out before its turn.
-	backlogPerCore = 256
 	// With busyRequestsPerCore in progress, the rate falls by busySlowdown: more connections would only
 	// bring more requests to wait.
 	busyRequestsPerCore = 64
 	busySlowdown        = 16
 
+	// backlogPerCore is one second of handshakes. A longer queue fills with clients that have left.
+	backlogPerCore = 256
+	// Once every connection has waited longer than emptyQueueWait for standingQueueTime, those that have
+	// waited maxQueueWait are closed. Each would otherwise get its handshake after its client's timeout.
+	emptyQueueWait    = 20 * time.Millisecond
+	standingQueueTime = time.Second
+	maxQueueWait      = 250 * time.Millisecond
+
 	// A request is stale if it is one of the first initialRequestCount of its connection, and the client has
 	// closed that although the answer took less than promptAnswerTime.
 	initialRequestCount = 4
 	promptAnswerTime    = 100 * time.Millisecond
-	// Beyond staleRequestsPerCoreSecond, new connections are closed for sheddingPeriod.
-	staleRequestsPerCoreSecond = 16
-	sheddingPeriod             = 500 * time.Millisecond
+	// Beyond this rate, a stale request has its address's new connections closed for sheddingPeriod.
+	staleRequestsPerCoreSecond = 50
+	staleBurstPerCore          = 16
+	sheddingPeriod             = time.Second
 )
 
 // connectionPacer limits the rate of new TLS connections. Clients open more connections when answers
@@ -43,7 +52,8 @@ type connectionPacer struct {
 	handshakes, staleRequests *rate.Limiter
 	// requestCount is the number of requests in progress.
 	requestCount atomic.Int64
-	isShedding   atomic.Bool
+	// shedAddresses is a set of netip.Addr.
+	shedAddresses sync.Map
 }
 
 func newConnectionPacer(logger *slog.Logger) *connectionPacer {
@@ -51,7 +61,7 @@ func newConnectionPacer(logger *slog.Logger) *connectionPacer {
 	return &connectionPacer{
 		logger: logger, coreCount: coreCount,
 		handshakes:    rate.NewLimiter(rate.Limit(coreCount*handshakesPerCoreSecond), coreCount*handshakeBurstPerCore),
-		staleRequests: rate.NewLimiter(rate.Limit(coreCount*staleRequestsPerCoreSecond), coreCount*staleRequestsPerCoreSecond),
+		staleRequests: rate.NewLimiter(rate.Limit(coreCount*staleRequestsPerCoreSecond), coreCount*staleBurstPerCore),
 	}
 }
 
@@ -62,24 +72,41 @@ func (pacer *connectionPacer) observeAnswer(request *fasthttp.RequestCtx, durati
 	if request.ConnRequestNum() > initialRequestCount || duration >= promptAnswerTime {
 		return
 	}
-	if conn, isTLS := request.Conn().(*tls.Conn); isTLS && hasPeerClosed(conn.NetConn()) {
-		pacer.recordStaleRequest()
+	if conn, isTLS := request.Conn().(*tls.Conn); isTLS && conn.NetConn().(clientSocket).HasPeerClosed() {
+		pacer.recordStaleRequest(getRemoteAddress(conn))
 	}
 }
 
-func (pacer *connectionPacer) recordStaleRequest() {
-	if !pacer.staleRequests.Allow() && !pacer.isShedding.Swap(true) {
-		pacer.logger.Warn("closing new connections because clients cancel their requests as they send them", "period", sheddingPeriod)
-		time.AfterFunc(sheddingPeriod, func() { pacer.isShedding.Store(false) })
+func (pacer *connectionPacer) recordStaleRequest(address netip.Addr) {
+	if pacer.staleRequests.Allow() {
+		return
+	}
+	if _, isShed := pacer.shedAddresses.LoadOrStore(address, nil); !isShed {
+		pacer.logger.Warn("closing the new connections of a client that cancels its requests at once", "address", address, "period", sheddingPeriod)
+		time.AfterFunc(sheddingPeriod, func() { pacer.shedAddresses.Delete(address) })
 	}
 }
 
+func getRemoteAddress(conn net.Conn) netip.Addr {
+	return conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+}
+
+// clientSocket is the part of rawio.Conn that pacing needs.
+type clientSocket interface {
+	net.Conn
+	HasPeerClosed() bool
+	GetSilence() time.Duration
+}
+
+// pacedListener wraps a listener that accepts clientSockets. It is for one goroutine.
 type pacedListener struct {
 	net.Listener
 	pacer *connectionPacer
+	// queueEmptyAt is when a connection last came without having waited.
+	queueEmptyAt time.Time
 }
 
-func (listener pacedListener) Accept() (net.Conn, error) {
+func (listener *pacedListener) Accept() (net.Conn, error) {
 	pacer, cost := listener.pacer, 1
 	if pacer.requestCount.Load() >= int64(pacer.coreCount*busyRequestsPerCore) {
 		cost = busySlowdown
@@ -92,15 +119,21 @@ func (listener pacedListener) Accept() (net.Conn, error) {
 		// the network has woken, such as those that read from peers.
 		runtime.Gosched()
 		conn, err := listener.Listener.Accept()
-		// A client that has left has already sent its hello, which would cost most of a handshake.
-		if err != nil || !pacer.isShedding.Load() && !hasPeerClosed(conn) {
+		if err != nil || listener.admitSocket(conn.(clientSocket)) {
 			return conn, err
 		}
 		_ = conn.Close()
 	}
 }
 
-func hasPeerClosed(conn net.Conn) bool {
-	socket, isSocket := conn.(interface{ HasPeerClosed() bool })
-	return isSocket && socket.HasPeerClosed()
+func (listener *pacedListener) admitSocket(socket clientSocket) bool {
+	// A client sends its hello and then waits, so its silence is its time in the queue.
+	wait := socket.GetSilence()
+	if wait < emptyQueueWait {
+		listener.queueEmptyAt = time.Now()
+	}
+	isOverdue := wait > maxQueueWait && time.Since(listener.queueEmptyAt) > standingQueueTime
+	_, isShed := listener.pacer.shedAddresses.Load(getRemoteAddress(socket))
+	// A client that has left has already sent its hello, which would cost most of a handshake.
+	return !isOverdue && !isShed && !socket.HasPeerClosed()
 }

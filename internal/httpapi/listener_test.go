@@ -1,16 +1,25 @@
 package httpapi
 
 import (
+	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
+	"os"
 	"runtime"
+	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/escrowd/escrowd/internal/apitest"
 	"github.com/escrowd/escrowd/internal/credentials"
@@ -18,25 +27,45 @@ import (
 	"github.com/escrowd/escrowd/internal/rawio"
 )
 
-// floodedListener always has another connection, after interval.
+var (
+	firstAddress  = netip.MustParseAddr("127.0.0.1")
+	secondAddress = netip.MustParseAddr("127.0.0.2")
+)
+
+// floodedListener has a connection from firstAddress every interval, in an unbounded queue.
 type floodedListener struct {
 	net.Listener
 	interval    time.Duration
+	lastArrival time.Time
 	closedCount int
 }
 
-func (listener *floodedListener) Accept() (net.Conn, error) {
-	time.Sleep(listener.interval)
-	return countedConn{listener: listener}, nil
+func newFloodedListener(pacer *connectionPacer, interval time.Duration) (*pacedListener, *floodedListener) {
+	source := &floodedListener{interval: interval, lastArrival: time.Now()}
+	return &pacedListener{Listener: source, pacer: pacer}, source
 }
 
-type countedConn struct {
+func (listener *floodedListener) Accept() (net.Conn, error) {
+	if listener.interval == 0 {
+		listener.lastArrival = time.Now()
+	}
+	listener.lastArrival = listener.lastArrival.Add(listener.interval)
+	time.Sleep(time.Until(listener.lastArrival))
+	return queuedSocket{listener: listener, arrival: listener.lastArrival}, nil
+}
+
+type queuedSocket struct {
 	net.Conn
 	listener *floodedListener
+	arrival  time.Time
 }
 
-func (conn countedConn) Close() error {
-	conn.listener.closedCount++
+func (queuedSocket) HasPeerClosed() bool              { return false }
+func (socket queuedSocket) GetSilence() time.Duration { return time.Since(socket.arrival) }
+func (queuedSocket) RemoteAddr() net.Addr             { return &net.TCPAddr{IP: firstAddress.AsSlice()} }
+
+func (socket queuedSocket) Close() error {
+	socket.listener.closedCount++
 	return nil
 }
 
@@ -55,7 +84,7 @@ func measureAccepts(t *testing.T, listener net.Listener, count int) time.Duratio
 func TestConnectionsBeyondTheBurstArePaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := newTestPacer()
-		listener := pacedListener{&floodedListener{}, pacer}
+		listener, _ := newFloodedListener(pacer, 0)
 		if elapsed := measureAccepts(t, listener, pacer.handshakes.Burst()); elapsed != 0 {
 			t.Errorf("the burst took elapsed=%v, expected 0", elapsed)
 		}
@@ -69,18 +98,36 @@ func TestConnectionsBeyondTheBurstArePaced(t *testing.T) {
 	})
 }
 
-func TestOnlyManyStaleRequestsShedConnections(t *testing.T) {
+func TestStandingQueueIsKeptShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer, source := newTestPacer(), &floodedListener{interval: time.Millisecond}
-		listener := pacedListener{source, pacer}
+		pacer := newTestPacer()
+		perSecondCount := int(pacer.handshakes.Limit())
+		listener, source := newFloodedListener(pacer, time.Second/time.Duration(4*perSecondCount))
+		if measureAccepts(t, listener, perSecondCount); source.closedCount != 0 {
+			t.Errorf("closedCount=%d in the first second, expected 0", source.closedCount)
+		}
+		measureAccepts(t, listener, perSecondCount)
+		for range 5 * perSecondCount {
+			if conn, _ := listener.Accept(); conn.(clientSocket).GetSilence() > maxQueueWait {
+				t.Fatalf("a connection got its handshake after wait=%v", conn.(clientSocket).GetSilence())
+			}
+		}
+	})
+}
+
+func TestOnlyManyStaleRequestsShedTheirAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newTestPacer()
+		listener, source := newFloodedListener(pacer, time.Millisecond)
 		for range pacer.staleRequests.Burst() {
-			pacer.recordStaleRequest()
+			pacer.recordStaleRequest(firstAddress)
 		}
+		pacer.recordStaleRequest(secondAddress)
 		if measureAccepts(t, listener, 1); source.closedCount != 0 {
-			t.Errorf("closedCount=%d below the limit, expected 0", source.closedCount)
+			t.Errorf("closedCount=%d for an address that was below the limit, expected 0", source.closedCount)
 		}
-		for range 2 {
-			pacer.recordStaleRequest()
+		for range pacer.staleRequests.Burst() {
+			pacer.recordStaleRequest(firstAddress)
 		}
 		if elapsed := measureAccepts(t, listener, 1); elapsed < sheddingPeriod || elapsed > sheddingPeriod+source.interval || source.closedCount == 0 {
 			t.Errorf("elapsed=%v closedCount=%d, expected every connection to be closed for period=%v", elapsed, source.closedCount, sheddingPeriod)
@@ -138,7 +185,7 @@ func TestStaleRequestIsRecognized(t *testing.T) {
 func TestHandshakesDoNotStarveOpenConnections(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	socket := listenOnLoopback(t)
-	sender := dialAndSend(t, socket, "")
+	sender := dialAndSend(t, socket.Addr().String(), "")
 	receiver, err := socket.Accept()
 	if err != nil {
 		t.Fatal(err)
@@ -151,7 +198,7 @@ func TestHandshakesDoNotStarveOpenConnections(t *testing.T) {
 	}()
 	runtime.Gosched()
 
-	listener := pacedListener{&floodedListener{}, newTestPacer()}
+	listener, _ := newFloodedListener(newTestPacer(), 0)
 	_, _ = sender.Write([]byte{0})
 	handshakeCount := 0
 	for ; handshakeCount < handshakeBurstPerCore && !isReceived.Load(); handshakeCount++ {
@@ -169,10 +216,10 @@ func TestHandshakesDoNotStarveOpenConnections(t *testing.T) {
 
 func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
 	socket := listenOnLoopback(t)
-	_ = dialAndSend(t, socket, "hello").Close()
-	waiting := dialAndSend(t, socket, "hello")
+	_ = dialAndSend(t, socket.Addr().String(), "hello").Close()
+	waiting := dialAndSend(t, socket.Addr().String(), "hello")
 
-	conn, err := pacedListener{socket, newTestPacer()}.Accept()
+	conn, err := (&pacedListener{Listener: socket, pacer: newTestPacer()}).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -182,23 +229,65 @@ func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
 	}
 }
 
-func TestBacklogIsBounded(t *testing.T) {
-	const backlog = 4
-	socket := listenOnLoopback(t)
-	if err := socket.SetBacklog(backlog); err != nil {
-		t.Fatal(err)
+func TestServerLimitsItsBacklogAndClosesOverdueConnections(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports a connection's wait")
 	}
-	for range backlog {
-		dialAndSend(t, socket, "hello")
-	}
-	for range backlog { // Kernels allow a few more.
-		conn, err := net.DialTimeout("tcp", socket.Addr().String(), 100*time.Millisecond)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	fixture, created := startSecuredFixture(t, io.Discard)
+	fixture.sendCall("GET /healthz", "").assertContains(t, 200, "")
+	// The listener holds one token already. It gets the next when the queue has been standing.
+	handshakes := fixture.server.pacer.handshakes
+	handshakes.SetLimit(rate.Every(2 * standingQueueTime))
+	handshakes.AllowN(time.Now(), int(handshakes.Tokens()))
+	handshakes.Reserve()
+
+	var clients sync.WaitGroup
+	var connectedCount, servedCount atomic.Int64
+	for range 2 * backlogPerCore {
+		conn, err := net.DialTimeout("tcp", fixture.address, 500*time.Millisecond)
 		if err != nil {
-			return
+			break
 		}
 		defer conn.Close()
+		connectedCount.Add(1)
+		clients.Go(func() {
+			config := created.TLS.Clone()
+			config.ServerName = firstAddress.String()
+			_ = conn.SetDeadline(time.Now().Add(10 * standingQueueTime))
+			if err := tls.Client(conn, config).Handshake(); err == nil {
+				servedCount.Add(1)
+			} else if os.IsTimeout(err) {
+				t.Error("a connection was neither served nor closed")
+			}
+		})
 	}
-	t.Errorf("the kernel queued connectionCount=%d with backlog=%d", 2*backlog, backlog)
+	clients.Wait()
+	if count := connectedCount.Load(); count < backlogPerCore || count == 2*backlogPerCore || servedCount.Load() > 2 {
+		t.Errorf("connectedCount=%d servedCount=%d with backlog=%d", count, servedCount.Load(), backlogPerCore)
+	}
+}
+
+func TestConnectionsLeaveDescriptorsForTheDisk(t *testing.T) {
+	const descriptorCount = 200
+	var original syscall.Rlimit
+	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original),
+		syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorCount, Max: original.Max})); err != nil {
+		t.Fatal(err)
+	}
+	fixture := startFixture(t, answerSuccess)
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original); err != nil { // The clients need descriptors too.
+		t.Fatal(err)
+	}
+	statusCounts := map[string]int{}
+	for range descriptorCount * 3 / 4 {
+		conn := dialAndSend(t, fixture.address, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		statusLine, _ := bufio.NewReader(conn).ReadString('\n')
+		statusCounts[strings.TrimSpace(statusLine)]++
+	}
+	if statusCounts["HTTP/1.1 200 OK"] < descriptorCount/2 || statusCounts["HTTP/1.1 503 Service Unavailable"] == 0 {
+		t.Errorf("statusCounts=%v with descriptorCount=%d, expected refusals before three quarters are used", statusCounts, descriptorCount)
+	}
 }
 
 func listenOnLoopback(t *testing.T) rawio.Listener {
@@ -210,8 +299,8 @@ func listenOnLoopback(t *testing.T) rawio.Listener {
 	return rawio.Listener{TCPListener: socket}
 }
 
-func dialAndSend(t *testing.T, listener net.Listener, text string) net.Conn {
-	conn, err := net.Dial("tcp", listener.Addr().String())
+func dialAndSend(t *testing.T, address, text string) net.Conn {
+	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -84,6 +84,9 @@ func NewServer(config Config) *Server {
 	var descriptors syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // Fails only for an invalid argument.
 	server.connectionLimit = int(min(maxConnections, (descriptors.Cur-min(descriptors.Cur/4, reservedDescriptors))/5*4))
+	if server.connectionLimit < maxConnections {
+		config.Logger.Warn("the limit on open files reduces the connection limit", "open_files", descriptors.Cur, "connections", server.connectionLimit)
+	}
 	server.dashboard = dashboard.New(dashboard.Config{
 		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
 	})
@@ -117,7 +120,7 @@ func (server *Server) Serve(listener net.Listener) error {
 	if err := socket.SetBacklog(server.pacer.coreCount * backlogPerCore); err != nil {
 		return err
 	}
-	return server.http.Serve(tls.NewListener(pacedListener{socket, server.pacer}, server.credentials.GetServerConfig()))
+	return server.http.Serve(tls.NewListener(&pacedListener{Listener: socket, pacer: server.pacer}, server.credentials.GetServerConfig()))
 }
 
 // Shutdown closes the listener and waits until every request in progress is answered or ctx ends.

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,6 +75,13 @@ func (conn *Conn) HasPeerClosed() (hasClosed bool) {
 		hasClosed = readyCount > 0
 	})
 	return hasClosed
+}
+
+// GetSilence returns the time since the kernel last received data, or since the connection opened. It is 0
+// on systems other than Linux.
+func (conn *Conn) GetSilence() (silence time.Duration) {
+	_ = conn.raw.Control(func(descriptor uintptr) { silence = getSilence(descriptor) }) // Fails only if this end is closed.
+	return silence
 }
 
 func (transfer *transfer) run(operation string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {

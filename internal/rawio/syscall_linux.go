@@ -2,12 +2,18 @@ package rawio
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const peerClosedEvent = unix.POLLRDHUP
+
+func getSilence(descriptor uintptr) time.Duration {
+	info, _ := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO) // A failure leaves it zeroed.
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
 
 func readRaw(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	return callRaw(syscall.SYS_READ, descriptor, buffer)

@@ -4,11 +4,14 @@ package rawio
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const peerClosedEvent = unix.POLLHUP
+
+func getSilence(uintptr) time.Duration { return 0 }
 
 // Other systems have no stable system call numbers, so they use ordinary calls.
 
