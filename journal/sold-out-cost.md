@@ -9,7 +9,7 @@ eight shows sold out, and their refusals had a p99 of 85 ms or more. A real on-s
 ## Method
 
 Every figure is simulated time and one seed, unless it says otherwise. The simulator does not charge for
-CPU, so it shows packets and protocol waits, but no queueing. Nothing here was run on real machines.
+CPU, so it shows packets and protocol waits, but no queueing. Only the endgame was run with real processes.
 
     go test ./internal/sim -run '^$' -v -timeout 0 -benchtime 1x -bench 'SoldOutShows/shards=40,soldOut=50,'
 
@@ -46,7 +46,8 @@ On 15 nodes at 3,000 attempts/s:
 | 400 | 0 | 3,666 → 2,025 | 716 → 531 | 133 → 132 | |
 
 The bold figures are the price: more releases search for a buyer, and those that find none are published
-0.75 s later. Two more seeds of the 8-show row gave 357 → 361 and 400 → 533.
+0.75 s later. Two more seeds of the 8-show row gave 357 → 361 and 400 → 533, and the median of 200 seeds is
+362 → 391 (see [below](#the-slower-releases-are-the-markets-threshold)).
 
 ## Packets
 
@@ -117,6 +118,77 @@ the packets. So the threshold is 60 less the site's shard count, and at least 20
   releases, the longest refusal was 1.1 to 1.4 s in 9 of 10 seeds, and 1.3 to 1.6 s in all with the changes
   above. A shard now withdraws a publication that is 0.4 s old while a pause is asked for, and repeats it later.
   That gives 0.4 to 0.8 s. The release itself still waits for the old leases, up to 1.9 s in these runs.
+
+## The endgame did not get slower
+
+In three alternating runs, the refusal p99 of `endgame-200` went from 225–395 ms at e7016d3 to 315–631 ms at
+b503f48. The batched renewals and the gateways were suspected. Both guesses were wrong: the difference was noise.
+A run has one sell-out and about 210 refusals, so its p99 is about the third-longest wait of a single event.
+
+Real processes on one 32-core machine, median (range) of ten runs. Each pair of rows ran alternately, and all
+40 runs passed the checker. The last row is explained under "What sets the tail".
+
+    escrowd bench workloads/endgame-200.json
+
+| Version | Refusal p99 of stream 1, ms | CPU of the run, s | Rebalancing messages per seat |
+| --- | --- | --- | --- |
+| e7016d3 | 272 (155–463) | 118 (110–127) | 20.9 (19.2–23.4) |
+| b503f48 | 284 (131–420) | 110 (102–116) | 18.9 (16.9–20.3) |
+| 7fb21f9 | 271 (156–383) | 120 (110–131) | 18.8 (17.1–20.4) |
+| 7fb21f9, one transfer per demand | 234 (166–274) | 120 (111–127) | 18.1 (16.9–19.0) |
+
+Ten runs cannot exclude a small effect of the gateways, which the simulator does not have. For the protocol, the
+simulator gives the median (range) of the refusal p99 over 200 seeds, in ms. The last five rows change 7fb21f9.
+
+    go test ./internal/sim -run '^$' -v -timeout 0 -benchtime 1x -bench Endgame -seeds 200
+
+| Version | 200 nodes, 600 scattered seats, 200 attempts/s | The same on 15 nodes | 50 nodes, 3,000 seats, 2,000/s | 50 nodes, 200 seats, 50/s |
+| --- | --- | --- | --- | --- |
+| e7016d3 | 250 (71–1,064) | 283 (106–727) | 140 (79–248) | 194 (25–625) |
+| f8a9432, just before the batched renewals | 246 (82–848) | | | |
+| 2fe9eb3, with them | 249 (82–748) | | | |
+| b503f48 | 247 (65–868) | 281 (99–943) | 141 (74–256) | 168 (3–829) |
+| 7fb21f9 without the 50 ms deferral | 258 (56–740) | | | |
+| 7fb21f9 without the tick | 257 (98–747) | | | |
+| Prompt minimum | 211 (95–461) | 240 (74–514) | 140 (81–252) | 165 (3–521) |
+| One transfer per demand | 197 (65–380) | 219 (96–590) | 141 (74–258) | 156 (3–551) |
+| Both | 201 (88–380) | 208 (95–403) | 141 (81–260) | 165 (3–542) |
+
+### What sets the tail
+
+The trace of a slow seed (25, first column) shows single units circulating between brokers. A demand has the total
+of the waiting requests and the smallest of them, say `Waiting=13, Minimum=1`. The one request for 1 is soon served,
+but a higher minimum is sent only with the next update, up to 100 ms later. Until then, even the broker with priority
+gives away each unit that it gets, because that seems to complete a request. The receiver cannot use it and sends it
+back. Meanwhile the units are unallocated, so buyers of 2 or 4 can be neither served nor refused. That code is the
+same at e7016d3. Two one-line changes were tried:
+
+- **Prompt minimum:** `getSendTime` sends a demand at once when `current.Minimum != sent.Minimum`, not only when it fell.
+- **One transfer per demand:** a broker that keeps partial holdings sends another site nothing while an earlier
+  transfer is missing from that site's demand. In `serveWaiting`, the test `free < demand.Minimum` gains
+  `|| (demand.Direction == protocol.DirectionAcross && pool.getInFlight(demand) > 0)`.
+
+The second is the better one, and the first adds little to it. It also saves up to 5% of the rebalancing messages,
+leaves the grants' p99 as it is, and passed the simulator's scenarios and 2,000 seeds. **Neither is applied.** There
+was no regression to repair, and with real processes the new median lies inside the old range. It has no regression
+test, and was not run with real processes on any other workload or under faults.
+
+### The slower releases are the market's threshold
+
+15 nodes, 8 sold-out shows, 3,000 attempts/s, 10% releases, 200 seeds. A seed has about 240 releases.
+
+| Version | Release p99, median | Mean | Seeds over 500 ms | Refusal p90, mean | Packets | fsyncs |
+| --- | --- | --- | --- | --- | --- | --- |
+| e7016d3 | 362 | 358 | 10 | 194 | 1,746 | 578 |
+| 7fb21f9 | 391 | 420 | 34 | 181 | 1,609 | 559 |
+| Without the 50 ms deferral | 390 | 412 | 30 | 182 | 1,648 | 573 |
+| Without the tick | 392 | 402 | 23 | 181 | 1,667 | 559 |
+| With a threshold of 60 buyers/s instead of 57 | 344 | 342 | 7 | 190 | 1,618 | 558 |
+
+So this difference is real, but 310 → 556 overstated it, and the renewals do not cause it. The busiest show has about
+50 buyers a second per site, so its measured rate presumably crosses 57 more often than 60, and more releases search before they
+are published. It is the trade-off of "Why refusals were slow": 47 ms of the releases' p99 for 9 ms of the
+refusals' p90. The threshold stays, since this row is one show that happens to lie next to it.
 
 ## What is left
 

@@ -154,11 +154,7 @@ func runSoldOutSale(tb testing.TB, sale soldOutSale) (result soldOutResult) {
 		}
 	}
 	random, nodes := simulator.GetRandom(), simulator.GetCluster().ListNodes()
-	// The timers of separate machines have unrelated phases.
-	for _, id := range nodes {
-		simulator.nodes[id].clock.baseReading += drawUniform(random, 0, time.Second)
-		simulator.nodes[id].process.requestTurn()
-	}
+	simulator.randomizeTimerPhases()
 	simulator.RunFor(3 * time.Second)
 	rates, cumulativeWeights := make([]float64, sale.showCount), make([]float64, sale.showCount)
 	var totalWeight float64
