@@ -160,11 +160,13 @@ func (pool *Pool) serveWaiting(now time.Duration, demand *inboundDemand, keepsPa
 	if demand.Waiting <= 0 {
 		return 0
 	}
-	lacking = max(0, demand.Waiting-pool.getInFlight(demand))
+	inFlight := pool.getInFlight(demand)
+	lacking = max(0, demand.Waiting-inFlight)
 	free := pool.Account.GetFree()
 	units := min(free, lacking)
 	if keepsPartial && lacking > 0 {
-		if free < demand.Minimum {
+		// The units in flight may have completed the smallest request, and the peer would return more.
+		if free < demand.Minimum || demand.Direction == protocol.DirectionAcross && inFlight > 0 {
 			return lacking
 		}
 		units = max(units, demand.Minimum)

@@ -35,6 +35,20 @@ func BenchmarkEndgame(b *testing.B) {
 	}
 }
 
+// Units that circulate between brokers can be neither sold nor counted as gone, which delays refusals.
+func TestLastUnitsDoNotCirculateBetweenSites(t *testing.T) {
+	const seedCount, limit = 40, 500 * time.Millisecond
+	var longWaits []time.Duration
+	for seed := range uint64(seedCount) {
+		if wait := getWaitQuantile(runEndgame(t, 1+seed, endgame{3, 600, 200, true}), 0.99); wait > limit {
+			longWaits = append(longWaits, wait)
+		}
+	}
+	if len(longWaits) > seedCount/20 {
+		t.Errorf("refusal p99s=%v exceed limit=%v, expected that in at most 5%% of seedCount=%d", longWaits, limit, seedCount)
+	}
+}
+
 // runEndgame sends attempts until about 1 s after the sell-out, and returns the refused ones.
 func runEndgame(tb testing.TB, seed uint64, sale endgame) []*Call {
 	tb.Helper()
