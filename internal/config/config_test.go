@@ -75,6 +75,7 @@ func TestLoadAcceptsWindowsEncodings(t *testing.T) {
 func TestLoadErrorNamesTheFileKeyAndCause(t *testing.T) {
 	for _, testCase := range []struct{ original, replacement, expected string }{
 		{`shards = 3`, `shard = 3`, `:5:1: sites.shard: unknown key`},
+		{`shards = 3`, "shards = 3\nShards = 4", `key="shards" repeats key="Shards"`},
 		{`shards = 3`, `shards = "3"`, `:5:10: sites.shards: `},
 		{`shards = 3`, `shards = `, `:5:10: `},
 		{`shards = 3`, ``, `sites[0].shards=0 must be from 1`},

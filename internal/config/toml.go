@@ -2,9 +2,12 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -32,10 +35,16 @@ func WriteTOML(path string, value any) error {
 }
 
 func decodeTOML(path string, content []byte, target any) error {
-	text := transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(transform.Nop))
-	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(target)
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err == nil {
-		return nil
+		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	}
+	if err == nil {
+		var document map[string]any
+		_ = toml.Unmarshal(text, &document) // The text has just been decoded.
+		if err = checkKeysDiffer(document); err == nil {
+			return nil
+		}
 	}
 	if unknownKeys, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return describeDecodeError(path, &unknownKeys.Errors[0], "unknown key")
@@ -44,6 +53,26 @@ func decodeTOML(path string, content []byte, target any) error {
 		return describeDecodeError(path, decodeError, strings.TrimPrefix(decodeError.Error(), "toml: "))
 	}
 	return fmt.Errorf("%s: %w", path, err)
+}
+
+// checkKeysDiffer rejects keys that differ only in case. The decoder would silently keep the last one's value.
+func checkKeysDiffer(value any) (err error) {
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			err = cmp.Or(err, checkKeysDiffer(element))
+		}
+	case map[string]any:
+		spellings := map[string]string{}
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			if other, found := spellings[strings.ToLower(key)]; found {
+				return fmt.Errorf("key=%q repeats key=%q", key, other)
+			}
+			spellings[strings.ToLower(key)] = key
+			err = cmp.Or(err, checkKeysDiffer(value[key]))
+		}
+	}
+	return err
 }
 
 func describeDecodeError(path string, decodeError *toml.DecodeError, cause string) error {
