@@ -130,11 +130,12 @@ That fixed a client with a handshake timeout of 3 s, and not one with Go's defau
 | Newest first | 24 s |
 | Also pause when the accept loop's timer is late | Over 20 s |
 | Also 16 handshakes/s while over 256 connections wait | Not within 85 s |
-| Newest first, and close a connection that has waited 1 s (chosen) | 8 s, and 13.8 s in the promise check |
+| Newest first, and close a connection that has waited 1 s | 8 s, and 13.8 s in the promise check |
 
 **Wrong guess: the handshakes starved the node.** In the third row the nodes were over half idle, and the client cancelled
 exactly as many requests as it got new connections. Its requests queued behind its dials, each left just before
 its deadline, and cancelling one closes the connection. Failing the dials early empties that queue.
+[connection-storms.md](connection-storms.md) has the listener that replaced this one.
 
 ## Lost runs
 
@@ -152,10 +153,6 @@ its deadline, and cancelling one closes the connection. Failing the dials early 
   likely cause of the stall at a heal, and of the sell-out on 1,000 nodes, which took 1.0 s in the first run and 1.6 and
   2.0 s in the last two. In the simulator, with 200 shards in the hot site, no attempt waits over 0.11 s with either commit. A stream
   that carries many batches would remove it, and needs a new interface.
-- **A paused site can take over 10 s to recover.** With 4,000 connections per one-core node, 280 orders were
-  still unanswered after 10 s. Limiting the waiting connections to a few hundred, so that dials fail at once, was not tried.
-- **The endgame's refusals became slower.** In three alternating runs of `endgame-200`, their p99 went from 225–395 ms
-  to 315–631 ms between e7016d3 and b503f48. The batched renewals are the likely cause; it was not isolated. One run of
-  `onsale-15-faults` had an ordinary p99 of 28 ms against 4.2, and was not repeated.
+- One run of `onsale-15-faults` had an ordinary p99 of 28 ms against 4.2, and was not repeated.
 - **Not measured:** `GOMAXPROCS=2` on one core, 1,000 nodes without `--by-shard` or with faults, hundreds of
   sold-out shows outside the simulator, and the rate at which 200 pinned nodes saturate.

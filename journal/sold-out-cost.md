@@ -169,9 +169,9 @@ same at e7016d3. Two one-line changes were tried:
   `|| (demand.Direction == protocol.DirectionAcross && pool.getInFlight(demand) > 0)`.
 
 The second is the better one, and the first adds little to it. It also saves up to 5% of the rebalancing messages,
-leaves the grants' p99 as it is, and passed the simulator's scenarios and 2,000 seeds. **Neither is applied.** There
-was no regression to repair, and with real processes the new median lies inside the old range. It has no regression
-test, and was not run with real processes on any other workload or under faults.
+leaves the grants' p99 as it is, and passed the simulator's scenarios and 2,000 seeds. **It is applied**, although with real
+processes its median lies inside the old range: the longest of ten runs fell from 383 to 274 ms. In
+`TestLastUnitsDoNotCirculateBetweenSites`, 6 of 40 seeds have a p99 over 500 ms without it, and none with it.
 
 ### The slower releases are the market's threshold
 
