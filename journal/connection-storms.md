@@ -79,7 +79,7 @@ A model that had not written the code measured two regressions of the first vers
 | --- | --- | --- | --- |
 | A client hedges 500 requests/s after 2 ms, and cancels the loser. Successes of another client, of 120 | 120 | 30, 56 | 120 |
 | 400 new connections/s for 10 s to one core, with a 1 s timeout. Successes | 2,610, 2,627 | 775, 781 | 2,583 |
-| The same, p50 | 15–19 ms | | 251 ms |
+| The same, p50 | 15–19 ms, for a client that also aborts its dials | | 251 ms |
 | 1,000 connects at once. Successes | About 370 | 1,000 | 667 |
 
 Closing is therefore per address, and starts at 50 stale requests a second instead of 16. Clients behind one address share that
