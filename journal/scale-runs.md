@@ -153,6 +153,8 @@ its deadline, and cancelling one closes the connection. Failing the dials early 
   likely cause of the stall at a heal, and of the sell-out on 1,000 nodes, which took 1.0 s in the first run and 1.6 and
   2.0 s in the last two. In the simulator, with 200 shards in the hot site, no attempt waits over 0.11 s with either commit. A stream
   that carries many batches would remove it, and needs a new interface.
-- One run of `onsale-15-faults` had an ordinary p99 of 28 ms against 4.2, and was not repeated.
+- **A call sent within 5 ms of a node's resume can wait for the 500 ms resend.** It showed in three of three runs of
+  `onsale-15-faults` after a change to the brokers, and in none of three before. That was chance: in five more pairs it came
+  three times without the change and once with it. Which packet is lost was not traced.
 - **Not measured:** `GOMAXPROCS=2` on one core, 1,000 nodes without `--by-shard` or with faults, hundreds of
   sold-out shows outside the simulator, and the rate at which 200 pinned nodes saturate.

@@ -170,7 +170,8 @@ same at e7016d3. Two one-line changes were tried:
 
 The second is the better one, and the first adds little to it. It also saves up to 5% of the rebalancing messages,
 leaves the grants' p99 as it is, and passed the simulator's scenarios and 2,000 seeds. **It is applied**, although with real
-processes its median lies inside the old range: the longest of ten runs fell from 383 to 274 ms. In
+processes its median lies inside the old range: the longest of ten runs fell from 383 to 274 ms. Three more
+pairs gave 301–319 ms before and 201–315 ms after. In
 `TestLastUnitsDoNotCirculateBetweenSites`, 6 of 40 seeds have a p99 over 500 ms without it, and none with it.
 
 ### The slower releases are the market's threshold
