@@ -80,12 +80,15 @@ A model that had not written the code measured two regressions of the first vers
 | A client hedges 500 requests/s after 2 ms, and cancels the loser. Successes of another client, of 120 | 120 | 30, 56 | 120 |
 | 400 new connections/s for 10 s to one core, with a 1 s timeout. Successes | 2,610, 2,627 | 775, 781 | 2,583 |
 | The same, p50 | 15–19 ms, for a client that also aborts its dials | | 251 ms |
-| 1,000 connects at once. Successes | About 370 | 1,000 | 667 |
+| 1,000 connects at once. Successes | About 370 | 1,000 | 859 |
 
 Closing is therefore per address, and starts at 50 stale requests a second instead of 16. Clients behind one address share that
 fate. The second case is the failure of every first-in, first-out queue. Once the queue has stood for 1 s, a connection that has waited
 250 ms is closed, as in CoDel. `TCP_INFO` gives the wait, so the listener needs no queue of its own.
 
 The price is the third row: above the handshake rate, a connection that succeeds now waits 250 ms.
+
+A second review found that idle time counted as a standing queue, so a stall of 300 ms reset the one connection that arrived in it.
+The queue now counts as having been empty whenever a connection arrived after the previous accept.
 
 **Not measured:** 200 nodes with this listener, and a client without a limit on its connections, which ran out of file descriptors.

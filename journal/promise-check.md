@@ -134,12 +134,16 @@ acknowledged outcomes, as it should.
 | 23525b9, separate machines | 449,887 | Held | Held in all 15 faults. The paused site recovered for one client, and took 24 s for another |
 | b503f48, one machine | 258,008 | Held | Held |
 | b503f48, separate machines | 415,127 | Held | **Two misses.** That second client took 13.8 s, against the 10 s of the requirements. After a power loss of every machine, four requests got `503` up to 2.17 s after the restart |
-| 3a1faec, one machine | 256,966, and 424,000 in new scenarios | Held | Held |
-| 3a1faec, separate machines | 602,092 | Held | Held. The paused site's backlog took 5.2 and 6.7 s. No fault left a `503` later than 0.9 s after its end |
+| 3a1faec, one machine | 256,966, and 424,000 in new scenarios | Held | Held, but one new scenario failed through its own fault |
+| 3a1faec, separate machines | 602,092 | Held | Held. The paused site's backlog took 5.2 and 6.7 s. No try sent later than 0.9 s after a fault's end got a `503` |
 
 [connection-storms.md](connection-storms.md) has the fixes between the last two commits. The new scenarios killed nodes during
 checkpoints, and ran TLS with limits of 256 and 1,024 open files. Without keep-alive, 1,200 orders a second exceeded three nodes'
 handshake rate, and waited up to 15 s.
+
+The checkpoint scenario first reported three missing checkpoints, although the files showed them. It counted file creations, and
+a node reuses the temporary file that a kill has left. The corrected scenario counts opens. A further model confirmed the diagnosis,
+found it as strict, and ran it once: it passed with 15 kills and 278,675 orders.
 
 ## Not checked
 

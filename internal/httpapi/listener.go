@@ -27,9 +27,8 @@ const (
 
 	// backlogPerCore is one second of handshakes. A longer queue fills with clients that have left.
 	backlogPerCore = 256
-	// Once every connection has waited longer than emptyQueueWait for standingQueueTime, those that have
-	// waited maxQueueWait are closed. Each would otherwise get its handshake after its client's timeout.
-	emptyQueueWait    = 20 * time.Millisecond
+	// Once the queue has not been empty for standingQueueTime, connections that have waited maxQueueWait are
+	// closed. Each would otherwise get its handshake after its client's timeout.
 	standingQueueTime = time.Second
 	maxQueueWait      = 250 * time.Millisecond
 
@@ -102,8 +101,8 @@ type clientSocket interface {
 type pacedListener struct {
 	net.Listener
 	pacer *connectionPacer
-	// queueEmptyAt is when a connection last came without having waited.
-	queueEmptyAt time.Time
+	// The queue has not been empty between standingSince and lastAcceptAt.
+	standingSince, lastAcceptAt time.Time
 }
 
 func (listener *pacedListener) Accept() (net.Conn, error) {
@@ -128,11 +127,12 @@ func (listener *pacedListener) Accept() (net.Conn, error) {
 
 func (listener *pacedListener) admitSocket(socket clientSocket) bool {
 	// A client sends its hello and then waits, so its silence is its time in the queue.
-	wait := socket.GetSilence()
-	if wait < emptyQueueWait {
-		listener.queueEmptyAt = time.Now()
+	now, wait := time.Now(), socket.GetSilence()
+	if wait <= now.Sub(listener.lastAcceptAt) {
+		listener.standingSince = now // It arrived after its predecessor had left the queue.
 	}
-	isOverdue := wait > maxQueueWait && time.Since(listener.queueEmptyAt) > standingQueueTime
+	listener.lastAcceptAt = now
+	isOverdue := wait > maxQueueWait && now.Sub(listener.standingSince) > standingQueueTime
 	_, isShed := listener.pacer.shedAddresses.Load(getRemoteAddress(socket))
 	// A client that has left has already sent its hello, which would cost most of a handshake.
 	return !isOverdue && !isShed && !socket.HasPeerClosed()

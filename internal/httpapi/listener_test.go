@@ -115,6 +115,18 @@ func TestStandingQueueIsKeptShort(t *testing.T) {
 	})
 }
 
+func TestStallOfAnIdleListenerClosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, source := newFloodedListener(newTestPacer(), time.Minute)
+		for _, stall := range []time.Duration{0, 2 * maxQueueWait, 2 * maxQueueWait, 20 * time.Second} {
+			time.Sleep(time.Until(source.lastArrival.Add(source.interval + stall)))
+			if measureAccepts(t, listener, 1); source.closedCount != 0 {
+				t.Fatalf("a lone connection was closed after stall=%v", stall)
+			}
+		}
+	})
+}
+
 func TestOnlyManyStaleRequestsShedTheirAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := newTestPacer()
