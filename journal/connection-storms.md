@@ -91,4 +91,10 @@ The price is the third row: above the handshake rate, a connection that succeeds
 A second review found that idle time counted as a standing queue, so a stall of 300 ms reset the one connection that arrived in it.
 The queue now counts as having been empty whenever a connection arrived after the previous accept.
 
+## A run that did not recover
+
+The promise check of c87a433, which has that last fix, failed with this client. From 0.5 s after the resume the load machine
+stalled: its generator lagged by 66 s, it ran out of file descriptors, and its calls to the other sites stopped too. 11,663 calls
+were never answered, and 219 tries ended in `bad record MAC`. No answer was wrong.
+
 **Not measured:** 200 nodes with this listener, and a client without a limit on its connections, which ran out of file descriptors.

@@ -136,8 +136,10 @@ acknowledged outcomes, as it should.
 | b503f48, separate machines | 415,127 | Held | **Two misses.** That second client took 13.8 s, against the 10 s of the requirements. After a power loss of every machine, four requests got `503` up to 2.17 s after the restart |
 | 3a1faec, one machine | 256,966, and 424,000 in new scenarios | Held | Held, but one new scenario failed through its own fault |
 | 3a1faec, separate machines | 602,092 | Held | Held. The paused site's backlog took 5.2 and 6.7 s. No try sent later than 0.9 s after a fault's end got a `503` |
+| c87a433, one machine | 528,195 | Held | Held |
+| c87a433, separate machines | 448,566 | No wrong answer | Held in the 15 faults, the power losses and one pause. **The pause with the second client failed**: [its backlog was never answered](connection-storms.md#a-run-that-did-not-recover) |
 
-[connection-storms.md](connection-storms.md) has the fixes between the last two commits. The new scenarios killed nodes during
+[connection-storms.md](connection-storms.md) has the fixes after b503f48. The new scenarios killed nodes during
 checkpoints, and ran TLS with limits of 256 and 1,024 open files. Without keep-alive, 1,200 orders a second exceeded three nodes'
 handshake rate, and waited up to 15 s.
 
