@@ -97,4 +97,14 @@ The promise check of c87a433, which has that last fix, failed with this client. 
 stalled: its generator lagged by 66 s, it ran out of file descriptors, and its calls to the other sites stopped too. 11,663 calls
 were never answered, and 219 tries ended in `bad record MAC`. No answer was wrong.
 
+The fix admits old connections for the first second after a resume, so it was a suspect. Alternating runs on other machines
+did not reproduce the failure: 6.4, 8.0 and 7.1 s with the fix, and 6.3, 6.5 and 7.8 s without. Three pairs cannot exclude a rare failure.
+
+- The client probably overloads its own machine. In the failed run, answers from the two healthy sites fell from 440 to 20 per half
+  second within 2 s, before the listener had closed more than a few connections. One process holds up to 16,000 dials, with 20,000
+  descriptors. An earlier experiment's client also collapsed, after its third pause, and used 32 GiB. Neither was profiled.
+- `bad record MAC` is unexplained. An untested guess: a write misses its deadline after TLS has numbered the record, and the
+  closing alert then carries the wrong number.
+- The next step is to record the load machine's CPU and a profile of the client, or to give each site a load machine of its own.
+
 **Not measured:** 200 nodes with this listener, and a client without a limit on its connections, which ran out of file descriptors.
