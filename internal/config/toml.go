@@ -35,16 +35,9 @@ func WriteTOML(path string, value any) error {
 }
 
 func decodeTOML(path string, content []byte, target any) error {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	err := decodeStrictly(content, target)
 	if err == nil {
-		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
-	}
-	if err == nil {
-		var document map[string]any
-		_ = toml.Unmarshal(text, &document) // The text has just been decoded.
-		if err = checkKeysDiffer(document); err == nil {
-			return nil
-		}
+		return nil
 	}
 	if unknownKeys, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return describeDecodeError(path, &unknownKeys.Errors[0], "unknown key")
@@ -53,6 +46,19 @@ func decodeTOML(path string, content []byte, target any) error {
 		return describeDecodeError(path, decodeError, strings.TrimPrefix(decodeError.Error(), "toml: "))
 	}
 	return fmt.Errorf("%s: %w", path, err)
+}
+
+func decodeStrictly(content []byte, target any) error {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil {
+		return err
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); err != nil {
+		return err
+	}
+	var document map[string]any
+	_ = toml.Unmarshal(text, &document) // The text has just been decoded.
+	return checkKeysDiffer(document)
 }
 
 // checkKeysDiffer rejects keys that differ only in case. The decoder would silently keep the last one's value.

@@ -80,12 +80,8 @@ func NewServer(config Config) *Server {
 		view:        poolview.New(config.Backend),
 		metrics:     newMetrics(nodeCollector{config.Backend, config.Credentials}),
 		pacer:       newConnectionPacer(config.Logger),
-	}
-	var descriptors syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // Fails only for an invalid argument.
-	server.connectionLimit = int(min(maxConnections, (descriptors.Cur-min(descriptors.Cur/4, reservedDescriptors))/5*4))
-	if server.connectionLimit < maxConnections {
-		config.Logger.Warn("the limit on open files reduces the connection limit", "open_files", descriptors.Cur, "connections", server.connectionLimit)
+
+		connectionLimit: getConnectionLimit(config.Logger),
 	}
 	server.dashboard = dashboard.New(dashboard.Config{
 		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
@@ -108,6 +104,19 @@ func NewServer(config Config) *Server {
 		CloseOnShutdown:              true,
 	}
 	return server
+}
+
+// getConnectionLimit returns four fifths of the descriptors that clients may use. The last fifth is for
+// the connections that are being refused.
+func getConnectionLimit(logger *slog.Logger) int {
+	var descriptors syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // Fails only for an invalid argument.
+	usableCount := descriptors.Cur - min(descriptors.Cur/4, reservedDescriptors)
+	limit := int(min(maxConnections, usableCount/5*4))
+	if limit < maxConnections {
+		logger.Warn("the limit on open files reduces the connection limit", "open_files", descriptors.Cur, "connections", limit)
+	}
+	return limit
 }
 
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil. It adds TLS if the

@@ -123,7 +123,7 @@ func (listener Listener) Accept() (net.Conn, error) {
 	return NewConn(conn), nil
 }
 
-// SetBacklog limits the connections that the kernel queues. It ignores further attempts, which clients repeat.
+// SetBacklog limits the connections that the kernel queues. The kernel drops further SYNs, which clients repeat.
 func (listener Listener) SetBacklog(connectionCount int) (err error) {
 	raw, _ := listener.SyscallConn() // Fails only for a nil listener.
 	controlErr := raw.Control(func(descriptor uintptr) { err = unix.Listen(int(descriptor), connectionCount) })
