@@ -1,10 +1,13 @@
 package httpapi
 
 import (
+	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"reflect"
 	"strings"
 	"testing"
@@ -88,6 +91,44 @@ func TestSlowOrMalformedRequestIsCutOff(t *testing.T) {
 		if expected := fmt.Sprintf(`"status":%d`, test.status); err != nil || !strings.Contains(string(output), expected) {
 			t.Errorf("request=%.80q: got output=%q and err=%v: expected %s", test.partialRequest, output, err, expected)
 		}
+	}
+}
+
+// fasthttp writes these responses under the write deadline of the previous response or the handshake.
+func TestResponsesWithoutAHandlerOutliveAnIdlePeriod(t *testing.T) {
+	const timeout = 500 * time.Millisecond
+	created := apitest.CreateCredentials(t)
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Answer: answerSuccess}
+	listener := apitest.Listen(t, &backend.Cluster.Sites[0].Nodes[0])
+	server := NewServer(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler), Credentials: created.Store})
+	server.http.ReadTimeout, server.http.WriteTimeout = timeout, timeout
+	apitest.Serve(t, server, listener)
+	for status, headerEnd := range map[int]string{
+		http.StatusContinue:                    "Expect: 100-continue\r\nContent-Length: 2\r\n\r\n",
+		http.StatusBadRequest:                  "Content-Length: many\r\n\r\n",
+		http.StatusRequestTimeout:              "",
+		http.StatusRequestHeaderFieldsTooLarge: "Cookie: " + strings.Repeat("a", maxHeaderSize),
+	} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			t.Parallel()
+			conn, err := tls.Dial("tcp", listener.Addr().String(), created.TLS)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			reader := bufio.NewReader(conn)
+			assertStatus := func(request string, expected int) {
+				fmt.Fprint(conn, request)
+				response, err := http.ReadResponse(reader, nil)
+				if err != nil || response.StatusCode != expected {
+					t.Fatalf("got response=%v and err=%v: expected status=%d", response, err, expected)
+				}
+				_ = response.Body.Close()
+			}
+			assertStatus("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n", http.StatusOK)
+			time.Sleep(2 * timeout)
+			assertStatus("POST /v1/grants HTTP/1.1\r\nHost: localhost\r\n"+headerEnd, status)
+		})
 	}
 }
 

@@ -16,7 +16,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Conn is a TCP connection for one reader and one writer at a time. Deadlines work as usual.
+// Conn is a TCP connection for one reader and one writer at a time.
+//
+// A deadline limits only waiting: a call that the kernel can complete at once succeeds after it too. A process
+// that was paused would otherwise blame its own delay on the other end. fasthttp also depends on this, because it
+// sends 100 Continue and its errors under the deadline of the previous response.
 type Conn struct {
 	net.Conn
 	raw            syscall.RawConn
@@ -40,17 +44,8 @@ func NewConn(conn *net.TCPConn) *Conn {
 	return wrapped
 }
 
-// Read returns data that has already arrived even after the deadline. A process that was paused would
-// otherwise blame its own delay on the sender.
 func (conn *Conn) Read(buffer []byte) (int, error) {
-	count, err := conn.reader.run("read", conn.raw.Read, buffer)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		_ = conn.raw.Control(func(descriptor uintptr) { // If the connection is closed, the timeout stands.
-			if lateCount, errno := readRaw(descriptor, buffer); errno == 0 && lateCount > 0 {
-				count, err = lateCount, nil
-			}
-		})
-	}
+	count, err := conn.runTransfer(&conn.reader, "read", conn.raw.Read, buffer)
 	if count == 0 && err == nil && len(buffer) > 0 {
 		err = io.EOF
 	}
@@ -59,13 +54,13 @@ func (conn *Conn) Read(buffer []byte) (int, error) {
 
 func (conn *Conn) Write(data []byte) (int, error) {
 	conn.writer.mayWait = true
-	return conn.writer.run("write", conn.raw.Write, data)
+	return conn.runTransfer(&conn.writer, "write", conn.raw.Write, data)
 }
 
 // WriteWithoutWaiting writes as much of data as the kernel accepts at once.
 func (conn *Conn) WriteWithoutWaiting(data []byte) (int, error) {
 	conn.writer.mayWait = false
-	return conn.writer.run("write", conn.raw.Write, data)
+	return conn.runTransfer(&conn.writer, "write", conn.raw.Write, data)
 }
 
 // HasPeerClosed reports whether the other end has closed or reset the connection, even if data is unread.
@@ -84,17 +79,25 @@ func (conn *Conn) GetSilence() (silence time.Duration) {
 	return silence
 }
 
-func (transfer *transfer) run(operation string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
+func (conn *Conn) runTransfer(transfer *transfer, operation string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
 	transfer.buffer, transfer.count, transfer.errno = buffer, 0, 0
 	err := poll(transfer.attempt)
+	if errors.Is(err, os.ErrDeadlineExceeded) && conn.attemptWithoutDeadline(transfer) {
+		err = nil
+	}
 	transfer.buffer = nil
 	if err == nil && transfer.errno != 0 && transfer.errno != syscall.EAGAIN {
 		err = &net.OpError{Op: operation, Net: "tcp", Err: os.NewSyscallError(operation, transfer.errno)}
 	}
 	return transfer.count, err
+}
+
+func (conn *Conn) attemptWithoutDeadline(transfer *transfer) (isDone bool) {
+	_ = conn.raw.Control(func(descriptor uintptr) { isDone = transfer.attempt(descriptor) }) // Fails only if this end is closed.
+	return isDone
 }
 
 func (transfer *transfer) attemptRead(descriptor uintptr) bool {

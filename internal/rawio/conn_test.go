@@ -76,3 +76,31 @@ func TestDataThatHasArrivedOutlivesTheDeadline(t *testing.T) {
 		t.Fatalf("err=%v, expected a timeout", err)
 	}
 }
+
+func TestWriteDeadlineLimitsOnlyWaiting(t *testing.T) {
+	client, server := connectPair(t)
+	_ = server.SetWriteDeadline(time.Now().Add(-time.Second))
+	if count, err := server.Write([]byte("a")); count != 1 || err != nil {
+		t.Fatalf("count=%d err=%v, expected the byte to be written", count, err)
+	}
+	count, err := server.Write(make([]byte, 32<<20))
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("count=%d err=%v, expected a timeout", count, err)
+	}
+	_ = server.Close()
+	if received, err := io.ReadAll(client); err != nil || len(received) != 1+count {
+		t.Fatalf("receivedCount=%d err=%v, expected %d", len(received), err, 1+count)
+	}
+}
+
+func TestTransfersDoNotAllocate(t *testing.T) {
+	client, server := connectPair(t)
+	buffer := make([]byte, 1)
+	allocationCount := testing.AllocsPerRun(100, func() {
+		_, _ = client.Write(buffer)
+		_, _ = server.Read(buffer)
+	})
+	if allocationCount != 0 {
+		t.Errorf("allocationCount=%v for a write and a read, expected 0", allocationCount)
+	}
+}
