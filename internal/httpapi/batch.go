@@ -62,7 +62,7 @@ func (batch *batch) recycle() {
 
 func (server *Server) handleBatch(exchange *exchange) {
 	batch := batchPool.Get().(*batch)
-	if err := exchange.decoder.parseBatch(exchange.body.Bytes(), batch.addItem); err != nil {
+	if err := exchange.decoder.parseBatch(exchange.getBody(), batch.addItem); err != nil {
 		problem := problemInvalidRequest
 		if errors.Is(err, errBatchTooLarge) {
 			problem = problemTooLarge

@@ -38,7 +38,7 @@ func (server *Server) handleReport(exchange *exchange) {
 }
 
 func (server *Server) handleFault(exchange *exchange) {
-	switch err := server.dashboard.ApplyFault(exchange.body.Bytes()); {
+	switch err := server.dashboard.ApplyFault(exchange.getBody()); {
 	case errors.Is(err, dashboard.ErrNotDevCluster):
 		server.reject(exchange, problemNotFound, err.Error())
 	case err != nil:

@@ -40,9 +40,14 @@ type exchange struct {
 
 var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
+// getBody returns the request body without the byte order mark that some editors save in a file.
+func (exchange *exchange) getBody() []byte {
+	return bytes.TrimPrefix(exchange.body.Bytes(), []byte("\ufeff"))
+}
+
 // parseBody returns the members of the request body.
 func (exchange *exchange) parseBody() *object {
-	exchange.decoder.parseBody(exchange.body.Bytes(), &exchange.object)
+	exchange.decoder.parseBody(exchange.getBody(), &exchange.object)
 	return &exchange.object
 }
 

@@ -176,7 +176,12 @@ func (server *Server) handleReadError(request *fasthttp.RequestCtx, err error) {
 		error
 		Timeout() bool
 	}](err)
+	recordError, _ := errors.AsType[tls.RecordHeaderError](err)
 	switch _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); {
+	case recordError.Conn != nil: // The client does not speak TLS, so the answer must bypass it.
+		server.reject(exchange, problemInvalidRequest, "the request is not encrypted: this node requires an https:// URL")
+		request.SetConnectionClose()
+		_, _ = request.Response.WriteTo(recordError.Conn) // The connection closes either way.
 	case isTooLarge:
 		server.reject(exchange, problemHeaderTooLarge, fmt.Sprintf("the request header exceeds %d bytes", maxHeaderSize))
 	case isTimeoutError && timeoutError.Timeout():

@@ -31,6 +31,23 @@ func TestUnroutedRequestGetsProblem(t *testing.T) {
 	fixture.sendCall("HEAD /healthz", "").assertContains(t, 200, "")
 }
 
+func TestByteOrderMarkIsIgnored(t *testing.T) {
+	fixture := startFixture(t, answerSuccess)
+	for call, body := range map[string]string{"POST /v1/grants": validGrant, "POST /v1/batch": makeGrantBatch(2)} {
+		expected := fixture.sendCall(call, body)
+		fixture.sendCall(call, "\ufeff"+body+"\r\n").assertContains(t, expected.status, expected.body)
+	}
+}
+
+func TestPlaintextRequestToSecuredNodeIsToldTheScheme(t *testing.T) {
+	fixture, _ := startSecuredFixture(t, io.Discard)
+	fixture.baseURL = "http://" + fixture.address
+	fixture.sendCall("POST /v1/grants", validGrant).assertContains(t, 400, "https://")
+	if requests := fixture.takeRequests(); len(requests) != 0 {
+		t.Errorf("the backend got requestCount=%d, expected 0", len(requests))
+	}
+}
+
 func TestSizeLimits(t *testing.T) {
 	fixture := startFixture(t, answerSuccess)
 	for size, status := range map[int]int{smallBodySize: 201, smallBodySize + 1: 201, maxBodySize: 201, maxBodySize + 1: 413, 8 << 20: 413} {
