@@ -100,11 +100,27 @@ were never answered, and 219 tries ended in `bad record MAC`. No answer was wron
 The fix admits old connections for the first second after a resume, so it was a suspect. Alternating runs on other machines
 did not reproduce the failure: 6.4, 8.0 and 7.1 s with the fix, and 6.3, 6.5 and 7.8 s without. Three pairs cannot exclude a rare failure.
 
-- The client probably overloads its own machine. In the failed run, answers from the two healthy sites fell from 440 to 20 per half
-  second within 2 s, before the listener had closed more than a few connections. One process holds up to 16,000 dials, with 20,000
-  descriptors. An earlier experiment's client also collapsed, after its third pause, and used 32 GiB. Neither was profiled.
-- `bad record MAC` is unexplained. An untested guess: a write misses its deadline after TLS has numbered the record, and the
-  closing alert then carries the wrong number.
-- The next step is to record the load machine's CPU and a profile of the client, or to give each site a load machine of its own.
+**The client had run out of CPU.** The record shows it before the resume, while the paused nodes could do nothing to it: the
+generator's mean lag over 2 s reached 20 ms, against at most 1.6 ms on three other load machines. That machine's CPU was not recorded.
+The model reproduces the stalls and the exhausted descriptors when the client has few cores, whatever the listener does:
+
+| Client's cores | This listener, one slow core per node | No pacing, 4 to 6 fast cores per node | This listener, lean client |
+| --- | --- | --- | --- |
+| 4 | 7.3, 8.2, 8.4, 8.6 s | 7.4, 7.5 s | 8.1 s |
+| 3 | 7.4, 7.4 s, never | 11.4, 18.7 s | |
+| 2 | Never, twice | Never, twice | 7.8, 7.9, 8.3 s |
+| 1 | | Never | Never |
+
+At the resume the client has 46,000 goroutines, and 35% of its CPU goes into the keys of new TLS hellos. Once it falls behind, its tries
+expire, each expiry closes a connection, and each closed connection costs another dial. No server can end that cycle.
+
+The **lean client** replaces it in this one scenario. It generates its key shares once, and faults in its heap before the load, so a node gets
+the same hellos and requests. On two cores, the shared keys alone gave 8.4 s, and the heap alone did not recover. It also records its machine's CPU.
+
+**`bad record MAC` was a bug of ours.** fasthttp sets the write deadline only after a handler, so `100 Continue` and its own error responses
+go out under the deadline of the previous response or the handshake. Ten seconds later that write fails, after TLS has numbered the record, and
+the closing alert then has the wrong number. The stalled client left new connections silent for 10 s, and so got this in place of `408`.
+With a healthy client it was worse: a valid request with `Expect: 100-continue` was dropped on any connection that had been idle for 10 s.
+The existing test shortened only the read timeout. A deadline now limits only waiting, for writes as it did for reads.
 
 **Not measured:** 200 nodes with this listener, and a client without a limit on its connections, which ran out of file descriptors.
