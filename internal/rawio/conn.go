@@ -85,7 +85,9 @@ func (conn *Conn) runTransfer(transfer *transfer, operation string, poll func(fu
 	}
 	transfer.buffer, transfer.count, transfer.errno = buffer, 0, 0
 	err := poll(transfer.attempt)
-	if errors.Is(err, os.ErrDeadlineExceeded) && conn.attemptWithoutDeadline(transfer) {
+	// A full socket soon has some space again, so another attempt would let a slow reader outlast every deadline.
+	hasWriteWaited := transfer.mayWait && transfer.errno == syscall.EAGAIN
+	if errors.Is(err, os.ErrDeadlineExceeded) && !hasWriteWaited && conn.attemptWithoutDeadline(transfer) {
 		err = nil
 	}
 	transfer.buffer = nil

@@ -93,6 +93,26 @@ func TestWriteDeadlineLimitsOnlyWaiting(t *testing.T) {
 	}
 }
 
+// The kernel accepts data into any free space, but reports a socket as writable only once much of it is free.
+func TestWriteThatWaitedUntilItsDeadlineFails(t *testing.T) {
+	const timeout = 300 * time.Millisecond
+	client, server := connectPair(t)
+	go func() {
+		buffer := make([]byte, 64<<10)
+		for err := error(nil); err == nil; time.Sleep(timeout / 5) {
+			_, err = io.ReadFull(client, buffer)
+		}
+	}()
+	chunk := make([]byte, 4<<10)
+	for start := time.Now(); time.Since(start) < 20*timeout; {
+		_ = server.SetWriteDeadline(time.Now().Add(timeout))
+		if _, err := server.Write(chunk); errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
+	t.Errorf("a slow reader never caused a write to fail with timeout=%s", timeout)
+}
+
 func TestTransfersDoNotAllocate(t *testing.T) {
 	client, server := connectPair(t)
 	buffer := make([]byte, 1)
