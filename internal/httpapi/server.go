@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -181,7 +182,8 @@ func (server *Server) handleReadError(request *fasthttp.RequestCtx, err error) {
 	case recordError.Conn != nil: // The client does not speak TLS, so the answer must bypass it.
 		server.reject(exchange, problemInvalidRequest, "the request is not encrypted: this node requires an https:// URL")
 		request.SetConnectionClose()
-		_, _ = request.Response.WriteTo(recordError.Conn) // The connection closes either way.
+		_, _ = request.Response.WriteTo(recordError.Conn)                // The connection closes either way.
+		_, _ = io.CopyN(io.Discard, recordError.Conn, maxDiscardedBytes) // See discardBody.
 	case isTooLarge:
 		server.reject(exchange, problemHeaderTooLarge, fmt.Sprintf("the request header exceeds %d bytes", maxHeaderSize))
 	case isTimeoutError && timeoutError.Timeout():

@@ -43,6 +43,9 @@ func TestPlaintextRequestToSecuredNodeIsToldTheScheme(t *testing.T) {
 	fixture, _ := startSecuredFixture(t, io.Discard)
 	fixture.baseURL = "http://" + fixture.address
 	fixture.sendCall("POST /v1/grants", validGrant).assertContains(t, 400, "https://")
+	for range 20 { // An unread body would reset some of these connections.
+		fixture.sendCall("POST /v1/batch", strings.Repeat(" ", maxBodySize)).assertContains(t, 400, "https://")
+	}
 	if requests := fixture.takeRequests(); len(requests) != 0 {
 		t.Errorf("the backend got requestCount=%d, expected 0", len(requests))
 	}
