@@ -104,7 +104,7 @@ func (client *Client) executeItem(ctx context.Context, id string, encoder *itemE
 		return result, makeInvalidRequestError("%v", err)
 	}
 	queue := client.queues[shard.GetSiteIndex()][shard.GetIndex()]
-	err = client.retry(ctx, func(attemptCount int) error {
+	err = client.retry(ctx, http.MethodPost, func(attemptCount int) error {
 		item := itemPool.Get().(*batchItem)
 		item.ctx, item.encoded, item.attemptCount = ctx, encoded, attemptCount
 		queue.addItem(item)

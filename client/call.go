@@ -45,7 +45,7 @@ func (client *Client) executeCall(ctx context.Context, call call) (result answer
 	if call.selectNode == nil {
 		call.selectNode = client.selectAnyNode
 	}
-	err = client.retry(ctx, func(attemptCount int) error {
+	err = client.retry(ctx, call.method, func(attemptCount int) error {
 		timeout := min(max(call.minTimeout, minCallTimeout)<<min(attemptCount, 4), maxCallTimeout)
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

@@ -9,6 +9,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -24,8 +25,8 @@ import (
 
 // Config holds the parameters of a Client.
 type Config struct {
-	// Endpoints lists the URLs of one or more nodes, such as "https://fra-0.example.com:7400". The
-	// client learns the other nodes from the first one that answers.
+	// Endpoints lists the URLs of one or more nodes, such as "https://fra-0.example.com:7400", all with
+	// one scheme. The client learns the other nodes from the first one that answers.
 	Endpoints []string
 	// Site is the caller's own site, which MakeID and NewID use. The default is the site of the
 	// node that answered first.
@@ -81,10 +82,15 @@ func parseEndpoints(endpoints []string) ([]string, error) {
 		return nil, errors.New("escrowd: Config.Endpoints is empty")
 	}
 	var baseURLs []string
+	firstScheme := ""
 	for _, endpoint := range endpoints {
 		parsed, err := url.Parse(endpoint)
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 			return nil, fmt.Errorf("escrowd: endpoint=%q must be an http or https URL", endpoint)
+		}
+		// A failover would otherwise send the token in plaintext.
+		if firstScheme = cmp.Or(firstScheme, parsed.Scheme); parsed.Scheme != firstScheme {
+			return nil, fmt.Errorf("escrowd: endpoint=%q must have the same scheme as endpoint=%q", endpoint, endpoints[0])
 		}
 		baseURLs = append(baseURLs, strings.TrimSuffix(endpoint, "/"))
 	}

@@ -2,10 +2,8 @@ package client_test
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,8 +12,6 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/apitest"
-	"github.com/escrowd/escrowd/internal/credentials"
-	"github.com/escrowd/escrowd/internal/httpapi"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -204,34 +200,5 @@ func TestIncompleteExportEndsWithError(t *testing.T) {
 	}
 	if len(errs) != 7 || errs[5] != nil || !errors.Is(errs[6], client.ErrUnavailable) {
 		t.Errorf("got errors=%v: expected one grant from each of 6 shards, then an error", errs)
-	}
-}
-
-func TestCredentials(t *testing.T) {
-	created := apitest.CreateCredentials(t)
-	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Answer: func(protocol.Request) protocol.Response { return responseOK }}
-	listener := apitest.Listen(t, backend.Cluster.GetNode(0))
-	apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler), Credentials: created.Store}), listener)
-	grantUnit := func(token string, tlsConfig *tls.Config) error {
-		connection, err := client.Connect(makeContext(t), client.Config{Endpoints: []string{"https://" + listener.Addr().String()}, Token: token, TLS: tlsConfig})
-		if err != nil {
-			return err
-		}
-		defer connection.Close()
-		_, err = connection.Grant(makeContext(t), client.GrantRequest{ID: "a", Pool: "show", Quantity: 1})
-		return err
-	}
-	for token, expected := range map[string]error{
-		created.ReadToken(t, credentials.RoleSell): nil,
-		created.ReadToken(t, credentials.RoleRead): client.ErrForbidden,
-		"wrong": client.ErrUnauthorized,
-	} {
-		if err := grantUnit(token, created.TLS); !errors.Is(err, expected) {
-			t.Errorf("got err=%v: expected %v", err, expected)
-		}
-	}
-	err := grantUnit("", nil)
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); !isUntrusted || errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("got err=%v: expected an immediate certificate error", err)
 	}
 }

@@ -52,7 +52,8 @@ var (
 // Errors that leave the outcome unknown.
 var (
 	// ErrUnavailable matches every 503. Except for ErrRightsUnreachable the client retries them,
-	// and returns the last one together with the context's error.
+	// and returns the last one together with the context's error. It also replaces ErrUnauthorized and
+	// ErrForbidden on the retry of a write.
 	ErrUnavailable = &Error{Code: "unavailable"}
 	// ErrRightsUnreachable means that the reachable shards have too few units, and the others may
 	// have more. That lasts as long as a split does, so the caller decides whether to wait.

@@ -145,7 +145,7 @@ func (client *Client) exportGrants(ctx context.Context, name string, allowPartia
 		defer cancel()
 		defer context.AfterFunc(client.lifetime, cancel)()
 		var response *http.Response
-		err := client.retry(ctx, func(int) (err error) {
+		err := client.retry(ctx, http.MethodGet, func(int) (err error) {
 			response, err = client.openExport(ctx, path) //nolint:bodyclose // It is closed below.
 			return err
 		})

@@ -16,7 +16,7 @@ const (
 )
 
 // retry calls attempt, with the number of earlier attempts, until it gives an answer for the caller.
-func (client *Client) retry(ctx context.Context, attempt func(attemptCount int) error) error {
+func (client *Client) retry(ctx context.Context, method string, attempt func(attemptCount int) error) error {
 	var lastErr error
 	for attemptCount := 0; ; attemptCount++ {
 		if client.lifetime.Err() != nil {
@@ -29,6 +29,12 @@ func (client *Client) retry(ctx context.Context, attempt func(attemptCount int) 
 			return fmt.Errorf("%w; the last attempt failed: %w", err, lastErr)
 		}
 		err := attempt(attemptCount)
+		if problem, ok := errors.AsType[*Error](err); ok && isTokenRefusal(problem.Status) && attemptCount > 0 && method != http.MethodGet {
+			return &Error{
+				Status: http.StatusServiceUnavailable, Code: ErrUnavailable.Code,
+				Detail: fmt.Sprintf("an earlier attempt may have taken effect, and its retry got code=%s: %s", problem.Code, problem.Detail),
+			}
+		}
 		if !isRetryable(err) {
 			return err
 		}
@@ -42,6 +48,12 @@ func (client *Client) retry(ctx context.Context, attempt func(attemptCount int) 
 		case <-client.lifetime.Done():
 		}
 	}
+}
+
+// isTokenRefusal identifies the answers that say nothing about earlier attempts, because a node's tokens can
+// change, and differ from other nodes' during a rotation.
+func isTokenRefusal(status int) bool {
+	return status == http.StatusUnauthorized || status == http.StatusForbidden
 }
 
 func isRetryable(err error) bool {

@@ -55,19 +55,31 @@ func getOrigin(target *url.URL) origin {
 // RoundTrip implements http.RoundTripper. A request with a body must have GetBody.
 func (transport *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	target := getOrigin(request.URL)
-	if reused := transport.takeIdleConnection(target); reused != nil {
-		response, err := transport.exchange(reused, request)
-		if err == nil || request.Context().Err() != nil {
-			return response, err
-		}
-		// The server may have closed the connection while it was idle.
-		if request.GetBody != nil {
-			request = request.Clone(request.Context())
-			if request.Body, err = request.GetBody(); err != nil {
-				return nil, err
-			}
+	reused := transport.takeIdleConnection(target)
+	if reused == nil {
+		return transport.dialAndExchange(target, request)
+	}
+	response, reuseErr := transport.exchange(reused, request)
+	if reuseErr == nil || request.Context().Err() != nil {
+		return response, reuseErr
+	}
+	// The server may have closed the connection while it was idle.
+	var err error
+	if request.GetBody != nil {
+		request = request.Clone(request.Context())
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, err
 		}
 	}
+	response, err = transport.dialAndExchange(target, request)
+	if err == nil && isTokenRefusal(response.StatusCode) {
+		_ = response.Body.Close()
+		return nil, reuseErr // Client.retry must learn that the request may have taken effect.
+	}
+	return response, err
+}
+
+func (transport *transport) dialAndExchange(target origin, request *http.Request) (*http.Response, error) {
 	dialled, err := transport.dial(request.Context(), target)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -73,6 +74,26 @@ func TestRequestIsRepeatedIfTheIdleConnectionWasClosed(t *testing.T) {
 	server.getLocalAddress(t)
 	server.CloseClientConnections()
 	server.getLocalAddress(t)
+}
+
+func TestTokenRefusalDoesNotHideARepeatedRequest(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		switch requestCount.Add(1) {
+		case 2:
+			panic(http.ErrAbortHandler)
+		case 3:
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	defer server.Close()
+	client := &Client{http: &http.Client{Transport: newTransport(nil)}}
+	if _, err := client.exchangeJSON(t.Context(), server.URL, call{method: http.MethodPost}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := client.exchangeJSON(t.Context(), server.URL, call{method: http.MethodPost}); !isRetryable(err) {
+		t.Errorf("err=%v, expected the failure of the reused connection", err)
+	}
 }
 
 func TestContextEndsAStalledResponse(t *testing.T) {

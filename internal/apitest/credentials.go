@@ -3,6 +3,7 @@ package apitest
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,6 +52,11 @@ func (created Credentials) GetTokenPath(role credentials.Role) string {
 // ReadToken returns the role's token.
 func (created Credentials) ReadToken(t testing.TB, role credentials.Role) string {
 	return strings.TrimSpace(string(readFile(t, created.GetTokenPath(role))))
+}
+
+// RevokeTokens makes the store refuse every token.
+func (created Credentials) RevokeTokens() error {
+	return errors.Join(os.Truncate(created.file.ResolvePath(created.file.Security.TokensFile), 0), created.Store.Reload())
 }
 
 func readFile(t testing.TB, path string) []byte {
