@@ -90,7 +90,7 @@ check_bug slack_measured_from_last_floor simulator internal/lease/lowering.go \
 check_bug withdrawn_publication_adds_slack test:TestWithdrawnPublicationAddsNoSlack internal/lease/lowering.go \
   'pool.promisedCount += publication.units' ''
 check_bug new_leader_does_not_wait simulator internal/lease/pool.go \
-  'pool.inheritedUntil = leader.inheritedAt + Duration' ''
+  'pool.inheritedUntil = leader.electedAt + Duration' ''
 # Publications are also postponed until then, so no run can reach this guard.
 check_bug barrier_ignores_predecessors spin:grantor:bug_barrier_ignores_predecessors internal/lease/lowering.go \
   'if now < pool.inheritedUntil || !pool' 'if !pool'

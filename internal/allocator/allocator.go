@@ -34,7 +34,6 @@ type Log interface {
 	ledger.Store
 	GetShard() topology.ShardID
 	GetTerm() uint64
-	GetInheritanceTime() time.Duration
 	GetOpenBatchSize() int
 	CanPropose(now time.Duration) bool
 	Propose(now time.Duration)
@@ -109,7 +108,7 @@ func New(now Time, config Config) (*Allocator, error) {
 	}
 	allocator.outbox = newOutbox(config, loaded)
 	allocator.tree = &broker.Tree{Cluster: config.Cluster, Shard: shard, Peers: allocator.outbox, Counters: config.Counters}
-	allocator.leases = lease.NewLeader(config.Log.GetInheritanceTime(), allocator.tree, config.Log.GetTerm())
+	allocator.leases = lease.NewLeader(now.Monotonic, allocator.tree, config.Log.GetTerm())
 	allocator.startRegistration()
 	for _, account := range loaded.ListPools() {
 		pool := allocator.getPool(account.Name)

@@ -35,16 +35,16 @@ const (
 
 // Leader is the lease state that all pools of one shard leader share.
 type Leader struct {
-	tree        *broker.Tree
-	term        uint64
-	inheritedAt time.Duration
+	tree      *broker.Tree
+	term      uint64
+	electedAt time.Duration
 	// version spans all pools, so that it keeps rising when a pool's state is dropped.
 	version uint64
 }
 
-// NewLeader returns the state for a term. The holders of earlier terms must have subscribed by inheritedAt.
-func NewLeader(inheritedAt time.Duration, tree *broker.Tree, term uint64) *Leader {
-	return &Leader{tree: tree, term: term, inheritedAt: inheritedAt}
+// NewLeader returns the state for a term that began no later than now.
+func NewLeader(now time.Duration, tree *broker.Tree, term uint64) *Leader {
+	return &Leader{tree: tree, term: term, electedAt: now}
 }
 
 func (leader *Leader) takeVersion() uint64 {
@@ -89,7 +89,7 @@ func NewPool(leader *Leader, name string, account *ledger.Pool) *Pool {
 		pool.usedAt[level] = -time.Hour
 	}
 	if account != nil && account.GetRow().IsLeased {
-		pool.inheritedUntil = leader.inheritedAt + Duration
+		pool.inheritedUntil = leader.electedAt + Duration
 	}
 	return pool
 }

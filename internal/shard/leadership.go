@@ -24,10 +24,9 @@ const (
 // A Leadership can end during any call on its Host. Its methods then stay safe to call, but nothing
 // more commits through it, so any result derived from it since its last committed batch is void.
 type Leadership struct {
-	replica     *replica
-	term        uint64
-	hasEnded    bool
-	inheritedAt time.Duration
+	replica  *replica
+	term     uint64
+	hasEnded bool
 
 	open           *batch
 	inflight       []proposal // Oldest first.
@@ -45,7 +44,7 @@ type proposal struct {
 }
 
 func (r *replica) beginLeadership() {
-	r.leadership = &Leadership{replica: r, term: r.hardState.Term, inheritedAt: min(r.lastAppendAt, r.host.now), open: newBatch()}
+	r.leadership = &Leadership{replica: r, term: r.hardState.Term, open: newBatch()}
 	r.host.refreshLeaderships()
 	r.logger.Info("leadership began", "term", r.hardState.Term)
 }
@@ -65,9 +64,6 @@ func (l *Leadership) GetShard() topology.ShardID { return l.replica.shard }
 
 // GetTerm returns the Raft term, which is higher than that of any earlier Leadership of the shard.
 func (l *Leadership) GetTerm() uint64 { return l.term }
-
-// GetInheritanceTime returns a time by which the leaders of earlier terms had proposed all that they committed.
-func (l *Leadership) GetInheritanceTime() time.Duration { return l.inheritedAt }
 
 // RangeRows visits the committed rows in key order. A value is valid only during its visit.
 func (l *Leadership) RangeRows(visit func(key string, value []byte)) {

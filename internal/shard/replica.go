@@ -4,12 +4,10 @@ import (
 	"io"
 	"log"
 	"log/slog"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/escrowd/escrowd/internal/deadline"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -69,9 +67,6 @@ type replica struct {
 	applyQueue []*raftpb.Message
 	// probedFollower may receive an append without entries from the current Ready.
 	probedFollower memberID
-	// lastAppendAt is a time by which every entry from another leader had arrived, or deadline.Never if
-	// the log may have changed in another way since.
-	lastAppendAt time.Duration
 
 	election   election
 	recovery   recovery
@@ -124,14 +119,11 @@ func (r *replica) restartRaft() {
 
 func (r *replica) stopRaft() {
 	r.setRole(raft.StateFollower, 0)
-	r.raft, r.applyQueue, r.lastAppendAt = nil, nil, deadline.Never
+	r.raft, r.applyQueue = nil, nil
 }
 
 func (r *replica) stepRaft(message *raftpb.Message) {
 	if r.raft != nil {
-		if len(message.Entries) > 0 {
-			r.lastAppendAt = r.host.now
-		}
 		_ = r.raft.Step(message) // The only possible error is a response from a former member.
 		r.drainReady()
 	}
@@ -231,7 +223,7 @@ func (r *replica) setRole(role raft.StateType, leader memberID) {
 	case role == raft.StateLeader && !wasLeader:
 		r.supervisor = newSupervisor(r)
 	case role != raft.StateLeader && wasLeader:
-		r.supervisor, r.lastAppendAt = nil, deadline.Never
+		r.supervisor = nil
 		r.endLeadership()
 		r.resetElectionTimer()
 	}
