@@ -61,6 +61,11 @@ func (lowering *lowering) isMint() bool {
 	return lowering.call.request.Operation == protocol.OperationMint
 }
 
+// wasPublicationRejected requires that the lowering is not handed off at present.
+func (lowering *lowering) wasPublicationRejected() bool {
+	return lowering.handoff != nil && lowering.handoff.MayPublish
+}
+
 // getCountReserve returns how far the shard's count may fall at all: see spec/handoff.md.
 func (allocator *Allocator) getCountReserve(pool *pool) int64 {
 	if allocator.isOrigin(pool) {
@@ -145,6 +150,9 @@ func (allocator *Allocator) advanceLowerings(pool *pool) time.Duration {
 		}
 		if lowering.stage == stageUnmatched && (!isPostponed || !mayWait) {
 			allocator.resolveUnmatched(pool, lowering)
+		}
+		if lowering.stage == stageUnmatched && pool.leases.IsBlockedOnlyByPredecessors(now) {
+			allocator.handOffToBroker(pool, lowering)
 		}
 		if lowering.stage == stageHandedOff {
 			allocator.repeatHandoff(pool, lowering)

@@ -34,6 +34,7 @@ func (*singleShard) GetShard() topology.ShardID        { return 0 }
 func (*singleShard) GetTerm() uint64                   { return 1 }
 func (shard *singleShard) GetOpenBatchSize() int       { return shard.openBatchSize }
 func (*singleShard) CanPropose(time.Duration) bool     { return true }
+func (*singleShard) PostponeReturn(time.Duration)      {}
 func (shard *singleShard) GetProposedCount() uint64    { return shard.batchCount }
 func (shard *singleShard) GetCommittedCount() uint64   { return shard.batchCount }
 func (*singleShard) IsReachable(topology.ShardID) bool { return true }

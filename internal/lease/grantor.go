@@ -71,6 +71,10 @@ func (grantor *grantor) dropLapsedHolders(now time.Duration) {
 	grantor.holders = slices.DeleteFunc(grantor.holders, func(holder holder) bool { return holder.getLapseTime() <= now })
 }
 
+func (grantor *grantor) dropEarlierTerms(shard topology.ShardID, term uint64) {
+	grantor.holders = slices.DeleteFunc(grantor.holders, func(holder holder) bool { return holder.shard == shard && holder.term < term })
+}
+
 func (holder *holder) getLapseTime() time.Duration { return holder.receivedAt + Duration }
 
 func (holder *holder) isBlocking(now time.Duration, barrier barrier) bool {
@@ -96,7 +100,7 @@ func (pool *Pool) wantsPause(now time.Duration, level protocol.LeaseLevel) bool 
 		if now-current.receivedAt < hintLifetime && current.subscription.WantsPause {
 			return true
 		}
-		if current.isSuperseded || pool.leader.tree.Peers.IsSuspected(current.shard) {
+		if current.isSuperseded && level != protocol.LeaseLevelPool || pool.leader.tree.Peers.IsSuspected(current.shard) {
 			return true
 		}
 	}
@@ -203,6 +207,11 @@ func (pool *Pool) sendPromise(now time.Duration, level protocol.LeaseLevel, hold
 func (pool *Pool) HandleAck(from topology.ShardID, term uint64, ack *protocol.LeaseAck) {
 	if ack.Level >= protocol.LeaseLevelCount || ack.GrantorTerm != pool.leader.term {
 		return
+	}
+	if ack.Level == protocol.LeaseLevelPool {
+		// This level is only used for refusals, which a deposed leader cannot commit.
+		pool.grantors[ack.Level].dropEarlierTerms(from, term)
+		pool.isDirty = true
 	}
 	if holder := pool.grantors[ack.Level].findHolder(from, term); holder != nil && holder.oldestVersion != 0 {
 		holder.oldestVersion = max(holder.oldestVersion, ack.Version)

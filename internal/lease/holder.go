@@ -46,6 +46,10 @@ func (pool *Pool) findInput(level protocol.LeaseLevel, source topology.ShardID) 
 
 // HandlePromise accepts a newer promise from the source of an input.
 func (pool *Pool) HandlePromise(now time.Duration, from topology.ShardID, term uint64, promise *protocol.Promise) {
+	if promise.Level == protocol.LeaseLevelPool && promise.HolderTerm < pool.leader.term && promise.Barrier != 0 {
+		// An Ack of no version tells the broker that the holder that it is waiting for has been deposed.
+		pool.sendAck(promise.Level, &input{source: from, term: term}, 0)
+	}
 	if promise.Level >= protocol.LeaseLevelCount || promise.HolderTerm != pool.leader.term {
 		return
 	}

@@ -33,10 +33,15 @@ func (s *supervisor) checkHandOver() {
 		r.logger.Warn("yielding leadership because this disk is slow", "to", r.host.getName(successor.getNode()))
 		r.sendEnvelope(&envelope{To: successor, Raft: &raftMessage{Type: raftpb.MsgTimeoutNow, Term: r.hardState.Term}})
 	case r.leadership == nil || s.isBlockingProposals():
-	case r.host.isShuttingDown || r.host.isDrained(r.id.getNode()),
-		successor.getNode() == r.shard.GetPreferredNode() && s.getFollower(successor).currentTicks >= stableTicks:
+	case r.host.isShuttingDown || r.host.isDrained(r.id.getNode()) || s.shouldReturnLeadership(successor):
 		s.handOver(successor)
 	}
+}
+
+func (s *supervisor) shouldReturnLeadership(successor memberID) bool {
+	r := s.replica
+	return successor.getNode() == r.shard.GetPreferredNode() && s.getFollower(successor).currentTicks >= stableTicks &&
+		r.host.now >= r.leadership.earliestReturn
 }
 
 // isOwnDiskSlow tells one slow disk from a site of slow disks, where an election would not help: successor
