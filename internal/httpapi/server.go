@@ -26,6 +26,8 @@ import (
 const (
 	readTimeout  = 10 * time.Second
 	writeTimeout = 10 * time.Second
+	// lingerTimeout bounds the wait for the rest of a plaintext request, whose client may be reading until EOF.
+	lingerTimeout = 500 * time.Millisecond
 	// idleTimeout exceeds the 60 to 90 seconds of common clients and proxies, so that they close first.
 	idleTimeout    = 2 * time.Minute
 	maxHeaderSize  = 8 << 10
@@ -182,7 +184,8 @@ func (server *Server) handleReadError(request *fasthttp.RequestCtx, err error) {
 	case recordError.Conn != nil: // The client does not speak TLS, so the answer must bypass it.
 		server.reject(exchange, problemInvalidRequest, "the request is not encrypted: this node requires an https:// URL")
 		request.SetConnectionClose()
-		_, _ = request.Response.WriteTo(recordError.Conn)                // The connection closes either way.
+		_, _ = request.Response.WriteTo(recordError.Conn) // The connection closes either way.
+		_ = recordError.Conn.SetReadDeadline(time.Now().Add(lingerTimeout))
 		_, _ = io.CopyN(io.Discard, recordError.Conn, maxDiscardedBytes) // See discardBody.
 	case isTooLarge:
 		server.reject(exchange, problemHeaderTooLarge, fmt.Sprintf("the request header exceeds %d bytes", maxHeaderSize))
