@@ -75,6 +75,8 @@ check_bug new_holder_term_replaces_old simulator internal/lease/grantor.go \
 		grantor.holders = slices.DeleteFunc(grantor.holders, func(old holder) bool { return old.shard == shard })'
 check_bug ack_ends_lease_of_deposed_broker simulator internal/lease/grantor.go \
   'if ack.Level == protocol.LeaseLevelPool {' 'if true {'
+check_bug ack_ends_lease_of_later_term test:TestAckEndsOnlyEarlierPoolLevelHoldersOfItsShard internal/lease/grantor.go \
+  'holder.term < term })' 'holder.term != term })'
 check_bug ack_for_earlier_term_accepted spin:grantor:bug_ack_for_earlier_term_accepted internal/lease/grantor.go \
   ' || ack.GrantorTerm != pool.leader.term' ''
 check_bug ack_below_barrier_accepted simulator internal/lease/grantor.go \

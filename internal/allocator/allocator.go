@@ -34,7 +34,7 @@ type Log interface {
 	ledger.Store
 	GetShard() topology.ShardID
 	GetTerm() uint64
-	PostponeReturn(until time.Duration)
+	PostponeLeadershipReturn(until time.Duration)
 	GetOpenBatchSize() int
 	CanPropose(now time.Duration) bool
 	Propose(now time.Duration)
@@ -115,8 +115,6 @@ func New(now Time, config Config) (*Allocator, error) {
 		pool := allocator.getPool(account.Name)
 		if account.GetRow().IsLeased {
 			allocator.getLeases(pool)
-			// Each new term holds up publications for one lease duration, and they need time in between.
-			config.Log.PostponeReturn(now.Monotonic + 2*lease.Duration)
 		}
 		allocator.poolTimers.Set(pool, now.Monotonic)
 	}

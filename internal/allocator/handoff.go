@@ -127,19 +127,10 @@ func (allocator *Allocator) endHandoff(pool *pool, answer *protocol.Handoff) {
 // units it last resold, which is usually in the same site, and else to the origin, which has no limit.
 func (allocator *Allocator) handOffShortfall(pool *pool, lowering *lowering) {
 	target, hasLender := pool.rights.Account.GetLender()
-	if !hasLender || lowering.wasPublicationRejected() || !allocator.outbox.IsReachable(target) {
+	if wasRejected := lowering.handoff != nil && lowering.handoff.MayPublish; !hasLender || wasRejected || !allocator.outbox.IsReachable(target) {
 		target = allocator.Cluster.GetOrigin(pool.name)
 	}
 	if allocator.outbox.IsReachable(target) {
-		allocator.beginHandoff(pool, lowering, target, true)
-	}
-}
-
-// handOffToBroker spares a release the wait for the leases of this shard's earlier terms. It stays inside the
-// site, because a handoff across an undetected cut would wait for the heal.
-func (allocator *Allocator) handOffToBroker(pool *pool, lowering *lowering) {
-	target := allocator.tree.SelectBroker(pool.name, allocator.tree.GetSiteIndex())
-	if target != allocator.shard && lowering.foreign == nil && !lowering.isMint() && !lowering.wasPublicationRejected() {
 		allocator.beginHandoff(pool, lowering, target, true)
 	}
 }

@@ -23,8 +23,11 @@ const (
 	foreignMatchTime = 400 * time.Millisecond
 	// maxSearchTime is the age after which a release is not offered again.
 	maxSearchTime = 700 * time.Millisecond
-	// maxPublicationDelay is the longest that a publication is postponed. A failed holder has lapsed by then.
-	maxPublicationDelay = lease.Duration
+	// maxPublicationDelay is the longest that a publication is postponed without a break. It covers two
+	// failed holders in a row, because a publication that cannot finish keeps buyers waiting too.
+	maxPublicationDelay = 2 * lease.Duration
+	// maxWithdrawals lets a publication finish on links so slow that it always appears to have stalled.
+	maxWithdrawals = 2
 	// maxMatchedLowerings bounds the search. That many without a match outnumber the buyers anyway.
 	maxMatchedLowerings = 64
 )
@@ -55,15 +58,13 @@ type lowering struct {
 	publication    *lease.Publication
 	handoff        *ledger.HandoffRow
 	handoffRetryAt time.Duration
+	// postponedSince is the later of the arrival and the last time at which publications were allowed.
+	postponedSince  time.Duration
+	withdrawalCount int
 }
 
 func (lowering *lowering) isMint() bool {
 	return lowering.call.request.Operation == protocol.OperationMint
-}
-
-// wasPublicationRejected requires that the lowering is not handed off at present.
-func (lowering *lowering) wasPublicationRejected() bool {
-	return lowering.handoff != nil && lowering.handoff.MayPublish
 }
 
 // getCountReserve returns how far the shard's count may fall at all: see spec/handoff.md.
@@ -95,6 +96,7 @@ func (allocator *Allocator) lowerCount(pool *pool, planned *lowering, current *c
 
 func (allocator *Allocator) addLowering(pool *pool, added *lowering) {
 	allocator.getLeases(pool)
+	added.postponedSince = added.call.arrivedAt
 	pool.lowerings = append(pool.lowerings, added)
 }
 
@@ -144,15 +146,16 @@ func (allocator *Allocator) advanceLowerings(pool *pool) time.Duration {
 	isPostponed := pool.leases.ShouldPostponePublications(now)
 	for index, lowering := range pool.lowerings {
 		allocator.searchForMatch(pool, lowering, hasBuyers, index >= maxMatchedLowerings)
-		mayWait := now-lowering.call.arrivedAt < maxPublicationDelay
+		if !isPostponed {
+			lowering.postponedSince = now
+		}
+		mayWait := now-lowering.postponedSince < maxPublicationDelay && lowering.withdrawalCount < maxWithdrawals
 		if lowering.stage == stagePublished && mayWait && pool.leases.WithdrawStalledPublication(now, lowering.publication) {
 			lowering.stage, lowering.publication = stageUnmatched, nil
+			lowering.withdrawalCount++
 		}
 		if lowering.stage == stageUnmatched && (!isPostponed || !mayWait) {
 			allocator.resolveUnmatched(pool, lowering)
-		}
-		if lowering.stage == stageUnmatched && pool.leases.IsBlockedOnlyByPredecessors(now) {
-			allocator.handOffToBroker(pool, lowering)
 		}
 		if lowering.stage == stageHandedOff {
 			allocator.repeatHandoff(pool, lowering)

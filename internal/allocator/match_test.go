@@ -27,19 +27,19 @@ type singleShard struct {
 	answerCounts  map[protocol.Code]int
 }
 
-func (*singleShard) RangeRows(func(string, []byte))    {}
-func (shard *singleShard) PutRow(string, []byte)       { shard.openBatchSize++ }
-func (shard *singleShard) DeleteRow(string)            { shard.openBatchSize++ }
-func (*singleShard) GetShard() topology.ShardID        { return 0 }
-func (*singleShard) GetTerm() uint64                   { return 1 }
-func (shard *singleShard) GetOpenBatchSize() int       { return shard.openBatchSize }
-func (*singleShard) CanPropose(time.Duration) bool     { return true }
-func (*singleShard) PostponeReturn(time.Duration)      {}
-func (shard *singleShard) GetProposedCount() uint64    { return shard.batchCount }
-func (shard *singleShard) GetCommittedCount() uint64   { return shard.batchCount }
-func (*singleShard) IsReachable(topology.ShardID) bool { return true }
-func (*singleShard) IsSuspected(topology.ShardID) bool { return false }
-func (*singleShard) ProbeShard(topology.ShardID)       {}
+func (*singleShard) RangeRows(func(string, []byte))         {}
+func (shard *singleShard) PutRow(string, []byte)            { shard.openBatchSize++ }
+func (shard *singleShard) DeleteRow(string)                 { shard.openBatchSize++ }
+func (*singleShard) GetShard() topology.ShardID             { return 0 }
+func (*singleShard) GetTerm() uint64                        { return 1 }
+func (shard *singleShard) GetOpenBatchSize() int            { return shard.openBatchSize }
+func (*singleShard) CanPropose(time.Duration) bool          { return true }
+func (*singleShard) PostponeLeadershipReturn(time.Duration) {}
+func (shard *singleShard) GetProposedCount() uint64         { return shard.batchCount }
+func (shard *singleShard) GetCommittedCount() uint64        { return shard.batchCount }
+func (*singleShard) IsReachable(topology.ShardID) bool      { return true }
+func (*singleShard) IsSuspected(topology.ShardID) bool      { return false }
+func (*singleShard) ProbeShard(topology.ShardID)            {}
 
 func (shard *singleShard) Propose(time.Duration) {
 	shard.openBatchSize = 0

@@ -100,7 +100,8 @@ func (pool *Pool) wantsPause(now time.Duration, level protocol.LeaseLevel) bool 
 		if now-current.receivedAt < hintLifetime && current.subscription.WantsPause {
 			return true
 		}
-		if current.isSuperseded && level != protocol.LeaseLevelPool || pool.leader.tree.Peers.IsSuspected(current.shard) {
+		// At the pool level, a successor answers for a superseded holder.
+		if (current.isSuperseded && level != protocol.LeaseLevelPool) || pool.leader.tree.Peers.IsSuspected(current.shard) {
 			return true
 		}
 	}

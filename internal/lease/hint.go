@@ -17,7 +17,25 @@ const (
 	hintLifetime = 2*broker.RetryInterval + 2*broker.TimerResolution
 	// A shard whose subscription is overdueRenewalAge old has had no buyer for a whole renewal interval.
 	overdueRenewalAge = broker.RetryInterval + 2*broker.TimerResolution
+	// publicationWindow is the time that the releases blocked by one change of leader get before the next.
+	publicationWindow = time.Second
+	// maxHandOverDelay keeps the many hand-overs after a site's restart from waiting for each other in turn.
+	maxHandOverDelay = 10 * time.Second
 )
+
+// GetEarliestHandOver returns when a further change of leader would no longer prolong the waits for the leases of
+// deposed leaders. It is in the past if there are none.
+func (pool *Pool) GetEarliestHandOver() time.Duration {
+	lapseTime := max(pool.inheritedUntil, pool.sourceInheritedUntil)
+	for level := range protocol.LeaseLevelPool {
+		for index := range pool.grantors[level].holders {
+			if holder := &pool.grantors[level].holders[index]; holder.isSuperseded {
+				lapseTime = max(lapseTime, holder.getLapseTime())
+			}
+		}
+	}
+	return min(lapseTime+publicationWindow, pool.leader.electedAt+maxHandOverDelay)
+}
 
 // SetMarketHints supplies the shard's own rate of requests without units, and whether it wants bids as a broker.
 func (pool *Pool) SetMarketHints(shortageRate float64, wantsBids bool) {

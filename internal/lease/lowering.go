@@ -39,11 +39,6 @@ func (pool *Pool) ShouldPostponePublications(now time.Duration) bool {
 	return now < pool.inheritedUntil || pool.wantsPause(now, protocol.LeaseLevelShard)
 }
 
-// IsBlockedOnlyByPredecessors reports whether another shard could publish now, although this one cannot.
-func (pool *Pool) IsBlockedOnlyByPredecessors(now time.Duration) bool {
-	return now < pool.inheritedUntil && !pool.wantsPause(now, protocol.LeaseLevelShard)
-}
-
 // Publish leaves units out of all later promises. The caller lowers the count by as much in the
 // step in which FinishPublication succeeds.
 func (pool *Pool) Publish(now time.Duration, units int64) *Publication {

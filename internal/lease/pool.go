@@ -74,6 +74,8 @@ type Pool struct {
 	publishingUnits int64
 	// inheritedUntil is when the promises of earlier terms have expired.
 	inheritedUntil time.Duration
+	// sourceInheritedUntil estimates the same for the sources of the inputs.
+	sourceInheritedUntil time.Duration
 
 	isDirty       bool
 	advancedCount int64

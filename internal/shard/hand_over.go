@@ -41,7 +41,7 @@ func (s *supervisor) checkHandOver() {
 func (s *supervisor) shouldReturnLeadership(successor memberID) bool {
 	r := s.replica
 	return successor.getNode() == r.shard.GetPreferredNode() && s.getFollower(successor).currentTicks >= stableTicks &&
-		r.host.now >= r.leadership.earliestReturn
+		r.host.now >= r.leadership.earliestReturnTime
 }
 
 // isOwnDiskSlow tells one slow disk from a site of slow disks, where an election would not help: successor

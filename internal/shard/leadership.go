@@ -24,10 +24,10 @@ const (
 // A Leadership can end during any call on its Host. Its methods then stay safe to call, but nothing
 // more commits through it, so any result derived from it since its last committed batch is void.
 type Leadership struct {
-	replica        *replica
-	term           uint64
-	hasEnded       bool
-	earliestReturn time.Duration
+	replica            *replica
+	term               uint64
+	hasEnded           bool
+	earliestReturnTime time.Duration
 
 	open           *batch
 	inflight       []proposal // Oldest first.
@@ -66,8 +66,10 @@ func (l *Leadership) GetShard() topology.ShardID { return l.replica.shard }
 // GetTerm returns the Raft term, which is higher than that of any earlier Leadership of the shard.
 func (l *Leadership) GetTerm() uint64 { return l.term }
 
-// PostponeReturn keeps the shard from its preferred node until the given time. Other hand-overs are unaffected.
-func (l *Leadership) PostponeReturn(until time.Duration) { l.earliestReturn = until }
+// PostponeLeadershipReturn keeps the shard from its preferred node at least until the given time. Other hand-overs are unaffected.
+func (l *Leadership) PostponeLeadershipReturn(until time.Duration) {
+	l.earliestReturnTime = max(l.earliestReturnTime, until)
+}
 
 // RangeRows visits the committed rows in key order. A value is valid only during its visit.
 func (l *Leadership) RangeRows(visit func(key string, value []byte)) {

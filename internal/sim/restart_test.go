@@ -9,7 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// A restart changes a shard's leader twice, and the leases of each old term hold up publications.
+// A restart changes a shard's leader twice, and the leases of each old term block publications.
 func TestRepeatedRestartsDoNotStallASoldOutPool(t *testing.T) {
 	t.Parallel()
 	const (
@@ -62,16 +62,14 @@ func (scenario *scenario) runResales(meanInterval, duration time.Duration) (atte
 	return attempts, releases
 }
 
-func TestOnlyABrokersFailoverHoldsUpReleases(t *testing.T) {
+func TestFailoverDoesNotBlockOtherShardsReleases(t *testing.T) {
 	t.Parallel()
 	const maxReleaseWait = 100 * time.Millisecond
 	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 6)
 	broker := scenario.GetCluster().GetBroker(showPool, 0)
 	failed, other := topology.MakeShardID(0, (broker.GetIndex()+1)%3), topology.MakeShardID(0, (broker.GetIndex()+2)%3)
-	ids := []string{scenario.MakeHomedID(other), scenario.MakeHomedID(failed)}
-	for _, id := range ids {
-		scenario.expectCode(protocol.CodeOK, 0, makeGrant(id, 3))
-	}
+	id := scenario.MakeHomedID(other)
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant(id, 6))
 	scenario.RunFor(2 * time.Second)
 	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(failed), 1))
 
@@ -80,10 +78,10 @@ func TestOnlyABrokersFailoverHoldsUpReleases(t *testing.T) {
 	heal := scenario.Partition([]topology.NodeID{deposed})
 	scenario.Pause(deposed)
 	scenario.RunFor(700 * time.Millisecond)
-	for _, id := range ids {
-		release := scenario.submitOnce(scenario.GetLeader(broker), makeRelease(id, "", 0))
-		scenario.require(release.Response.Code == protocol.CodeOK && release.GetWait() <= maxReleaseWait, "%v, expected success within %v", release, maxReleaseWait)
-	}
+	refusal := scenario.submitOnce(scenario.GetLeader(broker), makeGrant(scenario.MakeHomedID(failed), 1))
+	scenario.require(refusal.Response.Code == protocol.CodeSoldOut, "%v, expected the new leader to refuse", refusal)
+	release := scenario.submitOnce(scenario.GetLeader(broker), makeRelease(id, "", 0))
+	scenario.require(release.Response.Code == protocol.CodeOK && release.GetWait() <= maxReleaseWait, "%v, expected success within %v", release, maxReleaseWait)
 	scenario.Resume(deposed)
 	buyer := scenario.Submit(deposed, makeGrant(scenario.MakeHomedID(failed), 1), nil)
 	scenario.RunFor(100 * time.Millisecond)
