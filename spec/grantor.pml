@@ -27,6 +27,10 @@ mtype = {
   bug_match_split_over_entries,               /* LOWERING */
   bug_withdrawn_publication_adds_slack,       /* LOWERING */
   reach_release_by_acknowledgement,           /* LOWERING */
+  correct_sole_holder,                        /* SOLE_HOLDER */
+  bug_sole_holder_ignores_second_holder,      /* SOLE_HOLDER */
+  bug_inherited_holder_does_not_block,        /* SOLE_HOLDER */
+  reach_inherited_holder_acknowledges,        /* SOLE_HOLDER */
   correct_two_holders,                        /* TWO_HOLDERS */
   bug_barrier_ignores_second_holder           /* TWO_HOLDERS */
 };
@@ -51,6 +55,13 @@ mtype = {
 #define HOLDERS 1
 #define INITIAL_COUNT 1
 #define MAX_GRANTS 1
+#define MAX_PROMISES 3
+#define MAX_TIME 1
+#elif defined(SOLE_HOLDER) /* The other bounds cover a leader that finds no valid sole holder. */
+#define TERMS 2
+#define HOLDERS 2
+#define INITIAL_COUNT 1
+#define MAX_GRANTS 0
 #define MAX_PROMISES 3
 #define MAX_TIME 1
 #elif defined(TWO_HOLDERS)
@@ -79,7 +90,8 @@ typedef Leader {
   byte published;               /* releases of one unit each that wait for a barrier */
   Barrier barriers[INITIAL_COUNT + MAX_GRANTS];
   bool is_sealed, sealed_flag;  /* the proposed entry */
-  byte sealed_count
+  byte sealed_count;
+  byte sole_holder, sealed_sole_holder /* the index plus 1, or 0 */
 };
 
 Leader leaders[TERMS];
@@ -88,6 +100,7 @@ Lease leases[HOLDERS];
 byte clock, term_count, promise_count, grant_count;
 byte committed_count = INITIAL_COUNT;
 bool committed_flag;
+byte committed_sole_holder;
 hidden byte i;
 
 #define self leaders[_pid]
@@ -141,7 +154,8 @@ inline remove_oldest_barrier() {
 inline clear_leader(leader) {
   leader.slack = 0; leader.predecessors_lapse_at = 0; leader.flag = false; leader.published = 0;
   leader.is_sealed = false; leader.sealed_flag = false; leader.sealed_count = 0;
-  leader.lapses_at[0] = 0; leader.first_version[0] = 0;
+  leader.sole_holder = 0; leader.sealed_sole_holder = 0;
+  for (i : 0 .. HOLDERS - 1) { leader.lapses_at[i] = 0; leader.first_version[i] = 0 }
   if
   :: !is(bug_promise_without_new_commit) -> leader.count = 0; leader.version = 0
   :: else
@@ -170,6 +184,10 @@ inline serve_holder(index) {
   :: d_step {
        can_promise && !has_lapsed(index) && promise_count < MAX_PROMISES;
        self.version++;
+#ifdef SOLE_HOLDER
+       self.sole_holder =
+         (have_predecessors_lapsed && (has_lapsed(1 - index) || is(bug_sole_holder_ignores_second_holder)) -> index + 1 : 0);
+#endif
        self.first_version[index] =
          (self.first_version[index] == 0 -> self.version : self.first_version[index]);
        self.slack = (is(bug_promise_keeps_slack) -> self.slack : 0);
@@ -238,6 +256,13 @@ active [TERMS] proctype run_leader() {
     self.flag = committed_flag;
     self.predecessors_lapse_at =
       (committed_flag && !is(bug_new_leader_does_not_wait) -> clock + LEASE : 0);
+    if
+    :: committed_sole_holder > 0 ->
+       self.sole_holder = committed_sole_holder; self.predecessors_lapse_at = 0; self.version = 1;
+       self.lapses_at[committed_sole_holder - 1] = clock + LEASE;
+       self.first_version[committed_sole_holder - 1] = !is(bug_inherited_holder_does_not_block)
+    :: else
+    fi;
     self.slack = is(bug_new_leader_starts_with_slack) && _pid > 0
   }
   do
@@ -250,20 +275,24 @@ active [TERMS] proctype run_leader() {
   :: d_step {
        is_leading && self.flag && have_holders_lapsed &&
        (have_predecessors_lapsed || is(bug_flag_cleared_before_predecessors_lapse));
-       self.flag = false;
+       self.flag = false; self.sole_holder = 0;
        self.version = (is(bug_versions_restart_in_term) -> 0 : self.version)
      }
   :: d_step { /* propose */
        is_leading && !self.is_sealed;
        self.is_sealed = true; self.sealed_count = self.count; self.sealed_flag = self.flag;
+       self.sealed_sole_holder = self.sole_holder;
        move_promises(OPEN, SEALED)
      }
   :: d_step { /* commit */
        is_leading && self.is_sealed;
        committed_count = self.sealed_count; committed_flag = self.sealed_flag;
        self.is_sealed = false; self.sealed_count = 0; self.sealed_flag = false;
+       committed_sole_holder = self.sealed_sole_holder; self.sealed_sole_holder = 0;
        move_promises(SEALED, SENT);
        check_floors();
+       assert(!is(reach_inherited_holder_acknowledges) || _pid == 0 || committed_count > 0 || promises[0].term > 0 ||
+              promises[0].floor == 0 || promises[1].term == 0);
        assert(!is(reach_release_by_acknowledgement) || clock > 0 ||
               promises[0].stage != SENT || promises[0].floor <= committed_count);
        assert(!is(reach_release_after_failover) || _pid == 0 || committed_count > 0 ||

@@ -126,7 +126,7 @@ func (allocator *Allocator) advancePool(pool *pool) {
 	}
 	if pool.leases != nil {
 		pool.leases.SetMarketHints(pool.market.GetShortageRate(now), pool.market.WantsBids(now))
-		allocator.postponeLeadershipReturn(pool)
+		allocator.Log.PostponeLeadershipReturn(pool.leases.GetEarliestHandOver())
 		leaseWakeAt := pool.leases.Advance(now)
 		if leaseWakeAt == deadline.Never && !pool.hasWaitingRequests() {
 			pool.leases, pool.market = nil, nil
@@ -141,16 +141,6 @@ func (allocator *Allocator) advancePool(pool *pool) {
 	if wakeAt == deadline.Never && pool.rights.Account == nil {
 		delete(allocator.pools, pool.name)
 	}
-}
-
-// postponeLeadershipReturn keeps a planned change of leader, which blocks publications for one lease duration,
-// from prolonging the waits that another change caused. Shards that do not hear of each other's changes use a
-// wall-clock grid, so that these either coincide or are far apart.
-func (allocator *Allocator) postponeLeadershipReturn(pool *pool) {
-	const gridInterval, maxLateness = 2 * lease.Duration, 200 * time.Millisecond
-	wallOffset := time.Duration(allocator.now.WallMillis)*time.Millisecond - allocator.now.Monotonic
-	earliest := max(pool.leases.GetEarliestHandOver(), allocator.now.Monotonic-maxLateness)
-	allocator.Log.PostponeLeadershipReturn(deadline.AlignUp(earliest+wallOffset, gridInterval) - wallOffset)
 }
 
 // failPoolRequests answers the requests that were waiting when the pool was deleted.

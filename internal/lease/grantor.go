@@ -196,7 +196,7 @@ func (pool *Pool) sendPromise(now time.Duration, level protocol.LeaseLevel, hold
 
 	var envelope *protocol.Envelope
 	if level == protocol.LeaseLevelShard {
-		pool.recordOwnPromise(floor.Count)
+		pool.recordOwnPromise(now, floor.Count)
 		envelope = pool.leader.tree.Peers.GetDurableEnvelope(holder.shard)
 	} else {
 		envelope = pool.leader.tree.Peers.GetEnvelope(holder.shard)

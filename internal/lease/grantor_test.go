@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/broker"
+	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -21,6 +22,32 @@ func TestAckEndsOnlyEarlierPoolLevelHoldersOfItsShard(t *testing.T) {
 					t.Errorf("level=%d sender=%d senderTerm=%d: hasEnded=%t, expected %t", level, sender, senderTerm, hasEnded, expected)
 				}
 			}
+		}
+	}
+}
+
+func TestOnlyASoleHolderOfThePreviousTermIsInherited(t *testing.T) {
+	for _, test := range []struct {
+		holderCount     topology.ShardID
+		hasPredecessors bool
+		nextTerm        uint64
+		isInherited     bool
+	}{{1, false, 3, true}, {2, false, 3, false}, {1, true, 3, false}, {1, false, 4, false}} {
+		account := &ledger.Pool{}
+		account.GetRow().IsLeased = test.hasPredecessors
+		previous := NewPool(NewLeader(0, &broker.Tree{}, 2), "show", account)
+		for shard := range test.holderCount {
+			previous.HandleSubscription(0, shard+1, 1, &protocol.Subscription{Level: protocol.LeaseLevelShard})
+		}
+		pool := NewPool(NewLeader(0, &broker.Tree{}, test.nextTerm), "show", nil)
+		pool.inheritHolders(previous.getSoleHolder(0))
+		publication := pool.Publish(0, 1)
+		if pool.FinishPublication(0, publication) {
+			t.Errorf("test=%+v: the publication finished without an Ack", test)
+		}
+		pool.HandleAck(1, 1, &protocol.LeaseAck{Level: protocol.LeaseLevelShard, GrantorTerm: test.nextTerm, Version: publication.barrier.version})
+		if hasFinished := pool.FinishPublication(0, publication); hasFinished != test.isInherited {
+			t.Errorf("test=%+v: hasFinished=%t after the first holder's Ack", test, hasFinished)
 		}
 	}
 }

@@ -26,7 +26,7 @@ const (
 // GetEarliestHandOver returns when a further change of leader would no longer prolong the waits for the leases of
 // deposed leaders. It is in the past if there are none.
 func (pool *Pool) GetEarliestHandOver() time.Duration {
-	lapseTime := max(pool.inheritedUntil, pool.sourceInheritedUntil)
+	lapseTime := pool.inheritedUntil
 	for level := range protocol.LeaseLevelPool {
 		for index := range pool.grantors[level].holders {
 			if holder := &pool.grantors[level].holders[index]; holder.isSuperseded {

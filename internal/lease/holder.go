@@ -61,9 +61,6 @@ func (pool *Pool) HandlePromise(now time.Duration, from topology.ShardID, term u
 		return
 	}
 	if term > input.term {
-		if input.term != 0 {
-			pool.sourceInheritedUntil = now + Duration
-		}
 		input.term, input.seenBarrier, input.ackedVersion, input.pendingAcks = term, 0, 0, nil
 	}
 	if promise.Level == protocol.LeaseLevelPool && (promise.Floor != input.floor || input.expiresAt <= now) {

@@ -85,9 +85,18 @@ func (pool *Pool) getOwnFloor() protocol.Floor {
 	return floor
 }
 
-func (pool *Pool) recordOwnPromise(count int64) {
+func (pool *Pool) recordOwnPromise(now time.Duration, count int64) {
 	pool.promisedCount = count
 	if pool.account != nil {
-		pool.account.SetLeased(true)
+		pool.account.SetLeased(true, pool.getSoleHolder(now))
 	}
+}
+
+// getSoleHolder returns zero unless there is exactly one holder, and that one can outlive this term.
+func (pool *Pool) getSoleHolder(now time.Duration) ledger.SoleHolder {
+	holders := pool.grantors[protocol.LeaseLevelShard].holders
+	if now < pool.inheritedUntil || len(holders) != 1 || holders[0].shard == pool.leader.tree.Shard {
+		return ledger.SoleHolder{}
+	}
+	return ledger.SoleHolder{GrantorTerm: pool.leader.term, Shard: uint32(holders[0].shard), Term: holders[0].term}
 }

@@ -74,8 +74,6 @@ type Pool struct {
 	publishingUnits int64
 	// inheritedUntil is when the promises of earlier terms have expired.
 	inheritedUntil time.Duration
-	// sourceInheritedUntil estimates the same for the sources of the inputs.
-	sourceInheritedUntil time.Duration
 
 	isDirty       bool
 	advancedCount int64
@@ -91,9 +89,22 @@ func NewPool(leader *Leader, name string, account *ledger.Pool) *Pool {
 		pool.usedAt[level] = -time.Hour
 	}
 	if account != nil && account.GetRow().IsLeased {
-		pool.inheritedUntil = leader.electedAt + Duration
+		pool.inheritHolders(account.GetSoleHolder())
 	}
 	return pool
+}
+
+// inheritHolders takes over the previous term's sole holder, which can then acknowledge barriers. Any other
+// holders of earlier terms can only lapse.
+func (pool *Pool) inheritHolders(sole ledger.SoleHolder) {
+	leader := pool.leader
+	if sole.GrantorTerm == 0 || sole.GrantorTerm != leader.term-1 {
+		pool.inheritedUntil = leader.electedAt + Duration
+		return
+	}
+	pool.grantors[protocol.LeaseLevelShard].holders = []holder{{
+		shard: topology.ShardID(sole.Shard), term: sole.Term, receivedAt: leader.electedAt, oldestVersion: leader.takeVersion(),
+	}}
 }
 
 // SetAccount supplies the shard's part of the pool once it has one.
@@ -199,7 +210,7 @@ func (pool *Pool) Advance(now time.Duration) time.Duration {
 	if now < pool.inheritedUntil {
 		pool.wakeAt = min(pool.wakeAt, pool.inheritedUntil)
 	} else if pool.account != nil && len(pool.grantors[protocol.LeaseLevelShard].holders) == 0 {
-		pool.account.SetLeased(false)
+		pool.account.SetLeased(false, ledger.SoleHolder{})
 	}
 	return pool.wakeAt
 }

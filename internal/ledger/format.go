@@ -4,7 +4,7 @@ import "github.com/escrowd/escrowd/internal/protocol"
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:replace protocol.Operation with:uint8
-//msgp:tuple HandoffRow Identity PoolRow LinkRow AnswerRow Record ReleaseRecord
+//msgp:tuple HandoffRow Identity PoolRow SoleHolder LinkRow AnswerRow Record ReleaseRecord
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.State with:uint8
 
@@ -15,7 +15,7 @@ const formatVersion = 1
 const (
 	identityRowPrefix = "i"
 	pinRowPrefix      = "k" // + big-endian peer: that peer's incarnation
-	poolRowPrefix     = "p" // + pool name: PoolRow
+	poolRowPrefix     = "p" // + pool name: PoolRow, and then an optional SoleHolder
 	linkRowPrefix     = "l" // + big-endian peer + pool name: LinkRow
 	handoffRowPrefix  = "o" // + grant id: HandoffRow
 	holdRowPrefix     = "h" // + id: expiry in Unix milliseconds
@@ -58,6 +58,14 @@ type PoolRow struct {
 	IsDeleted bool
 	// IsDeleting is set at the origin until every shard has saved the tombstone.
 	IsDeleting bool
+}
+
+// SoleHolder names the only holder of the floors that a shard has promised for a pool. It is valid only at the
+// end of GrantorTerm, because a later leader that does not read it may have left it in the row.
+type SoleHolder struct {
+	GrantorTerm uint64
+	Shard       uint32
+	Term        uint64
 }
 
 // LinkRow holds the cumulative transfers of one pool with one peer. The totals wrap around at 2^64

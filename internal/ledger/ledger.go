@@ -65,7 +65,9 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 		ledger.pins[decodePeer(suffix)], _, err = msgp.ReadUint64Bytes(value)
 	case poolRowPrefix:
 		pool := ledger.getOrAddPool(suffix)
-		_, err = pool.row.UnmarshalMsg(value)
+		if value, err = pool.row.UnmarshalMsg(value); err == nil && len(value) > 0 {
+			_, err = pool.soleHolder.UnmarshalMsg(value)
+		}
 		pool.free += pool.row.Limit - pool.row.Allocated
 	case linkRowPrefix:
 		pool := ledger.getOrAddPool(suffix[peerKeySize:])
@@ -97,7 +99,11 @@ func (ledger *Ledger) HasUnflushedRows() bool { return len(ledger.dirtyPools) > 
 // so that a record and its effect on the counters commit together.
 func (ledger *Ledger) Flush() {
 	for _, pool := range ledger.dirtyPools {
-		ledger.store.PutRow(pool.rowKey, ledger.encode(&pool.row))
+		value := ledger.encode(&pool.row)
+		if pool.soleHolder != (SoleHolder{}) {
+			value, _ = pool.soleHolder.MarshalMsg(value) // Integers cannot fail.
+		}
+		ledger.store.PutRow(pool.rowKey, value)
 		for _, link := range pool.dirtyLinks {
 			ledger.store.PutRow(linkRowPrefix+encodePeer(link.Peer)+pool.Name, ledger.encode(&link.row))
 			link.isDirty = false

@@ -9,9 +9,10 @@ import (
 
 // Pool is one shard's part of a pool.
 type Pool struct {
-	Name   string
-	ledger *Ledger
-	row    PoolRow
+	Name       string
+	ledger     *Ledger
+	row        PoolRow
+	soleHolder SoleHolder
 	// free is row.Limit - row.Allocated + sum(Received - Sent). It is derived, never stored.
 	free  int64
 	links []*Link
@@ -74,12 +75,16 @@ func (pool *Pool) AdjustLimit(delta int64) {
 	pool.editRow().Limit += delta
 }
 
-// SetLeased records whether a floor that this shard promised may be in force.
-func (pool *Pool) SetLeased(isLeased bool) {
-	if pool.row.IsLeased != isLeased {
-		pool.editRow().IsLeased = isLeased
+// SetLeased records whether a floor that this shard promised may be in force. soleHolder is zero unless all such
+// floors have one holder.
+func (pool *Pool) SetLeased(isLeased bool, soleHolder SoleHolder) {
+	if pool.row.IsLeased != isLeased || pool.soleHolder != soleHolder {
+		pool.editRow().IsLeased, pool.soleHolder = isLeased, soleHolder
 	}
 }
+
+// GetSoleHolder returns the last argument of SetLeased.
+func (pool *Pool) GetSoleHolder() SoleHolder { return pool.soleHolder }
 
 // SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.
 func (pool *Pool) SetDeleted(isDeleting bool) {

@@ -62,14 +62,16 @@ func (scenario *scenario) runResales(meanInterval, duration time.Duration) (atte
 	return attempts, releases
 }
 
-func TestFailoverDoesNotBlockOtherShardsReleases(t *testing.T) {
+func TestOnlyABrokersFailoverBlocksReleases(t *testing.T) {
 	t.Parallel()
-	const maxReleaseWait = 100 * time.Millisecond
+	const maxReleaseWait = 300 * time.Millisecond // The broker renews its leases every 250 ms.
 	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 6)
 	broker := scenario.GetCluster().GetBroker(showPool, 0)
 	failed, other := topology.MakeShardID(0, (broker.GetIndex()+1)%3), topology.MakeShardID(0, (broker.GetIndex()+2)%3)
-	id := scenario.MakeHomedID(other)
-	scenario.expectCode(protocol.CodeOK, 0, makeGrant(id, 6))
+	ids := []string{scenario.MakeHomedID(failed), scenario.MakeHomedID(other)}
+	for _, id := range ids {
+		scenario.expectCode(protocol.CodeOK, 0, makeGrant(id, 3))
+	}
 	scenario.RunFor(2 * time.Second)
 	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(failed), 1))
 
@@ -80,8 +82,10 @@ func TestFailoverDoesNotBlockOtherShardsReleases(t *testing.T) {
 	scenario.RunFor(700 * time.Millisecond)
 	refusal := scenario.submitOnce(scenario.GetLeader(broker), makeGrant(scenario.MakeHomedID(failed), 1))
 	scenario.require(refusal.Response.Code == protocol.CodeSoldOut, "%v, expected the new leader to refuse", refusal)
-	release := scenario.submitOnce(scenario.GetLeader(broker), makeRelease(id, "", 0))
-	scenario.require(release.Response.Code == protocol.CodeOK && release.GetWait() <= maxReleaseWait, "%v, expected success within %v", release, maxReleaseWait)
+	for _, id := range ids {
+		release := scenario.submitOnce(scenario.GetLeader(broker), makeRelease(id, "", 0))
+		scenario.require(release.Response.Code == protocol.CodeOK && release.GetWait() <= maxReleaseWait, "%v, expected success within %v", release, maxReleaseWait)
+	}
 	scenario.Resume(deposed)
 	buyer := scenario.Submit(deposed, makeGrant(scenario.MakeHomedID(failed), 1), nil)
 	scenario.RunFor(100 * time.Millisecond)
