@@ -101,7 +101,8 @@ check_bug sole_holder_ignores_predecessors test:TestOnlyASoleHolderOfThePrevious
   'now < pool.inheritedUntil || len(holders)' 'len(holders)'
 check_bug sole_holder_of_older_term_inherited test:TestOnlyASoleHolderOfThePreviousTermIsInherited internal/lease/pool.go \
   ' || sole.GrantorTerm != leader.term-1' ''
-check_bug inherited_holder_does_not_block simulator internal/lease/pool.go ' oldestVersion: leader.takeVersion(),' ''
+check_bug inherited_holder_does_not_block test:TestOnlyASoleHolderOfThePreviousTermIsInherited internal/lease/pool.go \
+  ' oldestVersion: leader.takeVersion(),' ''
 # Publications are also postponed until then, so no run can reach this guard.
 check_bug barrier_ignores_predecessors spin:grantor:bug_barrier_ignores_predecessors internal/lease/lowering.go \
   'if now < pool.inheritedUntil || !pool' 'if !pool'

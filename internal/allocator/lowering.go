@@ -26,7 +26,7 @@ const (
 	// maxPublicationDelay is the longest that a publication is postponed without a break. It covers two
 	// failed holders in a row, because a publication that cannot finish keeps buyers waiting too.
 	maxPublicationDelay = 2 * lease.Duration
-	// maxWithdrawals lets a publication finish on links so slow that it always appears to have stalled.
+	// maxWithdrawals lets a publication finish even if every attempt ends in a pause.
 	maxWithdrawals = 2
 	// maxMatchedLowerings bounds the search. That many without a match outnumber the buyers anyway.
 	maxMatchedLowerings = 64

@@ -126,7 +126,7 @@ func (allocator *Allocator) advancePool(pool *pool) {
 	}
 	if pool.leases != nil {
 		pool.leases.SetMarketHints(pool.market.GetShortageRate(now), pool.market.WantsBids(now))
-		allocator.Log.PostponeLeadershipReturn(pool.leases.GetEarliestHandOver())
+		allocator.Log.PostponeLeadershipReturn(pool.leases.GetEarliestReturnTime())
 		leaseWakeAt := pool.leases.Advance(now)
 		if leaseWakeAt == deadline.Never && !pool.hasWaitingRequests() {
 			pool.leases, pool.market = nil, nil

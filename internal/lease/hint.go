@@ -19,13 +19,13 @@ const (
 	overdueRenewalAge = broker.RetryInterval + 2*broker.TimerResolution
 	// publicationWindow is the time that the releases blocked by one change of leader get before the next.
 	publicationWindow = time.Second
-	// maxHandOverDelay keeps the many hand-overs after a site's restart from waiting for each other in turn.
-	maxHandOverDelay = 10 * time.Second
+	// maxReturnDelay keeps the many hand-overs after a site's restart from waiting for each other in turn.
+	maxReturnDelay = 10 * time.Second
 )
 
-// GetEarliestHandOver returns when a further change of leader would no longer prolong the waits for the leases of
-// deposed leaders. It is in the past if there are none.
-func (pool *Pool) GetEarliestHandOver() time.Duration {
+// GetEarliestReturnTime returns when handing the shard back to its preferred node would no longer prolong the waits
+// for the leases of deposed leaders.
+func (pool *Pool) GetEarliestReturnTime() time.Duration {
 	lapseTime := pool.inheritedUntil
 	for level := range protocol.LeaseLevelPool {
 		for index := range pool.grantors[level].holders {
@@ -34,7 +34,7 @@ func (pool *Pool) GetEarliestHandOver() time.Duration {
 			}
 		}
 	}
-	return min(lapseTime+publicationWindow, pool.leader.electedAt+maxHandOverDelay)
+	return min(lapseTime+publicationWindow, pool.leader.electedAt+maxReturnDelay)
 }
 
 // SetMarketHints supplies the shard's own rate of requests without units, and whether it wants bids as a broker.

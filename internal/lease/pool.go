@@ -94,8 +94,8 @@ func NewPool(leader *Leader, name string, account *ledger.Pool) *Pool {
 	return pool
 }
 
-// inheritHolders takes over the previous term's sole holder, which can then acknowledge barriers. Any other
-// holders of earlier terms can only lapse.
+// inheritHolders takes over the previous term's sole holder, which can acknowledge barriers once it subscribes
+// again. Any other holders of earlier terms can only lapse.
 func (pool *Pool) inheritHolders(sole ledger.SoleHolder) {
 	leader := pool.leader
 	if sole.GrantorTerm == 0 || sole.GrantorTerm != leader.term-1 {

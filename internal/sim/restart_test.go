@@ -62,7 +62,7 @@ func (scenario *scenario) runResales(meanInterval, duration time.Duration) (atte
 	return attempts, releases
 }
 
-func TestOnlyABrokersFailoverBlocksReleases(t *testing.T) {
+func TestFailoverBelowABusyBrokerBlocksNoRelease(t *testing.T) {
 	t.Parallel()
 	const maxReleaseWait = 300 * time.Millisecond // The broker renews its leases every 250 ms.
 	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 6)
@@ -93,4 +93,57 @@ func TestOnlyABrokersFailoverBlocksReleases(t *testing.T) {
 	scenario.WaitForAnswers(buyer)
 	scenario.require(buyer.Response.Code != protocol.CodeSoldOut, "%v, expected no refusal", buyer)
 	scenario.finish()
+}
+
+// newSoldOutSites returns three sites with one grant of the whole pool, and two brokers that are not its home.
+func newSoldOutSites(t *testing.T) (scenario *scenario, grantID string, brokers [2]topology.NodeID) {
+	const roundTrip = 80 * time.Millisecond
+	scenario = newScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip + 1}, 3)
+	grantID = scenario.expectCode(protocol.CodeOK, 2, makeGrant(scenario.MakeID(2), 3)).Request.ID
+	for siteIndex := range brokers {
+		brokers[siteIndex] = scenario.GetLeader(scenario.GetCluster().GetBroker(showPool, siteIndex))
+	}
+	return scenario, grantID, brokers
+}
+
+// releaseAmongBuyers releases a grant after delay, while sites 0 and 1 have too few buyers for a handoff.
+func (scenario *scenario) releaseAmongBuyers(grantID string, delay time.Duration) (releaseWait, buyerWait time.Duration) {
+	var release *Call
+	scenario.Schedule(delay, func() { release = scenario.SubmitUntilFinal(2, makeRelease(grantID, "", 0), nil) })
+	buyers := scenario.runArrivals(50*time.Millisecond, delay+15*time.Second, func() *Call {
+		siteIndex := scenario.GetRandom().IntN(2)
+		return scenario.SubmitUntilFinal(siteIndex, makeGrant(scenario.MakeID(siteIndex), 2), nil)
+	})
+	scenario.WaitForAnswers(release)
+	return release.GetWait(), getWaitQuantile(buyers, 1)
+}
+
+func TestReleasePassesBetweenABrokersFailoverAndItsReturn(t *testing.T) {
+	t.Parallel()
+	scenario, grantID, brokers := newSoldOutSites(t)
+	scenario.Schedule(3*time.Second, func() { scenario.Kill(brokers[1]) })
+	scenario.Schedule(3100*time.Millisecond, func() { scenario.Start(brokers[1]) })
+	releaseWait, _ := scenario.releaseAmongBuyers(grantID, 3*time.Second)
+	scenario.require(releaseWait <= 2*time.Second, "releaseWait=%v, expected at most 2s", releaseWait)
+	scenario.require(scenario.GetLeader(scenario.GetCluster().GetBroker(showPool, 1)) == brokers[1], "the shard did not return")
+	scenario.finish()
+}
+
+func TestOverlappingBrokerFailuresDoNotBlockBuyers(t *testing.T) {
+	t.Parallel()
+	scenario, grantID, brokers := newSoldOutSites(t)
+	scenario.Schedule(3*time.Second, func() { scenario.StopGracefully(brokers[0], func() {}) })
+	scenario.Schedule(4250*time.Millisecond, func() { scenario.StopGracefully(brokers[1], func() {}) })
+	_, buyerWait := scenario.releaseAmongBuyers(grantID, 3*time.Second)
+	scenario.require(buyerWait <= 700*time.Millisecond, "buyerWait=%v, expected at most 700ms", buyerWait)
+	scenario.finish()
+}
+
+func TestReleasesFinishOnVerySlowLinks(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 900 * time.Millisecond
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip + 1}, 100)
+	_, releases := scenario.runResales(25*time.Millisecond, 40*time.Second)
+	releaseWait := getWaitQuantile(releases, 1)
+	scenario.require(releaseWait <= 10*time.Second, "releaseWait=%v, expected at most 10s", releaseWait)
 }
