@@ -121,8 +121,7 @@ func (scenario *scenario) releaseAmongBuyers(grantID string, delay time.Duration
 func TestReleasePassesBetweenABrokersFailoverAndItsReturn(t *testing.T) {
 	t.Parallel()
 	scenario, grantID, brokers := newSoldOutSites(t)
-	scenario.Schedule(3*time.Second, func() { scenario.Kill(brokers[1]) })
-	scenario.Schedule(3100*time.Millisecond, func() { scenario.Start(brokers[1]) })
+	scenario.Schedule(3*time.Second, func() { scenario.StopGracefully(brokers[1], func() { scenario.Start(brokers[1]) }) })
 	releaseWait, _ := scenario.releaseAmongBuyers(grantID, 3*time.Second)
 	scenario.require(releaseWait <= 2*time.Second, "releaseWait=%v, expected at most 2s", releaseWait)
 	scenario.require(scenario.GetLeader(scenario.GetCluster().GetBroker(showPool, 1)) == brokers[1], "the shard did not return")
