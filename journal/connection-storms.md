@@ -122,5 +122,6 @@ go out under the deadline of the previous response or the handshake. Ten seconds
 the closing alert then has the wrong number. The stalled client left new connections silent for 10 s, and so got this in place of `408`.
 With a healthy client it was worse: a valid request with `Expect: 100-continue` was dropped on any connection that had been idle for 10 s.
 The existing test shortened only the read timeout. A deadline now limits only waiting, for writes as it did for reads.
+The first version also retried a write that had waited until its deadline, and a review showed that a slow reader then kept its connection.
 
 **Not measured:** 200 nodes with this listener, and a client without a limit on its connections, which ran out of file descriptors.
