@@ -100,7 +100,7 @@ were never answered, and 219 tries ended in `bad record MAC`. No answer was wron
 The fix admits old connections for the first second after a resume, so it was a suspect. Alternating runs on other machines
 did not reproduce the failure: 6.4, 8.0 and 7.1 s with the fix, and 6.3, 6.5 and 7.8 s without. Three pairs cannot exclude a rare failure.
 
-**The client had run out of CPU.** The record shows it before the resume, while the paused nodes could do nothing to it: the
+**The client had probably run out of CPU.** The record suggests it before the resume, while the paused nodes could do nothing to it: the
 generator's mean lag over 2 s reached 20 ms, against at most 1.6 ms on three other load machines. That machine's CPU was not recorded.
 The model reproduces the stalls and the exhausted descriptors when the client has few cores, whatever the listener does:
 
@@ -116,6 +116,11 @@ expire, each expiry closes a connection, and each closed connection costs anothe
 
 The **lean client** replaces it in this one scenario. It generates its key shares once, and faults in its heap before the load, so a node gets
 the same hellos and requests. On two cores, the shared keys alone gave 8.4 s, and the heap alone did not recover. It also records its machine's CPU.
+
+Two other models judged this diagnosis plausible, but not proven. The client needs only 0.4 cores before the resume, so something else must have
+starved that machine. One of them wrote a lean client anew, and the other found it as hard on the nodes: 5,050 waiting tries each. On separate
+machines its backlog took 5.8 s at 597b76f. As a negative control, the old listener of b503f48 took 8.7 s. That is slower, and within the 8 to 13.8 s of the
+first client, but **the control did not fail** the 10 s limit. Each is one run, on different machines.
 
 **`bad record MAC` was a bug of ours.** fasthttp sets the write deadline only after a handler, so `100 Continue` and its own error responses
 go out under the deadline of the previous response or the handshake. Ten seconds later that write fails, after TLS has numbered the record, and

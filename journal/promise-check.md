@@ -147,7 +147,28 @@ The checkpoint scenario first reported three missing checkpoints, although the f
 a node reuses the temporary file that a kill has left. The corrected scenario counts opens. A further model confirmed the diagnosis,
 found it as strict, and ran it once: it passed with 15 kills and 278,675 orders.
 
+## New harnesses
+
+The harnesses above were kept outside the repository, and were lost with their machine. Two further models each wrote a new one from the promises. A third
+reviewed both, tightened four checks, and ran them at 597b76f. They detected all 41 planted defects there. One, a single unit withheld from a pool of 100, had
+escaped the `sold_out` rule in an earlier run, though not the audit.
+
+| Commit | Scenarios | Result |
+| --- | --- | --- |
+| 5fe17e8, one machine | 15 | No wrong answer. **Five missed their time limits**: [restarts stalled sold-out pools](restarts-of-sold-out-pools.md). No earlier check had found that |
+| a1b2ffc, one machine | 15 | Passed, but the simulator and a review rejected that fix |
+| 03cf04f, one machine | The six with restarts | **The rolling restart failed.** A release took 4.1 s, and a buyer was refused while a hold's expiry was over 2 s late |
+| 597b76f, one machine | 15, with 867,838 orders | Passed |
+| 597b76f, 13 machines | 16 faults, three power losses of every server, and two site pauses, with 333,966 orders | Passed |
+
+On the 13 machines, the longest waits at a failover were 0.60 s on ordinary pools, and 0.77 s for a buyer and 2.2 s for a release on sold-out ones. No try sent
+more than 0.6 s after a fault's end got a `503`. The paused site's backlog took 5.2 s, and 5.8 s with 4,000 connections per node.
+
+On one machine, the site pause first failed twice through its own client, which shared the nodes' CPUs: it saw 2.9 s where a separate process saw 116 ms. The client
+now has its own CPUs, which the reviewer found justified.
+
 ## Not checked
 
-Failed fsyncs on real disks; more than 25 nodes, where only the project's own checker has run; the dashboard,
+The last check omits some of the earlier scenarios: overload, full disks, a wiped site, membership changes, credential rotation, the Go client, and the client
+with 4,000 connections and unmodified TLS. None covers failed fsyncs on real disks; more than 25 nodes, where only the project's own checker has run; the dashboard,
 systemd and Docker.
