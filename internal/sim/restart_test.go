@@ -9,11 +9,14 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
+func makeThreeSiteConfig(seed uint64, roundTrip time.Duration) Config {
+	return Config{Seed: seed, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip + 1}
+}
+
 // A restart changes a shard's leader twice, and the leases of each old term block publications.
 func TestRepeatedRestartsDoNotStallASoldOutPool(t *testing.T) {
 	t.Parallel()
 	const (
-		roundTrip       = 80 * time.Millisecond
 		restartInterval = 2200 * time.Millisecond
 		restartCount    = 8
 		maxBuyerWait    = 1500 * time.Millisecond
@@ -22,7 +25,7 @@ func TestRepeatedRestartsDoNotStallASoldOutPool(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip + 1}, 100)
+			scenario := newScenario(t, makeThreeSiteConfig(seed, 80*time.Millisecond), 100)
 			for index := range restartCount {
 				node := topology.MakeNodeID(int(seed), index%3)
 				scenario.Schedule(time.Duration(index+2)*restartInterval, func() {
@@ -97,8 +100,7 @@ func TestFailoverBelowABusyBrokerBlocksNoRelease(t *testing.T) {
 
 // newSoldOutSites returns three sites with one grant of the whole pool, and two brokers that are not its home.
 func newSoldOutSites(t *testing.T) (scenario *scenario, grantID string, brokers [2]topology.NodeID) {
-	const roundTrip = 80 * time.Millisecond
-	scenario = newScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip + 1}, 3)
+	scenario = newScenario(t, makeThreeSiteConfig(0, 80*time.Millisecond), 3)
 	grantID = scenario.expectCode(protocol.CodeOK, 2, makeGrant(scenario.MakeID(2), 3)).Request.ID
 	for siteIndex := range brokers {
 		brokers[siteIndex] = scenario.GetLeader(scenario.GetCluster().GetBroker(showPool, siteIndex))
@@ -140,8 +142,7 @@ func TestOverlappingBrokerFailuresDoNotBlockBuyers(t *testing.T) {
 
 func TestReleasesFinishOnVerySlowLinks(t *testing.T) {
 	t.Parallel()
-	const roundTrip = 900 * time.Millisecond
-	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip + 1}, 100)
+	scenario := newScenario(t, makeThreeSiteConfig(0, 900*time.Millisecond), 100)
 	_, releases := scenario.runResales(25*time.Millisecond, 40*time.Second)
 	releaseWait := getWaitQuantile(releases, 1)
 	scenario.require(releaseWait <= 10*time.Second, "releaseWait=%v, expected at most 10s", releaseWait)
