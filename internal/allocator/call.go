@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
 
@@ -57,7 +58,8 @@ func (allocator *Allocator) dispatch(current *call) {
 		allocator.addFollower(owner, current)
 		return
 	}
-	if code := allocator.ledger.GetAnswer(current.caller); isRevocable(code) {
+	if code := allocator.ledger.GetAnswer(current.caller); isRevocable(code) && !failpoint.IsEnabled("late_duplicate_takes_effect") {
+		failpoint.Count("late_duplicate_of_rejected_call")
 		allocator.finishWithCode(current, code)
 		return
 	}
@@ -156,6 +158,7 @@ func (allocator *Allocator) redirectParkedCalls() {
 	}
 	for _, abandoned := range calls {
 		if !abandoned.isInternal {
+			failpoint.Count("parked_call_redirected")
 			allocator.Network.Respond(allocator.shard, abandoned.caller, nil)
 		}
 	}

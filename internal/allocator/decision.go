@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
@@ -75,6 +76,7 @@ func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
 	isBidding := isSoldOut && allocator.shouldBid(pool, bound, current)
 	// With a release waiting, this buyer may be its match.
 	if isSoldOut && !isBidding && len(pool.lowerings) == 0 {
+		failpoint.Count("refusal_from_held_lease")
 		allocator.refuse(current)
 		return
 	}
@@ -99,6 +101,7 @@ func (allocator *Allocator) consumeUnits(pool *pool, current *call) {
 		pool.rights.Account.AdjustLimit(request.Quantity)
 		allocator.saveOutcome(current, protocol.OutcomeGranted)
 	default:
+		failpoint.Count("unforced_deletion_acquired_all_units")
 		allocator.deleteGatheredPool(pool, current)
 	}
 }

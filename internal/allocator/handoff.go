@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/broker"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
@@ -30,6 +31,9 @@ func (allocator *Allocator) beginHandoff(pool *pool, lowering *lowering, target 
 
 // resumeHandoffs locks the ids of an earlier leader's handoffs. Their callers' retries queue behind them.
 func (allocator *Allocator) resumeHandoffs() {
+	if failpoint.IsEnabled("handoff_lost_at_failover") {
+		return
+	}
 	for _, loaded := range allocator.ledger.GetLoadedHandoffs() {
 		record, _, err := allocator.ledger.GetRecord(loaded.GrantID)
 		if allocator.failOn(err) {
@@ -77,7 +81,7 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 	isApplied, isDecided, err := allocator.ledger.GetHandoffDecision(key)
 	switch {
 	case allocator.failOn(err) || allocator.parkedByID[key] != nil:
-	case isDecided:
+	case isDecided && (!isApplied || !failpoint.IsEnabled("handoff_applied_twice")):
 		allocator.answerHandoff(foreign, isApplied)
 	case pool.rights.Account.IsDeleted():
 		allocator.rejectHandoff(key, foreign)
@@ -91,7 +95,9 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 }
 
 func (allocator *Allocator) rejectHandoff(key string, foreign *foreignRelease) {
-	allocator.ledger.RejectHandoff(key)
+	if !failpoint.IsEnabled("rejection_not_saved") {
+		allocator.ledger.RejectHandoff(key)
+	}
 	allocator.answerHandoff(foreign, false)
 }
 
@@ -119,7 +125,9 @@ func (allocator *Allocator) endHandoff(pool *pool, answer *protocol.Handoff) {
 		return
 	}
 	allocator.applyLowering(pool, ended, ended.call)
-	pool.rights.Account.RetainUnits(ended.units)
+	if !failpoint.IsEnabled("home_frees_units_too") {
+		pool.rights.Account.RetainUnits(ended.units)
+	}
 	pool.lowerings = slices.Delete(pool.lowerings, index, index+1)
 }
 

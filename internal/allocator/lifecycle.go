@@ -3,6 +3,7 @@ package allocator
 import (
 	"cmp"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
@@ -35,6 +36,7 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 	case isHeld && record.ExpiresAtMillis <= allocator.now.WallMillis:
 		// The expiry goes first. If it has to wait, so does this call, which would reveal it.
 		allocator.dispatchExpiry(id)
+		failpoint.Count("expiry_precedes_call")
 		if allocator.err == nil {
 			allocator.dispatch(current)
 		}
@@ -93,7 +95,9 @@ func (allocator *Allocator) executeRelease(current *call, record *ledger.Record)
 func (allocator *Allocator) saveRelease(current *call, units int64, record *ledger.Record) {
 	request := &current.request
 	release := ledger.ReleaseRecord{Quantity: request.Quantity, Released: units, Remaining: record.Remaining}
-	allocator.ledger.PutRelease(request.ID, request.ReleaseID, release)
+	if !failpoint.IsEnabled("release_applied_twice") {
+		allocator.ledger.PutRelease(request.ID, request.ReleaseID, release)
+	}
 	allocator.finishRelease(current, release, false)
 }
 

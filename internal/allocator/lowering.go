@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/broker"
 	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/lease"
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
@@ -69,7 +70,7 @@ func (lowering *lowering) isMint() bool {
 
 // getCountReserve returns how far the shard's count may fall at all: see spec/handoff.md.
 func (allocator *Allocator) getCountReserve(pool *pool) int64 {
-	if allocator.isOrigin(pool) {
+	if allocator.isOrigin(pool) || failpoint.IsEnabled("count_below_zero") {
 		return protocol.MaxUnits
 	}
 	return pool.leases.GetUnpublishedCount(pool.rights.Account)
@@ -87,7 +88,9 @@ func (allocator *Allocator) releaseUnits(current *call, record *ledger.Record, u
 
 // lowerCount applies a lowering at once if nothing forbids it, and makes it wait otherwise.
 func (allocator *Allocator) lowerCount(pool *pool, planned *lowering, current *call) {
-	if planned.units <= allocator.getAllowance(pool) {
+	if planned.units <= allocator.getAllowance(pool) ||
+		failpoint.IsEnabled("raise_ignores_floor") && current.request.Operation == protocol.OperationMint ||
+		failpoint.IsEnabled("release_ignores_floor") && current.request.Operation == protocol.OperationRelease {
 		allocator.applyLowering(pool, planned, current)
 		return
 	}

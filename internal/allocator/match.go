@@ -1,6 +1,10 @@
 package allocator
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/failpoint"
+)
 
 // matchLowerings applies lowerings, oldest first, together with waiters that take the units, so that
 // the count stays above its floor. Those without a match of their own are tried as a group, and a
@@ -38,7 +42,11 @@ func (allocator *Allocator) applyMatch(pool *pool, lowerings []*lowering, index 
 	for _, lowering := range lowerings {
 		units += lowering.units
 	}
-	buyers := index.takeBuyers(units-allocator.getAllowance(pool), units+pool.rights.Account.GetFree())
+	minUnits := units - allocator.getAllowance(pool)
+	if failpoint.IsEnabled("match_leaves_units") {
+		minUnits = 1
+	}
+	buyers := index.takeBuyers(minUnits, units+pool.rights.Account.GetFree())
 	if len(buyers) == 0 {
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
@@ -120,7 +121,7 @@ func (outbox *outbox) sealOpenOutput() {
 func (outbox *outbox) emitCommitted() {
 	shard, emittedCount := outbox.Log.GetShard(), 0
 	for _, output := range outbox.sealed {
-		if output.batchCount > outbox.Log.GetCommittedCount() {
+		if output.batchCount > outbox.Log.GetCommittedCount() && !failpoint.IsEnabled("output_before_commit") {
 			break
 		}
 		for index := range output.answers {
@@ -148,6 +149,7 @@ func (outbox *outbox) redirectAll() {
 	outbox.sealOpenOutput()
 	for _, output := range outbox.sealed {
 		for index := range output.answers {
+			failpoint.Count("uncommitted_response_dropped")
 			outbox.Network.Respond(outbox.Log.GetShard(), output.answers[index].caller, nil)
 		}
 	}

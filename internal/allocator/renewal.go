@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -29,7 +30,7 @@ func (allocator *Allocator) receiveSubscription(from topology.ShardID, term uint
 }
 
 func (allocator *Allocator) handleSubscription(from topology.ShardID, term uint64, subscription *protocol.Subscription) {
-	if subscription.Level == protocol.LeaseLevelShard {
+	if subscription.Level == protocol.LeaseLevelShard && !failpoint.IsEnabled("lease_without_new_commit") {
 		allocator.outbox.requireNewEntry()
 	}
 	allocator.getLeases(allocator.touchPool(subscription.Pool)).HandleSubscription(allocator.now.Monotonic, from, term, subscription)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/broker"
 	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/lease"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
@@ -54,6 +55,7 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (need broker.Need, wakeAt
 		case bound.ProvesSoldOut(units) && now < waiter.refusalPostponedUntil:
 			return false
 		case bound.ProvesSoldOut(units) && units <= reservableUnits && age < reservationTime:
+			failpoint.Count("grant_waits_for_pending_release")
 			reservableUnits -= units
 			return false
 		case bound.ProvesSoldOut(units):

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
@@ -42,6 +43,7 @@ func (pool *Pool) HandleTransfer(now time.Duration, from topology.ShardID, trans
 		// Rights came through a stand-in. The link tells the primary to include this shard in
 		// recalls and proofs.
 		pool.announce(now, pool.Account.OpenLink(primary), false)
+		failpoint.Count("transfer_from_fallback_broker")
 	}
 	return credited, nil
 }
@@ -111,6 +113,9 @@ func (pool *Pool) give(now time.Duration, peer topology.ShardID, units int64) {
 
 func (pool *Pool) announce(now time.Duration, link *ledger.Link, isReply bool) {
 	envelope, totals := pool.tree.Peers.GetDurableEnvelope(link.Peer), link.GetRow()
+	if failpoint.IsEnabled("announce_before_commit") {
+		envelope = pool.tree.Peers.GetEnvelope(link.Peer)
+	}
 	envelope.Transfers = append(envelope.Transfers, protocol.Transfer{
 		Pool: pool.name, CreatedLimit: pool.Account.GetCreatedLimit(),
 		Sent: totals.Sent, Received: totals.Received, IsReply: isReply,

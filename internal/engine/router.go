@@ -5,6 +5,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/allocator"
 	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -89,6 +90,9 @@ func (router *router) startCall(token uint64, request *protocol.Request) {
 		engine.config.Respond(token, &protocol.Response{Code: protocol.CodeInvalidRequest})
 		return
 	}
+	if failpoint.IsEnabled("id_has_two_home_shards") && request.ID != "" && request.ID[0] != '@' {
+		shard = engine.config.Cluster.GetBroker(request.ID, engine.config.Node.GetSiteIndex())
+	}
 	now, home := engine.now.Monotonic, engine.directory.getRoute(shard)
 	// Calls without an id are few, and keep pool status and audits working under overload.
 	isCounted := request.ID != ""
@@ -167,7 +171,9 @@ func (router *router) finishCall(id uint64, response *protocol.Response) {
 		// The home shard has claimed the id. A new call id keeps a repeat of that answer from
 		// passing for the origin's.
 		current.request.Operation, current.id = protocol.OperationMint, router.takeCallID(int(id%MaxCalls))
-		current.route = router.engine.directory.getRoute(router.engine.config.Cluster.GetOrigin(current.request.Pool))
+		if !failpoint.IsEnabled("mint_outside_origin") {
+			current.route = router.engine.directory.getRoute(router.engine.config.Cluster.GetOrigin(current.request.Pool))
+		}
 		router.markReady(current)
 	default:
 		router.respond(current, response)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/broker"
 	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -55,6 +56,9 @@ func (grantor *grantor) findHolder(shard topology.ShardID, term uint64) *holder 
 func (grantor *grantor) addSubscription(now time.Duration, shard topology.ShardID, term uint64, subscription *protocol.Subscription) {
 	subscriber := grantor.findHolder(shard, term)
 	if subscriber == nil {
+		if failpoint.IsEnabled("new_holder_term_replaces_old") {
+			grantor.dropEarlierTerms(shard, term)
+		}
 		for index := range grantor.holders {
 			other := &grantor.holders[index]
 			other.isSuperseded = other.isSuperseded || (other.shard == shard && other.term < term)
@@ -72,7 +76,9 @@ func (grantor *grantor) dropLapsedHolders(now time.Duration) {
 }
 
 func (grantor *grantor) dropEarlierTerms(shard topology.ShardID, term uint64) {
-	grantor.holders = slices.DeleteFunc(grantor.holders, func(holder holder) bool { return holder.shard == shard && holder.term < term })
+	grantor.holders = slices.DeleteFunc(grantor.holders, func(holder holder) bool {
+		return holder.shard == shard && (holder.term < term || failpoint.IsEnabled("ack_ends_lease_of_later_term") && holder.term > term)
+	})
 }
 
 func (holder *holder) getLapseTime() time.Duration { return holder.receivedAt + Duration }
@@ -121,6 +127,9 @@ func (pool *Pool) sendPromises(now time.Duration, level protocol.LeaseLevel, flo
 	for index := range grantor.holders {
 		holder := &grantor.holders[index]
 		expiry := min(expiresAt, holder.getLapseTime())
+		if failpoint.IsEnabled("derived_lease_outlives_input") {
+			expiry = holder.getLapseTime()
+		}
 		if pool.getPromiseTime(now, level, holder, floor, expiry) <= now {
 			pool.sendPromise(now, level, holder, floor, expiry)
 		}
@@ -198,6 +207,9 @@ func (pool *Pool) sendPromise(now time.Duration, level protocol.LeaseLevel, hold
 	if level == protocol.LeaseLevelShard {
 		pool.recordOwnPromise(now, floor.Count)
 		envelope = pool.leader.tree.Peers.GetDurableEnvelope(holder.shard)
+		if failpoint.IsEnabled("lease_of_uncommitted_count") {
+			envelope = pool.leader.tree.Peers.GetEnvelope(holder.shard)
+		}
 	} else {
 		envelope = pool.leader.tree.Peers.GetEnvelope(holder.shard)
 	}
@@ -206,16 +218,19 @@ func (pool *Pool) sendPromise(now time.Duration, level protocol.LeaseLevel, hold
 
 // HandleAck records that a holder relies on no promise older than the acknowledged version.
 func (pool *Pool) HandleAck(from topology.ShardID, term uint64, ack *protocol.LeaseAck) {
-	if ack.Level >= protocol.LeaseLevelCount || ack.GrantorTerm != pool.leader.term {
+	if ack.Level >= protocol.LeaseLevelCount || ack.GrantorTerm != pool.leader.term && !failpoint.IsEnabled("ack_for_earlier_term_accepted") {
 		return
 	}
-	if ack.Level == protocol.LeaseLevelPool {
+	if ack.Level == protocol.LeaseLevelPool || failpoint.IsEnabled("ack_ends_lease_of_deposed_broker") {
 		// This level is only used for refusals, which a deposed leader cannot commit.
 		pool.grantors[ack.Level].dropEarlierTerms(from, term)
 		pool.isDirty = true
 	}
 	if holder := pool.grantors[ack.Level].findHolder(from, term); holder != nil && holder.oldestVersion != 0 {
 		holder.oldestVersion = max(holder.oldestVersion, ack.Version)
+		if failpoint.IsEnabled("ack_below_barrier_accepted") {
+			holder.oldestVersion = pool.leader.version
+		}
 		pool.isDirty = true
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/broker"
 	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -50,14 +51,17 @@ func (pool *Pool) HandlePromise(now time.Duration, from topology.ShardID, term u
 		// An Ack of no version tells the broker that the holder that it is waiting for has been deposed.
 		pool.sendAck(promise.Level, &input{source: from, term: term}, 0)
 	}
-	if promise.Level >= protocol.LeaseLevelCount || promise.HolderTerm != pool.leader.term {
+	if promise.Level >= protocol.LeaseLevelCount || promise.HolderTerm != pool.leader.term && !failpoint.IsEnabled("lease_for_other_term_accepted") {
 		return
 	}
 	input := pool.findInput(promise.Level, from)
 	if input == nil {
 		return
 	}
-	if promise.RequestedAt < input.createdAt || term < input.term || (term == input.term && promise.Version <= input.version) {
+	if promise.RequestedAt < input.createdAt && !failpoint.IsEnabled("recreated_input_accepts_old_lease") {
+		return
+	}
+	if term < input.term || (term == input.term && promise.Version <= input.version && !failpoint.IsEnabled("older_version_accepted")) {
 		return
 	}
 	if term > input.term {
@@ -68,6 +72,12 @@ func (pool *Pool) HandlePromise(now time.Duration, from topology.ShardID, term u
 	}
 	input.version, input.floor = promise.Version, promise.Floor
 	input.expiresAt = promise.RequestedAt + promise.Duration - promise.Duration/clockRateTolerance
+	if failpoint.IsEnabled("lease_timed_from_receipt") {
+		input.expiresAt += now - promise.RequestedAt
+	}
+	if failpoint.IsEnabled("no_drift_margin") {
+		input.expiresAt = promise.RequestedAt + promise.Duration
+	}
 	pool.isDirty = true
 
 	switch {
@@ -78,6 +88,7 @@ func (pool *Pool) HandlePromise(now time.Duration, from topology.ShardID, term u
 		input.seenBarrier = promise.Barrier
 		input.pendingAcks = append(input.pendingAcks, pendingAck{promise.Version, pool.startBarrier(now, promise.Level+1)})
 	case promise.Barrier <= input.ackedVersion:
+		failpoint.Count("lease_ack_repeated")
 		pool.sendAck(promise.Level, input, input.ackedVersion) // The first one was lost.
 	}
 }
@@ -85,7 +96,11 @@ func (pool *Pool) HandlePromise(now time.Duration, from topology.ShardID, term u
 func (pool *Pool) sendSettledAcks(now time.Duration, level protocol.LeaseLevel) {
 	for index := range pool.inputs[level] {
 		input := &pool.inputs[level][index]
-		for len(input.pendingAcks) > 0 && pool.grantors[level+1].isSettled(now, input.pendingAcks[0].barrier) {
+		for len(input.pendingAcks) > 0 &&
+			(pool.grantors[level+1].isSettled(now, input.pendingAcks[0].barrier) || failpoint.IsEnabled("broker_acks_before_its_holders")) {
+			if failpoint.IsEnabled("broker_acks_latest_version") {
+				input.pendingAcks[0].version = input.version
+			}
 			pool.sendAck(level, input, input.pendingAcks[0].version)
 			input.pendingAcks = input.pendingAcks[1:]
 		}
@@ -130,6 +145,10 @@ func (pool *Pool) renewInputs(now time.Duration, level protocol.LeaseLevel, want
 		if index == len(pool.inputs[level]) {
 			pool.inputs[level] = append(pool.inputs[level], added)
 		} else if pool.inputs[level][index].source != source {
+			failpoint.Count("lease_source_changed")
+			if failpoint.IsEnabled("site_counted_twice") {
+				pool.inputs[level] = append(pool.inputs[level], pool.inputs[level][index])
+			}
 			pool.inputs[level][index] = added
 		}
 	}

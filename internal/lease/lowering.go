@@ -3,6 +3,7 @@ package lease
 import (
 	"time"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
@@ -22,6 +23,9 @@ func (pool *Pool) GetSlack(now time.Duration) int64 {
 	grantor.dropLapsedHolders(now)
 	if len(grantor.holders) == 0 && now >= pool.inheritedUntil {
 		return protocol.MaxUnits
+	}
+	if failpoint.IsEnabled("slack_measured_from_last_floor") {
+		return max(0, pool.account.GetCount()-pool.promisedCount)
 	}
 	return max(0, pool.GetUnpublishedCount(pool.account)-pool.promisedCount)
 }
@@ -49,7 +53,8 @@ func (pool *Pool) Publish(now time.Duration, units int64) *Publication {
 
 // FinishPublication ends a publication if no holder relies on an earlier promise.
 func (pool *Pool) FinishPublication(now time.Duration, publication *Publication) bool {
-	if now < pool.inheritedUntil || !pool.grantors[protocol.LeaseLevelShard].isSettled(now, publication.barrier) {
+	if now < pool.inheritedUntil && !failpoint.IsEnabled("barrier_ignores_predecessors") ||
+		!pool.grantors[protocol.LeaseLevelShard].isSettled(now, publication.barrier) {
 		return false
 	}
 	pool.publishingUnits -= publication.units
@@ -63,7 +68,10 @@ func (pool *Pool) WithdrawStalledPublication(now time.Duration, publication *Pub
 		return false
 	}
 	pool.publishingUnits -= publication.units
-	pool.promisedCount += publication.units
+	if !failpoint.IsEnabled("withdrawn_invalidation_adds_slack") {
+		pool.promisedCount += publication.units
+	}
+	failpoint.Count("stalled_invalidation_withdrawn")
 	pool.isDirty = true
 	return true
 }
@@ -71,10 +79,13 @@ func (pool *Pool) WithdrawStalledPublication(now time.Duration, publication *Pub
 func (pool *Pool) getOwnFloor() protocol.Floor {
 	tree := pool.leader.tree
 	floor := protocol.Floor{IsComplete: true}
-	if pool.account == nil {
+	if pool.account == nil && !failpoint.IsEnabled("origin_leases_before_creation") {
 		return floor
 	}
 	floor.Count = pool.GetUnpublishedCount(pool.account)
+	if failpoint.IsEnabled("floor_ignores_invalidation") {
+		floor.Count = pool.account.GetCount()
+	}
 	floor.HasOrigin = tree.Cluster.GetOrigin(pool.name) == tree.Shard
 	floor.FreeUnits = pool.account.GetFree() + pool.publishingUnits
 	for _, link := range pool.account.GetLinks() {
@@ -86,6 +97,9 @@ func (pool *Pool) getOwnFloor() protocol.Floor {
 }
 
 func (pool *Pool) recordOwnPromise(now time.Duration, count int64) {
+	if failpoint.IsEnabled("lease_grant_keeps_slack") {
+		count = min(count, pool.promisedCount)
+	}
 	pool.promisedCount = count
 	if pool.account != nil {
 		pool.account.SetLeased(true, pool.getSoleHolder(now))
@@ -95,7 +109,9 @@ func (pool *Pool) recordOwnPromise(now time.Duration, count int64) {
 // getSoleHolder returns zero unless there is exactly one holder, and that one can outlive this term.
 func (pool *Pool) getSoleHolder(now time.Duration) ledger.SoleHolder {
 	holders := pool.grantors[protocol.LeaseLevelShard].holders
-	if now < pool.inheritedUntil || len(holders) != 1 || holders[0].shard == pool.leader.tree.Shard {
+	if now < pool.inheritedUntil && !failpoint.IsEnabled("sole_holder_ignores_predecessors") ||
+		len(holders) != 1 && !failpoint.IsEnabled("sole_holder_ignores_second_holder") ||
+		holders[0].shard == pool.leader.tree.Shard {
 		return ledger.SoleHolder{}
 	}
 	return ledger.SoleHolder{GrantorTerm: pool.leader.term, Shard: uint32(holders[0].shard), Term: holders[0].term}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/broker"
 	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
@@ -88,7 +89,7 @@ func NewPool(leader *Leader, name string, account *ledger.Pool) *Pool {
 	for level := range pool.usedAt {
 		pool.usedAt[level] = -time.Hour
 	}
-	if account != nil && account.GetRow().IsLeased {
+	if account != nil && account.GetRow().IsLeased && !failpoint.IsEnabled("new_leader_does_not_wait") {
 		pool.inheritHolders(account.GetSoleHolder())
 	}
 	return pool
@@ -98,13 +99,17 @@ func NewPool(leader *Leader, name string, account *ledger.Pool) *Pool {
 // again. Any other holders of earlier terms can only lapse.
 func (pool *Pool) inheritHolders(sole ledger.SoleHolder) {
 	leader := pool.leader
-	if sole.GrantorTerm == 0 || sole.GrantorTerm != leader.term-1 {
+	if sole.GrantorTerm == 0 || sole.GrantorTerm != leader.term-1 && !failpoint.IsEnabled("sole_holder_of_older_term_inherited") {
+		failpoint.Count("leader_waits_for_earlier_leases")
 		pool.inheritedUntil = leader.electedAt + Duration
 		return
 	}
 	pool.grantors[protocol.LeaseLevelShard].holders = []holder{{
 		shard: topology.ShardID(sole.Shard), term: sole.Term, receivedAt: leader.electedAt, oldestVersion: leader.takeVersion(),
 	}}
+	if failpoint.IsEnabled("inherited_holder_does_not_block") {
+		pool.grantors[protocol.LeaseLevelShard].holders[0].oldestVersion = 0
+	}
 }
 
 // SetAccount supplies the shard's part of the pool once it has one.
@@ -130,7 +135,7 @@ func (pool *Pool) GetBound(now time.Duration) Bound {
 
 // ProvesSoldOut reports whether the pool has fewer than quantity unallocated units.
 func (bound Bound) ProvesSoldOut(quantity int64) bool {
-	return bound.HasOrigin && -bound.Count < quantity
+	return (bound.HasOrigin || failpoint.IsEnabled("bound_without_origin") && bound.IsComplete) && -bound.Count < quantity
 }
 
 // RequestBound keeps the pool-level lease renewed on behalf of requests for quantity units.
@@ -207,7 +212,7 @@ func (pool *Pool) Advance(now time.Duration) time.Duration {
 		pool.wakeAt = min(pool.wakeAt, pool.sendPromises(now, level, floor, expiresAt))
 	}
 
-	if now < pool.inheritedUntil {
+	if now < pool.inheritedUntil && !failpoint.IsEnabled("flag_cleared_before_predecessors_expire") {
 		pool.wakeAt = min(pool.wakeAt, pool.inheritedUntil)
 	} else if pool.account != nil && len(pool.grantors[protocol.LeaseLevelShard].holders) == 0 {
 		pool.account.SetLeased(false, ledger.SoleHolder{})

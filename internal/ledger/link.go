@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -90,7 +91,9 @@ func (link *Link) Merge(peerSent, peerReceived uint64) (credited int64, err erro
 	}
 	if credited = max(0, int64(peerSent-link.row.Received)); credited > 0 {
 		link.pool.addFree(credited)
-		link.editRow().Received = peerSent
+		if !failpoint.IsEnabled("duplicate_transfer_credited") {
+			link.editRow().Received = peerSent
+		}
 	}
 	return credited, nil
 }

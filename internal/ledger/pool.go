@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
 
@@ -59,6 +60,9 @@ func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	counters := protocol.PoolCounters{
 		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held,
 		Free: pool.free, Deleted: pool.row.IsDeleted,
+	}
+	if failpoint.IsEnabled("held_counted_twice") {
+		counters.Held *= 2
 	}
 	if includeLinks {
 		for _, link := range pool.links {

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -125,7 +126,7 @@ func (r *replica) writeCheckpoint(saved *checkpoint, done func()) {
 			}
 		})
 	}
-	if saved.Image.RecordLength == 0 {
+	if saved.Image.RecordLength == 0 || failpoint.IsEnabled("checkpoint_before_records_sync") {
 		writeFile(nil)
 	} else {
 		r.state.records.Sync(writeFile)

@@ -1,6 +1,10 @@
 package shard
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/failpoint"
+)
 
 const (
 	// stableTicks is the time for which the preferred node must keep up before leadership returns to it,
@@ -30,6 +34,7 @@ func (s *supervisor) checkHandOver() {
 	case successor == 0:
 	case s.isOwnDiskSlow(s.getFollower(successor)):
 		// The library's transfer would wait for that disk. The batches in flight get no answer here.
+		failpoint.Count("leader_yields_for_slow_disk")
 		r.logger.Warn("yielding leadership because this disk is slow", "to", r.host.getName(successor.getNode()))
 		r.sendEnvelope(&envelope{To: successor, Raft: &raftMessage{Type: raftpb.MsgTimeoutNow, Term: r.hardState.Term}})
 	case r.leadership == nil || s.isBlockingProposals():
