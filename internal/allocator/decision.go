@@ -17,6 +17,10 @@ func (allocator *Allocator) executeDecision(current *call) {
 		allocator.replayDecision(current, &record)
 		return
 	}
+	if !protocol.IsPathSafe(request.ID) {
+		allocator.finishWithCode(current, protocol.CodeUnsafeName)
+		return
+	}
 	pool := allocator.touchPool(request.Pool)
 	switch account := pool.rights.Account; {
 	case account.IsDeleted() || (account == nil && allocator.isOrigin(pool)):

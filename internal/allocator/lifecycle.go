@@ -17,6 +17,8 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 	}
 	isHeld := record.State == protocol.StateHeld
 	switch {
+	case !found && operation == protocol.OperationCancel && !protocol.IsPathSafe(id):
+		allocator.finishWithCode(current, protocol.CodeUnsafeName)
 	case !found && operation == protocol.OperationCancel:
 		record.Outcome = protocol.OutcomeCancelled
 		allocator.executeCancel(current, &record)
@@ -68,6 +70,12 @@ func (allocator *Allocator) executeConfirm(current *call, record *ledger.Record)
 		response.Code = protocol.CodeCancelled
 	default:
 		response.Code = protocol.CodeReleased
+	}
+	if response.Code != protocol.CodeOK {
+		var err error
+		if response.Replayed, err = allocator.ledger.SaveConfirmRefusal(id); allocator.failOn(err) {
+			return
+		}
 	}
 	allocator.finish(current, &response)
 }

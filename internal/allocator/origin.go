@@ -19,6 +19,9 @@ func (allocator *Allocator) executeCreate(current *call) {
 	request := &current.request
 	pool := allocator.touchPool(request.Pool)
 	switch {
+	case pool.rights.Account == nil && !protocol.IsPathSafe(request.Pool):
+		allocator.finishWithCode(current, protocol.CodeUnsafeName)
+		return
 	case pool.rights.Account == nil:
 		var weights []int64
 		if request.Query != nil {

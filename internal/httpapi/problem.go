@@ -75,6 +75,8 @@ var refusals = [...]refusal{
 	protocol.CodePoolInUse: {newProblem(http.StatusConflict, "pool_in_use", ""), true,
 		"has allocated units; force=true deletes it regardless"},
 	protocol.CodeInvalidRequest: {problemInvalidRequest, false, "names a site that is not in the cluster"},
+	protocol.CodeUnsafeName: {problemInvalidRequest, false,
+		"must not have a segment '.' or '..', nor begin or end with a slash or a backslash, because proxies normalise paths"},
 	protocol.CodeRightsUnreachable: {newUnavailableProblem("rights_unreachable"), false,
 		"is undecided: the pool's remaining units may be on unreachable shards"},
 	protocol.CodeHomeUnreachable: {newUnavailableProblem("home_unreachable"), false, "depends on a shard that is unreachable"},

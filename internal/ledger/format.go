@@ -27,6 +27,7 @@ const (
 	releaseRecordPrefix = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
 	handoffRecordPrefix = "\x03" // + big-endian home shard and handoff id: whether it was applied
 	mintRecordPrefix    = "\x02" // + adjustment id: no value
+	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
 )
 
 // Identity tells a shard apart from one that was created again after losing every copy.

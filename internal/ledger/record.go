@@ -61,6 +61,15 @@ func (pool *Pool) Confirm(id string, record *Record) {
 	pool.ledger.PutRecord(id, record)
 }
 
+// SaveConfirmRefusal records that a confirm of id was refused, and reports whether an earlier one was.
+// The code needs no saving: it follows from the id's record, which is in a final state.
+func (ledger *Ledger) SaveConfirmRefusal(id string) (isReplay bool, err error) {
+	if _, isReplay, err = ledger.store.GetRecord(confirmRecordPrefix + id); err == nil && !isReplay {
+		ledger.store.PutRecord(confirmRecordPrefix+id, nil)
+	}
+	return isReplay, err
+}
+
 // Release returns some of a grant's units, and saves the record. The grant enters finalState when
 // its last unit is returned.
 func (pool *Pool) Release(id string, record *Record, units int64, finalState protocol.State) {

@@ -77,6 +77,7 @@ const (
 	CodePoolDeleted
 	CodePoolInUse
 	CodeInvalidRequest // The id names an unknown site, or the shard does not exist.
+	CodeUnsafeName     // A new id or pool name fails IsPathSafe.
 	CodeRightsUnreachable
 	CodeHomeUnreachable
 	CodeOverloaded

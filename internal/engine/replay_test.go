@@ -1,0 +1,47 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/protocol"
+)
+
+func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
+	node, closeNode := openSingleNode(t, t.TempDir())
+	defer closeNode()
+	node.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: "show", Quantity: protocol.MaxUnits - 1})
+	idCount := 0
+	rapid.Check(t, func(t *rapid.T) {
+		idCount++
+		id := fmt.Sprint("order-", idCount)
+		hold := protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: "show", Quantity: 3, TTLMillis: 1000}
+		requests := rapid.SliceOfN(rapid.SampledFrom([]protocol.Request{
+			{Operation: protocol.OperationConfirm, ID: id},
+			hold,
+			{Operation: protocol.OperationCancel, ID: id},
+			{Operation: protocol.OperationRelease, ID: id},
+			{Operation: protocol.OperationRelease, ID: id, ReleaseID: "refund", Quantity: 1},
+			{Operation: protocol.OperationGrant, ID: id, Pool: "show", Quantity: protocol.MaxUnits},
+		}), 2, 5).Draw(t, "requests")
+		originals := map[protocol.Request]protocol.Response{}
+		for _, request := range append(requests, requests...) {
+			if rapid.Bool().Draw(t, "expires") {
+				node.now.WallMillis += hold.TTLMillis
+			}
+			response := node.execute(request)
+			expected, isRepeat := originals[request]
+			expected.Replayed = true
+			switch {
+			case isRepeat && response != expected:
+				t.Fatalf("request=%+v got response=%+v, expected %+v", request, response, expected)
+			case !isRepeat && response.Replayed && request.Operation != protocol.OperationGrant: // A grant replays a cancel's outcome.
+				t.Fatalf("the first request=%+v got a replay", request)
+			case response.Code <= protocol.CodeReleased:
+				originals[request] = response
+			}
+		}
+	})
+}
