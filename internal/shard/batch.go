@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // A batch is a sequence of operations, each encoded as: kind (1 byte), key size and value size
@@ -22,6 +23,10 @@ func appendOperation(data []byte, kind operationKind, key string, value []byte) 
 	data = binary.AppendUvarint(data, uint64(len(key)))
 	data = binary.AppendUvarint(data, uint64(len(value)))
 	return append(append(data, key...), value...)
+}
+
+func getOperationSize(keySize, valueSize int) int {
+	return 1 + protowire.SizeBytes(keySize) + protowire.SizeBytes(valueSize)
 }
 
 // decodeOperation splits the first operation off data, which is not empty. It returns kind 0 if that

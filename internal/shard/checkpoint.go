@@ -93,15 +93,16 @@ func (h *Host) advanceCheckpoints() {
 }
 
 func (r *replica) writePeriodicCheckpoint() {
-	applied, err := r.state.captureImage()
+	applied, rows, err := r.state.captureImage()
 	if !r.host.setError(r.host.wrapShardError(r.shard, err)) {
 		saved := r.captureCheckpoint(applied, r.log.getEntriesAfter(applied.Applied.Index))
-		r.writeCheckpoint(saved, func() { r.host.counters.Checkpoints++ })
+		r.writeCheckpoint(saved, rows, func() { r.host.counters.Checkpoints++ })
 	}
 }
 
-// writeCheckpoint makes the records that saved covers durable, replaces the file and calls done.
-func (r *replica) writeCheckpoint(saved *checkpoint, done func()) {
+// writeCheckpoint makes the records that saved covers durable, replaces the file and calls done. It encodes
+// rows into saved off the event loop, so they must not change until then.
+func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func()) {
 	h := r.host
 	r.checkpointer.isWriting = true
 	segment := h.log.wal.GetSegment()
@@ -117,6 +118,7 @@ func (r *replica) writeCheckpoint(saved *checkpoint, done func()) {
 			return
 		}
 		h.config.Executor.Submit(func() error {
+			saved.Image.Rows = rows.encode()
 			return storage.WriteAtomicFile(fs, getCheckpointName(saved.Shard), encodeForDisk(nil, saved))
 		}, func(err error) {
 			if !hasFailed(err) {
@@ -150,7 +152,7 @@ func (r *replica) writeSuccessor() {
 	h := r.host
 	empty := h.newCheckpoint(r.shard, r.checkpointer.successor)
 	empty.Newest = r.newest
-	r.writeCheckpoint(empty, func() {
+	r.writeCheckpoint(empty, newRowTable(), func() {
 		var closeErr error
 		if r.state.records != nil {
 			closeErr = r.state.records.Remove()

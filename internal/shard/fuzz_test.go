@@ -105,18 +105,18 @@ func FuzzRestoreState(f *testing.F) {
 
 func TestRowTableMatchesMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var table rowTable
+		table := newRowTable()
 		expected := map[string]string{}
 		keys := rapid.StringMatching("[a-c]{0,2}")
 		t.Repeat(map[string]func(*rapid.T){
 			"put": func(t *rapid.T) {
 				key, value := keys.Draw(t, "key"), rapid.String().Draw(t, "value")
-				table.put([]byte(key), []byte(value))
+				table.Put([]byte(key), []byte(value))
 				expected[key] = value
 			},
 			"remove": func(t *rapid.T) {
 				key := keys.Draw(t, "key")
-				table.remove([]byte(key))
+				table.Delete(key)
 				delete(expected, key)
 			},
 			"": func(t *rapid.T) {

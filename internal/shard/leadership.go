@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -71,10 +72,8 @@ func (l *Leadership) PostponeLeadershipReturn(until time.Duration) {
 	l.earliestReturnTime = max(l.earliestReturnTime, until)
 }
 
-// RangeRows visits the committed rows in key order. A value is valid only during its visit.
-func (l *Leadership) RangeRows(visit func(key string, value []byte)) {
-	l.replica.state.rows.rangeSorted(visit)
-}
+// GetRows returns the committed rows, which change as batches commit. The caller must not modify them.
+func (l *Leadership) GetRows() *rowtable.Table { return l.replica.state.rows.Table }
 
 // PutRow copies a row into the open batch.
 func (l *Leadership) PutRow(key string, value []byte) {
@@ -172,3 +171,8 @@ func (l *Leadership) GetCommittedCount() uint64 { return l.committedCount }
 
 // GetOpenBatchSize returns the size of the open batch in bytes.
 func (l *Leadership) GetOpenBatchSize() int { return len(l.open.data) }
+
+// RangeRows visits the committed rows in key order. A value is valid only during its visit.
+func (l *Leadership) RangeRows(visit func(key string, value []byte)) {
+	l.replica.state.rows.rangeSorted(visit)
+}

@@ -3,6 +3,8 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,12 +46,20 @@ type download struct {
 
 	isNearEnd  bool
 	imageIndex uint64
-	imageData  []byte
-	image      *image // Set once imageData is complete.
+	// imageChunks has imageSize bytes in all. They are joined and decoded off the event loop.
+	imageChunks [][]byte
+	imageSize   int64
+	isDecoding  bool
+	image       *decodedImage
 
 	unsyncedChunks int
 	isSyncing      bool
 	isInstalling   bool
+}
+
+type decodedImage struct {
+	state          state
+	recordChecksum uint32
 }
 
 func (r *replica) acceptSnapshotOffer(leader memberID, term uint64) {
@@ -63,29 +73,35 @@ func (r *replica) acceptSnapshotOffer(leader memberID, term uint64) {
 
 func (r *replica) advanceDownload() {
 	d, records := r.download, r.state.records
+	isComplete := d.image != nil && records.GetLength() >= d.image.state.recordLength
 	switch {
-	case d.isInstalling:
-	case d.image != nil && records.GetLength() >= d.image.RecordLength:
-		if !r.checkpointer.isWriting {
-			r.host.setError(r.host.wrapShardError(r.shard, r.installImage()))
-		}
-	case r.host.clock < d.nextRequestAt || records.IsBacklogged() || d.unsyncedChunks >= maxUnsyncedChunks:
+	case isComplete && !d.isInstalling && !r.checkpointer.isWriting:
+		r.host.setError(r.host.wrapShardError(r.shard, r.installImage()))
+	case r.host.clock < d.nextRequestAt:
+	case isComplete || d.isDecoding:
+		// A large image takes longer than uploadTimeout to decode and install. This request fetches nothing,
+		// but makes the leader retain the log after the image.
+		r.requestChunk(&chunkRequest{Offset: math.MaxInt64})
+	case records.IsBacklogged() || d.unsyncedChunks >= maxUnsyncedChunks:
+	case d.isNearEnd && d.image == nil:
+		r.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.imageSize})
 	default:
-		request := &chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: int64(len(d.imageData))}
-		if !d.isNearEnd || d.image != nil {
-			checksum, err := records.GetChecksum(records.GetLength())
-			r.host.setError(r.host.wrapShardError(r.shard, err))
-			request = &chunkRequest{Offset: records.GetLength(), Checksum: checksum, IsSmall: d.isChunkSmall}
-		}
-		d.requestedAt, d.nextRequestAt = r.host.clock, r.host.clock+chunkTimeout
-		r.sendEnvelope(&envelope{To: d.leader, ChunkRequest: request})
+		checksum, err := records.GetChecksum(records.GetLength())
+		r.host.setError(r.host.wrapShardError(r.shard, err))
+		r.requestChunk(&chunkRequest{Offset: records.GetLength(), Checksum: checksum, IsSmall: d.isChunkSmall})
 	}
+}
+
+func (r *replica) requestChunk(request *chunkRequest) {
+	d := r.download
+	d.requestedAt, d.nextRequestAt = r.host.clock, r.host.clock+chunkTimeout
+	r.sendEnvelope(&envelope{To: d.leader, ChunkRequest: request})
 }
 
 // receiveChunk ignores a chunk that does not continue the transfer, so duplicates cause no requests.
 func (r *replica) receiveChunk(received *chunk) error {
 	switch d := r.download; {
-	case d.isInstalling:
+	case d.isInstalling || d.isDecoding:
 	case received.ImageIndex == 0 && received.Offset == r.state.records.GetLength():
 		return r.receiveRecordChunk(received)
 	case received.ImageIndex != 0 && d.image == nil:
@@ -151,46 +167,70 @@ func (r *replica) syncDownload(d *download) {
 func (r *replica) receiveImageChunk(received *chunk) {
 	d := r.download
 	if received.ImageIndex > d.imageIndex && received.Offset == 0 {
-		d.imageIndex, d.imageData = received.ImageIndex, nil
+		d.imageIndex, d.imageChunks, d.imageSize = received.ImageIndex, nil, 0
 	}
-	if received.ImageIndex != d.imageIndex || received.Offset != int64(len(d.imageData)) {
+	if received.ImageIndex != d.imageIndex || received.Offset != d.imageSize {
 		return
 	}
-	d.nextRequestAt = 0
-	if d.imageData = append(d.imageData, received.Data...); int64(len(d.imageData)) < received.TotalSize {
+	d.imageChunks = append(d.imageChunks, slices.Clone(received.Data))
+	if d.imageSize += int64(len(received.Data)); d.imageSize < received.TotalSize {
+		d.nextRequestAt = 0
 		return
 	}
-	decoded := &image{}
-	_, err := decoded.UnmarshalMsg(d.imageData)
-	if err != nil || !decoded.Membership.isValid() || decoded.RecordLength < 0 ||
-		decoded.Applied.Term == 0 || decoded.Applied.Term > d.leaderTerm || decoded.Applied.Index > maxCounter {
-		r.logger.Warn("dropped a malformed snapshot image", "applied", decoded.Applied, "error", err)
-		r.download = nil
-		return
+	chunks, leaderTerm := d.imageChunks, d.leaderTerm
+	d.imageChunks, d.isDecoding = nil, true
+	var decoded *decodedImage
+	r.host.config.Executor.Submit(func() (err error) {
+		decoded, err = decodeImage(slices.Concat(chunks...), leaderTerm)
+		return err
+	}, func(err error) {
+		switch {
+		case r.download != d:
+		case err != nil:
+			r.logger.Warn("dropped a malformed snapshot image", "error", err)
+			r.download = nil // The leader repeats its offer.
+		default:
+			d.image, d.isDecoding, d.nextRequestAt = decoded, false, 0
+		}
+	})
+}
+
+func decodeImage(data []byte, leaderTerm uint64) (*decodedImage, error) {
+	var source image
+	if _, err := source.UnmarshalMsg(data); err != nil {
+		return nil, err
 	}
-	d.image, d.imageData = decoded, nil
+	if !source.Membership.isValid() || source.RecordLength < 0 ||
+		source.Applied.Term == 0 || source.Applied.Term > leaderTerm || source.Applied.Index > maxCounter {
+		return nil, fmt.Errorf("applied=%+v, recordLength=%d or membership=%+v is invalid in leaderTerm=%d",
+			source.Applied, source.RecordLength, source.Membership, leaderTerm)
+	}
+	restored, err := restoreState(&source)
+	return &decodedImage{restored, source.RecordChecksum}, err
 }
 
 // installImage replaces the state and the log, first on disk and then in memory. The log lacks the image's
 // committed position, so none of its entries beyond the image can have been committed.
 func (r *replica) installImage() error {
 	d := r.download
-	restored, err := restoreState(d.image)
-	if err != nil || r.hasPosition(d.image.Applied) {
+	restored := d.image.state
+	if r.hasPosition(restored.applied) {
 		r.download = nil // The leader repeats its offer if a snapshot is still needed.
-		return nil       //nolint:nilerr // A peer's malformed image must not stop this node.
+		return nil
 	}
 	restored.records = r.state.records
-	if checksum, err := restored.records.GetChecksum(restored.recordLength); err != nil {
+	applied, rows, err := restored.captureImage()
+	if err != nil {
 		return err
-	} else if checksum != d.image.RecordChecksum {
+	}
+	if applied.RecordChecksum != d.image.recordChecksum {
 		r.rebuildFromPeers(fmt.Sprintf("the first length=%d bytes of the record log differ from the snapshot's", restored.recordLength))
 		return nil
 	}
 	d.isInstalling = true
-	saved := r.captureCheckpoint(*d.image, nil)
+	saved := r.captureCheckpoint(applied, nil)
 	saved.Log.HardState.Commit = restored.applied.Index
-	r.writeCheckpoint(saved, func() {
+	r.writeCheckpoint(saved, rows, func() {
 		if r.phase == phaseRetiring {
 			return
 		}

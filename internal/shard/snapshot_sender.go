@@ -10,7 +10,7 @@ const uploadTimeout = 2 * time.Second
 // upload is an encoded image that followers are fetching. The log after it is retained meanwhile.
 type upload struct {
 	index    uint64
-	data     []byte
+	data     []byte // Nil until the image is encoded.
 	deadline time.Duration
 }
 
@@ -26,7 +26,7 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) (err error) 
 	}
 	var response *chunk
 	if request.IsImage {
-		response, err = s.readImageChunk(request)
+		response, err = s.readImageChunk(to, request)
 	} else {
 		response, err = s.readRecordChunk(request)
 	}
@@ -36,7 +36,9 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) (err error) 
 	if s.upload != nil {
 		s.upload.deadline = s.replica.host.clock + uploadTimeout
 	}
-	s.replica.sendEnvelope(&envelope{To: to, Chunk: response})
+	if response != nil {
+		s.replica.sendEnvelope(&envelope{To: to, Chunk: response})
+	}
 	return nil
 }
 
@@ -59,15 +61,15 @@ func (s *supervisor) readRecordChunk(request *chunkRequest) (*chunk, error) {
 	return response, err
 }
 
-func (s *supervisor) readImageChunk(request *chunkRequest) (*chunk, error) {
+// readImageChunk returns nil while the image is being encoded.
+func (s *supervisor) readImageChunk(to memberID, request *chunkRequest) (*chunk, error) {
 	r := s.replica
 	// An image that the log no longer continues is finished only for a follower that has begun it.
 	if s.upload == nil || (s.upload.index < r.log.compacted.Index && s.upload.index != request.ImageIndex) {
-		captured, err := r.state.captureImage()
-		if err != nil {
-			return nil, err
-		}
-		s.upload = &upload{index: captured.Applied.Index, data: appendEncoding(nil, &captured)}
+		return nil, s.startUpload(to)
+	}
+	if s.upload.data == nil {
+		return nil, nil
 	}
 	response := &chunk{ImageIndex: s.upload.index, TotalSize: int64(len(s.upload.data))}
 	if request.ImageIndex == s.upload.index {
@@ -76,4 +78,27 @@ func (s *supervisor) readImageChunk(request *chunkRequest) (*chunk, error) {
 	remainder := s.upload.data[response.Offset:]
 	response.Data = remainder[:min(len(remainder), r.host.config.Tuning.ChunkBytes)]
 	return response, nil
+}
+
+// startUpload captures an image, encodes it off the event loop, and then sends its first chunk to requester.
+func (s *supervisor) startUpload(requester memberID) error {
+	r := s.replica
+	captured, rows, err := r.state.captureImage()
+	if err != nil {
+		return err
+	}
+	started := &upload{index: captured.Applied.Index}
+	s.upload = started
+	var data []byte
+	r.host.config.Executor.Submit(func() error {
+		captured.Rows = rows.encode()
+		data = appendEncoding(nil, &captured)
+		return nil
+	}, func(error) {
+		if started.data = data; r.supervisor == s && s.upload == started {
+			err := s.serveChunk(requester, &chunkRequest{IsImage: true, ImageIndex: started.index})
+			r.host.setError(r.host.wrapShardError(r.shard, err))
+		}
+	})
+	return nil
 }

@@ -1,10 +1,7 @@
 package shard
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/escrowd/escrowd/internal/storage"
 )
@@ -24,9 +21,9 @@ func (s *state) applyBatch(data []byte) error {
 	return rangeOperations(data, func(kind operationKind, key, value []byte) error {
 		switch kind {
 		case operationPutRow:
-			s.rows.put(key, value)
+			s.rows.Put(key, value)
 		case operationDeleteRow:
-			s.rows.remove(key)
+			s.rows.Delete(string(key))
 		case operationPutRecord:
 			s.recordLength += int64(len(key) + len(value) + storage.RecordOverhead)
 			if s.recordLength > s.records.GetLength() {
@@ -37,77 +34,27 @@ func (s *state) applyBatch(data []byte) error {
 	})
 }
 
-func (s *state) captureImage() (image, error) {
+// captureImage returns an image without Rows, and a clone of the rows for the caller to encode off the event loop.
+func (s *state) captureImage() (image, rowTable, error) {
 	checksum, err := s.records.GetChecksum(s.recordLength)
 	return image{
 		Applied:        s.applied,
 		Membership:     s.membership,
 		RecordLength:   s.recordLength,
 		RecordChecksum: checksum,
-		Rows:           s.rows.encode(),
-	}, err
+	}, rowTable{s.rows.Clone()}, err
 }
 
-// restoreState returns the state that source describes, without its record store.
+// restoreState returns the state that source describes, without its record store. It reads every row, so the
+// event loop must not call it for an image that has any.
 func restoreState(source *image) (state, error) {
-	restored := state{applied: source.Applied, membership: source.Membership, recordLength: source.RecordLength}
+	restored := state{applied: source.Applied, membership: source.Membership, rows: newRowTable(), recordLength: source.RecordLength}
 	err := rangeOperations(source.Rows, func(kind operationKind, key, value []byte) error {
 		if kind != operationPutRow {
 			return fmt.Errorf("image has an operation of kind=%d", kind)
 		}
-		restored.rows.put(key, value)
+		restored.rows.Put(key, value)
 		return nil
 	})
 	return restored, err
-}
-
-// rowTable is a map with a deterministic order, so that a checkpoint needs no sort on the event loop.
-type rowTable struct {
-	rows    []row
-	indexes map[string]int
-}
-
-type row struct {
-	key   string
-	value []byte
-}
-
-func (t *rowTable) put(key, value []byte) {
-	if index, found := t.indexes[string(key)]; found {
-		t.rows[index].value = append(t.rows[index].value[:0], value...)
-		return
-	}
-	if t.indexes == nil {
-		t.indexes = map[string]int{}
-	}
-	added := row{key: string(key), value: bytes.Clone(value)}
-	t.indexes[added.key] = len(t.rows)
-	t.rows = append(t.rows, added)
-}
-
-func (t *rowTable) remove(key []byte) {
-	index, found := t.indexes[string(key)]
-	if !found {
-		return
-	}
-	lastIndex := len(t.rows) - 1
-	t.rows[index] = t.rows[lastIndex]
-	t.indexes[t.rows[index].key] = index
-	t.rows = slices.Delete(t.rows, lastIndex, lastIndex+1)
-	delete(t.indexes, string(key))
-}
-
-func (t *rowTable) encode() (data []byte) {
-	for _, current := range t.rows {
-		data = appendOperation(data, operationPutRow, current.key, current.value)
-	}
-	return data
-}
-
-func (t *rowTable) rangeSorted(visit func(key string, value []byte)) {
-	sorted := slices.Clone(t.rows)
-	slices.SortFunc(sorted, func(left, right row) int { return cmp.Compare(left.key, right.key) })
-	for _, current := range sorted {
-		visit(current.key, current.value)
-	}
 }

@@ -1,0 +1,45 @@
+package rowtable
+
+import (
+	"iter"
+
+	"github.com/tidwall/btree"
+)
+
+// Entry refers to a row from an Index.
+type Entry struct {
+	Rank int64
+	Key  string
+}
+
+// Index is a reference to a set of entries, ordered by rank and then by key.
+type Index struct{ entries *btree.BTreeG[Entry] }
+
+func newIndex() Index {
+	isLess := func(left, right Entry) bool {
+		return left.Rank < right.Rank || left.Rank == right.Rank && left.Key < right.Key
+	}
+	return Index{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+}
+
+// Clone returns a copy-on-write copy, which no Table updates.
+func (index Index) Clone() Index { return Index{index.entries.Copy()} }
+
+// Insert adds entry, unless it is present.
+func (index Index) Insert(entry Entry) { index.entries.Set(entry) }
+
+// Delete removes entry, if it is present.
+func (index Index) Delete(entry Entry) { index.entries.Delete(entry) }
+
+// GetFirst returns the lowest entry.
+func (index Index) GetFirst() (entry Entry, found bool) { return index.entries.Min() }
+
+// PopFirst removes and returns the lowest entry.
+func (index Index) PopFirst() (entry Entry, found bool) { return index.entries.PopMin() }
+
+// RangeKeys yields the keys that have the given rank, in order. The index must not change meanwhile.
+func (index Index) RangeKeys(rank int64) iter.Seq[string] {
+	return func(yield func(key string) bool) {
+		index.entries.Ascend(Entry{Rank: rank}, func(entry Entry) bool { return entry.Rank == rank && yield(entry.Key) })
+	}
+}
