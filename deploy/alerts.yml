@@ -62,10 +62,16 @@ groups:
           summary: "Traffic to {{ $labels.site }} is relayed through a third site"
           runbook: cut-off-site
 
+      # The first ratio counts grants. An overloaded node rejects a request before it reads the body, so the
+      # second counts HTTP requests.
       - alert: EscrowdGrantsUnavailable
         expr: |
           sum(rate(escrowd_answers_total{operation="grant", result=~".*_unreachable|overloaded|timeout"}[5m]))
             / sum(rate(escrowd_answers_total{operation="grant"}[5m])) > 0.01
+          or
+          sum(rate(escrowd_rejections_total{result="overloaded"}[5m]))
+            / sum(rate(escrowd_rejections_total{result="overloaded"}[5m])
+              or rate(escrowd_http_request_duration_seconds_count{method="POST", route=~"/v1/grants.*|/v1/batch"}[5m])) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:

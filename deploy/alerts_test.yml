@@ -2,6 +2,7 @@
 rule_files: [alerts.yml]
 tests:
   - name: a healthy shard raises nothing
+    interval: 1m
     input_series:
       - {series: 'escrowd_replica_role{instance="a", shard="fra/0", role="leader"}', values: 1x20}
       - {series: 'escrowd_replica_role{instance="b", shard="fra/0", role="follower"}', values: 1x20}
@@ -14,6 +15,47 @@ tests:
       - {series: 'escrowd_answers_total{instance="a", operation="grant", result="home_unreachable"}', values: 0x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: a node that rejects every request raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'escrowd_rejections_total{result="overloaded"}', values: 0+600x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: EscrowdGrantsUnavailable
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: 100% of grant requests get 503}}]
+
+  - name: rejected batches are compared with served batches, and not with their items
+    interval: 1m
+    input_series:
+      - {series: 'escrowd_rejections_total{result="overloaded"}', values: 0+60x10}
+      - {series: 'escrowd_http_request_duration_seconds_count{method="POST", route="/v1/batch"}', values: 0+180x10}
+      - {series: 'escrowd_http_request_duration_seconds_count{method="GET", route="/v1/grants/{id}"}', values: 0+180000x10}
+      - {series: 'escrowd_answers_total{operation="grant", result="ok"}', values: 0+180000x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: EscrowdGrantsUnavailable
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: 25% of grant requests get 503}}]
+
+  - name: rare overload and invalid requests raise nothing
+    interval: 1m
+    input_series:
+      - {series: 'escrowd_rejections_total{result="overloaded"}', values: 0+1x10}
+      - {series: 'escrowd_rejections_total{result="invalid_request"}', values: 0+600x10}
+      - {series: 'escrowd_http_request_duration_seconds_count{method="POST", route="/v1/grants"}', values: 0+600x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+
+  - name: slow batches raise an alert
+    interval: 1m
+    input_series:
+      - {series: 'escrowd_http_request_duration_seconds_bucket{route="/v1/batch", le="0.5"}', values: 0x10}
+      - {series: 'escrowd_http_request_duration_seconds_bucket{route="/v1/batch", le="1"}', values: 0+600x10}
+      - {series: 'escrowd_http_request_duration_seconds_bucket{route="/v1/batch", le="+Inf"}', values: 0+600x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: EscrowdGrantsSlow
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: The p99 wait for a grant is 995ms}}]
 
   - name: each failure raises its alert
     interval: 15s

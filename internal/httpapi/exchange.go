@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ type exchange struct {
 	http *fasthttp.RequestCtx
 	// parameter is the route's decoded path parameter.
 	parameter  string
+	query      url.Values
 	body       bytes.Buffer
 	bodyReader io.LimitedReader
 	// reservedBytes is the body's share of maxBufferedBytes.
@@ -137,6 +139,13 @@ type lineStream struct {
 	buffer      []byte
 	unread      []byte
 	err         error
+	// handleEnd is called once, when the response has ended or its connection has failed.
+	handleEnd func()
+}
+
+func (stream *lineStream) Close() error {
+	stream.handleEnd()
+	return nil
 }
 
 func (stream *lineStream) Read(destination []byte) (int, error) {

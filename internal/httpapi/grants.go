@@ -33,7 +33,6 @@ func (server *Server) handleRelease(exchange *exchange) {
 // makeIDHandler returns the handler of an operation whose only parameter is the id in the path.
 func makeIDHandler(operation protocol.Operation) func(*Server, *exchange) {
 	return func(server *Server, exchange *exchange) {
-		exchange.parseBody()
 		server.answerRequest(exchange, protocol.Request{Operation: operation, ID: exchange.parameter})
 	}
 }

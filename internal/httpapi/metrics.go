@@ -55,6 +55,7 @@ func newMetrics(collector nodeCollector) *metrics {
 			Name: "escrowd_rejections_total", Help: "Requests and batch items that were rejected before they reached a shard.",
 		}, []string{"result"}),
 	}
+	metrics.rejections.WithLabelValues(formatResult(problemOverloaded)) // An alert needs a sample before the first rejection.
 	answers := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "escrowd_answers_total", Help: "Answers to clients, batch items included, by operation and result.",
 	}, []string{"operation", "result"})
@@ -66,7 +67,7 @@ func newMetrics(collector nodeCollector) *metrics {
 		}
 	}
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "escrowd_http_request_duration_seconds", Help: "Time from the request header to the start of the response.",
+		Name: "escrowd_http_request_duration_seconds", Help: "Time from the request header to the end of the response.",
 		Buckets: []float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5},
 	}, []string{"method", "route"})
 	for _, route := range routes {

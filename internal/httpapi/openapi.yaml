@@ -6,6 +6,7 @@ info:
     Grants units of fixed pools without ever exceeding a pool's limit. Any node accepts any request.
     A request with an id may be repeated freely: it gets the original status and a byte-identical body.
     Bodies are read as JSON whatever their Content-Type, and hold at most 1 MiB.
+    On /v1 paths, an unknown, repeated or malformed query parameter or body member is 400.
   license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
 security: [{bearer: []}, {}]
 paths:
@@ -38,7 +39,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/grants/{id}:
-    parameters: [{$ref: "#/components/parameters/ID"}]
+    parameters: [{$ref: "#/components/parameters/ID"}, {$ref: "#/components/parameters/IDInQuery"}]
     get:
       operationId: getGrant
       summary: Read an id's outcome and state (role read)
@@ -48,7 +49,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/grants/{id}/confirm:
-    parameters: [{$ref: "#/components/parameters/ID"}]
+    parameters: [{$ref: "#/components/parameters/ID"}, {$ref: "#/components/parameters/IDInQuery"}]
     post:
       operationId: confirm
       summary: Make a hold permanent (role sell)
@@ -59,7 +60,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/grants/{id}/releases:
-    parameters: [{$ref: "#/components/parameters/ID"}]
+    parameters: [{$ref: "#/components/parameters/ID"}, {$ref: "#/components/parameters/IDInQuery"}]
     post:
       operationId: release
       summary: Return some or all of a grant's units (role sell)
@@ -84,7 +85,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/grants/{id}/cancel:
-    parameters: [{$ref: "#/components/parameters/ID"}]
+    parameters: [{$ref: "#/components/parameters/ID"}, {$ref: "#/components/parameters/IDInQuery"}]
     post:
       operationId: cancel
       summary: Ensure that an id holds nothing, now and later (role sell)
@@ -141,7 +142,7 @@ paths:
                   complete: {type: boolean}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/pools/{pool}:
-    parameters: [{$ref: "#/components/parameters/Pool"}]
+    parameters: [{$ref: "#/components/parameters/Pool"}, {$ref: "#/components/parameters/PoolInQuery"}]
     put:
       operationId: createPool
       summary: Create a pool (role admin)
@@ -191,7 +192,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/pools/{pool}/adjustments:
-    parameters: [{$ref: "#/components/parameters/Pool"}]
+    parameters: [{$ref: "#/components/parameters/Pool"}, {$ref: "#/components/parameters/PoolInQuery"}]
     post:
       operationId: adjustPool
       summary: Raise or lower a pool's limit (role admin)
@@ -227,7 +228,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/pools/{pool}/audit:
-    parameters: [{$ref: "#/components/parameters/Pool"}]
+    parameters: [{$ref: "#/components/parameters/Pool"}, {$ref: "#/components/parameters/PoolInQuery"}]
     get:
       operationId: auditPool
       summary: Check a pool's conservation on every shard (role read)
@@ -239,7 +240,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/pools/{pool}/grants:
-    parameters: [{$ref: "#/components/parameters/Pool"}]
+    parameters: [{$ref: "#/components/parameters/Pool"}, {$ref: "#/components/parameters/PoolInQuery"}]
     get:
       operationId: exportGrants
       summary: Export every granted id of a pool (role read)
@@ -372,6 +373,8 @@ components:
   parameters:
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     Pool: {name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    IDInQuery: {name: grant_id, in: query, description: "The id, if the path has - in its place.", schema: {$ref: "#/components/schemas/Name"}}
+    PoolInQuery: {name: pool_name, in: query, description: "The pool, if the path has - in its place.", schema: {$ref: "#/components/schemas/Name"}}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -414,7 +417,10 @@ components:
       type: string
       minLength: 1
       maxLength: 255
-      description: 1 to 255 bytes of UTF-8 without control characters. An id of the form @SITE:REST is decided in that site.
+      description: |
+        1 to 255 bytes of UTF-8 without control characters. An id of the form @SITE:REST is decided in that site.
+        A new pool name, grant id or adjustment id must not begin or end with a slash or a backslash, nor have
+        "." or ".." as one of the segments that those characters separate.
     Units: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
     Quantity: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
     Delta: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, description: Not 0.}

@@ -59,7 +59,6 @@ func (server *Server) handleDeletePool(exchange *exchange) {
 			return
 		}
 	}
-	exchange.parseBody()
 	if server.answerRequest(exchange, request) == protocol.CodeOK {
 		server.view.RecordDeletion(request.Pool)
 	}
@@ -67,13 +66,13 @@ func (server *Server) handleDeletePool(exchange *exchange) {
 
 // parseBooleanQuery returns false for a query parameter that is absent.
 func (exchange *exchange) parseBooleanQuery(name string) (bool, error) {
-	switch value := exchange.http.QueryArgs().Peek(name); string(value) {
-	case "true":
+	switch value := exchange.query.Get(name); {
+	case value == "true":
 		return true, nil
-	case "", "false":
+	case value == "false" || !exchange.query.Has(name):
 		return false, nil
 	default:
-		return false, fmt.Errorf("%s=%q must be true or false", name, formatExcerpt(value))
+		return false, fmt.Errorf("%s=%.*q must be true or false", name, maxExcerptLength, value)
 	}
 }
 

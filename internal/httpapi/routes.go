@@ -21,8 +21,12 @@ type route struct {
 	pattern string
 	role    credentials.Role
 	handle  func(*Server, *exchange)
+	// queryNames and hasBody describe the input that handle reads. API routes reject any other.
+	queryNames []string
+	hasBody    bool
 
 	index int
+	isAPI bool
 	// prefix, parameterName and suffix are the parts of pattern.
 	prefix, parameterName, suffix string
 }
@@ -30,19 +34,19 @@ type route struct {
 // routes is searched in order, so the frequent ones come first. A router library is of no use here,
 // because an id such as ".." or "a%2Fb" needs the path exactly as it was sent.
 var routes = compileRoutes([]route{
-	{method: http.MethodPost, pattern: "/v1/grants", role: credentials.RoleSell, handle: (*Server).handleGrant},
-	{method: http.MethodPost, pattern: "/v1/batch", role: credentials.RoleSell, handle: (*Server).handleBatch},
+	{method: http.MethodPost, pattern: "/v1/grants", role: credentials.RoleSell, handle: (*Server).handleGrant, hasBody: true},
+	{method: http.MethodPost, pattern: "/v1/batch", role: credentials.RoleSell, handle: (*Server).handleBatch, hasBody: true},
 	{method: http.MethodGet, pattern: "/v1/pools/{pool}", role: credentials.RoleRead, handle: (*Server).handleGetPool},
-	{method: http.MethodPost, pattern: "/v1/grants/{id}/releases", role: credentials.RoleSell, handle: (*Server).handleRelease},
+	{method: http.MethodPost, pattern: "/v1/grants/{id}/releases", role: credentials.RoleSell, handle: (*Server).handleRelease, hasBody: true},
 	{method: http.MethodPost, pattern: "/v1/grants/{id}/confirm", role: credentials.RoleSell, handle: makeIDHandler(protocol.OperationConfirm)},
 	{method: http.MethodPost, pattern: "/v1/grants/{id}/cancel", role: credentials.RoleSell, handle: makeIDHandler(protocol.OperationCancel)},
 	{method: http.MethodGet, pattern: "/v1/grants/{id}", role: credentials.RoleRead, handle: makeIDHandler(protocol.OperationGetGrant)},
 	{method: http.MethodGet, pattern: "/v1/pools", role: credentials.RoleRead, handle: (*Server).handleListPools},
-	{method: http.MethodPut, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleCreatePool},
-	{method: http.MethodDelete, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleDeletePool},
-	{method: http.MethodPost, pattern: "/v1/pools/{pool}/adjustments", role: credentials.RoleAdmin, handle: (*Server).handleAdjustment},
+	{method: http.MethodPut, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleCreatePool, hasBody: true},
+	{method: http.MethodDelete, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleDeletePool, queryNames: []string{"force"}},
+	{method: http.MethodPost, pattern: "/v1/pools/{pool}/adjustments", role: credentials.RoleAdmin, handle: (*Server).handleAdjustment, hasBody: true},
 	{method: http.MethodGet, pattern: "/v1/pools/{pool}/audit", role: credentials.RoleRead, handle: (*Server).handleAudit},
-	{method: http.MethodGet, pattern: "/v1/pools/{pool}/grants", role: credentials.RoleRead, handle: (*Server).handleExport},
+	{method: http.MethodGet, pattern: "/v1/pools/{pool}/grants", role: credentials.RoleRead, handle: (*Server).handleExport, queryNames: []string{"partial"}},
 	{method: http.MethodGet, pattern: "/v1/cluster", role: credentials.RoleRead, handle: (*Server).handleGetCluster},
 	{method: http.MethodPost, pattern: "/v1/shards/{shard}/vouch", role: credentials.RoleAdmin, handle: (*Server).handleVouch},
 	{method: http.MethodGet, pattern: "/metrics", role: credentials.RoleRead, handle: (*Server).handleMetrics},
@@ -64,6 +68,10 @@ func compileRoutes(routes []route) []route {
 		route.index = index
 		route.prefix, rest, _ = strings.Cut(route.pattern, "{")
 		route.parameterName, route.suffix, _ = strings.Cut(rest, "}")
+		route.isAPI = strings.HasPrefix(route.pattern, "/v1/")
+		if name, found := pathParameterAliases[route.parameterName]; found {
+			route.queryNames = append(route.queryNames, name)
+		}
 	}
 	return routes
 }

@@ -146,10 +146,15 @@ func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
 	exchange := exchangePool.Get().(*exchange)
 	exchange.http = request
 	route := server.findRoute(exchange)
-	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) {
+	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) && server.admitInput(exchange, route) {
 		route.handle(server, exchange)
-		duration := time.Since(request.Time())
-		server.metrics.observeDuration(route, duration)
+		startedAt := request.Time()
+		duration := time.Since(startedAt)
+		if stream, isStreamed := request.Response.BodyStream().(*lineStream); isStreamed {
+			stream.handleEnd = func() { server.metrics.observeDuration(route, time.Since(startedAt)) }
+		} else {
+			server.metrics.observeDuration(route, duration)
+		}
 		if route.role == credentials.RoleSell { // Anonymous callers must not be able to start the shedding.
 			server.pacer.observeAnswer(request, duration)
 		}
