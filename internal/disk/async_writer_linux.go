@@ -26,8 +26,7 @@ const (
 // controlBlock is struct iocb of linux/aio_abi.h on a little-endian machine.
 type controlBlock struct {
 	_               uint64
-	_               uint32
-	writeFlags      uint32
+	_               uint64
 	command         uint16
 	_               int16
 	descriptor      uint32
@@ -46,7 +45,7 @@ type completion struct {
 	_      int64
 }
 
-// asyncWriter makes one durable direct write at a time through the kernel's asynchronous I/O. The
+// asyncWriter makes one write at a time to an O_DSYNC file through the kernel's asynchronous I/O. The
 // caller submits it, and a goroutine waits for it in the network poller, so no thread blocks and none
 // has to be woken to take over its processor. journal/thread-wakeups.md has the gain.
 type asyncWriter struct {
@@ -102,7 +101,7 @@ func (w *asyncWriter) submit(write durableWrite) (isSubmitted bool) {
 	startedAt := time.Now()
 	_ = write.file.runWithDescriptor("write", func(descriptor uintptr) error {
 		w.blockPointer, w.block = &w.block, controlBlock{
-			command: commandWrite, writeFlags: unix.RWF_DSYNC, descriptor: uint32(descriptor),
+			command: commandWrite, descriptor: uint32(descriptor),
 			address: uint64(uintptr(unsafe.Pointer(&write.data[0]))), size: uint64(len(write.data)), offset: write.offset,
 			flags: flagSignalEvent, eventDescriptor: uint32(w.eventDescriptor),
 		}

@@ -68,7 +68,7 @@ func (d *Directory) OpenFile(name string) (File, error) { return d.openWithFlags
 
 // OpenDirectFile implements FS.
 func (d *Directory) OpenDirectFile(name string) (File, error) {
-	file, err := d.openWithFlags(name, directFlag)
+	file, err := d.openWithFlags(name, directFlags)
 	if errors.Is(err, syscall.EINVAL) { // The file system does not support O_DIRECT.
 		return d.OpenFile(name)
 	}
@@ -83,7 +83,7 @@ func (d *Directory) openWithFlags(name string, flags int) (File, error) {
 	if flags == 0 {
 		return osFile{File: file}, nil
 	}
-	return osFile{file, d.writer}, nil
+	return osFile{File: file, isSynchronous: true, writer: d.writer}, nil
 }
 
 // Remove implements FS.
@@ -111,7 +111,9 @@ func (d *Directory) SyncDirectory() error { return d.handle.Sync() }
 
 type osFile struct {
 	*os.File
-	// writer is nil unless the file bypasses the page cache.
+	// isSynchronous reports that the file has directFlags, so that every write syncs itself.
+	isSynchronous bool
+	// writer is nil unless isSynchronous is set.
 	writer *asyncWriter
 }
 

@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const directFlag = syscall.O_DIRECT
+// directFlags has O_DSYNC because gVisor ignores RWF_DSYNC, its per-write equivalent.
+const directFlags = syscall.O_DIRECT | syscall.O_DSYNC
 
 // Sync replaces fsync with fdatasync, which needs no journal commit when a
 // write changed neither the file's size nor its extents.

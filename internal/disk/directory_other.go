@@ -3,7 +3,7 @@
 package disk
 
 // Other systems use the page cache and os.File.Sync.
-const directFlag = 0
+const directFlags = 0
 
 type asyncWriter struct{}
 

@@ -45,6 +45,9 @@ func WriteAndSync(file File, data []byte, offset int64) error {
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
 	}
+	if realFile, isReal := file.(osFile); isReal && realFile.isSynchronous {
+		return nil
+	}
 	return file.Sync()
 }
 

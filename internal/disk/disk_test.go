@@ -116,6 +116,32 @@ func TestCrashKeepsLosesOrTearsUnsyncedChanges(t *testing.T) {
 	}
 }
 
+func TestCrashGarblesOnlyBlocksWithUnsyncedChanges(t *testing.T) {
+	oldText := strings.Repeat("o", 2*BlockSize-sectorSize)
+	for name, changeFile := range map[string]func(File) error{
+		"append":   func(file File) error { return writeText(file, "n", int64(len(oldText))) },
+		"rewrite":  func(file File) error { return writeText(file, oldText[BlockSize:], BlockSize) },
+		"truncate": func(file File) error { return file.Truncate(int64(len(oldText)) - 1) },
+	} {
+		garbledCount := 0
+		for seed := range uint64(50) {
+			fs, file := createDurableFile(t, oldText)
+			requireError(t, changeFile(file), nil)
+			fs.Crash(rand.New(rand.NewPCG(seed, 0)))
+			text := readText(t, fs, "a")
+			if !strings.HasPrefix(text, oldText[:BlockSize]) {
+				t.Fatalf("change=%s seed=%d: the unchanged block is damaged", name, seed)
+			}
+			if !strings.HasPrefix(text, oldText[:BlockSize+sectorSize]) {
+				garbledCount++
+			}
+		}
+		if garbledCount == 0 {
+			t.Errorf("change=%s: no seed garbled a durable sector of the changed block", name)
+		}
+	}
+}
+
 func TestFailedSyncLosesWritesDespiteALaterSync(t *testing.T) {
 	fs, file := createDurableFile(t, "old")
 	fs.SetFaults(Faults{FailSync: true})

@@ -88,8 +88,8 @@ func (fs *MemoryFS) Restart() {
 }
 
 // Crash simulates a power loss. In addition to the effects of Restart, each
-// unsynced directory change is kept or lost, and each unsynced sector is kept,
-// lost or torn.
+// unsynced directory change is kept or lost, each unsynced sector is kept, lost
+// or torn, and a block that has an unsynced sector may be garbled as a whole.
 func (fs *MemoryFS) Crash(random *rand.Rand) {
 	fs.Restart()
 	fs.mutex.Lock()

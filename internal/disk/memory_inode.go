@@ -6,7 +6,10 @@ import (
 	"slices"
 )
 
-const sectorSize = 512
+const (
+	sectorSize      = 512
+	sectorsPerBlock = BlockSize / sectorSize
+)
 
 // A sector is immutable, so that durable state and clones can share it.
 type sector [sectorSize]byte
@@ -72,6 +75,20 @@ func (c *content) writeSector(data []byte, offset int64) int {
 	return len(data)
 }
 
+// garbleBlock replaces the part of a block that is inside the file with zeros or random bytes.
+func (c *content) garbleBlock(blockIndex int, random *rand.Rand) {
+	var garbage sector
+	if random.IntN(2) == 0 {
+		for index := range garbage {
+			garbage[index] = byte(random.Uint32())
+		}
+	}
+	start := int64(blockIndex) * BlockSize
+	for offset := start; offset < min(start+BlockSize, c.size); offset += sectorSize {
+		c.writeSector(garbage[:min(sectorSize, c.size-offset)], offset)
+	}
+}
+
 // inode is a file of a MemoryFS.
 type inode struct {
 	current, durable content
@@ -115,8 +132,23 @@ func (n *inode) crash(random *rand.Rand) {
 			n.durable.writeSector(written[:random.IntN(sectorSize)], int64(index)*sectorSize)
 		}
 	}
+	// A device programs whole blocks, so an interrupted write also destroys the durable bytes in them.
+	garbleProbability := [...]float64{0, 0, 0.2, 1}[random.IntN(4)]
+	for _, blockIndex := range n.listDirtyBlocks() {
+		if random.Float64() < garbleProbability {
+			n.durable.garbleBlock(blockIndex, random)
+		}
+	}
 	n.durable.resize(size)
 	n.current, n.dirtySectors = n.durable.clone(), nil
+}
+
+func (n *inode) listDirtyBlocks() (blockIndexes []int) {
+	for _, index := range n.dirtySectors {
+		blockIndexes = append(blockIndexes, index/sectorsPerBlock)
+	}
+	slices.Sort(blockIndexes)
+	return slices.Compact(blockIndexes)
 }
 
 func (n *inode) flipBit(offset int64, bit int) {

@@ -48,7 +48,7 @@ func openSingleNode(t *testing.T, path string) (node *singleNode, closeNode func
 			{Name: "fra", ShardCount: 1, Nodes: []topology.Node{{Name: "fra-0", Host: "fra-0"}}},
 		}},
 		FS: directory, Executor: &node.executor, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
-		Logger: slog.New(slog.DiscardHandler), Tuning: shard.Tuning{CheckpointBytes: 8 << 10},
+		Logger: slog.New(slog.DiscardHandler), Tuning: shard.Tuning{CheckpointBytes: 256 << 10},
 		Respond: func(_ uint64, response *protocol.Response) { node.response = new(*response) },
 	})
 	if err != nil {

@@ -15,6 +15,8 @@ import (
 const (
 	// checkpointAmortization is the least ratio of WAL bytes to the checkpoint bytes that they trigger.
 	checkpointAmortization = 2
+	// paddingCostDivisor discounts the WAL's padding in that ratio, because a restart only has to read it.
+	paddingCostDivisor = 4
 	// After checkpointInterval, Tuning.CheckpointBytes is divided by lateCheckpointDivisor. A restart replays
 	// the WAL at about 12 ms per MiB, which a lightly loaded node can avoid at little cost.
 	checkpointInterval    = time.Minute
@@ -70,11 +72,7 @@ func (h *Host) advanceCheckpoints() {
 		}
 	}
 	if h.log.checkpointSegment == 0 {
-		threshold := h.config.Tuning.CheckpointBytes
-		if h.clock-h.log.checkpointTime >= checkpointInterval {
-			threshold /= lateCheckpointDivisor
-		}
-		if h.log.appendedOffset-h.log.checkpointOffset < max(threshold, checkpointAmortization*rowBytes) {
+		if !h.isCheckpointDue(rowBytes) {
 			return
 		}
 		h.log.wal.Rotate()
@@ -90,6 +88,16 @@ func (h *Host) advanceCheckpoints() {
 	}
 	h.log.wal.RemoveSegmentsBefore(h.log.checkpointSegment)
 	h.log.checkpointSegment = 0
+}
+
+// isCheckpointDue compares the threshold with the WAL's size on disk, where each flush fills whole blocks.
+func (h *Host) isCheckpointDue(rowBytes int) bool {
+	threshold := h.config.Tuning.CheckpointBytes
+	if h.clock-h.log.checkpointTime >= checkpointInterval {
+		threshold /= lateCheckpointDivisor
+	}
+	diskBytes, recordBytes := int(h.log.wal.GetSize()), h.log.appendedOffset-h.log.checkpointOffset
+	return diskBytes >= threshold && max(recordBytes, diskBytes/paddingCostDivisor) >= checkpointAmortization*rowBytes
 }
 
 func (r *replica) writePeriodicCheckpoint() {

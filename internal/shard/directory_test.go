@@ -132,8 +132,8 @@ func TestShortLogIsCheckpointedAfterTheInterval(t *testing.T) {
 	host := s.nodes[0].host
 	writeBytes := func(byteCount int) {
 		s.writeInterval = time.Millisecond
-		end := host.log.appendedOffset + byteCount
-		s.waitUntil(checkpointInterval/2, "the WAL has grown", func() bool { return host.log.appendedOffset >= end })
+		end := host.log.wal.GetSize() + int64(byteCount)
+		s.waitUntil(checkpointInterval/2, "the WAL has grown", func() bool { return host.log.wal.GetSize() >= end })
 		s.writeInterval = 0
 	}
 	for expectedCount := range uint64(2) {

@@ -72,7 +72,7 @@ func drawConfig(seed uint64) Config {
 	if drawBool(random, 0.7) {
 		// Low thresholds bring checkpoints, snapshots and replacements into a run of a few seconds.
 		config.Tuning = shard.Tuning{
-			CheckpointBytes: drawLogUniform(random, 4<<10, 128<<10), LogCacheBytes: drawLogUniform(random, 512, 32<<10),
+			CheckpointBytes: drawLogUniform(random, 64<<10, 2<<20), LogCacheBytes: drawLogUniform(random, 512, 32<<10),
 			ChunkBytes: drawLogUniform(random, 512, 32<<10), DemotionTimeout: drawLogUniform(random, 500*time.Millisecond, 2*time.Second),
 		}
 		config.Tuning.ReplacementTimeout = config.Tuning.DemotionTimeout + drawUniform(random, 0, time.Second)

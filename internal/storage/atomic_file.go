@@ -15,17 +15,8 @@ const temporarySuffix = ".tmp"
 // the Executor, one call at a time per name.
 func WriteAtomicFile(fs disk.FS, name string, payload []byte) error {
 	data := make([]byte, 0, fileHeaderSize+len(payload)+checksumSize)
-	data = appendChecksum(append(append(data, encodeFileHeader(atomicFileMagic)...), payload...))
-	err := useFile(fs, name+temporarySuffix, func(file disk.File) error {
-		if err := file.Truncate(0); err != nil {
-			return err
-		}
-		return writeBulk(file, data, 0)
-	})
-	if err != nil {
-		return err
-	}
-	return renameDurably(fs, name+temporarySuffix, name)
+	data = appendChecksum(append(append(data, encodeFileHeader(atomicFileMagic, formatVersion)...), payload...))
+	return replaceFile(fs, name, name+temporarySuffix, data)
 }
 
 // ReadAtomicFile returns the payload of name, which is durable on return. Its
@@ -46,7 +37,7 @@ func ReadAtomicFile(fs disk.FS, name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkFileHeader(name, atomicFileMagic, data); err != nil {
+	if _, err := decodeFileHeader(name, atomicFileMagic, data); err != nil {
 		return nil, err
 	}
 	if len(data) < fileHeaderSize+checksumSize || !hasValidChecksum(data) {

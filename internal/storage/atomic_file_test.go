@@ -67,8 +67,8 @@ func TestUnknownVersionIsNotCorruption(t *testing.T) {
 }
 
 func FuzzReadAtomicFile(f *testing.F) {
-	f.Add(encodeFileHeader(atomicFileMagic))
-	f.Add(appendChecksum(append(encodeFileHeader(atomicFileMagic), "payload"...)))
+	f.Add(encodeFileHeader(atomicFileMagic, formatVersion))
+	f.Add(appendChecksum(append(encodeFileHeader(atomicFileMagic, formatVersion), "payload"...)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fs := disk.NewMemoryFS()
 		writeFile(t, fs, "state", data)

@@ -10,19 +10,39 @@ import (
 
 // bufferedFile is an append-only file that is written in the background and
 // readable at once. Its content is the durable bytes, then writing, then pending.
+// Only whole blocks go to file. A sync saves the incomplete last one in tail.
 type bufferedFile struct {
 	fs        disk.FS
 	executor  disk.Executor
 	name      string
 	file      disk.File
+	tail      tailFile
 	writeSize int
 
-	durableSize int64
+	durableSize int64 // a multiple of disk.BlockSize
 	writing     []byte
 	pending     []byte // the owner appends here, and then calls startWrite
 	isWriting   bool
 	callbacks   []func(error) // wait for the next write
 	err         error
+}
+
+// loadTail sets the content to the first size bytes, which a sync must have covered.
+// It reports whether tail holds their incomplete last block. If not, file does: it
+// has format version 1, or a later sync completed the block.
+func (f *bufferedFile) loadTail(size int64) (isTailSaved bool, err error) {
+	tailSize := int(size % disk.BlockSize)
+	offset := size - int64(tailSize)
+	block, err := f.tail.readBlock(offset)
+	if err != nil {
+		return false, err
+	}
+	if isTailSaved = len(block) >= tailSize; !isTailSaved {
+		f.durableSize, block = size, make([]byte, tailSize)
+		err = f.readAt(block, offset)
+	}
+	f.durableSize, f.pending = offset, block[:tailSize]
+	return isTailSaved, err
 }
 
 func (f *bufferedFile) getBufferedSize() int { return len(f.writing) + len(f.pending) }
@@ -58,11 +78,13 @@ func (f *bufferedFile) sync(done func(error)) {
 // Every write is synced, so the kernel never accumulates dirty pages whose
 // write-back would delay the WAL.
 func (f *bufferedFile) startWrite() {
-	if f.isWriting || len(f.callbacks) == 0 && (len(f.pending) < f.writeSize || f.err != nil) {
+	wholeSize := len(f.pending) - len(f.pending)%disk.BlockSize
+	if f.isWriting || len(f.callbacks) == 0 && (wholeSize < f.writeSize || f.err != nil) {
 		return
 	}
+	lastBlock := f.pending[wholeSize:]
 	if f.err == nil {
-		f.writing, f.pending = f.pending, f.writing
+		f.writing, f.pending = f.pending[:wholeSize], append(f.writing, lastBlock...)
 	}
 	data, offset, previousErr, callbacks := f.writing, f.durableSize, f.err, f.callbacks
 	f.isWriting, f.callbacks = true, nil
@@ -70,10 +92,10 @@ func (f *bufferedFile) startWrite() {
 		if previousErr != nil {
 			return previousErr
 		}
-		if err := writeBulk(f.file, data, offset); err != nil || offset > 0 {
+		if err := writeBulk(f.file, data, offset); err != nil || len(callbacks) == 0 {
 			return err
 		}
-		return f.fs.SyncDirectory() // The file may be new.
+		return f.tail.writeBlock(lastBlock, offset+int64(len(data))) // Also makes a new file's name durable.
 	}, func(err error) { f.finishWrite(callbacks, err) })
 }
 

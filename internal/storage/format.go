@@ -1,6 +1,7 @@
 // Package storage implements a node's durable data structures: a write-ahead
 // log, atomically replaced files and an indexed record log. docs/formats.md
-// specifies their bytes.
+// specifies their bytes. A power loss can garble every block of an unsynced write,
+// so no write or truncation touches a block that holds the only copy of durable data.
 //
 // The package is deterministic given a disk.FS and a disk.Executor. Methods of
 // WAL and RecordStore, and their callbacks, run on the caller's event loop. Only
@@ -26,8 +27,10 @@ var (
 )
 
 const (
-	formatVersion = 1
-	checksumSize  = 4
+	// formatVersion 2 aligned WAL frames to blocks, and added the record log's tail file.
+	formatVersion      = 2
+	firstFormatVersion = 1
+	checksumSize       = 4
 	// The file header (magic, version, checksum) has the same layout in every
 	// version, so that a damaged version field is not taken for a newer format.
 	fileHeaderSize = 12
@@ -57,19 +60,20 @@ func hasValidChecksum(data []byte) bool {
 	return end >= 0 && byteOrder.Uint32(data[end:]) == computeChecksum(data[:end])
 }
 
-func encodeFileHeader(magic string) []byte {
-	return appendChecksum(byteOrder.AppendUint32([]byte(magic), formatVersion))
+func encodeFileHeader(magic string, version uint32) []byte {
+	return appendChecksum(byteOrder.AppendUint32([]byte(magic), version))
 }
 
-// checkFileHeader validates the header at the start of data, read from name.
-func checkFileHeader(name, magic string, data []byte) error {
+// decodeFileHeader validates the header at the start of data, read from name.
+func decodeFileHeader(name, magic string, data []byte) (version uint32, err error) {
 	if len(data) < fileHeaderSize || !hasValidChecksum(data[:fileHeaderSize]) || string(data[:len(magic)]) != magic {
-		return newCorruptionError(name, "no valid %s header", magic)
+		return 0, newCorruptionError(name, "no valid %s header", magic)
 	}
-	if version := byteOrder.Uint32(data[len(magic):]); version != formatVersion {
-		return fmt.Errorf("file %q: %w: version=%d, this build reads version=%d", name, ErrUnsupportedVersion, version, formatVersion)
+	if version = byteOrder.Uint32(data[len(magic):]); version < firstFormatVersion || version > formatVersion {
+		return 0, fmt.Errorf("file %q: %w: version=%d, this build reads versions %d to %d",
+			name, ErrUnsupportedVersion, version, firstFormatVersion, formatVersion)
 	}
-	return nil
+	return version, nil
 }
 
 func newCorruptionError(name, format string, arguments ...any) error {
@@ -106,6 +110,20 @@ func writeBulk(file disk.File, data []byte, offset int64) error {
 		}
 	}
 	return nil
+}
+
+// replaceFile atomically and durably sets the content of name to data, which must not be empty.
+func replaceFile(fs disk.FS, name, temporaryName string, data []byte) error {
+	err := useFile(fs, temporaryName, func(file disk.File) error {
+		if err := file.Truncate(0); err != nil {
+			return err
+		}
+		return writeBulk(file, data, 0)
+	})
+	if err != nil {
+		return err
+	}
+	return renameDurably(fs, temporaryName, name)
 }
 
 func renameDurably(fs disk.FS, oldName, newName string) error {

@@ -37,7 +37,7 @@ func writeFile(t testing.TB, fs disk.FS, name string, data []byte) {
 }
 
 func encodeFutureHeader(magic string) []byte {
-	return appendChecksum(byteOrder.AppendUint32([]byte(magic), formatVersion+1))
+	return encodeFileHeader(magic, formatVersion+1)
 }
 
 func openTemporaryDirectory(t testing.TB) *disk.Directory {

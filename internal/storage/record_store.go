@@ -47,8 +47,8 @@ type RecordStore struct {
 	offsetBuffer          []int64
 }
 
-// OpenRecordStore opens or creates the file name, verifies every record and
-// builds the index. It blocks. A damaged or short file is ErrCorrupt.
+// OpenRecordStore opens or creates the file name and its tail file, verifies every
+// record and builds the index. It blocks. A damaged or short file is ErrCorrupt.
 func OpenRecordStore(fs disk.FS, executor disk.Executor, name string, options RecordStoreOptions) (*RecordStore, error) {
 	if options.DurableLength < 0 || options.DurableLength > maxLogLength {
 		return nil, fmt.Errorf("file %q: DurableLength=%d is outside [0, %d]", name, options.DurableLength, int64(maxLogLength))
@@ -58,18 +58,13 @@ func OpenRecordStore(fs disk.FS, executor disk.Executor, name string, options Re
 		return nil, err
 	}
 	s := &RecordStore{
-		log:     bufferedFile{fs: fs, executor: executor, name: name, file: file, writeSize: cmp.Or(options.WriteSize, defaultWriteSize)},
+		log: bufferedFile{
+			fs: fs, executor: executor, name: name, file: file, tail: tailFile{fs: fs, name: name + tailSuffix},
+			writeSize: cmp.Or(options.WriteSize, defaultWriteSize),
+		},
 		hashKey: options.HashKey,
 	}
-	if options.DurableLength == 0 {
-		s.log.pending = encodeFileHeader(recordStoreMagic)
-	} else {
-		s.log.durableSize = fileHeaderSize + options.DurableLength
-	}
-	if err = s.loadRecords(); err == nil {
-		err = file.Truncate(s.log.durableSize)
-	}
-	if err != nil {
+	if err := s.recoverLog(options.DurableLength); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -148,17 +143,23 @@ func (s *RecordStore) Close() error {
 	return s.log.file.Close()
 }
 
-// Remove closes the store and unlinks its file. The name is free on return, but
+// Remove closes the store and unlinks its files. The name is free on return, but
 // the removal is durable only after the next directory sync.
 func (s *RecordStore) Remove() error {
 	s.release()
-	err := s.log.fs.Remove(s.log.name)
+	err := RemoveRecordStore(s.log.fs, s.log.name)
 	// Closing the last handle frees the file's blocks, which takes long.
 	s.log.executor.Submit(s.log.file.Close, func(error) {})
 	return err
 }
 
+// RemoveRecordStore unlinks the files of a store that is not open. They need not exist.
+func RemoveRecordStore(fs disk.FS, name string) error {
+	return errors.Join(ignoreNotExist(fs.Remove(name+tailSuffix)), ignoreNotExist(fs.Remove(name)))
+}
+
 func (s *RecordStore) release() {
+	s.log.tail.stopWrites()
 	s.log.err = nil
 	s.log.recordError(ErrClosed)
 	s.index.release()

@@ -80,7 +80,15 @@ func TestRecordStoreSurvivesCrashes(t *testing.T) {
 		fs.SetFaults(ambient)
 		durable, durableLength := map[string][]byte{}, int64(0)
 		for range 6 {
-			store, err := openTestStore(fs, RecordStoreOptions{DurableLength: durableLength, HashKey: [2]uint64{random.Uint64()}, WriteSize: 1000})
+			options := RecordStoreOptions{DurableLength: durableLength, HashKey: [2]uint64{random.Uint64()}, WriteSize: 1000}
+			if random.IntN(4) == 0 { // A crash during recovery.
+				fs.HaltAfter(random.IntN(8))
+				if _, err := openTestStore(fs, options); err != nil && !errors.Is(err, disk.ErrHalted) {
+					return err
+				}
+				endProcess(fs, random, ambient)
+			}
+			store, err := openTestStore(fs, options)
 			if err != nil {
 				return err
 			}
@@ -100,7 +108,7 @@ func TestRecordStoreSurvivesCrashes(t *testing.T) {
 				case roll < 15:
 					snapshot, length := maps.Clone(current), store.GetLength()
 					store.Sync(func(err error) {
-						if err == nil {
+						if err == nil && random.IntN(4) > 0 { // The caller may crash before it saves the length.
 							durable, durableLength = snapshot, length
 						}
 					})
@@ -138,8 +146,11 @@ func TestRecordStoreNeverHidesCorruption(t *testing.T) {
 	fs := disk.NewMemoryFS()
 	original := requireStore(t, fs, RecordStoreOptions{})
 	expected := original.putRandomRecords(t, newRandom(0), 15, 10, 20)
+	end := fileHeaderSize + original.GetLength()
+	requireNoError(t, original.Put([]byte("completes the block"), make([]byte, disk.BlockSize)))
+	requireNoError(t, original.syncAndWait())
 	options := RecordStoreOptions{DurableLength: original.GetLength()}
-	for offset := int64(fileHeaderSize); offset < fileHeaderSize+options.DurableLength; offset++ {
+	for offset := int64(fileHeaderSize); offset < end; offset++ {
 		damaged := fs.Clone()
 		store := requireStore(t, damaged, options)
 		damaged.FlipBit(storeName, offset, int(offset%8))
@@ -167,12 +178,54 @@ func TestRecordStoreVerifiesChunkBoundaries(t *testing.T) {
 		if reopened := requireStore(t, fs, options); reopened.lastChecksum != store.lastChecksum {
 			t.Fatalf("fileSize=%d: checksum=%x, expected %x", fileSize, reopened.lastChecksum, store.lastChecksum)
 		}
-		for _, offset := range []int64{scanStride / 2, scanStride - 1, scanStride, fileSize - 1} {
+		for _, offset := range []int64{scanStride / 2, scanStride - 1, scanStride, store.log.durableSize - 1} {
 			damaged := fs.Clone()
 			damaged.FlipBit(storeName, offset, 0)
 			_, err := openTestStore(damaged, options)
 			requireError(t, err, ErrCorrupt)
 		}
+	}
+}
+
+func TestRecordStoreRejectsADamagedOrMissingTailFile(t *testing.T) {
+	fs := disk.NewMemoryFS()
+	store := requireStore(t, fs, RecordStoreOptions{})
+	store.putRandomRecords(t, newRandom(0), 100, 10, 200)
+	options := RecordStoreOptions{DurableLength: store.GetLength()}
+	fs.FlipBit(storeName+tailSuffix, fileHeaderSize+tailOffsetSize, 0)
+	_, err := openTestStore(fs, options)
+	requireError(t, err, ErrCorrupt)
+	requireNoError(t, fs.Remove(storeName+tailSuffix))
+	_, err = openTestStore(fs, options)
+	requireError(t, err, ErrCorrupt)
+}
+
+func TestRecordLogWithoutATailFileSurvivesACrashAfterTheUpgrade(t *testing.T) {
+	header := encodeRecordLogHeader()
+	content := appendRecord(header, getLastChecksum(header), []byte("key"), []byte("value"))
+	options := RecordStoreOptions{DurableLength: int64(len(content) - fileHeaderSize)}
+	for seed := range 200 {
+		fs, random := disk.NewMemoryFS(), newRandom(seed)
+		writeFile(t, fs, storeName, content)
+		requireNoError(t, fs.SyncDirectory())
+		fs.HaltAfter(random.IntN(16))
+		if store, err := openTestStore(fs, options); err == nil {
+			requireNoError(t, store.Put([]byte("key"), make([]byte, disk.BlockSize)))
+			_ = store.syncAndWait() // Fails if the file system has halted.
+		}
+		fs.Crash(random)
+		requireStore(t, fs, options).requireContent(t, map[string][]byte{"key": []byte("value")})
+	}
+}
+
+func TestRemovedRecordStoreWritesNoTailFile(t *testing.T) {
+	fs := disk.NewMemoryFS()
+	store := requireStore(t, fs, RecordStoreOptions{})
+	store.Sync(func(err error) { requireError(t, err, ErrClosed) })
+	requireNoError(t, store.Remove())
+	store.executor.Drain()
+	if names, _ := fs.List(); len(names) > 0 {
+		t.Fatalf("files=%v after Remove", names)
 	}
 }
 
@@ -227,12 +280,12 @@ func TestRecordStoreReportsBacklogAndWriteErrors(t *testing.T) {
 }
 
 func FuzzOpenRecordStore(f *testing.F) {
-	header := encodeFileHeader(recordStoreMagic)
+	header := encodeRecordLogHeader()
 	first := appendRecord(nil, getLastChecksum(header), []byte("key"), []byte("value"))
 	f.Add(appendRecord(first, getLastChecksum(first), nil, nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fs := disk.NewMemoryFS()
-		writeFile(t, fs, storeName, append(encodeFileHeader(recordStoreMagic), data...))
+		writeFile(t, fs, storeName, append(encodeRecordLogHeader(), data...))
 		_, openErr := openTestStore(fs, RecordStoreOptions{DurableLength: int64(len(data))})
 		appendErr := requireStore(t, disk.NewMemoryFS(), RecordStoreOptions{}).AppendRaw(data)
 		if openErr != nil || appendErr != nil {

@@ -21,16 +21,19 @@ type WALOptions struct {
 	SegmentSize int
 	// KeepValidPrefix drops everything from the first damaged frame onward and
 	// sets WALRecovery.Corruption, for a caller that can recover the rest from
-	// peers. Without it, OpenWAL returns ErrCorrupt and changes no file.
+	// peers. Without it, OpenWAL returns ErrCorrupt and changes no file, and an
+	// idle log ends with a seal: an empty frame, which lets OpenWAL tell damage to
+	// the last flush from a torn write.
 	KeepValidPrefix bool
 }
 
 // WAL is a segmented write-ahead log with group commit. The records of one
 // write are atomic. After any I/O error, every Flush fails.
 type WAL struct {
-	fs          disk.FS
-	executor    disk.Executor
-	segmentSize int64
+	fs           disk.FS
+	executor     disk.Executor
+	segmentSize  int64
+	sealWhenIdle bool
 
 	segments       []*segment // ascending, including those prepared for the future
 	appendSegment  uint64     // receives the next record
@@ -54,7 +57,10 @@ type batch struct {
 	segment   uint64
 	payload   []byte
 	callbacks []func(error)
+	isSeal    bool // the frame is written even if payload is empty
 }
+
+func (b *batch) hasFrame() bool { return len(b.payload) > 0 || b.isSeal }
 
 // OpenWAL calls replay for every record in order, with a slice that is valid
 // only during the call, and starts a new segment. It blocks. The replayed
@@ -69,6 +75,7 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 		fs:            fs,
 		executor:      executor,
 		segmentSize:   int64(disk.RoundUpToBlock(cmp.Or(options.SegmentSize, defaultSegmentSize))),
+		sealWhenIdle:  !options.KeepValidPrefix,
 		appendSegment: 1,
 	}
 	for _, number := range numbers {
@@ -135,17 +142,17 @@ func (w *WAL) RemoveSegmentsBefore(number uint64) {
 	w.maintainSegments()
 }
 
-// GetSize returns the bytes written to segments that have not been released.
+// GetSize returns the size of the frames, with their padding, in segments that have not been released.
 func (w *WAL) GetSize() (size int64) {
 	for _, retained := range w.segments {
 		if retained.number >= w.removalLimit {
-			size += retained.length - fileHeaderSize
+			size += max(0, retained.length-firstFrameOffset)
 		}
 	}
 	return size
 }
 
-// GetSyncCount returns the number of frames written, each with one fdatasync.
+// GetSyncCount returns the number of frames written, each with one synchronous write.
 func (w *WAL) GetSyncCount() uint64 { return w.syncCount }
 
 // Close closes the files without flushing. Outstanding flushes fail.
@@ -184,7 +191,7 @@ func (w *WAL) startWrite() {
 		return
 	}
 	oldest := w.batches[0]
-	hasFrame, target := w.err == nil && len(oldest.payload) > 0, w.findSegment(oldest.segment)
+	hasFrame, target := w.err == nil && oldest.hasFrame(), w.findSegment(oldest.segment)
 	if hasFrame && target == nil {
 		return // The completion of its preparation calls startWrite again.
 	}
@@ -194,12 +201,9 @@ func (w *WAL) startWrite() {
 		w.executor.Submit(func() error { return nil }, func(err error) { w.finishWrite(oldest, err) })
 		return
 	}
-	blocks, offset := w.writer.buildBlocks(oldest.segment, target.length, oldest.payload)
-	w.reserveFrame(target, int64(frameHeaderSize+len(oldest.payload)))
-	disk.SubmitWrite(w.executor, target.file, blocks, offset, func(err error) {
-		w.writer.releaseBlocks()
-		w.finishWrite(oldest, err)
-	})
+	blocks, offset := w.writer.buildBlocks(oldest.segment, oldest.payload), target.length
+	w.reserveFrame(target, int64(len(blocks)))
+	disk.SubmitWrite(w.executor, target.file, blocks, offset, func(err error) { w.finishWrite(oldest, err) })
 }
 
 func (w *WAL) reserveFrame(target *segment, frameSize int64) {
@@ -215,7 +219,7 @@ func (w *WAL) reserveFrame(target *segment, frameSize int64) {
 
 func (w *WAL) finishWrite(written *batch, err error) {
 	w.recordError(err)
-	if w.err == nil && len(written.payload) > 0 && written.segment != w.durableSegment {
+	if w.err == nil && written.hasFrame() && written.segment != w.durableSegment {
 		w.durableSegment = written.segment
 		for _, earlier := range w.segments {
 			if earlier.number < written.segment {
@@ -228,6 +232,9 @@ func (w *WAL) finishWrite(written *batch, err error) {
 	for _, done := range written.callbacks {
 		done(w.err)
 	}
+	if w.sealWhenIdle && w.err == nil && len(written.payload) > 0 && !w.hasQueuedFrame() {
+		w.scheduleSeal()
+	}
 	if cap(written.payload) <= maxRetainedBufferSize && len(w.spareBatches) < maxSpareBatchCount {
 		clear(written.callbacks)
 		written.payload, written.callbacks = written.payload[:0], written.callbacks[:0]
@@ -235,4 +242,17 @@ func (w *WAL) finishWrite(written *batch, err error) {
 	}
 	w.isWriting = false
 	w.startWrite()
+}
+
+func (w *WAL) hasQueuedFrame() bool { return slices.ContainsFunc(w.batches, (*batch).hasFrame) }
+
+// scheduleSeal first yields to the event loop, because any later frame serves as a seal.
+func (w *WAL) scheduleSeal() {
+	syncCount := w.syncCount
+	w.executor.Submit(func() error { return nil }, func(error) {
+		if w.syncCount == syncCount && !w.hasQueuedFrame() {
+			w.getOpenBatch().isSeal, w.hasAppended = true, true
+			w.Flush(func(error) {}) // The next Flush reports an error.
+		}
+	})
 }

@@ -29,14 +29,14 @@ type writeModeFS struct {
 
 func (fs writeModeFS) OpenDirectFile(name string) (disk.File, error) { return fs.openDirectFile(name) }
 
-type dsyncFile struct{ *os.File }
+type fdatasyncFile struct{ *os.File }
 
-func (dsyncFile) Sync() error             { return nil }
-func (dsyncFile) GetSize() (int64, error) { return 0, os.ErrInvalid }
+func (file fdatasyncFile) Sync() error        { return syscall.Fdatasync(int(file.Fd())) }
+func (fdatasyncFile) GetSize() (int64, error) { return 0, os.ErrInvalid }
 
 // BenchmarkWALFlush measures flush latency. journal/write-ahead-log.md has the results.
 func BenchmarkWALFlush(b *testing.B) {
-	for _, mode := range []string{"direct", "direct_dsync", "buffered", "direct_beside_record_store"} {
+	for _, mode := range []string{"direct", "direct_fdatasync", "buffered", "direct_beside_record_store"} {
 		b.Run(mode, func(b *testing.B) {
 			path := b.TempDir()
 			directory, err := disk.OpenDirectory(path)
@@ -44,10 +44,10 @@ func BenchmarkWALFlush(b *testing.B) {
 			defer directory.Close()
 			fs, putCount := writeModeFS{directory, directory.OpenDirectFile}, 0
 			switch mode {
-			case "direct_dsync":
+			case "direct_fdatasync":
 				fs.openDirectFile = func(name string) (disk.File, error) {
-					file, err := os.OpenFile(filepath.Join(path, name), os.O_RDWR|os.O_CREATE|syscall.O_DIRECT|syscall.O_DSYNC, 0o600)
-					return dsyncFile{file}, err
+					file, err := os.OpenFile(filepath.Join(path, name), os.O_RDWR|os.O_CREATE|syscall.O_DIRECT, 0o600)
+					return fdatasyncFile{file}, err
 				}
 			case "buffered":
 				fs.openDirectFile = directory.OpenFile

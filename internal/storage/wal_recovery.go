@@ -15,7 +15,7 @@ type WALRecovery struct {
 	// loss of the first segments is detectable only by checking this value.
 	FirstSegment uint64
 	// TornTail reports that an incomplete last flush was dropped. Corruption of
-	// the last flush is indistinguishable from that.
+	// a last flush that has no seal is indistinguishable from that.
 	TornTail bool
 	// Corruption wraps ErrCorrupt if WALOptions.KeepValidPrefix dropped records
 	// that had been durable.
@@ -30,7 +30,7 @@ type walScanner struct {
 
 	segments     []*segment // those that hold replayed frames
 	nextSequence uint64     // 0 until a frame is replayed
-	lastFrame    []byte
+	lastContent  []byte     // of the last of segments, up to the end of its replayed frames
 }
 
 func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
@@ -39,7 +39,8 @@ func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
 	if err != nil {
 		return err
 	}
-	if err = checkFileHeader(name, walMagic, data); errors.Is(err, ErrCorrupt) {
+	version, err := decodeFileHeader(name, walMagic, data)
+	if errors.Is(err, ErrCorrupt) {
 		s.recovery.Corruption = cmp.Or(s.recovery.Corruption, err)
 	} else if err != nil {
 		return err
@@ -47,22 +48,33 @@ func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
 	if s.recovery.Corruption != nil {
 		return nil //nolint:nilerr // OpenWAL decides whether corruption is fatal.
 	}
-	end := fileHeaderSize
+	start := findFrameBoundary(data, version, fileHeaderSize)
+	end := start
 	if !s.recovery.TornTail {
-		if end, err = s.replayFrames(number, data); err != nil {
+		if end, err = s.replayFrames(number, version, data, start); err != nil {
 			return err
 		}
 	}
-	if end > fileHeaderSize {
-		s.segments = append(s.segments, &segment{number: number, size: int64(end), length: int64(end)})
+	if end > start {
+		// size=0 keeps the file from being recycled: its header may have an earlier version.
+		s.segments, s.lastContent = append(s.segments, &segment{number: number, length: int64(end)}), data[:end]
 	}
 	s.classifyRemainder(number, data, end)
 	return nil
 }
 
-// replayFrames returns the offset after the last frame that it replayed.
-func (s *walScanner) replayFrames(number uint64, data []byte) (int, error) {
-	for offset := fileHeaderSize; ; offset += len(s.lastFrame) {
+// findFrameBoundary returns the first offset from minOffset at which a frame of
+// the segment data can start, or len(data).
+func findFrameBoundary(data []byte, version uint32, minOffset int) int {
+	if version == firstFormatVersion {
+		return minOffset
+	}
+	return min(disk.RoundUpToBlock(minOffset), len(data))
+}
+
+// replayFrames returns the frame boundary after the last frame that it replayed.
+func (s *walScanner) replayFrames(number uint64, version uint32, data []byte, offset int) (int, error) {
+	for {
 		header, isValid := decodeFrameHeader(data[offset:], number)
 		if !isValid || !s.isNextFrame(header) {
 			return offset, nil
@@ -71,7 +83,8 @@ func (s *walScanner) replayFrames(number uint64, data []byte) (int, error) {
 		if !isValid {
 			return offset, nil
 		}
-		s.nextSequence, s.lastFrame = header.sequence+1, data[offset:offset+frameHeaderSize+len(payload)]
+		s.nextSequence = header.sequence + 1
+		end := offset + frameHeaderSize + len(payload)
 		for len(payload) > 0 {
 			var record []byte
 			if record, payload, isValid = cutWALRecord(payload); !isValid {
@@ -81,6 +94,7 @@ func (s *walScanner) replayFrames(number uint64, data []byte) (int, error) {
 				return 0, err
 			}
 		}
+		offset = findFrameBoundary(data, version, end)
 	}
 }
 
@@ -133,13 +147,7 @@ func (s *walScanner) truncateLog(fs disk.FS, numbers []uint64) error {
 	if len(s.segments) == 0 {
 		return nil
 	}
-	last := s.segments[len(s.segments)-1]
-	return useFile(fs, formatSegmentName(last.number), func(file disk.File) error {
-		if err := file.Truncate(last.length); err != nil {
-			return err
-		}
-		// After a failed fdatasync the last frame can be readable from clean
-		// pages without being on disk. Only rewriting it makes it durable.
-		return disk.WriteAndSync(file, s.lastFrame, last.length-int64(len(s.lastFrame)))
-	})
+	// After a failed sync the last frame can be readable from clean pages without
+	// being on disk. It may equally have been acknowledged, so it is written to a copy.
+	return replaceFile(fs, formatSegmentName(s.segments[len(s.segments)-1].number), temporarySegmentName, s.lastContent)
 }

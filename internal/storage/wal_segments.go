@@ -12,6 +12,8 @@ const (
 	segmentNameFormat    = "wal-%016x.log"
 	temporarySegmentName = "wal" + temporarySuffix
 	initialSegmentSize   = 64 << 10
+	// firstFrameOffset leaves the file header a block that no flush writes.
+	firstFrameOffset = disk.BlockSize
 	// maxSpareSegmentCount bounds the disk space kept for recycling.
 	maxSpareSegmentCount = 16
 )
@@ -48,7 +50,7 @@ func (s *segment) create(fs disk.FS) error {
 		return err
 	}
 	blocks := disk.AllocateBlocks(int(min(s.size, maxBulkWriteSize)))
-	copy(blocks, encodeFileHeader(walMagic))
+	copy(blocks, encodeFileHeader(walMagic, formatVersion))
 	for offset := int64(0); err == nil && offset < s.size; offset += int64(len(blocks)) {
 		err = disk.WriteAndSync(file, blocks[:min(int64(len(blocks)), s.size-offset)], offset)
 		clear(blocks[:fileHeaderSize])
@@ -65,7 +67,7 @@ func (s *segment) openFrom(fs disk.FS, oldName string) (err error) {
 	if err := renameDurably(fs, oldName, name); err != nil {
 		return err
 	}
-	s.length = fileHeaderSize
+	s.length = firstFrameOffset
 	s.file, err = fs.OpenDirectFile(name)
 	return err
 }

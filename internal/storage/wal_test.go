@@ -55,10 +55,14 @@ func (w *testWAL) flushAndWait() error {
 
 const testFrameSize = frameHeaderSize + 2
 
-// createSmallLog writes segments 1 to 3, each with two frames of testFrameSize.
+func getTestFrameOffset(frameIndex int) int64 {
+	return int64(firstFrameOffset + frameIndex%2*disk.BlockSize)
+}
+
+// createSmallLog writes segments 1 to 3, each with two frames of testFrameSize and no seal.
 func createSmallLog(t testing.TB) (fs *disk.MemoryFS, records []walRecord) {
 	fs = disk.NewMemoryFS()
-	log := requireWAL(t, fs, WALOptions{SegmentSize: disk.BlockSize}, nil)
+	log := requireWAL(t, fs, WALOptions{SegmentSize: 8 * disk.BlockSize, KeepValidPrefix: true}, nil)
 	for index := range 6 {
 		if index%2 == 0 {
 			log.Rotate()
@@ -70,7 +74,7 @@ func createSmallLog(t testing.TB) (fs *disk.MemoryFS, records []walRecord) {
 }
 
 func TestWALGroupsFlushesDuringAWrite(t *testing.T) {
-	log := requireWAL(t, disk.NewMemoryFS(), WALOptions{}, nil)
+	log := requireWAL(t, disk.NewMemoryFS(), WALOptions{KeepValidPrefix: true}, nil)
 	for range 100 {
 		log.Append([]byte("record"))
 		log.Flush(func(err error) { requireNoError(t, err) })
@@ -87,7 +91,7 @@ func TestWALReportsDamageBeforeTheLastFrame(t *testing.T) {
 	for position := range 5 * testFrameSize {
 		frameIndex := position / testFrameSize
 		damaged := fs.Clone()
-		damaged.FlipBit(formatSegmentName(records[frameIndex].segment), int64(fileHeaderSize+position%(2*testFrameSize)), position%8)
+		damaged.FlipBit(formatSegmentName(records[frameIndex].segment), getTestFrameOffset(frameIndex)+int64(position%testFrameSize), position%8)
 		for range 2 { // A refusal changes no file.
 			_, err := openTestWAL(damaged, WALOptions{})
 			requireError(t, err, ErrCorrupt)
@@ -107,8 +111,8 @@ func TestWALRepairSurvivesCrashes(t *testing.T) {
 	for seed := range 200 {
 		random, damaged := newRandom(seed), fs.Clone()
 		frameIndex := random.IntN(5)
-		damaged.FlipBit(formatSegmentName(records[frameIndex].segment), int64(fileHeaderSize+frameIndex%2*testFrameSize), 0)
-		damaged.HaltAfter(random.IntN(16))
+		damaged.FlipBit(formatSegmentName(records[frameIndex].segment), getTestFrameOffset(frameIndex), 0)
+		damaged.HaltAfter(random.IntN(20))
 		if _, err := openTestWAL(damaged, WALOptions{KeepValidPrefix: true}); err != nil {
 			requireError(t, err, disk.ErrHalted)
 		}
@@ -119,9 +123,49 @@ func TestWALRepairSurvivesCrashes(t *testing.T) {
 
 func TestWALDropsATornTail(t *testing.T) {
 	fs, records := createSmallLog(t)
-	fs.FlipBit(formatSegmentName(3), fileHeaderSize+2*testFrameSize-1, 0)
+	fs.FlipBit(formatSegmentName(3), getTestFrameOffset(5)+testFrameSize-1, 0)
 	if log := requireWAL(t, fs, WALOptions{}, records[:5]); log.recovery != (WALRecovery{FirstSegment: 1, TornTail: true}) {
 		t.Fatalf("recovery=%+v, expected a torn tail", log.recovery)
+	}
+}
+
+func TestSealedWALReportsDamageToAnyAcknowledgedBlock(t *testing.T) {
+	fs, options := disk.NewMemoryFS(), WALOptions{SegmentSize: 7 * disk.BlockSize}
+	log := requireWAL(t, fs, options, nil)
+	var records []walRecord
+	for index := range 8 { // One of the seals is the first frame of its segment.
+		records = append(records, log.appendRecord([]byte{byte(index)}))
+		requireNoError(t, log.flushAndWait())
+		names, _ := fs.List()
+		for _, name := range names {
+			for offset := 0; offset < options.SegmentSize; offset += disk.BlockSize {
+				damaged := fs.Clone()
+				requireNoError(t, useFile(damaged, name, func(file disk.File) error {
+					return disk.WriteAndSync(file, make([]byte, disk.BlockSize), int64(offset))
+				}))
+				reopened, err := openTestWAL(damaged, options)
+				if !errors.Is(err, ErrCorrupt) && !areRecordsEqual(reopened.replayed, records) {
+					t.Fatalf("file=%s offset=%d: replayed %d of %d records, err=%v", name, offset, len(reopened.replayed), len(records), err)
+				}
+			}
+		}
+	}
+	requireWAL(t, fs, options, records)
+}
+
+func TestBusyWALWritesOnlyOneSeal(t *testing.T) {
+	const flushCount = 10
+	log := requireWAL(t, disk.NewMemoryFS(), WALOptions{}, nil)
+	var flushNext func(error)
+	flushNext = func(err error) {
+		if requireNoError(t, err); log.GetSyncCount() < flushCount {
+			log.Append([]byte("record"))
+			log.Flush(flushNext)
+		}
+	}
+	flushNext(nil)
+	if log.executor.Drain(); log.GetSyncCount() != flushCount+1 {
+		t.Fatalf("syncCount=%d, expected %d", log.GetSyncCount(), flushCount+1)
 	}
 }
 
@@ -179,20 +223,47 @@ func TestWALOnTheOperatingSystem(t *testing.T) {
 	}
 }
 
+func encodeTestFrame(sequence uint64, payload []byte) []byte {
+	frame := make([]byte, frameHeaderSize+len(payload))
+	encodeFrame(frame, 1, sequence, payload)
+	return frame
+}
+
+func TestUnalignedWALSurvivesACrashDuringTheUpgrade(t *testing.T) {
+	payload, record := appendWALRecord(nil, []byte("record")), walRecord{1, []byte("record")}
+	content := slices.Concat(encodeFileHeader(walMagic, firstFormatVersion),
+		encodeTestFrame(1, payload), encodeTestFrame(2, payload), make([]byte, disk.BlockSize))
+	for seed := range 200 {
+		fs, random := disk.NewMemoryFS(), newRandom(seed)
+		writeFile(t, fs, formatSegmentName(1), content)
+		requireNoError(t, fs.SyncDirectory())
+		fs.HaltAfter(random.IntN(12))
+		if _, err := openTestWAL(fs, WALOptions{}); err != nil {
+			requireError(t, err, disk.ErrHalted)
+		}
+		fs.Crash(random)
+		requireWAL(t, fs, WALOptions{}, []walRecord{record, record})
+	}
+}
+
 // FuzzOpenWAL follows a frame that has valid checksums with arbitrary bytes.
 func FuzzOpenWAL(f *testing.F) {
-	encodeTestFrame := func(sequence uint64, payload []byte) []byte {
-		frame := make([]byte, frameHeaderSize+len(payload))
-		encodeFrame(frame, 1, sequence, payload)
-		return frame
-	}
 	payload := appendWALRecord(nil, []byte("record"))
-	f.Add(payload, encodeTestFrame(2, payload))
-	f.Add(payload, encodeTestFrame(3, payload))
-	f.Add([]byte{0xff}, []byte{})
-	f.Fuzz(func(t *testing.T, payload, remainder []byte) {
+	for _, isAligned := range []bool{false, true} {
+		f.Add(isAligned, payload, encodeTestFrame(2, payload))
+		f.Add(isAligned, payload, encodeTestFrame(3, payload))
+		f.Add(isAligned, []byte{0xff}, []byte{})
+	}
+	padToBlock := func(data []byte) []byte {
+		return append(data, make([]byte, disk.RoundUpToBlock(len(data))-len(data))...)
+	}
+	f.Fuzz(func(t *testing.T, isAligned bool, payload, remainder []byte) {
 		fs, options := disk.NewMemoryFS(), WALOptions{SegmentSize: disk.BlockSize, KeepValidPrefix: true}
-		writeFile(t, fs, formatSegmentName(1), slices.Concat(encodeFileHeader(walMagic), encodeTestFrame(1, payload), remainder))
+		header, frame := encodeFileHeader(walMagic, firstFormatVersion), encodeTestFrame(1, payload)
+		if isAligned {
+			header, frame = padToBlock(encodeFileHeader(walMagic, formatVersion)), padToBlock(frame)
+		}
+		writeFile(t, fs, formatSegmentName(1), slices.Concat(header, frame, remainder))
 		log, err := openTestWAL(fs, options)
 		if err != nil {
 			requireError(t, err, ErrCorrupt)
