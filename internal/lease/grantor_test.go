@@ -2,6 +2,7 @@ package lease
 
 import (
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/broker"
 	"github.com/escrowd/escrowd/internal/ledger"
@@ -48,6 +49,39 @@ func TestOnlyASoleHolderOfThePreviousTermIsInherited(t *testing.T) {
 		pool.HandleAck(1, 1, &protocol.LeaseAck{Level: protocol.LeaseLevelShard, GrantorTerm: test.nextTerm, Version: publication.barrier.version})
 		if hasFinished := pool.FinishPublication(0, publication); hasFinished != test.isInherited {
 			t.Errorf("test=%+v: hasFinished=%t after the first holder's Ack", test, hasFinished)
+		}
+	}
+}
+
+func TestDerivedLeaseExpiresWithItsInput(t *testing.T) {
+	const renewalTime = Duration / 2
+	f := newFixture(t, localBroker, nil)
+	f.receiveSubscription(0, localMember, protocol.LeaseLevelPool)
+	f.receiveLease(0, remoteBroker, makeLease(protocol.LeaseLevelSite, 1, 0))
+	f.receiveSubscription(renewalTime, localMember, protocol.LeaseLevelPool)
+	if lease := f.getLastLease(localMember); lease.RequestedAt != renewalTime || !lease.Floor.HasOrigin {
+		t.Errorf("lease=%+v, expected a renewal that includes the origin", lease)
+	} else if expiry := lease.RequestedAt + lease.Duration; expiry > Duration {
+		t.Errorf("expiry=%v exceeds inputExpiry=%v", expiry, Duration)
+	}
+}
+
+func TestBarrierNeedsAnAckOfItsVersionAndTerm(t *testing.T) {
+	const now = 10 * time.Millisecond
+	f := newFixture(t, localMember, nil)
+	f.receiveSubscription(0, localBroker, protocol.LeaseLevelShard)
+	earlierLease, invalidation := f.getLastLease(localBroker), f.Publish(now, 1)
+	f.Advance(now)
+	barrierLease := f.getLastLease(localBroker)
+	for _, ack := range []struct {
+		grantorTerm uint64
+		lease       protocol.Promise
+		isValid     bool
+	}{{ownTerm, earlierLease, false}, {ownTerm - 1, barrierLease, false}, {ownTerm, barrierLease, true}} {
+		f.receiveAck(now, localBroker, ack.grantorTerm, ack.lease)
+		if isSettled := f.FinishPublication(now, invalidation); isSettled != ack.isValid {
+			t.Fatalf("barrier=%d of term=%d has isSettled=%t after an Ack of version=%d and grantorTerm=%d",
+				barrierLease.Barrier, ownTerm, isSettled, ack.lease.Version, ack.grantorTerm)
 		}
 	}
 }

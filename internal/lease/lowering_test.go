@@ -2,6 +2,7 @@ package lease
 
 import (
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/broker"
 	"github.com/escrowd/escrowd/internal/ledger"
@@ -18,5 +19,17 @@ func TestWithdrawnPublicationAddsNoSlack(t *testing.T) {
 	}
 	if slack, count := pool.GetSlack(publicationStallTime), pool.GetUnpublishedCount(account); slack != 0 || count != account.GetCount() {
 		t.Errorf("slack=%d and unpublishedCount=%d, expected 0 and %d", slack, count, account.GetCount())
+	}
+}
+
+func TestBarrierWaitsForTheLeasesOfEarlierTerms(t *testing.T) {
+	account := &ledger.Pool{}
+	account.GetRow().IsLeased = true
+	f := newFixture(t, localMember, account)
+	invalidation := f.Publish(0, 1)
+	for _, now := range []time.Duration{0, Duration - 1, Duration} {
+		if isSettled := f.FinishPublication(now, invalidation); isSettled != (now == Duration) {
+			t.Fatalf("isSettled=%t at now=%v, but earlier leases have expiry=%v", isSettled, now, Duration)
+		}
 	}
 }
