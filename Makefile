@@ -2,13 +2,17 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './build/*' -not -path './node_modules/*'))
 
-.PHONY: build test test-race test-browser test-alerts model lint lint-js generate
+.PHONY: build test test-failpoints test-race test-browser test-alerts model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
 
 test:
 	go test ./...
+
+# Checks that each failpoint fails its test, and that each rare path is reached.
+test-failpoints:
+	go run ./internal/failpoint/check
 
 # The packages that have goroutines.
 test-race:

@@ -1,5 +1,7 @@
 package disk
 
+import "github.com/escrowd/escrowd/internal/failpoint"
+
 // AsyncExecutor is an Executor that can also wait for work that the kernel does by itself.
 type AsyncExecutor interface {
 	Executor
@@ -11,6 +13,10 @@ type AsyncExecutor interface {
 // SubmitWrite submits WriteAndSync for a small, frequent overwrite, which need not sync earlier
 // writes. The caller must not change data until done runs.
 func SubmitWrite(executor Executor, file File, data []byte, offset int64, done func(error)) {
+	if failpoint.IsEnabled("missing_fsync") {
+		executor.Submit(func() error { _, err := file.WriteAt(data, offset); return err }, done)
+		return
+	}
 	asyncExecutor, isAsync := executor.(AsyncExecutor)
 	realFile, isReal := file.(osFile)
 	if !isAsync || !isReal {
