@@ -49,6 +49,8 @@ type Caller = ledger.CallKey
 type Network interface {
 	// Respond delivers an answer. A nil response sends the caller to the shard's next leader.
 	Respond(shard topology.ShardID, caller Caller, response *protocol.Response)
+	// ReportParked says that a call waits for a pool, and not in a queue. Its Respond comes later.
+	ReportParked(shard topology.ShardID, caller Caller, pool string)
 	// SendEnvelope takes ownership of the envelope's slices.
 	SendEnvelope(envelope *protocol.Envelope)
 	protocol.FailureDetector
@@ -81,15 +83,16 @@ type Allocator struct {
 	poolTimers   deadline.Queue[*pool]
 
 	// parkedByID holds the call that currently has each id to itself.
-	parkedByID        map[string]*call
-	parkedCount       int
-	parkedExpiryCount int
-	resumedCalls      []*call
+	parkedByID   map[string]*call
+	slots        parkingSlots
+	resumedCalls []*call
+	// unreportedCalls took a slot less than parkingReportDelay ago, oldest first.
+	unreportedCalls []*call
 
 	// deferredRenewals are in order of arrival.
 	deferredRenewals []deferredRenewal
 
-	// nextExpiriesAt is the earliest time for the next group of paced expiries.
+	// nextExpiriesAt is the earliest time for the next group of expiries.
 	nextExpiriesAt time.Duration
 
 	registration registration
@@ -105,7 +108,7 @@ func New(now Time, config Config) (*Allocator, error) {
 	}
 	allocator := &Allocator{
 		Config: config, shard: shard, now: now, ledger: loaded,
-		pools: map[string]*pool{}, parkedByID: map[string]*call{},
+		pools: map[string]*pool{}, parkedByID: map[string]*call{}, slots: newParkingSlots(),
 	}
 	allocator.outbox = newOutbox(config, loaded)
 	allocator.tree = &broker.Tree{Cluster: config.Cluster, Shard: shard, Peers: allocator.outbox, Counters: config.Counters}
@@ -122,10 +125,11 @@ func New(now Time, config Config) (*Allocator, error) {
 	return allocator, allocator.err
 }
 
-// Receive handles the messages of another shard's leader, or of this one.
+// Receive handles the messages of another shard's leader, or of this one. It drops them if the log is too
+// far behind, and the sender repeats them.
 func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	allocator.now = now
-	if !allocator.checkIncarnation(envelope) {
+	if !allocator.outbox.hasRoom(maxPeerBacklog) || !allocator.checkIncarnation(envelope) {
 		return
 	}
 	from, term, monotonic := envelope.From, envelope.Term, now.Monotonic
@@ -184,6 +188,7 @@ func (allocator *Allocator) Advance(now Time) error {
 		allocator.expireHolds()
 		allocator.handleDeferredRenewals()
 		allocator.advancePools()
+		allocator.reportParkedCalls()
 	}
 	if allocator.err != nil {
 		return allocator.err
@@ -193,7 +198,7 @@ func (allocator *Allocator) Advance(now Time) error {
 }
 
 func (allocator *Allocator) advancePools() {
-	for range maxPoolsPerAdvance {
+	for count := 0; count < maxPoolsPerAdvance && allocator.outbox.hasRoom(maxPeerBacklog); count++ {
 		pool, isDue := allocator.poolTimers.PopDue(allocator.now.Monotonic)
 		if !isDue {
 			break
@@ -220,6 +225,9 @@ func (allocator *Allocator) advancePools() {
 func (allocator *Allocator) GetNextDeadline() time.Duration {
 	if !allocator.IsServing() {
 		return allocator.registration.retryAt
+	}
+	if !allocator.outbox.hasRoom(maxPeerBacklog) {
+		return deadline.Never
 	}
 	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline(), allocator.getRenewalDeadline())
 }

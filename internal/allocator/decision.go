@@ -79,12 +79,15 @@ func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
 	pool.market.RecordShortage(now)
 	isBidding := isSoldOut && allocator.shouldBid(pool, bound, current)
 	// With a release waiting, this buyer may be its match.
-	if isSoldOut && !isBidding && len(pool.lowerings) == 0 {
+	if isSoldOut && (!isBidding && len(pool.lowerings) == 0 || !allocator.canPark(pool, current)) {
 		failpoint.Count("refusal_from_held_lease")
 		allocator.refuse(current)
 		return
 	}
-	waiter := allocator.park(current)
+	waiter := allocator.park(pool, current)
+	if waiter == nil {
+		return
+	}
 	pool.waiters = append(pool.waiters, waiter)
 	if isBidding {
 		allocator.sendBid(pool, waiter)

@@ -39,12 +39,12 @@ func (allocator *Allocator) resumeHandoffs() {
 		if allocator.failOn(err) {
 			return
 		}
-		row := loaded.Row
-		resumed := allocator.park(&call{
+		row, pool := loaded.Row, allocator.touchPool(loaded.Row.Pool)
+		resumed := allocator.parkWithoutLimit(pool, &call{
 			isInternal: true, arrivedAt: allocator.now.Monotonic,
 			request: protocol.Request{Operation: row.Operation, ID: loaded.GrantID, ReleaseID: row.ReleaseID, Quantity: row.Quantity},
 		})
-		allocator.addLowering(allocator.touchPool(row.Pool), &lowering{call: resumed, units: row.Units, record: record, stage: stageHandedOff, handoff: &row})
+		allocator.addLowering(pool, &lowering{call: resumed, units: row.Units, record: record, stage: stageHandedOff, handoff: &row})
 	}
 }
 
@@ -87,10 +87,12 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 		allocator.rejectHandoff(key, foreign)
 	default:
 		allocator.openAccount(pool, message.CreatedLimit)
-		parked := allocator.park(&call{
+		parked := allocator.park(pool, &call{
 			isInternal: true, arrivedAt: allocator.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
 		})
-		allocator.addLowering(pool, &lowering{call: parked, units: message.Units, foreign: foreign})
+		if parked != nil {
+			allocator.addLowering(pool, &lowering{call: parked, units: message.Units, foreign: foreign})
+		}
 	}
 }
 

@@ -36,12 +36,7 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 			allocator.releaseUnits(current, &record, record.Remaining)
 		}
 	case isHeld && record.ExpiresAtMillis <= allocator.now.WallMillis:
-		// The expiry goes first. If it has to wait, so does this call, which would reveal it.
-		allocator.dispatchExpiry(id)
-		failpoint.Count("expiry_precedes_call")
-		if allocator.err == nil {
-			allocator.dispatch(current)
-		}
+		allocator.expireOnDemand(current)
 	case operation == protocol.OperationConfirm:
 		allocator.executeConfirm(current, &record)
 	case operation == protocol.OperationRelease:

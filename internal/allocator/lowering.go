@@ -94,7 +94,9 @@ func (allocator *Allocator) lowerCount(pool *pool, planned *lowering, current *c
 		allocator.applyLowering(pool, planned, current)
 		return
 	}
-	allocator.addLowering(pool, &lowering{call: allocator.park(current), units: planned.units, record: planned.record, stage: planned.stage})
+	if parked := allocator.park(pool, current); parked != nil {
+		allocator.addLowering(pool, &lowering{call: parked, units: planned.units, record: planned.record, stage: planned.stage})
+	}
 }
 
 func (allocator *Allocator) addLowering(pool *pool, added *lowering) {

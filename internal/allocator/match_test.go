@@ -14,7 +14,8 @@ import (
 
 const showPool = "show"
 
-// singleShard is a cluster of one shard. It is its allocator's Log, which commits at once, and Network.
+// singleShard is a cluster of one shard. It is its allocator's Log, which commits at once unless
+// isStalled is set, and Network.
 type singleShard struct {
 	t             testing.TB
 	allocator     *Allocator
@@ -22,18 +23,21 @@ type singleShard struct {
 	records       map[string][]byte
 	openBatchSize int
 	batchCount    uint64
+	isStalled     bool
 	envelopes     []*protocol.Envelope
 	callCount     uint64
 	answerCounts  map[protocol.Code]int
 }
 
-func (*singleShard) RangeRows(func(string, []byte))         {}
-func (shard *singleShard) PutRow(string, []byte)            { shard.openBatchSize++ }
-func (shard *singleShard) DeleteRow(string)                 { shard.openBatchSize++ }
+func (*singleShard) RangeRows(func(string, []byte)) {}
+func (shard *singleShard) PutRow(key string, value []byte) {
+	shard.openBatchSize += len(key) + len(value)
+}
+func (shard *singleShard) DeleteRow(key string)             { shard.openBatchSize += len(key) }
 func (*singleShard) GetShard() topology.ShardID             { return 0 }
 func (*singleShard) GetTerm() uint64                        { return 1 }
 func (shard *singleShard) GetOpenBatchSize() int            { return shard.openBatchSize }
-func (*singleShard) CanPropose(time.Duration) bool          { return true }
+func (shard *singleShard) CanPropose(time.Duration) bool    { return !shard.isStalled }
 func (*singleShard) PostponeLeadershipReturn(time.Duration) {}
 func (shard *singleShard) GetProposedCount() uint64         { return shard.batchCount }
 func (shard *singleShard) GetCommittedCount() uint64        { return shard.batchCount }
@@ -48,7 +52,7 @@ func (shard *singleShard) Propose(time.Duration) {
 
 func (shard *singleShard) PutRecord(key string, value []byte) {
 	shard.records[key] = slices.Clone(value)
-	shard.openBatchSize++
+	shard.openBatchSize += len(key) + len(value)
 }
 
 func (shard *singleShard) GetRecord(key string) (value []byte, found bool, err error) {
@@ -59,6 +63,8 @@ func (shard *singleShard) GetRecord(key string) (value []byte, found bool, err e
 func (shard *singleShard) Respond(_ topology.ShardID, _ Caller, response *protocol.Response) {
 	shard.answerCounts[response.Code]++
 }
+
+func (*singleShard) ReportParked(topology.ShardID, Caller, string) {}
 
 func (shard *singleShard) SendEnvelope(envelope *protocol.Envelope) {
 	shard.envelopes = append(shard.envelopes, new(*envelope))
@@ -107,8 +113,7 @@ var bursts = []burst{
 	{"slack", 1, repeatUnits(1), repeatUnits(2)},
 }
 
-// measureBurst returns the time taken to park callCount releases and buyers, and to match them.
-func measureBurst(t testing.TB, burst burst, callCount int) (parkTime, matchTime time.Duration) {
+func newSingleShard(t testing.TB) *singleShard {
 	shard := &singleShard{t: t, records: map[string][]byte{}, answerCounts: map[protocol.Code]int{}}
 	var err error
 	if shard.allocator, err = New(shard.now, Config{
@@ -117,11 +122,17 @@ func measureBurst(t testing.TB, burst burst, callCount int) (parkTime, matchTime
 	}); err != nil {
 		t.Fatal(err)
 	}
+	shard.runTurns(1)
+	return shard
+}
+
+// measureBurst returns the time taken to park callCount releases and buyers, and to match them.
+func measureBurst(t testing.TB, burst burst, callCount int) (parkTime, matchTime time.Duration) {
+	shard := newSingleShard(t)
 	limit := burst.freeUnits
 	for index := range callCount {
 		limit += burst.getReleaseUnits(index)
 	}
-	shard.runTurns(1)
 	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: limit})
 	for index := range callCount {
 		shard.grantUnits(fmt.Sprint("seller-", index), burst.getReleaseUnits(index))
@@ -136,8 +147,8 @@ func measureBurst(t testing.TB, burst burst, callCount int) (parkTime, matchTime
 		shard.grantUnits(fmt.Sprint("buyer-", index), burst.getBuyerUnits(index))
 	}
 	parkTime = time.Since(start)
-	if shard.allocator.parkedCount != 2*callCount {
-		t.Fatalf("parkedCount=%d, expected %d", shard.allocator.parkedCount, 2*callCount)
+	if parkedCount := shard.allocator.slots.calls.GetTotalCount(); parkedCount != 2*callCount {
+		t.Fatalf("parkedCount=%d, expected %d", parkedCount, 2*callCount)
 	}
 	shard.runTurns(1)
 	matchTime = time.Since(start) - parkTime
@@ -164,7 +175,7 @@ func BenchmarkMatch(b *testing.B) {
 
 // Parking is linear, so its time is a baseline that holds on any machine.
 func TestMatchingTimeIsNearLinear(t *testing.T) {
-	const callCount, maxRatio, runCount = maxParkedCalls/2 - 32, 10, 3
+	const callCount, maxRatio, runCount = maxParkedCalls/4 - 32, 10, 3
 	for _, burst := range bursts {
 		var parkTimes, matchTimes [runCount]time.Duration
 		for run := range runCount {

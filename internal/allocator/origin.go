@@ -39,7 +39,9 @@ func (allocator *Allocator) executeCreate(current *call) {
 		allocator.finishWithCode(current, protocol.CodePoolExists)
 		return
 	}
-	pool.creators = append(pool.creators, creator{allocator.park(current), allocator.ledger.GetAnswer(current.caller) == 0})
+	if parked := allocator.park(pool, current); parked != nil {
+		pool.creators = append(pool.creators, creator{parked, allocator.ledger.GetAnswer(current.caller) == 0})
+	}
 }
 
 // creator is a call that waits until every reachable site has its part of a new pool.
@@ -146,10 +148,9 @@ func (allocator *Allocator) deleteGatheredPool(pool *pool, current *call) {
 func (allocator *Allocator) startDeletion(pool *pool, current *call) {
 	pool.rights.Account.SetDeleted(true)
 	allocator.ledger.SaveAnswer(current.caller, protocol.CodeOK)
-	if current.isParked {
-		allocator.parkedCount--
+	if parked := allocator.park(pool, current); parked != nil {
+		pool.deleters = append(pool.deleters, parked)
 	}
-	pool.deleters = append(pool.deleters, allocator.park(current))
 }
 
 // advanceDeletion spreads the tombstone to every shard, since a transfer in flight could give

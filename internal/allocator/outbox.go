@@ -32,6 +32,8 @@ type outbox struct {
 	immediate   envelopeSet
 	durable     envelopeSet
 	openAnswers []answer
+	// openItemCount counts openAnswers and the messages in durable.
+	openItemCount int
 	// needsNewEntry makes the open output wait for a batch even if nothing was written.
 	needsNewEntry bool
 	sealed        []output
@@ -77,6 +79,7 @@ func (outbox *outbox) GetEnvelope(to topology.ShardID) *protocol.Envelope {
 
 // GetDurableEnvelope implements protocol.Peers.
 func (outbox *outbox) GetDurableEnvelope(to topology.ShardID) *protocol.Envelope {
+	outbox.openItemCount++
 	return outbox.durable.getEnvelope(to)
 }
 
@@ -86,6 +89,7 @@ func (outbox *outbox) requireNewEntry() { outbox.needsNewEntry = true }
 
 func (outbox *outbox) addAnswer(caller Caller, response *protocol.Response) {
 	outbox.openAnswers = append(outbox.openAnswers, answer{caller, *response})
+	outbox.openItemCount++
 	// A retryable code claims nothing. During a cut, retries would otherwise fill the log.
 	if !response.Code.IsRetryable() {
 		outbox.requireNewEntry()
@@ -106,13 +110,15 @@ func (outbox *outbox) flush(now time.Duration) {
 		outbox.sealOpenOutput()
 	} else if !needsBatch && len(outbox.durable.envelopes)+len(outbox.openAnswers) > 0 {
 		outbox.sealOpenOutput()
+	} else if outbox.ledger.CountUnflushedPools() >= maxUnflushedPools {
+		outbox.ledger.Flush()
 	}
 	outbox.emitCommitted()
 }
 
 func (outbox *outbox) sealOpenOutput() {
 	outbox.sealed = append(outbox.sealed, output{outbox.Log.GetProposedCount(), outbox.openAnswers, outbox.durable.takeEnvelopes()})
-	outbox.openAnswers = nil
+	outbox.openAnswers, outbox.openItemCount = nil, 0
 	if lastIndex := len(outbox.spareAnswers) - 1; lastIndex >= 0 {
 		outbox.openAnswers, outbox.spareAnswers = outbox.spareAnswers[lastIndex], outbox.spareAnswers[:lastIndex]
 	}

@@ -23,6 +23,8 @@ type pool struct {
 
 	waiters   []*call
 	lowerings []*lowering
+	// deferredExpiries are the ids of overdue holds whose expiries found no slot.
+	deferredExpiries []string
 	// creators and deleters wait at the origin until the other shards have been told.
 	creators []creator
 	deleters []*call
@@ -108,6 +110,7 @@ func (allocator *Allocator) isOrigin(pool *pool) bool {
 func (allocator *Allocator) advancePool(pool *pool) {
 	now, wakeAt := allocator.now.Monotonic, deadline.Never
 	var need broker.Need
+	nextExpiryAt := allocator.resumeExpiries(pool)
 	for isProgressing := true; isProgressing && pool.hasWaitingRequests() && !pool.rights.Account.IsDeleted(); {
 		// No step is skipped: with a slack of one unit, the first two would finish only one call per round.
 		hasApplied, hasGranted, hasMatched := allocator.applyLowerings(pool), allocator.grantWaiters(pool), allocator.matchLowerings(pool)
@@ -120,7 +123,7 @@ func (allocator *Allocator) advancePool(pool *pool) {
 		need, wakeAt = allocator.resolveWaiters(pool)
 		wakeAt = min(wakeAt, allocator.advanceLowerings(pool))
 	}
-	wakeAt = min(wakeAt, pool.rights.Advance(now, need, pool.leases), allocator.advanceCreation(pool))
+	wakeAt = min(wakeAt, nextExpiryAt, pool.rights.Advance(now, need, pool.leases), allocator.advanceCreation(pool))
 	if pool.rights.IsScarce() {
 		allocator.getLeases(pool).PrepareBound(now)
 	}

@@ -33,7 +33,7 @@ type admission struct {
 // getLimit returns the number of calls that may be in progress.
 func (admission *admission) getLimit(now time.Duration) int {
 	if now >= admission.limitedUntil {
-		return MaxCalls
+		return maxActiveCalls
 	}
 	return admission.limit
 }
@@ -58,7 +58,7 @@ func (admission *admission) observeAnswer(now, latency, targetLatency time.Durat
 		admission.limit = max(minAdmissionLimit, int(time.Duration(admission.answerCount)*targetLatency/elapsed))
 		admission.limitedUntil = now + admissionResetDelay
 	} else {
-		admission.limit = min(MaxCalls, admission.limit+admission.limit/8)
+		admission.limit = min(maxActiveCalls, admission.limit+admission.limit/8)
 	}
 	admission.answerCount = 0
 }

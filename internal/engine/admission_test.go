@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/escrowd/escrowd/internal/apitest"
 	"github.com/escrowd/escrowd/internal/disk"
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/topology"
 )
 
 // queueModel is a first-in, first-out server behind an admission, stepped every millisecond.
@@ -47,7 +49,7 @@ func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
 			t.Errorf("capacity=%d per ms: answerCount=%d maxLatency=%v", capacity, answerCount, maxLatency)
 		}
 		model.runFor(admissionResetDelay+time.Second, capacity/2, capacity)
-		if limit := model.admission.getLimit(model.now); limit != MaxCalls {
+		if limit := model.admission.getLimit(model.now); limit != maxActiveCalls {
 			t.Errorf("capacity=%d per ms: limit=%d after the overload, expected none", capacity, limit)
 		}
 	}
@@ -63,13 +65,17 @@ func TestFailoverRefusesNothing(t *testing.T) {
 	}
 }
 
-func TestSlowShardIsShedWithoutAffectingOthers(t *testing.T) {
-	refusalCounts := map[uint64]int{}
+// The tokens of newRefusalCounter's callers.
+const slowToken, healthyToken = 0, 1
+
+// newRefusalCounter returns an engine whose peers never respond, and its retryable responses by token.
+func newRefusalCounter(t *testing.T) (engine *Engine, refusalCounts map[uint64]int) {
+	refusalCounts = map[uint64]int{}
 	engine, err := New(Config{
 		Cluster: apitest.NewCluster(3, "fra", "iad", "sin"), FS: disk.NewMemoryFS(), Executor: &disk.QueueExecutor{},
 		Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 		Respond: func(token uint64, response *protocol.Response) {
-			if response.Code == protocol.CodeOverloaded {
+			if response.Code.IsRetryable() {
 				refusalCounts[token]++
 			}
 		},
@@ -77,7 +83,44 @@ func TestSlowShardIsShedWithoutAffectingOthers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const slowToken, healthyToken = 0, 1
+	return engine, refusalCounts
+}
+
+func TestUnresponsiveSiteLeavesSlotsForOthers(t *testing.T) {
+	engine, refusalCounts := newRefusalCounter(t)
+	for index := range MaxCalls {
+		engine.Submit(Time{}, slowToken, &protocol.Request{Operation: protocol.OperationRelease, ID: fmt.Sprint("@iad:", index)})
+	}
+	for range 1000 {
+		engine.Submit(Time{}, healthyToken, &protocol.Request{Operation: protocol.OperationRelease, ID: "@sin:1"})
+	}
+	if pendingCount := len(engine.router.calls); refusalCounts[healthyToken] != 0 || pendingCount >= engine.GetAdmissionLimit() {
+		t.Errorf("refusalCounts=%v pendingCount=%d nodeLimit=%d, expected room for the healthy shard", refusalCounts, pendingCount, engine.GetAdmissionLimit())
+	}
+}
+
+// A release does not name its pool, so only the leader's report can attribute it.
+func TestParkedCallsOfOnePoolLeaveSlotsForOthers(t *testing.T) {
+	engine, refusalCounts := newRefusalCounter(t)
+	parkReleases := func(token uint64, pool string, count int) {
+		for range count {
+			engine.Submit(Time{}, token, &protocol.Request{Operation: protocol.OperationRelease, ID: "@iad:1"})
+			engine.packets.flush(func(to topology.NodeID, packet *protocol.Packet) {
+				for _, forwarded := range packet.Requests {
+					engine.router.handleResponse(to, &protocol.ForwardedResponse{CallID: forwarded.CallID, ParkedPool: pool})
+				}
+			})
+		}
+	}
+	parkReleases(slowToken, "blocked", MaxCalls)
+	parkReleases(healthyToken, "healthy", 1000)
+	if refusalCounts[slowToken] != MaxCalls-maxParkedCalls/2 || refusalCounts[healthyToken] != 0 {
+		t.Errorf("refusalCounts=%v, expected %d for the blocked pool only", refusalCounts, MaxCalls-maxParkedCalls/2)
+	}
+}
+
+func TestSlowShardIsShedWithoutAffectingOthers(t *testing.T) {
+	engine, refusalCounts := newRefusalCounter(t)
 	submitGrants := func(now time.Duration, token uint64, id string, count int) {
 		for range count {
 			engine.Submit(Time{Monotonic: now}, token, &protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: "show", Quantity: 1})
@@ -92,7 +135,7 @@ func TestSlowShardIsShedWithoutAffectingOthers(t *testing.T) {
 	}
 	submitGrants(2*time.Second, slowToken, "@iad:1", 1000)
 	submitGrants(2*time.Second, healthyToken, "@sin:1", 1000)
-	if refusalCounts[slowToken] != 1000+backlogCount-minAdmissionLimit || refusalCounts[healthyToken] != 0 || engine.GetAdmissionLimit() != MaxCalls {
+	if refusalCounts[slowToken] != 1000+backlogCount-minAdmissionLimit || refusalCounts[healthyToken] != 0 || engine.GetAdmissionLimit() != maxActiveCalls {
 		t.Errorf("refusalCounts=%v nodeLimit=%d, expected refusals only for the slow shard", refusalCounts, engine.GetAdmissionLimit())
 	}
 }
@@ -103,7 +146,7 @@ func TestFewSlowCallsSetNoLimit(t *testing.T) {
 	for now := time.Duration(0); now < time.Second; now += admissionWindow {
 		admission.observeAnswer(now, time.Second, NodeTargetLatency, 3)
 	}
-	if limit := admission.getLimit(time.Second); limit != MaxCalls {
-		t.Errorf("limit=%d, expected %d", limit, MaxCalls)
+	if limit := admission.getLimit(time.Second); limit != maxActiveCalls {
+		t.Errorf("limit=%d, expected %d", limit, maxActiveCalls)
 	}
 }

@@ -90,7 +90,7 @@ func (engine *Engine) Submit(now Time, token uint64, request *protocol.Request) 
 // GetAdmissionLimit returns the number of requests in progress at which this node is overloaded. The
 // caller should refuse further ones before it spends time on parsing them.
 func (engine *Engine) GetAdmissionLimit() int {
-	return engine.router.admission.getLimit(engine.now.Monotonic)
+	return engine.router.admission.getLimit(engine.now.Monotonic) + engine.router.parkedSlots.GetTotalCount()
 }
 
 // Receive handles a packet. The engine keeps its strings and pointers, but not its slices.

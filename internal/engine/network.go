@@ -24,6 +24,15 @@ func (network network) Respond(shard topology.ShardID, caller allocator.Caller, 
 	packet.Responses = append(packet.Responses, forwarded)
 }
 
+func (network network) ReportParked(shard topology.ShardID, caller allocator.Caller, pool string) {
+	if caller.Node == network.config.Node {
+		network.router.markParked(caller.CallID, pool)
+		return
+	}
+	packet := network.packets.getPacket(caller.Node)
+	packet.Responses = append(packet.Responses, protocol.ForwardedResponse{CallID: caller.CallID, Shard: shard, ParkedPool: pool})
+}
+
 func (network network) SendEnvelope(envelope *protocol.Envelope) {
 	if network.findLeader(envelope.To) != nil {
 		network.localEnvelopes = append(network.localEnvelopes, envelope)
@@ -94,7 +103,7 @@ func (set *packetSet) addReplication(to topology.NodeID, message []byte) {
 func (set *packetSet) flush(send func(topology.NodeID, *protocol.Packet)) {
 	for _, to := range set.destinations {
 		packet := set.byNode[to]
-		send(to, packet)
+		packet.Split(protocol.MaxPacketBytes, func(part *protocol.Packet) { send(to, part) })
 		clear(packet.Replication) // The messages would pin the arena.
 		packet.Reset()
 		delete(set.byNode, to)

@@ -7,13 +7,20 @@ import (
 	"github.com/escrowd/escrowd/internal/deadline"
 	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/quota"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
 const (
-	slotBits = 16
+	// One shard gets at most half of maxActiveCalls, and one pool at most half of maxParkedCalls. The latter
+	// is below the HTTP server's limit on connections, each of which a waiting call may hold.
+	maxActiveCalls = 49152
+	maxParkedCalls = 24576
 	// MaxCalls bounds the requests in progress that entered the cluster at one node.
-	MaxCalls = 1 << slotBits
+	MaxCalls = maxActiveCalls + maxParkedCalls
+	// slotBits is the width of an index below MaxCalls.
+	slotBits = 17
+	slotMask = 1<<slotBits - 1
 
 	scanInterval = 25 * time.Millisecond
 	// resendInterval repairs a lost packet. A change of leader resends at once.
@@ -40,8 +47,11 @@ type call struct {
 	state   callState
 	request protocol.Request
 	route   *route
-	// admittedBy is the route whose admission counts the call. It is nil for a call without an id.
-	admittedBy *route
+	// The call holds an active slot of home, its first route, until it takes a slot of parkedPool.
+	home       *route
+	parkedPool string
+	// isMeasured is set while admission control counts the call and its latency.
+	isMeasured bool
 	startedAt  time.Duration
 	sentAt     time.Duration
 }
@@ -56,13 +66,18 @@ type router struct {
 	// readyCalls are sent by the next advance, outside any allocator's callback.
 	readyCalls []uint64
 	scanAt     time.Duration
-	// admission limits all calls of this node. The caller of Submit enforces it.
-	admission admission
+	// admission limits the active calls of this node. The caller of Submit enforces it.
+	admission   admission
+	activeSlots *quota.Table[*route]
+	parkedSlots *quota.Table[string]
 }
 
 func newRouter(engine *Engine) *router {
 	// A random start keeps answers meant for an earlier process from matching.
-	return &router{engine: engine, sequence: engine.config.Random.Uint64(), scanAt: deadline.Never}
+	return &router{
+		engine: engine, sequence: engine.config.Random.Uint64(), scanAt: deadline.Never,
+		activeSlots: quota.NewTable[*route](maxActiveCalls), parkedSlots: quota.NewTable[string](maxParkedCalls),
+	}
 }
 
 // selectShard returns the shard that executes a request.
@@ -95,8 +110,8 @@ func (router *router) startCall(token uint64, request *protocol.Request) {
 	}
 	now, home := engine.now.Monotonic, engine.directory.getRoute(shard)
 	// Calls without an id are few, and keep pool status and audits working under overload.
-	isCounted := request.ID != ""
-	if len(router.calls)-len(router.freeSlots) == MaxCalls || isCounted && home.pendingCount >= home.admission.getLimit(now) {
+	isMeasured := request.ID != ""
+	if !router.activeSlots.HasRoom(home) || isMeasured && home.pendingCount >= home.admission.getLimit(now) {
 		engine.config.Respond(token, &protocol.Response{Code: protocol.CodeOverloaded})
 		return
 	}
@@ -106,9 +121,9 @@ func (router *router) startCall(token uint64, request *protocol.Request) {
 	} else {
 		router.calls = append(router.calls, call{})
 	}
-	router.calls[slot] = call{id: router.takeCallID(slot), token: token, request: *request, route: home, startedAt: now}
-	if isCounted {
-		router.calls[slot].admittedBy = home
+	router.calls[slot] = call{id: router.takeCallID(slot), token: token, request: *request, route: home, home: home, isMeasured: isMeasured, startedAt: now}
+	router.activeSlots.TakeSlot(home)
+	if isMeasured {
 		home.pendingCount++
 	}
 	router.scanAt = min(router.scanAt, now+scanInterval)
@@ -121,7 +136,7 @@ func (router *router) takeCallID(slot int) uint64 {
 }
 
 func (router *router) findCall(id uint64) *call {
-	if slot := int(id % MaxCalls); slot < len(router.calls) && router.calls[slot].id == id && router.calls[slot].state != callFree {
+	if slot := int(id & slotMask); slot < len(router.calls) && router.calls[slot].id == id && router.calls[slot].state != callFree {
 		return &router.calls[slot]
 	}
 	return nil
@@ -152,6 +167,8 @@ func (router *router) handleResponse(from topology.NodeID, forwarded *protocol.F
 	current := router.findCall(forwarded.CallID)
 	switch {
 	case current == nil:
+	case forwarded.ParkedPool != "":
+		router.markParked(current.id, forwarded.ParkedPool)
 	case !forwarded.Redirected:
 		current.route.resetProbing()
 		router.finishCall(current.id, &forwarded.Response)
@@ -170,7 +187,7 @@ func (router *router) finishCall(id uint64, response *protocol.Response) {
 	case current.request.Operation == protocol.OperationAdjust && current.request.Quantity > 0 && response.Code == protocol.CodeOK:
 		// The home shard has claimed the id. A new call id keeps a repeat of that answer from
 		// passing for the origin's.
-		current.request.Operation, current.id = protocol.OperationMint, router.takeCallID(int(id%MaxCalls))
+		current.request.Operation, current.id = protocol.OperationMint, router.takeCallID(int(id&slotMask))
 		if !failpoint.IsEnabled("mint_outside_origin") {
 			current.route = router.engine.directory.getRoute(router.engine.config.Cluster.GetOrigin(current.request.Pool))
 		}
@@ -181,25 +198,25 @@ func (router *router) finishCall(id uint64, response *protocol.Response) {
 }
 
 func (router *router) respond(current *call, response *protocol.Response) {
-	router.releaseAdmission(current, response.Code)
+	// These two codes skip the shard's queue.
+	if current.isMeasured && response.Code != protocol.CodeHomeUnreachable && response.Code != protocol.CodeOverloaded {
+		router.observeLatency(current)
+	}
+	router.respondUnmeasured(current, response)
+}
+
+func (router *router) respondUnmeasured(current *call, response *protocol.Response) {
+	router.releaseSlot(current)
 	router.engine.config.Respond(current.token, response)
-	router.freeSlots = append(router.freeSlots, int(current.id%MaxCalls))
+	router.freeSlots = append(router.freeSlots, int(current.id&slotMask))
 	*current = call{}
 }
 
-func (router *router) releaseAdmission(current *call, code protocol.Code) {
-	home := current.admittedBy
-	if home == nil {
-		return
-	}
-	home.pendingCount--
-	if code == protocol.CodeHomeUnreachable || code == protocol.CodeOverloaded {
-		return // These answers skip the shard's queue.
-	}
-	now := router.engine.now.Monotonic
+func (router *router) observeLatency(current *call) {
+	home, now := current.home, router.engine.now.Monotonic
 	home.admission.observeAnswer(now, now-current.startedAt, shardTargetLatency, home.pendingCount)
 	if home.shard.GetSiteIndex() == router.engine.config.Node.GetSiteIndex() {
-		router.admission.observeAnswer(now, now-current.startedAt, NodeTargetLatency, len(router.calls)-len(router.freeSlots))
+		router.admission.observeAnswer(now, now-current.startedAt, NodeTargetLatency, router.activeSlots.GetTotalCount())
 	}
 }
 

@@ -104,6 +104,9 @@ func (pool *Pool) addFree(units int64) {
 	pool.free += units
 }
 
+// CountUnflushedPools returns the number of pools that Flush would write.
+func (ledger *Ledger) CountUnflushedPools() int { return len(ledger.dirtyPools) }
+
 func (pool *Pool) editRow() *PoolRow {
 	if !pool.isDirty {
 		pool.isDirty = true

@@ -3,11 +3,12 @@ package node
 import (
 	"sync"
 
+	"github.com/escrowd/escrowd/internal/engine"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
 
 // maxPendingRequests bounds the requests that clients have in progress at one node.
-const maxPendingRequests = 32768
+const maxPendingRequests = engine.MaxCalls
 
 // submission is one call of Execute or Submit.
 type submission struct {

@@ -15,7 +15,7 @@ import (
 //msgp:limit arrays:1048576
 //msgp:ignore Peers FailureDetector
 
-// Packet is everything that one node has for another after one turn of its event loop. Any packet
+// Packet is what one node has for another after one turn of its event loop, or a part of that. Any packet
 // may be lost, duplicated or reordered.
 type Packet struct {
 	// Replication holds opaque messages between the replicas of a shard. The decoder's limit also
@@ -58,6 +58,8 @@ type ForwardedResponse struct {
 	Shard  topology.ShardID
 	// Redirected means that the sender does not lead the shard, or no longer does. Response is empty.
 	Redirected bool
+	// ParkedPool, unless empty, is the pool that the call waits for. Response is empty, and follows later.
+	ParkedPool string
 	Response   Response
 }
 

@@ -592,11 +592,12 @@ func (z *ForwardedRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ForwardedResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.CallID)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendBool(o, z.Redirected)
+	o = msgp.AppendString(o, z.ParkedPool)
 	o, err = z.Response.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Response")
@@ -613,8 +614,8 @@ func (z *ForwardedResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -636,6 +637,11 @@ func (z *ForwardedResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Redirected")
 		return
 	}
+	z.ParkedPool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ParkedPool")
+		return
+	}
 	bts, err = z.Response.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Response")
@@ -647,7 +653,7 @@ func (z *ForwardedResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForwardedResponse) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + z.Response.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.ParkedPool) + z.Response.Msgsize()
 	return
 }
 

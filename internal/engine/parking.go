@@ -1,0 +1,31 @@
+package engine
+
+import "github.com/escrowd/escrowd/internal/protocol"
+
+// markParked handles a leader's report that a call waits for a pool. The call then counts against that pool and
+// not against its shard, and its latency is no sign of overload.
+func (router *router) markParked(id uint64, pool string) {
+	switch current := router.findCall(id); {
+	case current == nil || current.parkedPool != "":
+	case router.parkedSlots.HasRoom(pool):
+		router.releaseSlot(current)
+		router.parkedSlots.TakeSlot(pool)
+		current.parkedPool = pool
+	default:
+		// Not CodeOverloaded, because the leader may still decide the call.
+		router.respondUnmeasured(current, &protocol.Response{Code: protocol.CodeTimeout})
+	}
+}
+
+// releaseSlot ends a call's count against the limits of its shard, or of its pool.
+func (router *router) releaseSlot(current *call) {
+	if current.parkedPool != "" {
+		router.parkedSlots.ReleaseSlot(current.parkedPool)
+		return
+	}
+	router.activeSlots.ReleaseSlot(current.home)
+	if current.isMeasured {
+		current.isMeasured = false
+		current.home.pendingCount--
+	}
+}

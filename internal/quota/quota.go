@@ -1,0 +1,46 @@
+// Package quota divides a limited number of slots between owners, so that no owner can take them all.
+package quota
+
+// reservedSlotsPerOwner is how many slots an owner may hold and still draw on the reserve.
+const reservedSlotsPerOwner = 4
+
+// Table counts the slots that each owner holds.
+//
+// A quarter of the limit is reserved for owners that hold almost nothing. Of the rest, an owner may hold
+// twice what remains free. One owner thus gets half of the limit, and competing owners whose slots turn
+// over converge on equal shares. See journal/shared-limits.md.
+type Table[Owner comparable] struct {
+	limit      int
+	totalCount int
+	counts     map[Owner]int
+}
+
+// NewTable returns a table of limit free slots.
+func NewTable[Owner comparable](limit int) *Table[Owner] {
+	return &Table[Owner]{limit: limit, counts: map[Owner]int{}}
+}
+
+// HasRoom reports whether owner may take another slot.
+func (table *Table[Owner]) HasRoom(owner Owner) bool {
+	ownCount, freeCount := table.counts[owner], table.limit-table.totalCount
+	return freeCount > 0 && ownCount < max(reservedSlotsPerOwner, 2*(freeCount-table.limit/4))
+}
+
+// TakeSlot counts a slot for owner, whether or not it has room.
+func (table *Table[Owner]) TakeSlot(owner Owner) {
+	table.counts[owner]++
+	table.totalCount++
+}
+
+// ReleaseSlot frees a slot that owner holds.
+func (table *Table[Owner]) ReleaseSlot(owner Owner) {
+	if ownCount := table.counts[owner]; ownCount > 1 {
+		table.counts[owner] = ownCount - 1
+	} else {
+		delete(table.counts, owner)
+	}
+	table.totalCount--
+}
+
+// GetTotalCount returns the slots that all owners hold.
+func (table *Table[Owner]) GetTotalCount() int { return table.totalCount }
