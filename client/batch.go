@@ -232,7 +232,7 @@ func (client *Client) exchangeBatch(target batchTarget, body []byte, silenceTime
 		cancel(fmt.Errorf("escrowd: node=%s was silent for timeout=%s", target.url, silenceTimeout))
 	})
 	defer silenceTimer.Stop()
-	response, err := client.sendRequest(ctx, http.MethodPost, target.url+"/v1/batch", "application/x-ndjson", body)
+	response, err := client.sendRequest(ctx, http.MethodPost, target.url+"/v1/batch", contentTypeJSONLines, body)
 	if err != nil {
 		return err
 	}

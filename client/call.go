@@ -2,15 +2,17 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
+	"net/url"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -19,20 +21,28 @@ const (
 	// which outlasts the server's own timeouts.
 	minCallTimeout = time.Second
 	maxCallTimeout = 16 * time.Second
-	maxProblemSize = 64 << 10
 )
 
 // call is one HTTP request that is not batched.
 type call struct {
 	method string
 	path   string
-	// input and output are encoded and decoded as JSON, unless they are nil.
+	// input and output are encoded and decoded as JSON, unless they are nil. Without output, success is 204.
 	input  any
 	output any
 	// selectNode returns the node for the next attempt. The default is any node.
 	selectNode func() string
 	// minTimeout replaces minCallTimeout for a call that waits for every site.
 	minTimeout time.Duration
+}
+
+// formatTarget returns the path and query of a call on the pool or grant name. A name that a proxy
+// could rewrite in the path goes in the query parameter alias.
+func formatTarget(prefix, alias, name, suffix string, parameters ...string) string {
+	if !protocol.IsPathSafe(name) {
+		name, parameters = protocol.NamePlaceholder, append(parameters, alias+"="+url.QueryEscape(name))
+	}
+	return strings.TrimSuffix(prefix+url.PathEscape(name)+suffix+"?"+strings.Join(parameters, "&"), "?")
 }
 
 // answer holds what a response has besides its body.
@@ -72,7 +82,7 @@ func (client *Client) selectAnyNode() string {
 // recordResult suspects a node that gave no answer, or that may be cut off from its peers.
 func (client *Client) recordResult(url string, err error) {
 	problem, isAnswer := errors.AsType[*Error](err)
-	if err != nil && (!isAnswer || problem.Reason == "home_unreachable" || problem.Reason == "timeout") {
+	if err != nil && (!isAnswer || problem.Is(ErrUnexpectedResponse) || problem.Reason == "home_unreachable" || problem.Reason == "timeout") {
 		client.router.addSuspect(url)
 	}
 }
@@ -85,48 +95,43 @@ func (client *Client) exchangeJSON(ctx context.Context, url string, call call) (
 			return answer{}, makeInvalidRequestError("%v", err)
 		}
 	}
-	response, err := client.sendRequest(ctx, call.method, url+call.path, "application/json", body)
+	contentType := ""
+	if call.output != nil {
+		contentType = contentTypeJSON
+	}
+	response, err := client.sendRequest(ctx, call.method, url+call.path, contentType, body)
 	if err != nil {
 		return answer{}, err
 	}
 	defer response.Body.Close()
 	if call.output != nil {
-		err = json.UnmarshalRead(response.Body, call.output)
-	} else {
-		_, err = io.Copy(io.Discard, response.Body)
-	}
-	if err != nil {
-		return answer{}, fmt.Errorf("escrowd: read the response of %s %s: %w", call.method, url+call.path, err)
+		if err := decodeDocument(response, call.output); err != nil {
+			return answer{}, err
+		}
 	}
 	return answer{response.StatusCode, isReplayed(response)}, nil
 }
 
-// sendRequest returns a successful response, whose body the caller closes, or an error.
-func (client *Client) sendRequest(ctx context.Context, method, url, accept string, body []byte) (*http.Response, error) {
+// sendRequest returns a response that passes checkResponse, whose body the caller closes, or an error.
+func (client *Client) sendRequest(ctx context.Context, method, url, contentType string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, makeInvalidRequestError("%v", err)
 	}
-	request.Header.Set("Accept", accept)
+	request.Header.Set("Accept", cmp.Or(contentType, contentTypeJSON))
 	if body != nil {
-		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set("Content-Type", contentTypeJSON)
 	}
 	if client.token != "" {
 		request.Header.Set("Authorization", "Bearer "+client.token)
 	}
 	response, err := client.http.Do(request)
-	if err != nil || response.StatusCode < http.StatusMultipleChoices {
-		return response, err
+	if err != nil {
+		return nil, err
 	}
-	defer response.Body.Close()
-	problem := &Error{Replayed: isReplayed(response)}
-	if json.UnmarshalRead(io.LimitReader(response.Body, maxProblemSize), problem) != nil || problem.Code == "" {
-		problem.Code, problem.Detail = "http_error", fmt.Sprintf("%s %s returned status=%d", method, url, response.StatusCode)
+	if err := checkResponse(response, contentType); err != nil {
+		_ = response.Body.Close()
+		return nil, err
 	}
-	problem.Status = response.StatusCode
-	return nil, problem
-}
-
-func isReplayed(response *http.Response) bool {
-	return response.Header.Get("Idempotent-Replayed") == "true"
+	return response, nil
 }

@@ -63,7 +63,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{token: config.Token, router: newRouter(endpoints), transport: newTransport(config.TLS)}
-	client.http = &http.Client{Transport: client.transport}
+	// Following a redirect would turn a write into a GET, whose success says nothing about the write.
+	client.http = &http.Client{Transport: client.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
 	cluster, err := client.GetCluster(ctx)
 	if err == nil {

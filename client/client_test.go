@@ -202,3 +202,18 @@ func TestIncompleteExportEndsWithError(t *testing.T) {
 		t.Errorf("got errors=%v: expected one grant from each of 6 shards, then an error", errs)
 	}
 }
+
+func TestZeroQuantityDoesNotReleaseEverything(t *testing.T) {
+	fixture := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response { return responseOK })
+	for request, expected := range map[client.ReleaseRequest]error{
+		{GrantID: "a", ID: "r", Quantity: 0}:            client.ErrInvalidRequest,
+		{GrantID: "a", ID: "r", Quantity: 1, All: true}: client.ErrInvalidRequest,
+		{GrantID: "a", ID: "r", All: true}:              nil,
+		{GrantID: "a", All: true}:                       nil,
+		{GrantID: "a"}:                                  nil,
+	} {
+		if _, err := fixture.client.Release(makeContext(t), request); !errors.Is(err, expected) {
+			t.Errorf("request=%+v: got err=%v, expected %v", request, err, expected)
+		}
+	}
+}

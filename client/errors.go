@@ -58,6 +58,9 @@ var (
 	// ErrRightsUnreachable means that the reachable shards have too few units, and the others may
 	// have more. That lasts as long as a split does, so the caller decides whether to wait.
 	ErrRightsUnreachable = &Error{Code: "unavailable", Reason: "rights_unreachable"}
+	// ErrUnexpectedResponse means that a response did not come from escrowd, such as a proxy's redirect,
+	// sign-in page or error page. Redirects are never followed.
+	ErrUnexpectedResponse = &Error{Code: "http_error"}
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("escrowd: the client is closed")
 )

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"strconv"
 	"time"
 
@@ -66,8 +65,10 @@ type ReleaseRequest struct {
 	GrantID string
 	// ID makes the release idempotent, and is scoped to the grant. It is required with Quantity.
 	ID string
-	// Quantity is 0 to release all that remains.
+	// Quantity is the number of units to release. With ID it must be positive, unless All is set.
 	Quantity int64
+	// All releases all that remains, and excludes Quantity. A request with only GrantID implies it.
+	All bool
 }
 
 // Release is the result of a ReleaseRequest.
@@ -116,6 +117,12 @@ func (client *Client) Cancel(ctx context.Context, id string) (Grant, error) {
 
 // Release returns some or all of a grant's units to its pool.
 func (client *Client) Release(ctx context.Context, request ReleaseRequest) (Release, error) {
+	switch {
+	case request.All && request.Quantity != 0:
+		return Release{}, makeInvalidRequestError("Quantity=%d must be 0 if All is set", request.Quantity)
+	case !request.All && request.Quantity == 0 && request.ID != "":
+		return Release{}, makeInvalidRequestError("Quantity=0 of release ID=%.80q must be positive; set All to release all that remains", request.ID)
+	}
 	item := startItem("release")
 	item.addName("grant_id", request.GrantID)
 	if request.ID != "" {
@@ -139,7 +146,7 @@ func (client *Client) GetGrant(ctx context.Context, id string) (Grant, error) {
 	}
 	var grant Grant
 	_, err = client.executeCall(ctx, call{
-		method: http.MethodGet, path: "/v1/grants/" + url.PathEscape(id), output: &grant,
+		method: http.MethodGet, path: formatTarget("/v1/grants/", "grant_id", id, ""), output: &grant,
 		selectNode: func() string {
 			url, _ := client.router.selectShardNode(shard)
 			return url

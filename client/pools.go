@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -79,16 +78,18 @@ type ShardAudit struct {
 	Free      int64  `json:"free"`
 }
 
-func formatPoolPath(pool, suffix string) string { return "/v1/pools/" + url.PathEscape(pool) + suffix }
+func formatPoolTarget(pool, suffix string, parameters ...string) string {
+	return formatTarget("/v1/pools/", "pool_name", pool, suffix, parameters...)
+}
 
-func makePoolCall(method, pool, suffix string, input, output any) call {
-	return call{method: method, path: formatPoolPath(pool, suffix), input: input, output: output, minTimeout: clusterWideTimeout}
+func makePoolCall(method, pool, suffix string, input, output any, parameters ...string) call {
+	return call{method: method, path: formatPoolTarget(pool, suffix, parameters...), input: input, output: output, minTimeout: clusterWideTimeout}
 }
 
 // CreatePool creates a pool. It also succeeds, with created false, if the pool was created with the
 // same limit, perhaps by an earlier attempt of this call.
 func (client *Client) CreatePool(ctx context.Context, request PoolRequest) (created bool, err error) {
-	result, err := client.executeCall(ctx, makePoolCall(http.MethodPut, request.Name, "", request, nil))
+	result, err := client.executeCall(ctx, makePoolCall(http.MethodPut, request.Name, "", request, &Pool{}))
 	return result.status == http.StatusCreated, err
 }
 
@@ -108,7 +109,7 @@ func (client *Client) ListPools(ctx context.Context) (PoolList, error) {
 
 // AdjustPool raises or lowers a pool's limit. A decrease that exceeds the unallocated units returns ErrSoldOut.
 func (client *Client) AdjustPool(ctx context.Context, adjustment Adjustment) (replayed bool, err error) {
-	result, err := client.executeCall(ctx, makePoolCall(http.MethodPost, adjustment.Pool, "/adjustments", adjustment, nil))
+	result, err := client.executeCall(ctx, makePoolCall(http.MethodPost, adjustment.Pool, "/adjustments", adjustment, &Adjustment{}))
 	return result.replayed, err
 }
 
@@ -122,8 +123,31 @@ func (client *Client) AuditPool(ctx context.Context, name string) (Audit, error)
 // DeletePool deletes a pool and retires its name. Without force it returns ErrPoolInUse while units
 // are allocated. It returns ErrPoolNotFound if an earlier attempt succeeded and its answer was lost.
 func (client *Client) DeletePool(ctx context.Context, name string, force bool) error {
-	_, err := client.executeCall(ctx, makePoolCall(http.MethodDelete, name, fmt.Sprintf("?force=%t", force), nil, nil))
-	return err
+	if _, err := client.executeCall(ctx, makePoolCall(http.MethodDelete, name, "", nil, nil, fmt.Sprintf("force=%t", force))); err != nil {
+		return err
+	}
+	return client.verifyDeletion(ctx, name)
+}
+
+// verifyDeletion is needed because a 204 has no body that shows who sent it. The status is quick also
+// during a split, but stale on nodes other than the one that deleted; the audit is never stale.
+func (client *Client) verifyDeletion(ctx context.Context, name string) error {
+	_, err := client.GetPool(ctx, name)
+	if err == nil {
+		_, err = client.AuditPool(ctx, name)
+	}
+	switch {
+	case errors.Is(err, ErrPoolNotFound):
+		return nil
+	case errors.Is(err, ErrUnexpectedResponse):
+		return err
+	case err != nil:
+		return fmt.Errorf("%w: verify the deletion of pool=%q: %w", ErrUnavailable, name, err)
+	}
+	return &Error{
+		Status: http.StatusNoContent, Code: ErrUnexpectedResponse.Code,
+		Detail: fmt.Sprintf("the deletion of pool=%q returned status=204, but an audit still finds the pool", name),
+	}
 }
 
 // ExportGrants iterates over every granted id of a pool, released ones too, in no order. An export
@@ -139,7 +163,7 @@ func (client *Client) ExportReachableGrants(ctx context.Context, name string) it
 }
 
 func (client *Client) exportGrants(ctx context.Context, name string, allowPartial bool) iter.Seq2[Grant, error] {
-	path := formatPoolPath(name, fmt.Sprintf("/grants?partial=%t", allowPartial))
+	path := formatPoolTarget(name, "/grants", fmt.Sprintf("partial=%t", allowPartial))
 	return func(yield func(Grant, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -164,7 +188,7 @@ func (client *Client) openExport(ctx context.Context, path string) (*http.Respon
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer time.AfterFunc(maxCallTimeout, cancel).Stop()
 	nodeURL := client.selectAnyNode()
-	response, err := client.sendRequest(attemptContext, http.MethodGet, nodeURL+path, "application/x-ndjson", nil)
+	response, err := client.sendRequest(attemptContext, http.MethodGet, nodeURL+path, contentTypeJSONLines, nil)
 	if ctx.Err() == nil {
 		client.recordResult(nodeURL, err)
 	}

@@ -29,13 +29,17 @@ func (client *Client) retry(ctx context.Context, method string, attempt func(att
 			return fmt.Errorf("%w; the last attempt failed: %w", err, lastErr)
 		}
 		err := attempt(attemptCount)
-		if problem, ok := errors.AsType[*Error](err); ok && isTokenRefusal(problem.Status) && attemptCount > 0 && method != http.MethodGet {
+		problem, isProblem := errors.AsType[*Error](err)
+		isRefused := isProblem && isTokenRefusal(problem.Status)
+		if isRefused && attemptCount > 0 && method != http.MethodGet {
 			return &Error{
 				Status: http.StatusServiceUnavailable, Code: ErrUnavailable.Code,
 				Detail: fmt.Sprintf("an earlier attempt may have taken effect, and its retry got code=%s: %s", problem.Code, problem.Detail),
 			}
 		}
-		if !isRetryable(err) {
+		// Another node may work, but a misconfigured proxy must not block the caller until its deadline.
+		shouldFailOver := errors.Is(err, ErrUnexpectedResponse) && !isRefused && attemptCount < len(client.router.endpoints)+siteCandidateCount
+		if !isRetryable(err) && !shouldFailOver {
 			return err
 		}
 		if ctx.Err() == nil {

@@ -166,7 +166,7 @@ func (client *Client) maintainRoutes() {
 		var probes sync.WaitGroup
 		for _, url := range client.router.listSuspects() {
 			probes.Go(func() {
-				if _, err := client.exchangeJSON(ctx, url, call{method: http.MethodGet, path: "/readyz"}); err == nil {
+				if _, err := client.exchangeJSON(ctx, url, call{method: http.MethodGet, path: "/readyz", output: &struct{}{}}); err == nil {
 					client.router.removeSuspect(url)
 				}
 			})

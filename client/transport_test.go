@@ -80,6 +80,8 @@ func TestTokenRefusalDoesNotHideARepeatedRequest(t *testing.T) {
 	var requestCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		switch requestCount.Add(1) {
+		case 1:
+			writer.WriteHeader(http.StatusNoContent)
 		case 2:
 			panic(http.ErrAbortHandler)
 		case 3:

@@ -25,26 +25,45 @@ class ProblemError extends Error {
 }
 
 /**
+ * Returns the body of a success, or throws. A proxy's redirect or page must not pass for a sale.
+ * @param {string} method
+ * @param {Response} response
+ * @param {string | null} member A member that the body of a success has, or null if success is 204.
+ * @returns {Promise<unknown>}
+ */
+async function readResponse(method, response, member) {
+  const { status, url } = response;
+  if (member === null && status === 204) return undefined;
+  const contentType = response.headers.get("Content-Type")?.split(";")[0];
+  if (contentType === "application/problem+json") throw new ProblemError(/** @type {Problem} */ (await response.json()));
+  if (member !== null && response.ok && contentType === "application/json") {
+    const document = /** @type {object} */ (await response.json());
+    if (member in document) return document;
+  }
+  throw new ProblemError({ status, code: "http_error", detail: `${method} ${url} got status=${status}, but not from escrowd` });
+}
+
+/**
  * Calls the API. Every call is idempotent, so one that is not answered is repeated unchanged.
  * @param {string} method
  * @param {string} path
+ * @param {string | null} member See readResponse.
  * @param {object} [body]
  * @returns {Promise<unknown>}
  */
-async function callApi(method, path, body) {
+async function callApi(method, path, member, body) {
   for (let attemptCount = 1; ; attemptCount++) {
     try {
       const response = await fetch(baseUrl + path, {
         method,
         headers: { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) },
         body: body && JSON.stringify(body),
+        redirect: "manual",
         signal: AbortSignal.timeout(attemptTimeoutMillis),
       });
-      const document = response.status === 204 ? undefined : await response.json();
-      if (!response.ok) throw new ProblemError(/** @type {Problem} */ (document));
-      return document;
+      return await readResponse(method, response, member);
     } catch (error) {
-      const isFinal = error instanceof ProblemError && error.problem.status !== 503;
+      const isFinal = error instanceof ProblemError && error.problem.status < 500;
       if (isFinal || attemptCount === maxAttemptCount) throw error;
       await sleep(Math.random() * 25 * 2 ** attemptCount);
     }
@@ -63,28 +82,28 @@ async function checkOut(id, show, seatCount, chargeCard) {
   const grantPath = `/v1/grants/${encodeURIComponent(id)}`;
   let isPaid;
   try {
-    await callApi("POST", "/v1/grants", { id, pool: show, quantity: seatCount, ttl_ms: holdMillis });
+    await callApi("POST", "/v1/grants", "outcome", { id, pool: show, quantity: seatCount, ttl_ms: holdMillis });
     isPaid = await chargeCard();
   } catch (error) {
     if (error instanceof ProblemError && error.problem.code === "sold_out") {
       return `fewer than ${seatCount} seats are left`;
     }
     // Cancel is right even if the grant's outcome is unknown: it also defeats a late request.
-    await callApi("POST", `${grantPath}/cancel`);
+    await callApi("POST", `${grantPath}/cancel`, "outcome");
     throw error;
   }
   if (!isPaid) {
-    await callApi("POST", `${grantPath}/cancel`);
+    await callApi("POST", `${grantPath}/cancel`, "outcome");
     return "card declined, seats returned";
   }
   // On the code "expired" the seats are gone, and the payment must be refunded.
-  await callApi("POST", `${grantPath}/confirm`);
+  await callApi("POST", `${grantPath}/confirm`, "outcome");
   return `bought ${seatCount} seats`;
 }
 
 /** @returns {Promise<string>} The site of the node at baseUrl. */
 async function getSite() {
-  const cluster = /** @type {{node: string, nodes: {name: string, site: string}[]}} */ (await callApi("GET", "/v1/cluster"));
+  const cluster = /** @type {{node: string, nodes: {name: string, site: string}[]}} */ (await callApi("GET", "/v1/cluster", "nodes"));
   const node = cluster.nodes.find(({ name }) => name === cluster.node);
   if (!node) throw new Error(`node=${cluster.node} is not in its own cluster`);
   return node.site;
@@ -92,7 +111,7 @@ async function getSite() {
 
 const site = await getSite();
 const show = `example-${randomUUID()}`;
-await callApi("PUT", `/v1/pools/${show}`, { limit: 6 });
+await callApi("PUT", `/v1/pools/${show}`, "limit", { limit: 6 });
 
 const orders = [
   { seatCount: 4, isCardValid: false },
@@ -106,6 +125,6 @@ for (const [index, { seatCount, isCardValid }] of orders.entries()) {
   console.log(`order ${index}: ${await checkOut(id, show, seatCount, () => Promise.resolve(isCardValid))}`);
 }
 
-const audit = /** @type {{allocated: number, limit: number}} */ (await callApi("GET", `/v1/pools/${show}/audit`));
+const audit = /** @type {{allocated: number, limit: number}} */ (await callApi("GET", `/v1/pools/${show}/audit`, "allocated"));
 console.log(`sold ${audit.allocated} of ${audit.limit} seats`);
-await callApi("DELETE", `/v1/pools/${show}?force=true`);
+await callApi("DELETE", `/v1/pools/${show}?force=true`, null);

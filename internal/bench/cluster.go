@@ -93,7 +93,10 @@ type monitorClient struct {
 }
 
 func (cluster *Cluster) newMonitorClient(timeout time.Duration) *monitorClient {
-	return &monitorClient{&cluster.Target, &http.Client{Timeout: timeout, Transport: &http.Transport{TLSClientConfig: cluster.TLS}}}
+	return &monitorClient{&cluster.Target, &http.Client{
+		Timeout: timeout, Transport: &http.Transport{TLSClientConfig: cluster.TLS},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
 }
 
 // getPage passes the response to GET path to read, if its status is 200.

@@ -50,6 +50,9 @@ split one run over several load machines. docs/benchmarking.md has the file form
 		command.MarkFlagsMutuallyExclusive("dir", "config", name)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("replicas") && startOptions.ReplicaCount == 0 {
+			return errors.New("--replicas=0 must be 3 or 1")
+		}
 		run, err := flags.loadRun(command, arguments[0])
 		if err != nil {
 			return err

@@ -45,13 +45,13 @@ func GetExitCode(err error) int {
 	case !isProblem:
 		return exitFailure
 	}
-	switch problem.Status {
-	case http.StatusConflict, http.StatusUnprocessableEntity:
-		return exitRefused
-	case http.StatusNotFound:
-		return exitNotFound
-	case http.StatusUnauthorized, http.StatusForbidden:
+	switch status := problem.Status; {
+	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		return exitDenied
+	case errors.Is(err, client.ErrPoolNotFound), errors.Is(err, client.ErrGrantNotFound):
+		return exitNotFound
+	case (status == http.StatusConflict || status == http.StatusUnprocessableEntity) && !errors.Is(err, client.ErrUnexpectedResponse):
+		return exitRefused
 	default:
 		return exitFailure
 	}

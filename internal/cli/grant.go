@@ -3,7 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +18,9 @@ func newGrantCommand() *cobra.Command {
 	create := flags.addCommand(group, "create POOL QUANTITY", "Grant units, or hold them for --ttl", func(ctx context.Context, remote *remote, arguments []string) (err error) {
 		if request.Quantity, err = parseUnits("QUANTITY", arguments[1]); err != nil {
 			return err
+		}
+		if remote.command.Flags().Changed("ttl") && request.TTL <= 0 {
+			return fmt.Errorf("--ttl=%s must be positive; omit it for a permanent grant", request.TTL)
 		}
 		request.Pool, request.ID = arguments[0], remote.resolveID(request.ID)
 		return remote.printGrant(remote.Grant(ctx, request))
@@ -45,9 +48,9 @@ func newGrantCommand() *cobra.Command {
 }
 
 func releaseUnits(ctx context.Context, remote *remote, request client.ReleaseRequest) error {
-	if remote.command.Flags().Changed("quantity") {
-		if request.Quantity == 0 {
-			return errors.New("--quantity=0 must be positive; omit it to release all that remains")
+	if request.All = !remote.command.Flags().Changed("quantity"); !request.All {
+		if request.Quantity <= 0 {
+			return fmt.Errorf("--quantity=%d must be positive; omit it to release all that remains", request.Quantity)
 		}
 		request.ID = remote.resolveID(request.ID)
 	}

@@ -60,6 +60,9 @@ func (flags *remoteFlags) addCommand(group *cobra.Command, use, short string, ac
 	command := &cobra.Command{
 		Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " ")), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if flags.timeout <= 0 {
+				return fmt.Errorf("--timeout=%s must be positive", flags.timeout)
+			}
 			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
 			defer cancel()
 			connection, err := flags.connectClient(ctx)

@@ -11,5 +11,6 @@ func NewRootCommand() *cobra.Command {
 		SilenceUsage: true,
 	}
 	root.AddCommand(newServeCommand(), newPoolCommand(), newGrantCommand(), newClusterCommand(), newDevCommand(), newFaultCommand(), newBenchCommand(), newDemoCommand(), newInitCommand(), newConfigCommand(), newNodeCommand(), newTokenCommand(), newCertCommand(), newVersionCommand())
+	restrictFlagSyntax(root)
 	return root
 }

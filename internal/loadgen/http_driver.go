@@ -154,7 +154,7 @@ var (
 )
 
 func (driver *httpDriver) decodeAnswer(call *history.Call, id string, status int, body []byte) (reason string) {
-	var answer document
+	answer := document{Released: -1} // Marks the member as absent.
 	if err := json.Unmarshal(body, &answer); err != nil {
 		call.Result, call.Status = history.ResultUnexpected, uint16(status)
 		return ""
@@ -181,9 +181,9 @@ func (answer *document) fillCall(call *history.Call, target *Target, id string, 
 			call.Result = result
 		}
 	case status != successStatus:
-	case call.Operation == history.OperationRelease:
+	case call.Operation == history.OperationRelease && answer.Released >= 0:
 		call.Result, call.Released, call.Remaining = history.ResultOK, answer.Released, answer.Remaining
-	case call.Operation == history.OperationRead:
+	case call.Operation == history.OperationRead && answer.ID == id && answer.Outcome != "":
 		call.Result, call.Outcome, call.State, call.Remaining = history.ResultOK, outcomes[answer.Outcome], states[answer.State], answer.Remaining
 	case describesGrant && (call.Operation == history.OperationConfirm || answer.Quantity == call.Quantity):
 		call.Result = history.ResultOK

@@ -29,6 +29,7 @@ export async function sendRequest(path, options = {}) {
   const response = await fetch(path, {
     ...options,
     cache: "no-store",
+    redirect: "error",
     headers: hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` } : {},
     signal: AbortSignal.timeout(requestTimeoutMillis),
   });

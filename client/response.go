@@ -1,0 +1,76 @@
+package client
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	contentTypeJSON      = "application/json"
+	contentTypeJSONLines = "application/x-ndjson"
+	contentTypeProblem   = "application/problem+json"
+	maxProblemSize       = 64 << 10
+)
+
+// recognizable is a response body that can tell itself from other JSON, which decodes to zero values.
+type recognizable interface{ isRecognized() bool }
+
+func (cluster *Cluster) isRecognized() bool       { return len(cluster.Sites) > 0 && len(cluster.Nodes) > 0 }
+func (grant *Grant) isRecognized() bool           { return grant.ID != "" && grant.State != "" }
+func (pool *Pool) isRecognized() bool             { return pool.Name != "" }
+func (list *PoolList) isRecognized() bool         { return list.Pools != nil }
+func (audit *Audit) isRecognized() bool           { return len(audit.Shards) > 0 }
+func (adjustment *Adjustment) isRecognized() bool { return adjustment.Delta != 0 }
+
+func hasContentType(response *http.Response, expected string) bool {
+	mediaType, _, _ := strings.Cut(response.Header.Get("Content-Type"), ";")
+	return strings.EqualFold(strings.TrimSpace(mediaType), expected)
+}
+
+func isReplayed(response *http.Response) bool {
+	return response.Header.Get("Idempotent-Replayed") == "true"
+}
+
+// checkResponse returns an error unless response is a success with contentType, or is 204 if
+// contentType is "".
+func checkResponse(response *http.Response, contentType string) error {
+	switch status := response.StatusCode; {
+	case contentType == "" && status == http.StatusNoContent,
+		contentType != "" && (status == http.StatusOK || status == http.StatusCreated) && hasContentType(response, contentType):
+		return nil
+	case status >= http.StatusBadRequest && hasContentType(response, contentTypeProblem):
+		problem := &Error{Replayed: isReplayed(response)}
+		if json.UnmarshalRead(io.LimitReader(response.Body, maxProblemSize), problem) == nil && problem.Code != "" && problem.Status == status {
+			return problem
+		}
+	}
+	return makeUnexpectedResponseError(response)
+}
+
+// decodeDocument reads the body of a successful response into output.
+func decodeDocument(response *http.Response, output any) error {
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return fmt.Errorf("escrowd: read the response of %s %s: %w", response.Request.Method, response.Request.URL.Redacted(), err)
+	}
+	document, isRecognizable := output.(recognizable)
+	if json.Unmarshal(body, output) != nil || isRecognizable && !document.isRecognized() {
+		return makeUnexpectedResponseError(response)
+	}
+	return nil
+}
+
+func makeUnexpectedResponseError(response *http.Response) error {
+	header := "Content-Type"
+	if response.StatusCode/100 == 3 {
+		header = "Location"
+	}
+	return &Error{Status: response.StatusCode, Code: ErrUnexpectedResponse.Code, Detail: fmt.Sprintf(
+		"%s %s returned status=%d with %s=%.200q, which is not escrowd's response to this call",
+		response.Request.Method, response.Request.URL.Redacted(), response.StatusCode, header, response.Header.Get(header),
+	)}
+}
