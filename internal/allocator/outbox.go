@@ -88,6 +88,10 @@ func (outbox *outbox) GetDurableEnvelope(to topology.ShardID) *protocol.Envelope
 func (outbox *outbox) requireNewEntry() { outbox.needsNewEntry = true }
 
 func (outbox *outbox) addAnswer(caller Caller, response *protocol.Response) {
+	if failpoint.IsEnabled("response_before_commit") {
+		outbox.Network.Respond(outbox.Log.GetShard(), caller, response)
+		return
+	}
 	outbox.openAnswers = append(outbox.openAnswers, answer{caller, *response})
 	outbox.openItemCount++
 	// A retryable code claims nothing. During a cut, retries would otherwise fill the log.
@@ -127,7 +131,7 @@ func (outbox *outbox) sealOpenOutput() {
 func (outbox *outbox) emitCommitted() {
 	shard, emittedCount := outbox.Log.GetShard(), 0
 	for _, output := range outbox.sealed {
-		if output.batchCount > outbox.Log.GetCommittedCount() && !failpoint.IsEnabled("output_before_commit") {
+		if output.batchCount > outbox.Log.GetCommittedCount() {
 			break
 		}
 		for index := range output.answers {

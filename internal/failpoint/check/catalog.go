@@ -24,7 +24,7 @@ func (all catalog) listEntries() []entry { return slices.Concat(all.failpoints, 
 var failpoints = []entry{
 	// Conservation and ids (spec/conservation.md)
 	{"announce_before_commit", "sim", seedsTest},
-	{"output_before_commit", "sim", seedsTest},
+	{"response_before_commit", "sim", seedsTest},
 	{"duplicate_transfer_credited", "sim", seedsTest},
 	{"id_has_two_home_shards", "sim", seedsTest},
 	{"release_applied_twice", "sim", seedsTest},
