@@ -56,7 +56,7 @@ func (created Credentials) ReadToken(t testing.TB, role credentials.Role) string
 
 // RevokeTokens makes the store refuse every token.
 func (created Credentials) RevokeTokens() error {
-	return errors.Join(os.Truncate(created.file.ResolvePath(created.file.Security.TokensFile), 0), created.Store.Reload())
+	return errors.Join(os.WriteFile(created.file.ResolvePath(created.file.Security.TokensFile), []byte("tokens = []"), 0o600), created.Store.Reload())
 }
 
 func readFile(t testing.TB, path string) []byte {

@@ -13,7 +13,11 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-const pollInterval = time.Second
+const (
+	pollInterval = time.Second
+	// debounceInterval is how long a changed file must stay unchanged, because a prefix of it may be valid too.
+	debounceInterval = 200 * time.Millisecond
+)
 
 // CheckSuccessor reports why next cannot replace previous in a running cluster. A successor may
 // append spare nodes, change addresses, and drain or remove nodes. Anything else would move ids away
@@ -64,14 +68,13 @@ func requireUnchanged[Value comparable](key string, previous, next Value) error 
 // invalid or not a legal successor is logged and ignored.
 func (file *File) Watch(ctx context.Context, logger *slog.Logger, apply func(*topology.Cluster)) {
 	current := file.Cluster
-	WatchFiles(ctx, []string{file.Path}, func() {
+	WatchFiles(ctx, []string{file.Path}, func() error {
 		next, err := Load(file.Path)
 		if err == nil {
 			err = CheckSuccessor(current, next.Cluster)
 		}
 		if err != nil {
-			logger.Error("configuration rejected; the previous one stays in force", "file", file.Path, "error", err)
-			return
+			return err
 		}
 		if !reflect.DeepEqual(file.Security, next.Security) {
 			logger.Warn("the changed security table takes effect at the next start", "file", file.Path)
@@ -81,31 +84,55 @@ func (file *File) Watch(ctx context.Context, logger *slog.Logger, apply func(*to
 			logger.Info("configuration reloaded", "file", file.Path)
 			apply(current)
 		}
+		return nil
+	}, func(err error) {
+		logger.Error("configuration rejected; the previous one stays in force", "file", file.Path, "error", err)
 	})
 }
 
 // WatchFiles calls reload whenever one of the files may have changed, until ctx ends. The first poll
 // always calls it, which covers a change since the caller's own read. Polling, unlike inotify,
 // follows replaced symbolic links and has no per-user limit.
-func WatchFiles(ctx context.Context, paths []string, reload func()) {
+//
+// A failed reload is repeated at every poll, since its cause may lie outside the content: the file's
+// owner, the descriptor limit or the time. reportError is called once per version of the files.
+func WatchFiles(ctx context.Context, paths []string, reload func() error, reportError func(error)) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	var previous []os.FileInfo
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+	var err error
+	for waitForTimer(ctx, ticker.C) {
+		current := statFiles(paths)
+		hasChanged := !slices.EqualFunc(previous, current, isSameVersion)
+		if !hasChanged && err == nil {
+			continue
 		}
-		current := make([]os.FileInfo, len(paths))
-		for index, path := range paths {
-			current[index], _ = os.Stat(path) // reload reports an unreadable file.
+		if !waitForTimer(ctx, time.After(debounceInterval)) || !slices.EqualFunc(current, statFiles(paths), isSameVersion) {
+			continue
 		}
-		if !slices.EqualFunc(previous, current, isSameVersion) {
-			previous = current
-			reload()
+		previous = current
+		if err = reload(); err != nil && hasChanged {
+			reportError(err)
 		}
 	}
+}
+
+// waitForTimer reports false if ctx ends first.
+func waitForTimer(ctx context.Context, timer <-chan time.Time) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer:
+		return true
+	}
+}
+
+func statFiles(paths []string) []os.FileInfo {
+	versions := make([]os.FileInfo, len(paths))
+	for index, path := range paths {
+		versions[index], _ = os.Stat(path) // The reload reports an unreadable file.
+	}
+	return versions
 }
 
 func isSameVersion(first, second os.FileInfo) bool {

@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 
 	certificateBlockType = "CERTIFICATE"
 )
+
+var pemBlockStart = regexp.MustCompile(`(?m)^-----BEGIN`)
 
 // Authority signs node certificates. Nodes never need its private key.
 type Authority struct {
@@ -99,7 +102,8 @@ func (authority *Authority) VerifyCertificate(path, nodeName string) error {
 	if err != nil {
 		return err
 	}
-	return verifyNodeCertificate(&certificate, nodeName, buildPool([]*x509.Certificate{authority.keyPair.Leaf}))
+	_, err = verifyNodeCertificate(&certificate, nodeName, buildPool([]*x509.Certificate{authority.keyPair.Leaf}))
+	return err
 }
 
 // writeKeyPair generates a key and its certificate, which is self-signed if issuer is nil.
@@ -155,6 +159,10 @@ func readCertificates(path string) ([]*x509.Certificate, error) {
 			return nil, fmt.Errorf("%s: PEM block of type=%q: %w", path, block.Type, err)
 		}
 		certificates = append(certificates, certificate)
+	}
+	// pem.Decode skips a malformed block without an error.
+	if blockCount := len(pemBlockStart.FindAllIndex(content, -1)); blockCount > len(certificates) {
+		return nil, fmt.Errorf("%s is truncated or malformed: %d of its %d PEM blocks are complete", path, len(certificates), blockCount)
 	}
 	if len(certificates) == 0 {
 		return nil, fmt.Errorf("%s holds no PEM certificate", path)

@@ -2,12 +2,16 @@ package credentials
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/config"
@@ -129,6 +133,65 @@ func TestBadCertificateKeepsThePreviousOne(t *testing.T) {
 	requireNoError(t, runHandshake(t, stores[0].GetPeerConfig("fra-1"), stores[1].GetPeerConfig("")))
 }
 
+func TestCertificateNeedsBothUsages(t *testing.T) {
+	file, stores := openSecuredNodes(t)
+	authority, err := LoadAuthority(file.ResolvePath(DefaultAuthorityPath))
+	requireNoError(t, err)
+	for expected, usage := range map[string]x509.ExtKeyUsage{"usage=clientAuth": x509.ExtKeyUsageServerAuth, "usage=serverAuth": x509.ExtKeyUsageClientAuth} {
+		template := &x509.Certificate{DNSNames: []string{"fra-0" + nodeDomain}, ExtKeyUsage: []x509.ExtKeyUsage{usage}}
+		requireNoError(t, writeKeyPair(stores[0].certificatePath, template, time.Hour, authority))
+		requireErrorText(t, stores[0].Reload(), expected)
+		requireNoError(t, runHandshake(t, stores[0].GetPeerConfig("fra-1"), stores[1].GetPeerConfig("")))
+	}
+}
+
+func TestCertificateExpiryIsThatOfItsLongestValidChain(t *testing.T) {
+	file, stores := openSecuredNodes(t)
+	store, leafExpiry := stores[0], stores[0].GetCertificateExpiry()
+	authority, err := LoadAuthority(file.ResolvePath(DefaultAuthorityPath))
+	requireNoError(t, err)
+	expiring := reissueAuthority(t, authority, time.Now())
+	for expected, bundle := range map[time.Time][]*x509.Certificate{expiring.NotAfter: {expiring}, leafExpiry: {expiring, authority.keyPair.Leaf}} {
+		requireNoError(t, writeCertificates(store.caPath, bundle))
+		requireNoError(t, store.Reload())
+		if expiry := store.GetCertificateExpiry(); !expiry.Equal(expected) {
+			t.Errorf("authorityCount=%d: expiry=%v, expected %v", len(bundle), expiry, expected)
+		}
+	}
+}
+
+func TestTruncatedAuthorityBundleIsRejected(t *testing.T) {
+	_, stores := openSecuredNodes(t)
+	content, err := os.ReadFile(stores[0].caPath)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(stores[0].caPath, append(content, content[:len(content)/2]...), 0o600))
+	requireErrorText(t, stores[0].Reload(), "truncated")
+}
+
+func TestOnlyAnExplicitlyEmptyListRevokesEveryToken(t *testing.T) {
+	file, stores := openSecuredNodes(t)
+	store := stores[0]
+	tokens, err := LoadTokens(store.tokensPath)
+	requireNoError(t, err)
+	for _, text := range []string{"", "# comment\n"} {
+		requireNoError(t, os.WriteFile(store.tokensPath, []byte(text), 0o600))
+		requireErrorText(t, store.Reload(), "tokens = []")
+		if tokenCount := len(*store.roles.Load()); tokenCount != len(tokens.Tokens) {
+			t.Errorf("text=%q: tokenCount=%d, expected %d", text, tokenCount, len(tokens.Tokens))
+		}
+		_, err := Open(file, 0, false)
+		requireErrorText(t, err, store.tokensPath)
+	}
+	for len(tokens.Tokens) > 0 {
+		requireNoError(t, tokens.RevokeToken(tokens.Tokens[0].Name))
+	}
+	requireNoError(t, config.WriteTOML(store.tokensPath, tokens))
+	requireNoError(t, store.Reload())
+	if tokenCount := len(*store.roles.Load()); tokenCount != 0 {
+		t.Errorf("tokenCount=%d after the last revocation, expected 0", tokenCount)
+	}
+}
+
 func TestTokensAreIssuedAndRevoked(t *testing.T) {
 	file, stores := openSecuredNodes(t)
 	store := stores[0]
@@ -174,4 +237,34 @@ func TestTokenFileErrorsOmitSecrets(t *testing.T) {
 			t.Errorf("err=%v reveals the secret", err)
 		}
 	}
+}
+
+// As after a chown, the cause of the rejection ends without a change of the file's size, mode or modification time.
+func TestRejectedCertificateIsLoadedOnceItIsValid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, stores := openSecuredNodes(t)
+		store := stores[0]
+		authority, err := LoadAuthority(file.ResolvePath(DefaultAuthorityPath))
+		requireNoError(t, err)
+		postdated := reissueAuthority(t, authority, time.Now().Add(time.Minute))
+		requireNoError(t, writeCertificates(store.caPath, []*x509.Certificate{postdated}))
+		var log strings.Builder
+		go store.Watch(t.Context(), slog.New(slog.NewTextHandler(&log, nil)))
+		time.Sleep(time.Minute + 2*time.Second)
+		synctest.Wait()
+		if expiry := store.GetCertificateExpiry(); !expiry.Equal(postdated.NotAfter) || strings.Count(log.String(), "rejected") != 1 {
+			t.Errorf("expiry=%v, expected %v after one logged rejection; log:\n%s", expiry, postdated.NotAfter, &log)
+		}
+	})
+}
+
+// reissueAuthority returns a certificate for the authority's key that is valid for one hour.
+func reissueAuthority(t *testing.T, authority *Authority, notBefore time.Time) *x509.Certificate {
+	t.Helper()
+	certificate := *authority.keyPair.Leaf
+	certificate.NotBefore, certificate.NotAfter = notBefore, notBefore.Add(time.Hour).Truncate(time.Second)
+	var err error
+	certificate.Raw, err = x509.CreateCertificate(rand.Reader, &certificate, &certificate, certificate.PublicKey, authority.keyPair.PrivateKey)
+	requireNoError(t, err)
+	return &certificate
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,7 @@ type Store struct {
 type identity struct {
 	certificates []tls.Certificate
 	authorities  *x509.CertPool
+	expiresAt    time.Time
 }
 
 // Open loads the node's credentials. Without a security table it returns a nil Store, provided that
@@ -75,14 +77,13 @@ func isLoopback(address string) bool {
 
 // Watch reloads the credentials whenever their files change, until ctx ends.
 func (store *Store) Watch(ctx context.Context, logger *slog.Logger) {
-	config.WatchFiles(ctx, []string{store.caPath, store.certificatePath, store.tokensPath}, func() {
-		if err := store.Reload(); err != nil {
-			logger.Error("credentials rejected; the previous ones stay in force", "error", err)
-			return
+	config.WatchFiles(ctx, []string{store.caPath, store.certificatePath, store.tokensPath}, func() error {
+		err := store.Reload()
+		if err == nil {
+			logger.Info("credentials loaded", "token_count", len(*store.roles.Load()), "certificate_expires", store.GetCertificateExpiry())
 		}
-		logger.Info("credentials loaded", "token_count", len(*store.roles.Load()),
-			"certificate_expires", store.identity.Load().certificates[0].Leaf.NotAfter)
-	})
+		return err
+	}, func(err error) { logger.Error("credentials rejected; the previous ones stay in force", "error", err) })
 }
 
 // Reload reads the files again. Certificates and tokens succeed or fail separately, so that a bad
@@ -98,33 +99,58 @@ func (store *Store) reloadIdentity() error {
 	}
 	pool := buildPool(authorities)
 	certificate, err := tls.LoadX509KeyPair(store.certificatePath, store.certificatePath)
+	var expiresAt time.Time
 	if err == nil {
-		err = verifyNodeCertificate(&certificate, store.nodeName, pool)
+		expiresAt, err = verifyNodeCertificate(&certificate, store.nodeName, pool)
 	}
 	if err != nil {
 		return fmt.Errorf("security.certificate_directory: %s: %w", store.certificatePath, err)
 	}
-	store.identity.Store(&identity{certificates: []tls.Certificate{certificate}, authorities: pool})
+	store.identity.Store(&identity{certificates: []tls.Certificate{certificate}, authorities: pool, expiresAt: expiresAt})
 	return nil
 }
 
-func verifyNodeCertificate(certificate *tls.Certificate, nodeName string, authorities *x509.CertPool) error {
-	intermediates := x509.NewCertPool()
+// verifyNodeCertificate checks certificate for both ends of a peer connection, and returns when it stops being valid.
+func verifyNodeCertificate(certificate *tls.Certificate, nodeName string, authorities *x509.CertPool) (time.Time, error) {
+	options := x509.VerifyOptions{DNSName: nodeName + nodeDomain, Roots: authorities, Intermediates: x509.NewCertPool()}
 	for _, encoded := range certificate.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(encoded)
 		if err != nil {
-			return err
+			return time.Time{}, err
 		}
-		intermediates.AddCert(intermediate)
+		options.Intermediates.AddCert(intermediate)
 	}
-	_, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: nodeName + nodeDomain, Roots: authorities, Intermediates: intermediates})
-	return err
+	// Verify accepts any one of several usages, so each needs its own call.
+	options.KeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	if _, err := certificate.Leaf.Verify(options); err != nil {
+		return time.Time{}, fmt.Errorf("verify for usage=serverAuth: %w", err)
+	}
+	options.KeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	chains, err := certificate.Leaf.Verify(options)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("verify for usage=clientAuth: %w", err)
+	}
+	return getLatestChainExpiry(chains), nil
+}
+
+// getLatestChainExpiry returns when every chain has an expired certificate.
+func getLatestChainExpiry(chains [][]*x509.Certificate) (latest time.Time) {
+	for _, chain := range chains {
+		expiresAt := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) }).NotAfter
+		if expiresAt.After(latest) {
+			latest = expiresAt
+		}
+	}
+	return latest
 }
 
 func (store *Store) reloadTokens() error {
 	tokens, err := LoadTokens(store.tokensPath)
 	if err != nil {
 		return fmt.Errorf("security.tokens_file: %w", err)
+	}
+	if tokens.Tokens == nil {
+		return fmt.Errorf("security.tokens_file: %s has no key=\"tokens\" and may be truncated; to refuse every token, write tokens = []", store.tokensPath)
 	}
 	roles := map[[sha256.Size]byte]Role{}
 	for _, token := range tokens.Tokens {
@@ -141,10 +167,8 @@ func (store *Store) Authenticate(token []byte) (role Role, found bool) {
 	return role, found
 }
 
-// GetCertificateExpiry returns the end of the current node certificate's validity.
-func (store *Store) GetCertificateExpiry() time.Time {
-	return store.identity.Load().certificates[0].Leaf.NotAfter
-}
+// GetCertificateExpiry returns when the node certificate or, if earlier, the authority that signed it expires.
+func (store *Store) GetCertificateExpiry() time.Time { return store.identity.Load().expiresAt }
 
 // GetServerConfig returns the TLS configuration of the client listener. It follows reloads.
 func (store *Store) GetServerConfig() *tls.Config {

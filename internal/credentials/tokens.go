@@ -65,15 +65,17 @@ type Token struct {
 
 // TokenList is the content of the tokens file.
 type TokenList struct {
+	// Tokens is nil if the file lacks the key, and empty if every token was revoked.
 	Tokens []Token `toml:"tokens"`
 }
 
 // LoadTokens reads and validates a tokens file.
 func LoadTokens(path string) (*TokenList, error) {
-	var parsed, list TokenList
+	var parsed TokenList
 	if err := config.ReadTOML(path, &parsed); err != nil {
 		return nil, err
 	}
+	list := TokenList{Tokens: parsed.Tokens[:0:0]}
 	for index, token := range parsed.Tokens {
 		if err := list.addToken(token); err != nil {
 			return nil, fmt.Errorf("%s: tokens[%d]: %w", path, index, err)

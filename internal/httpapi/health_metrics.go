@@ -17,7 +17,7 @@ var (
 	voterDescription        = prometheus.NewDesc("escrowd_shard_voters", "Voters of a shard that this node leads.", []string{"shard"}, nil)
 	haltDescription         = prometheus.NewDesc("escrowd_shard_halted", "1 if a shard that this node leads is halted.", []string{"shard"}, nil)
 	linkDescription         = prometheus.NewDesc("escrowd_links", "Peers of this node, by site and link state.", []string{"site", "state"}, nil)
-	expiryDescription       = prometheus.NewDesc("escrowd_certificate_expiry_timestamp_seconds", "End of the node certificate's validity.", nil, nil)
+	expiryDescription       = prometheus.NewDesc("escrowd_certificate_expiry_timestamp_seconds", "Expiry of the node's certificate chain.", nil, nil)
 )
 
 func (collector nodeCollector) collectHealth(output chan<- prometheus.Metric, cluster *topology.Cluster, status *protocol.NodeStatus) {
