@@ -5,8 +5,10 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os/signal"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,7 +47,7 @@ func newServeCommand() *cobra.Command {
 		Use:   "serve --config FILE --node NAME --data-dir DIR",
 		Short: "Run one node of a cluster",
 		Long: "Run one node of a cluster. On SIGINT or SIGTERM it hands its shard to another replica, " +
-			"finishes the requests in progress, and exits.",
+			"finishes the requests in progress, and exits. It ignores SIGHUP, and reloads changed files by itself.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := options.logLevel.UnmarshalText([]byte(logLevel)); err != nil {
@@ -74,6 +76,8 @@ func newServeCommand() *cobra.Command {
 }
 
 func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) error {
+	// Files are reloaded without SIGHUP, and neither a closed terminal nor a closed log pipe may stop sales.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	ballast := make([]byte, heapBallastSize)
 	defer runtime.KeepAlive(ballast)
 	file, err := config.Load(options.configPath)

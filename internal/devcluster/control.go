@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+
+	"github.com/escrowd/escrowd/internal/rawio"
 )
 
 // Faults arrive on a Unix socket, which no web page can reach. Each connection carries one JSON Fault
@@ -48,12 +50,10 @@ func listenForFaults(directory string) (listener net.Listener, err error) {
 }
 
 func (cluster *Cluster) serveFaults() {
+	listener := rawio.NewRetryingListener(cluster.control, cluster.logger)
 	for {
-		conn, err := cluster.control.Accept()
+		conn, err := listener.Accept()
 		if err != nil {
-			if !errors.Is(err, net.ErrClosed) {
-				cluster.logger.Error("cannot accept fault commands", "error", err)
-			}
 			return
 		}
 		go cluster.answerFault(conn)

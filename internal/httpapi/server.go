@@ -126,13 +126,14 @@ func getConnectionLimit(logger *slog.Logger) int {
 // server has credentials.
 func (server *Server) Serve(listener net.Listener) error {
 	socket := rawio.Listener{TCPListener: listener.(*net.TCPListener)}
+	listener = rawio.NewRetryingListener(socket, server.pacer.logger)
 	if server.credentials == nil {
-		return server.http.Serve(socket)
+		return server.http.Serve(listener)
 	}
 	if err := socket.SetBacklog(server.pacer.coreCount * backlogPerCore); err != nil {
 		return err
 	}
-	return server.http.Serve(tls.NewListener(&pacedListener{Listener: socket, pacer: server.pacer}, server.credentials.GetServerConfig()))
+	return server.http.Serve(tls.NewListener(&pacedListener{Listener: listener, pacer: server.pacer}, server.credentials.GetServerConfig()))
 }
 
 // Shutdown closes the listener and waits until every request in progress is answered or ctx ends.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/escrowd/escrowd/internal/rawio"
 )
 
 const (
@@ -20,15 +22,11 @@ const (
 func (transport *Transport) acceptConnections() {
 	permits := make(chan struct{}, maxConcurrentHandshakes)
 	logLimiter := rate.Sometimes{Interval: time.Second}
+	listener := rawio.NewRetryingListener(transport.listener, transport.logger)
 	for {
-		conn, err := transport.listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
+		conn, err := listener.Accept()
 		if err != nil {
-			logLimiter.Do(func() { transport.logger.Error("cannot accept a peer connection", "error", err) })
-			transport.sleepFor(tickInterval)
-			continue
+			return
 		}
 		permits <- struct{}{}
 		transport.goroutines.Go(func() {
