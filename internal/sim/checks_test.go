@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/disk"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/shard"
 )
@@ -24,8 +24,8 @@ func TestOnlyOwnPoolsDeletionExcusesPoolNotFound(t *testing.T) {
 		scenario.recorder.addCall(&Call{
 			Request: makeRelease(id, "", 0), Response: protocol.Response{Code: protocol.CodePoolNotFound}, Start: deletion.Start, End: deletion.End,
 		})
-		if scenario.CheckHistory(); (scenario.GetError() == nil) != (deletedPool == showPool) {
-			t.Errorf("deletedPool=%q: err=%v for a release in pool=%q that got pool_not_found", deletedPool, scenario.GetError(), showPool)
+		if scenario.CheckHistory(); deletedPool == otherPool {
+			scenario.expectViolation("pool_not_found")
 		}
 	}
 }
@@ -38,9 +38,7 @@ func TestOutageCheckReportsQuorumWithoutLeader(t *testing.T) {
 	// The check heals every link at its start, so this cut looks like a bug in the election.
 	scenario.Schedule(time.Millisecond, func() { scenario.Cut(nodes[1:2], nodes[2:]) })
 	scenario.checkProgressDuringOutage()
-	if err := scenario.GetError(); err == nil || !strings.Contains(err.Error(), "has a leader or no quorum") {
-		t.Errorf("err=%v, expected a violation for a shard without a leader", err)
-	}
+	scenario.expectViolation("has a leader or no quorum")
 }
 
 // Only a pending demotion excuses an elected leader that cannot commit while a voter is down.
@@ -57,5 +55,73 @@ func TestOutageCheckExpectsLeaderWithoutPendingDemotionToCommit(t *testing.T) {
 	}
 	if !scenario.hasQuorum(id) {
 		t.Error("hasQuorum=false for two running voters and no pending change")
+	}
+}
+
+// runOnRestoredDisk sells a whole pool twice. After a reboot, a cluster of one node cannot detect a restored disk.
+func runOnRestoredDisk(t *testing.T, skipsStateChecks bool) *scenario {
+	scenario := newScenario(t, Config{ShardCounts: []int{1}, ReplicaCount: 1, SkipsStateChecks: skipsStateChecks}, 10)
+	restore := scenario.BackUpDisk(0)
+	hold := scenario.expectCode(protocol.CodeOK, 0, makeHold(scenario.MakeID(0), 10, time.Minute))
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationConfirm, ID: hold.Request.ID})
+	scenario.expectCode(protocol.CodeOK, 0, makeRelease(hold.Request.ID, "part", 9))
+	scenario.Crash(0)
+	restore()
+	scenario.Start(0)
+	// A second group's terms may be lower than the first one's, which hides its leaders from committedState.
+	scenario.committed.getShard(0).term += 100
+	scenario.Execute(0, makeGrant(scenario.MakeID(0), 10))
+	return scenario
+}
+
+func TestOversellCheckNeedsOnlyResponses(t *testing.T) {
+	t.Parallel()
+	runOnRestoredDisk(t, true).expectViolation("oversell: clients hold units>=11")
+}
+
+func TestGroupCheckReportsDivergenceBelowHighestAppliedIndex(t *testing.T) {
+	t.Parallel()
+	runOnRestoredDisk(t, false).expectViolation("second group: it has rowHash")
+}
+
+func TestGroupCheckReportsSecondLeadershipOfTerm(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{1}, ReplicaCount: 1}, 10)
+	scenario.Crash(0)
+	scenario.WipeDisk(0)
+	scenario.Start(0)
+	scenario.RunFor(progressDelay)
+	scenario.expectViolation("second group: it leads in term")
+}
+
+func TestGroupCheckReportsDeletedVoter(t *testing.T) {
+	t.Parallel()
+	const spare = 3
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 10)
+	scenario.AddSpare(0)
+	scenario.Drain(2)
+	scenario.waitForRepair()
+	scenario.Kill(spare)
+	scenario.nodes[spare].fs = disk.NewMemoryFS() // Unlike WipeDisk, this looks like the node's own deletion.
+	scenario.Start(spare)
+	scenario.RunFor(progressDelay)
+	scenario.expectViolation("deleted voter")
+}
+
+func TestWaitQuantileIsNeverVacuous(t *testing.T) {
+	t.Parallel()
+	answered := &Call{Response: protocol.Response{Code: protocol.CodeOK}, End: time.Second}
+	if wait := getWaitQuantile([]*Call{answered}, 0.99); wait != time.Second {
+		t.Errorf("wait=%v for one call, expected 1s", wait)
+	}
+	for _, calls := range [][]*Call{nil, {answered, {Start: time.Second}}} {
+		func() {
+			defer func() {
+				if recover() == nil {
+					t.Errorf("calls=%v have a quantile, expected a panic", calls)
+				}
+			}()
+			getWaitQuantile(calls, 0.99)
+		}()
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/protocol"
@@ -50,6 +51,7 @@ func (call *Call) String() string {
 func (simulator *Simulator) Submit(id topology.NodeID, request protocol.Request, onDone func(*Call)) *Call {
 	call := &Call{Request: request, Start: simulator.now, node: id, onDone: onDone}
 	simulator.recorder.addCall(call)
+	simulator.oversell.recordRequest(request)
 	simulator.traceEvent("call %v", call)
 	if process := simulator.nodes[id].process; process != nil {
 		process.pendingCalls = append(process.pendingCalls, call)
@@ -99,7 +101,7 @@ func (simulator *Simulator) WaitForAnswers(calls ...*Call) {
 
 // MakeID returns an unused request id whose home is the given site.
 func (simulator *Simulator) MakeID(siteIndex int) string {
-	return fmt.Sprintf("@%s:%s", simulator.cluster.Sites[siteIndex].Name, simulator.MakeBareID())
+	return simulator.makePrefixedID("@" + simulator.cluster.Sites[siteIndex].Name + ":")
 }
 
 // MakeHomedID returns an unused request id whose home is the given shard.
@@ -118,13 +120,27 @@ func (simulator *Simulator) getHome(id string) topology.ShardID {
 }
 
 // MakeBareID returns an unused request id without a site prefix.
-func (simulator *Simulator) MakeBareID() string {
+func (simulator *Simulator) MakeBareID() string { return simulator.makePrefixedID("") }
+
+func (simulator *Simulator) makePrefixedID(prefix string) string {
 	simulator.recorder.generatedIDCount++
-	return fmt.Sprintf("r%d", simulator.recorder.generatedIDCount)
+	return simulator.padName(fmt.Sprintf("%sr%d", prefix, simulator.recorder.generatedIDCount))
+}
+
+func (simulator *Simulator) padName(name string) string {
+	const maxNameLength = 255
+	if !simulator.config.HasLongNames {
+		return name
+	}
+	return name + strings.Repeat("x", maxNameLength-len(name))
 }
 
 func (simulator *Simulator) drawSiteNode(siteIndex int) topology.NodeID {
-	return topology.MakeNodeID(siteIndex, simulator.random.IntN(len(simulator.cluster.Sites[siteIndex].Nodes)))
+	for nodes := simulator.cluster.Sites[siteIndex].Nodes; ; {
+		if index := simulator.random.IntN(len(nodes)); !nodes[index].IsRemoved() {
+			return topology.MakeNodeID(siteIndex, index)
+		}
+	}
 }
 
 func (simulator *Simulator) drawSite() int {
@@ -155,6 +171,9 @@ func (simulator *Simulator) finishCall(call *Call) {
 	encoded, _ := call.Response.MarshalMsg(nil) // Fails only for types that a response does not contain.
 	simulator.hashOutput(call.token, encoded)
 	simulator.traceEvent("answer %v", call)
+	if err := simulator.oversell.checkResponse(call); err != nil {
+		simulator.reportViolation("%w", err)
+	}
 	// The engine is in the middle of its turn, and what that commits has not been observed yet.
 	simulator.Schedule(0, func() {
 		simulator.checkAnswer(call)

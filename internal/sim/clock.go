@@ -9,7 +9,7 @@ import (
 
 const (
 	// MaxClockDrift keeps any two clock rates within the 1/16 that spec/sold-out.md assumes.
-	MaxClockDrift = 0.032
+	MaxClockDrift = 0.03225
 	// wallEpoch is the true Unix time at the start of a run: 2027-01-01.
 	wallEpoch = 1798761600 * time.Second
 )

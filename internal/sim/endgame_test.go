@@ -52,7 +52,7 @@ func TestLastUnitsDoNotCirculateBetweenSites(t *testing.T) {
 // runEndgame sends attempts until about 1 s after the sell-out, and returns the refused ones.
 func runEndgame(tb testing.TB, seed uint64, sale endgame) []*Call {
 	tb.Helper()
-	scenario := &scenario{Simulator: New(Config{Seed: seed, ShardCounts: slices.Repeat([]int{sale.shardsPerSite}, soldOutSiteCount)})}
+	scenario := &scenario{t: tb, Simulator: New(Config{Seed: seed, ShardCounts: slices.Repeat([]int{sale.shardsPerSite}, soldOutSiteCount)})}
 	scenario.WaitUntilReady()
 	scenario.Execute(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: int64(sale.seatCount)})
 	scenario.randomizeTimerPhases()
@@ -66,9 +66,6 @@ func runEndgame(tb testing.TB, seed uint64, sale endgame) []*Call {
 		siteIndex := scenario.drawSite()
 		return scenario.SubmitUntilFinal(siteIndex, makeGrant(scenario.MakeID(siteIndex), drawElement(scenario.GetRandom(), endgameQuantities)), nil)
 	})
-	if err := scenario.GetError(); err != nil {
-		tb.Fatal(err)
-	}
 	return selectCalls(calls, protocol.CodeSoldOut)
 }
 

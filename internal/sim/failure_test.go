@@ -155,8 +155,10 @@ func TestThousandNodes(t *testing.T) {
 	}
 	t.Parallel()
 	simulator := New(Config{Seed: *firstSeed, ShardCounts: slices.Repeat([]int{200}, 5), Trace: openTrace(t)})
-	simulator.WaitUntilReady()
-	simulator.runRandomized(runPlan{arrivalInterval: 2 * time.Millisecond, faultInterval: 100 * time.Millisecond, faultDuration: 3 * time.Second})
+	plan := drawPlan(simulator.GetRandom(), simulator.config)
+	plan.arrivalInterval, plan.faultInterval, plan.faultDuration = 2*time.Millisecond, 100*time.Millisecond, 3*time.Second
+	plan.hasEarlyFaults, plan.hasOutage = false, false
+	simulator.runRandomized(&plan)
 	if err := simulator.GetError(); err != nil {
 		t.Fatal(err)
 	}

@@ -12,12 +12,11 @@ import (
 // faultInjector draws overlapping faults until endAt. It stays within the fault model: it never
 // destroys both copies of an acknowledged write.
 type faultInjector struct {
-	simulator    *Simulator
-	random       *rand.Rand
-	endAt        time.Duration
-	meanInterval time.Duration
-	maxDuration  time.Duration
-	faults       []choice
+	simulator *Simulator
+	random    *rand.Rand
+	endAt     time.Duration
+	plan      *runPlan
+	faults    []choice
 	// damagedNodes holds, by site index, the node whose disk has last lost data.
 	damagedNodes map[int]damage
 }
@@ -28,29 +27,39 @@ type damage struct {
 	isLatent bool
 }
 
-func startFaultInjector(simulator *Simulator, meanInterval, endAt time.Duration) *faultInjector {
+func startFaultInjector(simulator *Simulator, plan *runPlan) *faultInjector {
 	random := simulator.random
-	injector := &faultInjector{
-		simulator: simulator, random: random, endAt: endAt, damagedNodes: map[int]damage{},
-		meanInterval: meanInterval, maxDuration: drawLogUniform(random, 500*time.Millisecond, 6*time.Second),
-	}
-	injector.faults = drawSwarm(random, []choice{
-		{4, injector.disturbLinks}, {4, injector.partitionNodes}, {3, injector.cutLink}, {3, injector.cutOneWay}, {1, injector.flapLink},
-		{4, injector.pauseNode}, {4, injector.crashNode}, {2, injector.killNode}, {2, injector.stopNode}, {1, injector.crashGroup},
-		{2, injector.wipeDisk}, {3, injector.rollBackDisk}, {1, injector.corruptDisk}, {2, injector.failDisk}, {1, injector.slowDisk},
-		{2, injector.interruptRecovery}, {1, injector.addSpare}, {1, injector.drainNode}, {2, injector.driftClock}, {1, injector.jumpWallClock},
-	})
+	injector := &faultInjector{simulator: simulator, random: random, endAt: simulator.now + plan.faultDuration, plan: plan, damagedNodes: map[int]damage{}}
+	injector.faults = plan.drawFaults(injector)
 	if drawBool(random, 0.5) {
 		for _, id := range simulator.cluster.ListNodes() {
 			simulator.SetClockDrift(id, drawElement(random, []float64{-MaxClockDrift, MaxClockDrift}))
 		}
 	}
 	injector.scheduleFault()
+	plan.startExtraFaults(injector)
 	return injector
 }
 
+func (injector *faultInjector) drawGeneralFaults() []choice {
+	return drawSwarm(injector.random, []choice{
+		{4, injector.disturbLinks}, {4, injector.partitionNodes}, {3, injector.cutLink}, {3, injector.cutOneWay}, {1, injector.flapLink},
+		{4, injector.pauseNode}, {4, injector.crashHost}, {2, injector.killNode}, {2, injector.stopNode}, {1, injector.crashGroup},
+		{2, injector.wipeDisk}, {3, injector.rollBackDisk}, {1, injector.corruptDisk}, {2, injector.failDisk}, {1, injector.slowDisk},
+		{2, injector.interruptRecovery}, {1, injector.addSpare}, {1, injector.drainNode}, {2, injector.driftClock}, {1, injector.jumpWallClock},
+	})
+}
+
+// drawLeaderFaults changes leaders often, while most shards keep a quorum.
+func (injector *faultInjector) drawLeaderFaults() []choice {
+	return drawSwarm(injector.random, []choice{
+		{4, injector.disturbLinks}, {2, injector.cutLink}, {2, injector.cutOneWay}, {2, injector.driftClock},
+		{9, injector.restartLeader}, {3, injector.pauseNode}, {3, injector.cutLeaderFromFollowers},
+	})
+}
+
 func (injector *faultInjector) scheduleFault() {
-	injector.schedule(drawExponential(injector.random, injector.meanInterval), func() {
+	injector.schedule(drawExponential(injector.random, injector.plan.faultInterval), func() {
 		runChoice(injector.random, injector.faults)
 		injector.scheduleFault()
 	})
@@ -65,9 +74,9 @@ func (injector *faultInjector) schedule(delay time.Duration, action func()) {
 
 // scheduleUndo makes half of all faults brief, since a quick restart races with messages in flight.
 func (injector *faultInjector) scheduleUndo(undo func()) {
-	duration := drawUniform(injector.random, 0, injector.maxDuration)
+	duration := drawUniform(injector.random, 0, injector.plan.maxUndoDelay)
 	if drawBool(injector.random, 0.5) {
-		duration = drawLogUniform(injector.random, 100*time.Microsecond, injector.maxDuration)
+		duration = drawLogUniform(injector.random, 100*time.Microsecond, injector.plan.maxUndoDelay)
 	}
 	injector.schedule(duration, undo)
 }
@@ -85,19 +94,21 @@ func (injector *faultInjector) drawNode() topology.NodeID {
 	return simulator.drawSiteNode(siteIndex)
 }
 
-// drawGroup returns one node, a site, part of a site, or the whole cluster.
+// drawGroup returns one node, a host, a site, part of a site, or the whole cluster.
 func (injector *faultInjector) drawGroup() []topology.NodeID {
 	node := injector.drawNode()
 	site := injector.simulator.ListSiteNodes(node.GetSiteIndex())
 	part := slices.DeleteFunc(slices.Clone(site), func(id topology.NodeID) bool { return id != node && drawBool(injector.random, 0.6) })
-	return drawElement(injector.random, [][]topology.NodeID{{node}, {node}, site, site, part, injector.simulator.cluster.ListNodes()})
+	return drawElement(injector.random, [][]topology.NodeID{
+		{node}, injector.simulator.ListHostNodes(node), site, site, part, injector.simulator.cluster.ListNodes(),
+	})
 }
 
 func (injector *faultInjector) disturbLinks() {
 	random, all := injector.random, injector.simulator.cluster.ListNodes()
 	probabilities := []float64{0, 0.02, 0.2, 0.6}
 	fault := LinkFault{
-		From: injector.drawGroup(), To: all, MaxDelay: drawLogUniform(random, time.Millisecond, 3*time.Second),
+		From: injector.drawGroup(), To: all, MaxDelay: drawLogUniform(random, time.Millisecond, 12*time.Second),
 		LossProbability: drawElement(random, probabilities), DuplicateProbability: drawElement(random, probabilities),
 		DelayProbability: drawElement(random, append(probabilities, 1)),
 	}
@@ -132,17 +143,48 @@ func (injector *faultInjector) pauseNode() {
 	injector.scheduleUndo(func() { injector.simulator.Resume(id) })
 }
 
-func (injector *faultInjector) crashNode() {
-	id := injector.drawNode()
-	injector.simulator.Crash(id)
-	injector.scheduleStart(id)
+func (injector *faultInjector) crashHost() {
+	injector.crashNodes(injector.simulator.ListHostNodes(injector.drawNode()))
 }
 
-func (injector *faultInjector) crashGroup() {
-	for _, id := range injector.drawGroup() {
+func (injector *faultInjector) crashGroup() { injector.crashNodes(injector.drawGroup()) }
+
+func (injector *faultInjector) crashNodes(ids []topology.NodeID) {
+	for _, id := range ids {
 		injector.simulator.Crash(id)
 		injector.scheduleStart(id)
 	}
+}
+
+// stopAbruptly kills a node's process, or cuts its power.
+func (injector *faultInjector) stopAbruptly(id topology.NodeID) {
+	drawElement(injector.random, []func(topology.NodeID){injector.simulator.Kill, injector.simulator.Crash})(id)
+}
+
+// drawShard favours the brokers.
+func (injector *faultInjector) drawShard() topology.ShardID {
+	simulator := injector.simulator
+	if pools := simulator.listLivePools(); len(pools) > 0 && drawBool(injector.random, 0.4) {
+		return simulator.cluster.GetBroker(drawElement(injector.random, pools), simulator.drawSite())
+	}
+	return drawElement(injector.random, simulator.cluster.ListShards())
+}
+
+func (injector *faultInjector) restartLeader() {
+	simulator := injector.simulator
+	id := simulator.GetLeader(injector.drawShard())
+	if drawBool(injector.random, 0.3) {
+		simulator.Kill(id)
+	}
+	simulator.StopGracefully(id, func() {
+		injector.schedule(drawUniform(injector.random, 0, 20*time.Millisecond), func() { simulator.Start(id) })
+	})
+}
+
+// cutLeaderFromFollowers deposes a leader that other shards can still reach.
+func (injector *faultInjector) cutLeaderFromFollowers() {
+	simulator, id := injector.simulator, injector.drawShard()
+	injector.scheduleUndo(simulator.Cut([]topology.NodeID{simulator.GetLeader(id)}, simulator.getGroup(id).status.Voters))
 }
 
 func (injector *faultInjector) killNode() {
@@ -244,21 +286,11 @@ func (injector *faultInjector) slowDisk() {
 	injector.scheduleUndo(func() { node.diskLatency = simulator.config.DiskLatency })
 }
 
-func (injector *faultInjector) addSpare() {
-	const maxSpareCount = 2
-	siteIndex := injector.simulator.drawSite()
-	if site := &injector.simulator.cluster.Sites[siteIndex]; len(site.Nodes) < site.ShardCount+maxSpareCount {
-		injector.simulator.AddSpare(siteIndex)
-	}
-}
-
-// drainNode leaves enough nodes in the site for a full set of replicas. A single copy never moves.
-func (injector *faultInjector) drainNode() {
-	id, cluster := injector.drawNode(), injector.simulator.cluster
-	remaining := slices.DeleteFunc(injector.simulator.ListSiteNodes(id.GetSiteIndex()),
-		func(other topology.NodeID) bool { return other == id || cluster.GetNode(other).Drained })
-	if cluster.ReplicaCount > 1 && len(remaining) >= cluster.ReplicaCount {
-		injector.simulator.Drain(id)
+func (injector *faultInjector) hangDisk() {
+	id := injector.drawNode()
+	injector.simulator.HangDisk(id)
+	if drawBool(injector.random, 0.7) {
+		injector.scheduleUndo(func() { injector.simulator.ResumeDisk(id) })
 	}
 }
 

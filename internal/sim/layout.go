@@ -16,33 +16,48 @@ func buildCluster(config Config) *topology.Cluster {
 	for siteIndex, shardCount := range config.ShardCounts {
 		site := topology.Site{Name: fmt.Sprintf("s%d", siteIndex), ShardCount: shardCount}
 		for range shardCount {
-			appendNode(&site)
+			config.appendNode(&site)
 		}
 		cluster.Sites = append(cluster.Sites, site)
 	}
 	return cluster
 }
 
-// appendNode adds a node on a host of its own.
-func appendNode(site *topology.Site) {
+func (config *Config) appendNode(site *topology.Site) {
 	name := fmt.Sprintf("%s-%d", site.Name, len(site.Nodes))
-	site.Nodes = append(site.Nodes, topology.Node{Name: name, Host: name, ClientAddress: name, PeerAddress: name})
+	host := name
+	if config.HostCount > 0 {
+		host = fmt.Sprintf("%s-host-%d", site.Name, len(site.Nodes)%config.HostCount)
+	}
+	site.Nodes = append(site.Nodes, topology.Node{Name: name, Host: host, ClientAddress: name, PeerAddress: name})
 }
 
-// ListSiteNodes returns the nodes of one site in ascending order.
-func (simulator *Simulator) ListSiteNodes(siteIndex int) []topology.NodeID {
-	ids := make([]topology.NodeID, len(simulator.cluster.Sites[siteIndex].Nodes))
-	for index := range ids {
-		ids[index] = topology.MakeNodeID(siteIndex, index)
+// ListSiteNodes returns the nodes of one site that have not been removed, in ascending order.
+func (simulator *Simulator) ListSiteNodes(siteIndex int) (ids []topology.NodeID) {
+	for index, node := range simulator.cluster.Sites[siteIndex].Nodes {
+		if !node.IsRemoved() {
+			ids = append(ids, topology.MakeNodeID(siteIndex, index))
+		}
 	}
 	return ids
+}
+
+// ListHostNodes returns the nodes on the host of node id.
+func (simulator *Simulator) ListHostNodes(id topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(simulator.ListSiteNodes(id.GetSiteIndex()), func(other topology.NodeID) bool {
+		return simulator.cluster.GetNode(other).Host != simulator.cluster.GetNode(id).Host
+	})
+}
+
+func (simulator *Simulator) listSiteShards(siteIndex int) []topology.ShardID {
+	return slices.DeleteFunc(simulator.cluster.ListShards(), func(id topology.ShardID) bool { return id.GetSiteIndex() != siteIndex })
 }
 
 // AddSpare appends a node to a site and starts it.
 func (simulator *Simulator) AddSpare(siteIndex int) {
 	id := topology.MakeNodeID(siteIndex, len(simulator.cluster.Sites[siteIndex].Nodes))
 	simulator.recordFault("add spare", id)
-	simulator.editSite(siteIndex, appendNode)
+	simulator.editSite(siteIndex, simulator.config.appendNode)
 	simulator.addNode(id)
 }
 
@@ -50,6 +65,21 @@ func (simulator *Simulator) AddSpare(siteIndex int) {
 func (simulator *Simulator) Drain(id topology.NodeID) {
 	simulator.recordFault("drain", id)
 	simulator.editSite(id.GetSiteIndex(), func(site *topology.Site) { site.Nodes[id.GetIndex()].Drained = true })
+}
+
+// Undrain lets a drained node hold replicas again.
+func (simulator *Simulator) Undrain(id topology.NodeID) {
+	simulator.recordFault("undrain", id)
+	simulator.editSite(id.GetSiteIndex(), func(site *topology.Site) { site.Nodes[id.GetIndex()].Drained = false })
+}
+
+// Remove takes a drained node out of the layout, and stops it permanently.
+func (simulator *Simulator) Remove(id topology.NodeID) {
+	simulator.recordFault("remove", id)
+	simulator.nodes[id].stopProcess()
+	simulator.editSite(id.GetSiteIndex(), func(site *topology.Site) {
+		site.Nodes[id.GetIndex()].ClientAddress, site.Nodes[id.GetIndex()].PeerAddress = "", ""
+	})
 }
 
 // editSite replaces the layout. Each running node adopts it after a delay of its own.

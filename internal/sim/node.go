@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/disk"
@@ -30,20 +31,35 @@ type node struct {
 	diskFaults  disk.Faults
 	diskLatency time.Duration
 	// isCorrupted is set from a bit flip until the disk is replaced.
-	isCorrupted bool
+	isCorrupted     bool
+	hasReplacedDisk bool
+	// blockedActions wait while isDiskHung is set.
+	isDiskHung     bool
+	blockedActions []func()
+
+	startCount int
+	replicas   map[topology.ShardID]*replicaRecord
 }
 
 func (simulator *Simulator) addNode(id topology.NodeID) {
-	simulator.nodes[id] = &node{simulator: simulator, id: id, fs: disk.NewMemoryFS(), diskLatency: simulator.config.DiskLatency}
+	simulator.nodes[id] = &node{
+		simulator: simulator, id: id, fs: disk.NewMemoryFS(), diskLatency: simulator.config.DiskLatency,
+		replicas: map[topology.ShardID]*replicaRecord{},
+	}
 	simulator.Start(id)
 }
 
-// Start starts a node, unless it is running.
+// Start starts a node, unless it is running or has been removed. On a hung disk, the start blocks.
 func (simulator *Simulator) Start(id topology.NodeID) {
 	node := simulator.nodes[id]
-	if node.process != nil {
+	if node.process != nil || simulator.cluster.GetNode(id).IsRemoved() {
 		return
 	}
+	if node.isDiskHung {
+		node.blockedActions = append(node.blockedActions, func() { simulator.Start(id) })
+		return
+	}
+	node.startCount++
 	simulator.traceEvent("start %s", formatID(id))
 	node.clock.baseTime, node.clock.baseReading = simulator.now, 0
 	var err error
@@ -165,7 +181,8 @@ func (simulator *Simulator) BackUpDisk(id topology.NodeID) (restore func()) {
 
 func (node *node) replaceDisk(fs *disk.MemoryFS) {
 	node.stopProcess()
-	node.fs = fs
+	node.fs, node.hasReplacedDisk = fs, true
+	clear(node.replicas)
 	fs.SetFaults(node.diskFaults)
 }
 
@@ -187,6 +204,40 @@ func (simulator *Simulator) SetDiskFaults(id topology.NodeID, faults disk.Faults
 	}
 	node.diskFaults = faults
 	node.fs.SetFaults(faults)
+}
+
+// HangDisk keeps a node's disk work from completing, while its event loop keeps running.
+func (simulator *Simulator) HangDisk(id topology.NodeID) {
+	simulator.recordFault("hung disk", id)
+	simulator.nodes[id].isDiskHung = true
+}
+
+// ResumeDisk ends a hang.
+func (simulator *Simulator) ResumeDisk(id topology.NodeID) {
+	node := simulator.nodes[id]
+	if !node.isDiskHung {
+		return
+	}
+	simulator.traceEvent("resume disk %s", formatID(id))
+	actions := node.blockedActions
+	node.isDiskHung, node.blockedActions = false, nil
+	for _, action := range actions {
+		action()
+	}
+}
+
+// Vouch tells a node that its replica of a shard has lost no write.
+func (simulator *Simulator) Vouch(id topology.NodeID, shardID topology.ShardID) error {
+	process := simulator.nodes[id].process
+	if process == nil || process.isPaused {
+		return fmt.Errorf("node %s is down or paused", formatID(id))
+	}
+	if err := process.engine.GetHost().Vouch(shardID); err != nil {
+		return err
+	}
+	simulator.recordFault("vouch", id, "shard", formatID(shardID))
+	process.requestTurn()
+	return nil
 }
 
 func (node *node) receivePacket(from topology.NodeID, payload []byte) {

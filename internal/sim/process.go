@@ -50,7 +50,10 @@ type input struct {
 	payload  []byte
 }
 
-type diskJob struct{ work func() error }
+type diskJob struct {
+	work func() error
+	done func(error)
+}
 
 func startProcess(node *node) (*process, error) {
 	simulator := node.simulator
@@ -86,16 +89,23 @@ func (process *process) stop() {
 
 // Submit implements disk.Executor.
 func (process *process) Submit(work func() error, done func(error)) {
-	simulator, job := process.simulator, &diskJob{work}
+	job := &diskJob{work, done}
 	process.diskJobs = append(process.diskJobs, job)
-	latency := process.node.diskLatency/2 + drawExponential(simulator.random, process.node.diskLatency/2)
-	simulator.Schedule(latency, func() {
-		if process.isStopped {
-			return
+	process.scheduleDiskJob(job)
+}
+
+func (process *process) scheduleDiskJob(job *diskJob) {
+	simulator, node := process.simulator, process.node
+	simulator.Schedule(node.diskLatency/2+drawExponential(simulator.random, node.diskLatency/2), func() {
+		switch {
+		case process.isStopped:
+		case node.isDiskHung:
+			node.blockedActions = append(node.blockedActions, func() { process.scheduleDiskJob(job) })
+		default:
+			process.diskJobs = slices.DeleteFunc(process.diskJobs, func(other *diskJob) bool { return other == job })
+			err := job.work()
+			process.enqueueCallback(func() { job.done(err) })
 		}
-		process.diskJobs = slices.DeleteFunc(process.diskJobs, func(other *diskJob) bool { return other == job })
-		err := work()
-		process.enqueueCallback(func() { done(err) })
 	})
 }
 
@@ -131,7 +141,10 @@ func (process *process) runTurn() {
 	clear(process.inbox)
 	process.inbox = process.inbox[:0]
 	err := process.engine.Advance(now)
-	simulator.observeHost(node.id, process.engine.GetHost())
+	if !simulator.config.SkipsStateChecks {
+		simulator.observeHost(node.id, process.engine.GetHost())
+		node.checkGroups(process.engine.GetHost())
+	}
 	if err != nil {
 		node.handleFailure(err)
 		return

@@ -36,6 +36,7 @@ func (simulator *Simulator) healRunningNodes() {
 			node.stopProcess()
 		}
 		simulator.Resume(id)
+		simulator.ResumeDisk(id)
 	}
 }
 

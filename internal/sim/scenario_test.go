@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,13 +17,19 @@ const showPool = "show"
 // scenario is a ready cluster with one pool.
 type scenario struct {
 	*Simulator
-	t *testing.T
+	t testing.TB
 }
 
 func newScenario(t *testing.T, config Config, limit int64) *scenario {
 	t.Helper()
 	config.Trace = openTrace(t)
 	scenario := &scenario{New(config), t}
+	// A violation stops the simulated time, after which a test's own assertions may hold vacuously.
+	t.Cleanup(func() {
+		if err := scenario.GetError(); err != nil && !t.Failed() {
+			t.Error(err)
+		}
+	})
 	scenario.WaitUntilReady()
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: limit})
 	return scenario
@@ -56,6 +64,15 @@ func (scenario *scenario) require(condition bool, format string, arguments ...an
 	}
 }
 
+// expectViolation consumes the run's violation, whose message must contain text.
+func (scenario *scenario) expectViolation(text string) {
+	scenario.t.Helper()
+	if err := scenario.GetError(); err == nil || !strings.Contains(err.Error(), text) {
+		scenario.t.Fatalf("err=%v, expected a violation with text=%q", err, text)
+	}
+	scenario.err = nil
+}
+
 // expectCode retries a request at a site until its answer is final, and compares that.
 func (scenario *scenario) expectCode(expected protocol.Code, siteIndex int, request protocol.Request) *Call {
 	scenario.t.Helper()
@@ -84,6 +101,7 @@ func (scenario *scenario) runArrivals(meanInterval, duration time.Duration, send
 		scenario.RunFor(drawExponential(scenario.GetRandom(), meanInterval))
 	}
 	scenario.WaitForAnswers(calls...)
+	scenario.require(len(calls) > 0, "no call arrived in duration=%v", duration)
 	return calls
 }
 
@@ -98,12 +116,15 @@ func selectCalls(calls []*Call, code protocol.Code) []*Call {
 	return slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool { return call.Response.Code != code })
 }
 
-// getWaitQuantile returns 0 if there is no call.
+// getWaitQuantile panics unless there are calls and each has a response, so that no bound holds vacuously.
 func getWaitQuantile(calls []*Call, quantile float64) time.Duration {
-	waits := []time.Duration{0}
+	if unansweredCount := len(selectCalls(calls, 0)); len(calls) == 0 || unansweredCount > 0 {
+		panic(fmt.Sprintf("quantile=%v is undefined for callCount=%d with unansweredCount=%d", quantile, len(calls), unansweredCount))
+	}
+	var waits []time.Duration
 	for _, call := range calls {
 		waits = append(waits, call.GetWait())
 	}
 	slices.Sort(waits)
-	return waits[int(quantile*float64(len(calls)))]
+	return waits[max(1, int(math.Ceil(quantile*float64(len(waits)))))-1]
 }

@@ -1,7 +1,7 @@
 // Package sim runs a cluster of real engines on simulated networks, disks and clocks, in one
 // goroutine. Every choice comes from one seed, so a run replays exactly.
 //
-// RunSeed draws a layout, a workload and faults from a seed. A directed scenario calls New, supplies
+// Variant.RunSeed draws a layout, a workload and faults from a seed. A directed scenario calls New, supplies
 // its own requests and faults, and ends with Finish. In both, the safety checks run after every step,
 // and the first violation stops the run.
 package sim
@@ -26,6 +26,13 @@ type Config struct {
 	ShardCounts []int
 	// ReplicaCount is 1 or 3. The default is 3.
 	ReplicaCount int
+	// HostCount is the number of hosts over which each site's nodes are spread. By default every node has its own.
+	HostCount int
+	// HasLongNames pads generated ids and pool names to the longest length that the API accepts.
+	HasLongNames bool
+	// SkipsStateChecks turns off the checks that read every row after every commit, and with them GetTotals,
+	// GetLeader and Finish.
+	SkipsStateChecks bool
 	// MinRoundTrip and MaxRoundTrip bound the round trip that is drawn for each pair of sites. The
 	// defaults are 30 ms and 150 ms.
 	MinRoundTrip, MaxRoundTrip time.Duration
@@ -47,6 +54,8 @@ type Simulator struct {
 	events    eventQueue
 	network   network
 	committed committedState
+	groups    map[topology.ShardID]*raftGroup
+	oversell  oversellChecker
 	recorder  recorder
 	tracer    tracer
 
@@ -67,6 +76,7 @@ func New(config Config) *Simulator {
 	simulator := &Simulator{
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), cluster: buildCluster(config),
 		nodes: map[topology.NodeID]*node{}, committed: newCommittedState(), recorder: newRecorder(),
+		groups: map[topology.ShardID]*raftGroup{}, oversell: newOversellChecker(),
 		tracer: newTracer(config.Trace), progressFrom: deadline.Never, statistics: Statistics{},
 	}
 	simulator.network = newNetwork(simulator)
@@ -109,7 +119,9 @@ func (simulator *Simulator) WaitUntil(description string, timeout time.Duration,
 // WaitUntilReady advances the simulation until every node reports that it is ready.
 func (simulator *Simulator) WaitUntilReady() {
 	for _, id := range simulator.cluster.ListNodes() {
-		simulator.pollUntil(fmt.Sprintf("node %s is ready", formatID(id)), 10*time.Second, simulator.nodes[id].isReady)
+		if !simulator.cluster.GetNode(id).IsRemoved() {
+			simulator.pollUntil(fmt.Sprintf("node %s is ready", formatID(id)), 10*time.Second, simulator.nodes[id].isReady)
+		}
 	}
 }
 

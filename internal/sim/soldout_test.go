@@ -88,6 +88,9 @@ func BenchmarkSoldOutShows(b *testing.B) {
 
 func (result soldOutResult) String() string {
 	formatWaits := func(calls []*Call) string {
+		if len(calls) == 0 {
+			return "none"
+		}
 		getMillis := func(quantile float64) float64 { return getWaitQuantile(calls, quantile).Seconds() * 1000 }
 		return fmt.Sprintf("%.1f/%.0f/%.0f", getMillis(0.5), getMillis(0.9), getMillis(0.99))
 	}
@@ -145,14 +148,8 @@ func (simulator *Simulator) sellOutShows(sale soldOutSale, rates []float64) (rel
 
 func runSoldOutSale(tb testing.TB, sale soldOutSale) (result soldOutResult) {
 	tb.Helper()
-	simulator := New(Config{Seed: *firstSeed, ShardCounts: slices.Repeat([]int{sale.shardsPerSite}, soldOutSiteCount)})
+	simulator := New(Config{Seed: *firstSeed, ShardCounts: slices.Repeat([]int{sale.shardsPerSite}, soldOutSiteCount), SkipsStateChecks: !sale.crashesBroker})
 	simulator.WaitUntilReady()
-	if !sale.crashesBroker {
-		// This skips the checks of the committed state, which read every pool after every entry.
-		for _, id := range simulator.GetCluster().ListShards() {
-			simulator.committed.getShard(id).appliedIndex = math.MaxUint64
-		}
-	}
 	random, nodes := simulator.GetRandom(), simulator.GetCluster().ListNodes()
 	simulator.randomizeTimerPhases()
 	simulator.RunFor(3 * time.Second)

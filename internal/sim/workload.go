@@ -10,14 +10,17 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
+// maxTTLMillis lets every hold expire within outageSettlingTime.
+const maxTTLMillis = 3000
+
 // workload is an open-loop client population. It reads the true counters to aim at the limit, where
 // leases, matching and publications are at work.
 type workload struct {
 	simulator *Simulator
 	random    *rand.Rand
+	plan      *runPlan
 	endAt     time.Duration
 
-	meanInterval      time.Duration
 	operations        []choice
 	hotSite           int
 	hotProbability    float64
@@ -34,10 +37,10 @@ type workload struct {
 	refusingShards map[string][]topology.ShardID
 }
 
-func startWorkload(simulator *Simulator, meanInterval, endAt time.Duration) {
+func startWorkload(simulator *Simulator, plan *runPlan, endAt time.Duration) {
 	random := simulator.random
 	workload := &workload{
-		simulator: simulator, random: random, endAt: endAt, meanInterval: meanInterval, hotSite: simulator.drawSite(),
+		simulator: simulator, random: random, plan: plan, endAt: endAt, hotSite: simulator.drawSite(),
 		hotProbability:    drawElement(random, []float64{0, 0.5, 0.9, 1}),
 		bareIDProbability: drawElement(random, []float64{0, 0.1, 0.5}),
 		holdProbability:   drawElement(random, []float64{0, 0.2, 0.8}),
@@ -55,17 +58,15 @@ func startWorkload(simulator *Simulator, meanInterval, endAt time.Duration) {
 	for range drawLogUniform(random, 1, 4) {
 		workload.createPool()
 	}
-	if drawBool(random, 0.25) {
-		simulator.Schedule(drawUniform(random, 0, endAt-simulator.now)/2, workload.startRush)
-	}
+	plan.startExtraLoad(workload)
 	workload.scheduleArrival()
 }
 
 // scheduleArrival draws Poisson arrivals, with bursts and with gaps that let leases lapse.
 func (workload *workload) scheduleArrival() {
 	simulator, random := workload.simulator, workload.random
-	delay, operationCount := drawExponential(random, workload.meanInterval), 1
-	if drawBool(random, workload.meanInterval.Seconds()/8) {
+	delay, operationCount := drawExponential(random, workload.plan.arrivalInterval), 1
+	if drawBool(random, workload.plan.arrivalInterval.Seconds()/8) {
 		delay += drawUniform(random, 0, 2*time.Second)
 	}
 	if drawBool(random, 0.02) {
@@ -118,7 +119,7 @@ func (workload *workload) sendClaim(operation protocol.Operation, pool string, q
 		request.ID = workload.simulator.MakeBareID()
 	}
 	if operation == protocol.OperationGrant && drawBool(random, workload.holdProbability) {
-		request.TTLMillis = drawLogUniform[int64](random, 10, 3000)
+		request.TTLMillis = drawLogUniform[int64](random, 10, maxTTLMillis)
 	}
 	workload.claims = append(workload.claims, request)
 	workload.sendRequest(siteIndex, request, workload.recordOutcome)
@@ -229,36 +230,19 @@ func (workload *workload) sendOvertakingCancel() {
 
 func (workload *workload) runRareOperation() {
 	runChoice(workload.random, []choice{
-		{1, workload.createPool}, {1, workload.deletePool},
+		{1, workload.createPool},
+		{1, func() { workload.deletePool(drawElement(workload.random, workload.pools)) }},
 		{1, func() { workload.sendCreate(workload.drawPool()) }},
 		{2, func() { workload.sendClaim(protocol.OperationGrant, "absent", 1) }},
 		{5, func() { workload.hotSite = workload.simulator.drawSite() }},
 	})
 }
 
-// startRush buys out the hot pool and keeps one site asking for it, while grants anywhere are
-// released. Only such a rate of refusals makes releases look for buyers at other shards.
-func (workload *workload) startRush() {
-	simulator, random, pool := workload.simulator, workload.random, workload.pools[0]
-	workload.sendClaim(protocol.OperationGrant, pool, max(1, simulator.GetTotals(pool).GetUnallocated()))
-	rushEndAt := min(workload.endAt, simulator.now+drawUniform(random, 2*time.Second, 5*time.Second))
-	siteIndex, meanInterval := workload.drawSite(), drawLogUniform(random, 2*time.Millisecond, 10*time.Millisecond)
-	for at := simulator.now; at < rushEndAt; at += drawExponential(random, meanInterval) {
-		simulator.Schedule(at-simulator.now, func() {
-			request := protocol.Request{Operation: protocol.OperationGrant, ID: simulator.MakeID(siteIndex), Pool: pool, Quantity: drawUniform[int64](random, 1, 3)}
-			workload.sendRequest(siteIndex, request, workload.recordOutcome)
-			if drawBool(random, 0.1) {
-				runChoice(random, []choice{{2, workload.sendPartialRelease}, {2, workload.sendWholeRelease}, {1, workload.sendCancel}})
-			}
-		})
-	}
-}
-
 // createPool puts a pool on sale at once, so that grants race with its creation.
 func (workload *workload) createPool() {
 	const maxPoolCount = 8
 	if workload.createdPools++; workload.createdPools <= maxPoolCount {
-		pool := fmt.Sprintf("pool-%d-%d", workload.createdPools, workload.random.IntN(1000))
+		pool := workload.simulator.padName(fmt.Sprintf("pool-%d-%d", workload.createdPools, workload.random.IntN(1000)))
 		workload.pools = append(workload.pools, pool)
 		workload.sendCreate(pool)
 	}
@@ -266,7 +250,7 @@ func (workload *workload) createPool() {
 
 func (workload *workload) sendCreate(pool string) {
 	random := workload.random
-	maxLimit := drawElement(random, []int64{3, 12, 12, 60, 60, 400, 5000, protocol.MaxUnits})
+	maxLimit := drawElement(random, workload.plan.maxLimits)
 	request := protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: drawUniform(random, maxLimit/3, maxLimit)}
 	if drawBool(random, 0.2) {
 		request.Query = &protocol.Query{SiteWeights: make([]int64, len(workload.simulator.cluster.Sites))}
@@ -277,8 +261,8 @@ func (workload *workload) sendCreate(pool string) {
 }
 
 // deletePool takes the limit of an unforced deletion from the true counters, as a consistent audit would.
-func (workload *workload) deletePool() {
-	simulator, pool := workload.simulator, drawElement(workload.random, workload.pools)
+func (workload *workload) deletePool(pool string) {
+	simulator := workload.simulator
 	account := simulator.committed.getShard(simulator.cluster.GetOrigin(pool)).ledger.GetPool(pool)
 	if pool == workload.pools[0] || account == nil {
 		return
