@@ -34,7 +34,7 @@ type call struct {
 
 // Execute starts a request. The caller gets exactly one Respond. The shard must be serving.
 func (allocator *Allocator) Execute(now Time, caller Caller, request *protocol.Request) {
-	allocator.now = now
+	allocator.setTime(now)
 	if !allocator.outbox.hasRoom(maxClientBacklog) {
 		allocator.Network.Respond(allocator.shard, caller, &protocol.Response{Code: protocol.CodeOverloaded})
 		return

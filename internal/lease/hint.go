@@ -96,7 +96,7 @@ func (pool *Pool) IsMemberEmpty(now time.Duration, member topology.ShardID) bool
 		return false
 	}
 	input := pool.findInput(protocol.LeaseLevelShard, member)
-	return input != nil && now < input.expiresAt && input.floor.FreeUnits == 0
+	return input != nil && now < pool.leader.getExpiry(input) && input.floor.FreeUnits == 0
 }
 
 // IsRoutineRenewal reports whether a shard-level subscription only extends a lease that is far from its expiry.

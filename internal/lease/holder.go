@@ -22,10 +22,11 @@ type input struct {
 	// use. All pools have the same ticks, so their renewals share one packet per peer.
 	renewAt time.Duration
 
-	term      uint64
-	version   uint64
-	floor     protocol.Floor
-	expiresAt time.Duration
+	term    uint64
+	version uint64
+	floor   protocol.Floor
+	// startsAt is the time of the request that floor responds to. Read expiresAt through Leader.getExpiry.
+	startsAt, expiresAt time.Duration
 
 	seenBarrier  uint64
 	ackedVersion uint64
@@ -67,10 +68,10 @@ func (pool *Pool) HandlePromise(now time.Duration, from topology.ShardID, term u
 	if term > input.term {
 		input.term, input.seenBarrier, input.ackedVersion, input.pendingAcks = term, 0, 0, nil
 	}
-	if promise.Level == protocol.LeaseLevelPool && (promise.Floor != input.floor || input.expiresAt <= now) {
+	if promise.Level == protocol.LeaseLevelPool && (promise.Floor != input.floor || pool.leader.getExpiry(input) <= now) {
 		pool.boundChangedAt = now
 	}
-	input.version, input.floor = promise.Version, promise.Floor
+	input.version, input.floor, input.startsAt = promise.Version, promise.Floor, promise.RequestedAt
 	input.expiresAt = promise.RequestedAt + promise.Duration - promise.Duration/clockRateTolerance
 	if failpoint.IsEnabled("lease_timed_from_receipt") {
 		input.expiresAt += now - promise.RequestedAt
@@ -158,7 +159,8 @@ func (pool *Pool) renewInputs(now time.Duration, level protocol.LeaseLevel, want
 		if usedAt > input.requestedAt && input.renewAt <= input.requestedAt {
 			input.renewAt = deadline.AlignUp(usedAt, broker.RetryInterval)
 		}
-		if input.getRenewalTime(now, usedAt, wantsPause) <= now {
+		expiresAt := pool.leader.getExpiry(input)
+		if input.getRenewalTime(now, usedAt, expiresAt, wantsPause) <= now {
 			input.requestedAt, input.renewAt, input.wantsPause = now, now, wantsPause
 			envelope := pool.leader.tree.Peers.GetEnvelope(input.source)
 			envelope.Subscriptions = append(envelope.Subscriptions, protocol.Subscription{
@@ -166,23 +168,23 @@ func (pool *Pool) renewInputs(now time.Duration, level protocol.LeaseLevel, want
 				ShortageRate: pool.getShortageRate(now, level),
 			})
 		}
-		earliest = min(earliest, input.getRenewalTime(now, usedAt, wantsPause))
-		if input.expiresAt > now {
-			earliest = min(earliest, input.expiresAt)
+		earliest = min(earliest, input.getRenewalTime(now, usedAt, expiresAt, wantsPause))
+		if expiresAt > now {
+			earliest = min(earliest, expiresAt)
 		}
 	}
 	return earliest
 }
 
-func (input *input) getRenewalTime(now, usedAt time.Duration, wantsPause bool) time.Duration {
+func (input *input) getRenewalTime(now, usedAt, expiresAt time.Duration, wantsPause bool) time.Duration {
 	switch {
 	case wantsPause != input.wantsPause:
 		return now
 	case usedAt <= input.requestedAt:
 		return deadline.Never
-	case wantsPause || input.expiresAt <= now || !input.floor.IsComplete:
+	case wantsPause || expiresAt <= now || !input.floor.IsComplete:
 		return broker.GetRetryTime(input.requestedAt, broker.UrgentRetryInterval)
-	case input.expiresAt-input.renewAt < minRemainingLease:
+	case expiresAt-input.renewAt < minRemainingLease:
 		return min(input.renewAt, broker.GetRetryTime(input.requestedAt, broker.RetryInterval))
 	default:
 		return input.renewAt
@@ -195,7 +197,8 @@ func (pool *Pool) sumInputs(now time.Duration, level protocol.LeaseLevel) (sum p
 	sum.IsComplete, expiresAt = len(pool.inputs[level]) > 0, deadline.Never
 	for index := range pool.inputs[level] {
 		input := &pool.inputs[level][index]
-		if input.expiresAt <= now {
+		inputExpiry := pool.leader.getExpiry(input)
+		if inputExpiry <= now {
 			if tree.Peers.IsReachable(input.source) {
 				sum.IsComplete = false
 			} else {
@@ -210,7 +213,7 @@ func (pool *Pool) sumInputs(now time.Duration, level protocol.LeaseLevel) (sum p
 		sum.HasUnreachable = sum.HasUnreachable || input.floor.HasUnreachable
 		// A floor of 0 without the origin is true for ever.
 		if input.floor.Count != 0 || input.floor.HasOrigin {
-			expiresAt = min(expiresAt, input.expiresAt)
+			expiresAt = min(expiresAt, inputExpiry)
 		}
 	}
 	return sum, expiresAt

@@ -40,7 +40,8 @@ type Leader struct {
 	term      uint64
 	electedAt time.Duration
 	// version spans all pools, so that it keeps rising when a pool's state is dropped.
-	version uint64
+	version         uint64
+	suspendDetector suspendDetector
 }
 
 // NewLeader returns the state for a term that began no later than now.
@@ -127,7 +128,7 @@ func (pool *Pool) GetBound(now time.Duration) Bound {
 	if pool == nil {
 		return Bound{}
 	}
-	if inputs := pool.inputs[protocol.LeaseLevelPool]; len(inputs) > 0 && now < inputs[0].expiresAt {
+	if inputs := pool.inputs[protocol.LeaseLevelPool]; len(inputs) > 0 && now < pool.leader.getExpiry(&inputs[0]) {
 		return Bound{inputs[0].floor, pool.boundChangedAt}
 	}
 	return Bound{}

@@ -94,8 +94,10 @@ func (node *Node) addAndRun(enqueue func(*events)) bool {
 func (node *Node) runTurn() bool {
 	node.inbox.swap(&node.turnEvents)
 	// Leases depend on this order: the clock is read after the events have arrived.
-	clock := time.Now()
-	now := engine.Time{Monotonic: clock.Sub(node.startedAt), WallMillis: clock.UnixMilli()}
+	now, err := node.clock.readTime()
+	if node.turnErr = err; err != nil {
+		return false
+	}
 	node.handleEvents(now, &node.turnEvents)
 	node.turnEvents.reset()
 	if node.turnErr = node.engine.Advance(now); node.turnErr != nil {
@@ -105,7 +107,7 @@ func (node *Node) runTurn() bool {
 	// A timer that is too early only causes an empty turn, so it is never moved back.
 	if next := node.engine.GetNextDeadline(); node.timerDeadline <= now.Monotonic || next < node.timerDeadline {
 		node.timerDeadline = next
-		node.timer.Reset(next - time.Since(node.startedAt))
+		node.timer.Reset(next - now.Monotonic - node.clock.getReadingAge())
 	}
 	return true
 }

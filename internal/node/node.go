@@ -53,6 +53,7 @@ type Node struct {
 	isStopping          atomic.Bool
 
 	// Only the owner of the loop uses these.
+	clock         engineClock
 	engine        *engine.Engine
 	executor      *executor
 	pending       pendingTable
