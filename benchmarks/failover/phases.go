@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/devcluster"
+)
+
+const (
+	maxWait = time.Second
+	// steadyDuration is the length of the first phase, and the time for which load continues after a recovery.
+	steadyDuration  = 5 * time.Second
+	recoveryTimeout = 90 * time.Second
+	pollInterval    = 200 * time.Millisecond
+)
+
+type site struct {
+	options
+	cluster *devcluster.Cluster
+	client  *client.Client
+}
+
+type phase struct {
+	name                  string
+	expectedElectionCount uint64
+	run                   func(context.Context) error
+}
+
+func (site *site) runPhases(ctx context.Context) (err error) {
+	name := site.cluster.GetLayout().Sites[0].Nodes[0].Name
+	killNode := func(ctx context.Context) error {
+		return errors.Join(site.cluster.KillNode(name), sleepFor(ctx, site.downtime))
+	}
+	restartNode := func(ctx context.Context) error {
+		return errors.Join(site.cluster.StartNode(name), site.waitUntilRecovered(ctx), sleepFor(ctx, steadyDuration))
+	}
+	fmt.Printf("%-8s %9s %8s %7s %9s %9s %10s\n", "phase", "seconds", "calls", "failed", "p99 ms", "max ms", "elections")
+	for _, phase := range []phase{
+		{"steady", 0, func(ctx context.Context) error { return sleepFor(ctx, steadyDuration) }},
+		{"kill", 1, killNode},
+		{"restart", 1, restartNode},
+		{"kill", 1, killNode},
+		{"rebuild", 1, func(ctx context.Context) error { return errors.Join(site.cluster.WipeNode(name), restartNode(ctx)) }},
+	} {
+		if phaseErr := site.measurePhase(ctx, phase); phaseErr != nil {
+			err = errors.Join(err, fmt.Errorf("phase=%s: %w", phase.name, phaseErr))
+		}
+	}
+	return err
+}
+
+func (site *site) measurePhase(ctx context.Context, phase phase) error {
+	termSumBefore, err := site.sumTerms(ctx)
+	if err != nil {
+		return err
+	}
+	startedAt, stop := time.Now(), make(chan struct{})
+	var runErr error
+	go func() {
+		defer close(stop)
+		runErr = phase.run(ctx)
+	}()
+	result := site.runLoad(ctx, stop)
+	termSumAfter, err := site.sumTerms(ctx)
+	if err != nil {
+		return errors.Join(runErr, err)
+	}
+	slices.Sort(result.waits)
+	callCount, electionCount := len(result.waits), termSumAfter-termSumBefore
+	p99, longest := result.waits[callCount*99/100], result.waits[callCount-1]
+	fmt.Printf("%-8s %9.1f %8d %7d %9d %9d %10d\n", phase.name, time.Since(startedAt).Seconds(),
+		callCount, result.failureCount, p99.Milliseconds(), longest.Milliseconds(), electionCount)
+	if result.failureCount > 0 || longest > maxWait || electionCount > phase.expectedElectionCount {
+		return errors.Join(runErr, fmt.Errorf("failureCount=%d, longest wait=%v and electionCount=%d, expected 0, at most %v and %d",
+			result.failureCount, longest, electionCount, maxWait, phase.expectedElectionCount))
+	}
+	return runErr
+}
+
+// sumTerms rises by one with each election, won or not. Every node has a replica of every shard, so any can tell.
+func (site *site) sumTerms(ctx context.Context) (sum uint64, err error) {
+	view, err := site.client.GetCluster(ctx)
+	for _, shard := range view.Shards {
+		sum += shard.Term
+	}
+	return sum, err
+}
+
+// waitUntilRecovered returns once every shard has all its voters, and is led by its preferred node.
+func (site *site) waitUntilRecovered(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for {
+		view, err := site.client.GetCluster(ctx)
+		if err = errors.Join(err, sleepFor(ctx, pollInterval)); err != nil {
+			return fmt.Errorf("wait up to recoveryTimeout=%v: %w", recoveryTimeout, err)
+		}
+		lacksVoter := slices.ContainsFunc(view.Replicas, func(replica client.Replica) bool { return len(replica.Voters) < nodeCount })
+		isDisplaced := slices.ContainsFunc(view.Shards, func(shard client.Shard) bool {
+			return shard.LeaderMissing || shard.Leader != view.Nodes[shard.Index].Name
+		})
+		if !lacksVoter && !isDisplaced {
+			return site.cluster.WaitUntilReady(ctx)
+		}
+	}
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
