@@ -78,9 +78,12 @@ type Allocator struct {
 	// err is the first storage error. Nothing is answered after it.
 	err error
 
+	// pools holds those that were used in this term.
 	pools        map[string]*pool
 	touchedPools []*pool
 	poolTimers   deadline.Queue[*pool]
+	// nextResumptionAt is deadline.Never once every unfinished pool of earlier terms has been resumed.
+	nextResumptionAt time.Duration
 
 	// parkedByID holds the call that currently has each id to itself.
 	parkedByID   map[string]*call
@@ -99,7 +102,7 @@ type Allocator struct {
 	idCount      uint64
 }
 
-// New loads a shard's committed state at the start of a term.
+// New starts a term. Its cost does not depend on the number of pools or holds.
 func New(now Time, config Config) (*Allocator, error) {
 	shard := config.Log.GetShard()
 	loaded, err := ledger.Load(config.Log)
@@ -114,13 +117,6 @@ func New(now Time, config Config) (*Allocator, error) {
 	allocator.tree = &broker.Tree{Cluster: config.Cluster, Shard: shard, Peers: allocator.outbox, Counters: config.Counters}
 	allocator.leases = lease.NewLeader(now.Monotonic, allocator.tree, config.Log.GetTerm())
 	allocator.startRegistration()
-	for _, account := range loaded.ListPools() {
-		pool := allocator.getPool(account.Name)
-		if account.GetRow().IsLeased {
-			allocator.getLeases(pool)
-		}
-		allocator.poolTimers.Set(pool, now.Monotonic)
-	}
 	allocator.resumeHandoffs()
 	return allocator, allocator.err
 }
@@ -187,6 +183,7 @@ func (allocator *Allocator) Advance(now Time) error {
 	if allocator.IsServing() {
 		allocator.expireHolds()
 		allocator.handleDeferredRenewals()
+		allocator.resumePools()
 		allocator.advancePools()
 		allocator.reportParkedCalls()
 	}
@@ -229,7 +226,7 @@ func (allocator *Allocator) GetNextDeadline() time.Duration {
 	if !allocator.outbox.hasRoom(maxPeerBacklog) {
 		return deadline.Never
 	}
-	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline(), allocator.getRenewalDeadline())
+	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline(), allocator.getRenewalDeadline(), allocator.nextResumptionAt)
 }
 
 // Stop sends every unanswered caller to the next leader, which finds out what was committed.

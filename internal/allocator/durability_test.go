@@ -2,9 +2,7 @@ package allocator
 
 import (
 	"log/slog"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -19,8 +17,6 @@ type memberShard struct {
 	singleShard
 	cluster *topology.Cluster
 	origin  topology.ShardID
-	term    uint64
-	rows    map[string][]byte
 	// While isQuorumLost is set, proposed batches do not commit.
 	isQuorumLost   bool
 	committedCount uint64
@@ -31,8 +27,8 @@ type memberShard struct {
 func newMemberShard(t *testing.T, freeUnits uint64) *memberShard {
 	cluster := &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 2}}}
 	shard := &memberShard{
-		singleShard: singleShard{t: t, records: map[string][]byte{}, answerCounts: map[protocol.Code]int{}},
-		cluster:     cluster, origin: cluster.GetOrigin(showPool), rows: map[string][]byte{},
+		singleShard: makeEmptyShard(t),
+		cluster:     cluster, origin: cluster.GetOrigin(showPool),
 	}
 	shard.startTerm(1)
 	identity := shard.allocator.ledger.GetIdentity()
@@ -50,22 +46,6 @@ func (shard *memberShard) GetCommittedCount() uint64 {
 		shard.committedCount = shard.GetProposedCount()
 	}
 	return shard.committedCount
-}
-
-func (shard *memberShard) RangeRows(visit func(string, []byte)) {
-	for _, key := range slices.Sorted(maps.Keys(shard.rows)) {
-		visit(key, shard.rows[key])
-	}
-}
-
-func (shard *memberShard) PutRow(key string, value []byte) {
-	shard.singleShard.PutRow(key, value)
-	shard.rows[key] = slices.Clone(value)
-}
-
-func (shard *memberShard) DeleteRow(key string) {
-	shard.singleShard.DeleteRow(key)
-	delete(shard.rows, key)
 }
 
 func (shard *memberShard) SendEnvelope(envelope *protocol.Envelope) {

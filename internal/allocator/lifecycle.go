@@ -28,7 +28,7 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 		allocator.finishWithCode(current, protocol.CodeGrantNotFound)
 	case allocator.ledger.GetPool(record.Pool).IsDeleted():
 		if isHeld {
-			allocator.ledger.RemoveHold(id)
+			allocator.ledger.RemoveHold(id, &record)
 		}
 		allocator.finishWithCode(current, protocol.CodePoolNotFound)
 	case operation == protocol.OperationExpire:

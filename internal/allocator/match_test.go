@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -20,8 +22,10 @@ type singleShard struct {
 	t             testing.TB
 	allocator     *Allocator
 	now           Time
+	rows          *rowtable.Table
 	records       map[string][]byte
 	openBatchSize int
+	term          uint64
 	batchCount    uint64
 	isStalled     bool
 	envelopes     []*protocol.Envelope
@@ -29,13 +33,19 @@ type singleShard struct {
 	answerCounts  map[protocol.Code]int
 }
 
-func (*singleShard) RangeRows(func(string, []byte)) {}
 func (shard *singleShard) PutRow(key string, value []byte) {
+	shard.rows.Put([]byte(key), value)
 	shard.openBatchSize += len(key) + len(value)
 }
-func (shard *singleShard) DeleteRow(key string)             { shard.openBatchSize += len(key) }
+
+func (shard *singleShard) DeleteRow(key string) {
+	shard.rows.Delete(key)
+	shard.openBatchSize += len(key)
+}
+
+func (shard *singleShard) GetRows() *rowtable.Table         { return shard.rows }
 func (*singleShard) GetShard() topology.ShardID             { return 0 }
-func (*singleShard) GetTerm() uint64                        { return 1 }
+func (shard *singleShard) GetTerm() uint64                  { return shard.term }
 func (shard *singleShard) GetOpenBatchSize() int            { return shard.openBatchSize }
 func (shard *singleShard) CanPropose(time.Duration) bool    { return !shard.isStalled }
 func (*singleShard) PostponeLeadershipReturn(time.Duration) {}
@@ -113,17 +123,28 @@ var bursts = []burst{
 	{"slack", 1, repeatUnits(1), repeatUnits(2)},
 }
 
+func makeEmptyShard(t testing.TB) singleShard {
+	return singleShard{t: t, rows: rowtable.New(ledger.RankRow), records: map[string][]byte{}, answerCounts: map[protocol.Code]int{}}
+}
+
 func newSingleShard(t testing.TB) *singleShard {
-	shard := &singleShard{t: t, records: map[string][]byte{}, answerCounts: map[protocol.Code]int{}}
+	shard := new(makeEmptyShard(t))
+	shard.startLeader()
+	shard.runTurns(1)
+	return shard
+}
+
+// startLeader begins a term on the shard's rows and records.
+func (shard *singleShard) startLeader() {
+	shard.term++
+	shard.envelopes = nil
 	var err error
 	if shard.allocator, err = New(shard.now, Config{
 		Cluster: &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1}}},
 		Log:     shard, Network: shard, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), Counters: &protocol.Counters{},
 	}); err != nil {
-		t.Fatal(err)
+		shard.t.Fatal(err)
 	}
-	shard.runTurns(1)
-	return shard
 }
 
 // measureBurst returns the time taken to park callCount releases and buyers, and to match them.

@@ -1,8 +1,8 @@
 package allocator
 
 import (
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/failpoint"
@@ -40,6 +40,15 @@ func (slots *parkingSlots) selectTable(current *call) *quota.Table[*pool] {
 	default:
 		return slots.calls
 	}
+}
+
+// listOwners returns the pools that have waiting calls, sorted by name.
+func (slots *parkingSlots) listOwners() (owners []*pool) {
+	for _, table := range []*quota.Table[*pool]{slots.calls, slots.expiries, slots.handoffs} {
+		owners = slices.AppendSeq(owners, table.RangeOwners())
+	}
+	slices.SortFunc(owners, func(left, right *pool) int { return strings.Compare(left.name, right.name) })
+	return slices.Compact(owners)
 }
 
 func (allocator *Allocator) canPark(pool *pool, current *call) bool {
@@ -139,8 +148,8 @@ func (allocator *Allocator) reportParkedCalls() {
 // redirectParkedCalls sends every waiting call to the next leader.
 func (allocator *Allocator) redirectParkedCalls() {
 	calls := allocator.resumedCalls
-	for _, name := range slices.Sorted(maps.Keys(allocator.pools)) {
-		for _, parked := range allocator.pools[name].takeParkedCalls() {
+	for _, pool := range allocator.slots.listOwners() {
+		for _, parked := range pool.takeParkedCalls() {
 			calls = append(append(calls, parked), parked.followers...)
 		}
 	}

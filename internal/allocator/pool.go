@@ -65,6 +65,9 @@ func (allocator *Allocator) getPool(name string) *pool {
 		name = strings.Clone(name) // It may be part of a large request buffer.
 		found = &pool{name: name, rights: broker.NewPool(allocator.tree, name, allocator.ledger.GetPool(name)), wakeAt: deadline.Never}
 		allocator.pools[name] = found
+		if account := found.rights.Account; account != nil && account.GetRow().IsLeased {
+			allocator.getLeases(found) // The floors of earlier terms apply before anything lowers the count.
+		}
 	}
 	return found
 }

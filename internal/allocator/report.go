@@ -1,9 +1,6 @@
 package allocator
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
@@ -23,11 +20,12 @@ func (allocator *Allocator) executeReadPools(current *call) {
 		}
 	}
 	if len(query.Pools) == 0 {
-		accounts = allocator.ledger.ListPools()
-		start, _ := slices.BinarySearchFunc(accounts, query.Cursor,
-			func(account *ledger.Pool, name string) int { return strings.Compare(account.Name, name) })
-		if accounts = accounts[start:]; len(accounts) > poolsPerPage {
-			accounts, report.NextCursor = accounts[:poolsPerPage], accounts[poolsPerPage].Name
+		for account := range allocator.ledger.RangePools(query.Cursor) {
+			if len(accounts) == poolsPerPage {
+				report.NextCursor = account.Name
+				break
+			}
+			accounts = append(accounts, account)
 		}
 	}
 	report.Pools = make([]protocol.PoolCounters, len(accounts))

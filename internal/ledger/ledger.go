@@ -6,19 +6,17 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
-	"maps"
-	"slices"
-	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
 // Store is the open batch of a replicated log. Writes are copied, and commit atomically per batch.
 type Store interface {
-	RangeRows(visit func(key string, value []byte))
+	// GetRows returns the committed rows, indexed by RankRow. The table changes as batches commit.
+	GetRows() *rowtable.Table
 	PutRow(key string, value []byte)
 	DeleteRow(key string)
 	PutRecord(key string, value []byte)
@@ -31,26 +29,33 @@ type Ledger struct {
 	store    Store
 	identity Identity
 	pins     map[topology.ShardID]uint64
-	pools    map[string]*Pool
-	// sortedPools is rebuilt on demand when it is shorter than pools. Pools are never removed.
-	sortedPools []*Pool
-	// holds orders unconfirmed grants by expiry, as time since the Unix epoch.
-	holds          deadline.Queue[string]
+	rows     *rowtable.Table
+	// pools holds those that were used in this term.
+	pools map[string]*Pool
+	// holds is a copy of expiryIndex that runs ahead of the committed rows, and lacks the holds that were popped.
+	holds rowtable.Index
+	// unfinishedRows is what remains of a copy of unfinishedIndex.
+	unfinishedRows rowtable.Index
 	answers        answerTable
 	loadedHandoffs []LoadedHandoff
 	dirtyPools     []*Pool
 	buffer         []byte
 }
 
-// Load decodes the committed rows of a store.
+// Load opens a store's committed rows. Its cost does not depend on the number of pools or holds.
 func Load(store Store) (*Ledger, error) {
-	ledger := &Ledger{store: store, pins: map[topology.ShardID]uint64{}, pools: map[string]*Pool{}}
+	rows := store.GetRows()
+	ledger := &Ledger{
+		store: store, pins: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
+		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
+	}
 	var firstErr error
-	store.RangeRows(func(key string, value []byte) {
-		if err := ledger.loadRow(key, value); err != nil && firstErr == nil {
+	for key := range rows.GetIndex(preloadIndex).RangeKeys(0) {
+		value, _ := rows.Get(key)
+		if err := ledger.loadRow(key, []byte(value)); err != nil && firstErr == nil {
 			firstErr = fmt.Errorf("decode row key=%q: %w", key, err)
 		}
-	})
+	}
 	if version := ledger.identity.FormatVersion; version > formatVersion {
 		return nil, fmt.Errorf("ledger has formatVersion=%d, but this build reads up to %d", version, formatVersion)
 	}
@@ -63,25 +68,12 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 		_, err = ledger.identity.UnmarshalMsg(value)
 	case pinRowPrefix:
 		ledger.pins[decodePeer(suffix)], _, err = msgp.ReadUint64Bytes(value)
-	case poolRowPrefix:
-		pool := ledger.getOrAddPool(suffix)
-		if value, err = pool.row.UnmarshalMsg(value); err == nil && len(value) > 0 {
-			_, err = pool.soleHolder.UnmarshalMsg(value)
-		}
-		pool.free += pool.row.Limit - pool.row.Allocated
-	case linkRowPrefix:
-		pool := ledger.getOrAddPool(suffix[peerKeySize:])
-		link := pool.addLink(decodePeer(suffix))
-		_, err = link.row.UnmarshalMsg(value)
-		pool.free += int64(link.row.Received - link.row.Sent)
+	case poolRowPrefix, linkRowPrefix, holdRowPrefix:
+		err = fmt.Errorf("value=%x is malformed", value) // Valid ones are not in preloadIndex.
 	case handoffRowPrefix:
 		loaded := LoadedHandoff{GrantID: suffix}
 		_, err = loaded.Row.UnmarshalMsg(value)
 		ledger.loadedHandoffs = append(ledger.loadedHandoffs, loaded)
-	case holdRowPrefix:
-		var expiresAtMillis int64
-		expiresAtMillis, _, err = msgp.ReadInt64Bytes(value)
-		ledger.holds.Set(suffix, time.Duration(expiresAtMillis)*time.Millisecond)
 	case answerRowPrefix:
 		var row AnswerRow
 		_, err = row.UnmarshalMsg(value)
@@ -131,34 +123,6 @@ func (ledger *Ledger) PinIncarnation(peer topology.ShardID, incarnation uint64) 
 	ledger.pins[peer] = incarnation
 	ledger.store.PutRow(pinRowPrefix+encodePeer(peer), msgp.AppendUint64(nil, incarnation))
 	return incarnation
-}
-
-// GetPool returns the shard's part of a pool, or nil if it has never had one.
-func (ledger *Ledger) GetPool(name string) *Pool { return ledger.pools[name] }
-
-// AddPool starts the shard's part of a pool with no units.
-func (ledger *Ledger) AddPool(name string, createdLimit int64) *Pool {
-	pool := ledger.getOrAddPool(name)
-	pool.editRow().CreatedLimit = createdLimit
-	return pool
-}
-
-// ListPools returns every pool, sorted by name. The caller must not modify the slice.
-func (ledger *Ledger) ListPools() []*Pool {
-	if len(ledger.sortedPools) != len(ledger.pools) {
-		ledger.sortedPools = slices.SortedFunc(maps.Values(ledger.pools), comparePools)
-	}
-	return ledger.sortedPools
-}
-
-func (ledger *Ledger) getOrAddPool(name string) *Pool {
-	pool := ledger.pools[name]
-	if pool == nil {
-		rowKey := poolRowPrefix + name
-		pool = &Pool{Name: rowKey[len(poolRowPrefix):], rowKey: rowKey, ledger: ledger}
-		ledger.pools[pool.Name] = pool
-	}
-	return pool
 }
 
 // encode returns bytes that are valid until the next call.

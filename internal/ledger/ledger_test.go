@@ -3,31 +3,29 @@ package ledger
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
 const poolName = "show"
 
-type memoryStore struct{ rows, records map[string][]byte }
-
-func newMemoryStore() *memoryStore { return &memoryStore{map[string][]byte{}, map[string][]byte{}} }
-
-func (store *memoryStore) RangeRows(visit func(string, []byte)) {
-	for _, key := range slices.Sorted(maps.Keys(store.rows)) {
-		visit(key, store.rows[key])
-	}
+type memoryStore struct {
+	rows    *rowtable.Table
+	records map[string][]byte
 }
-func (store *memoryStore) PutRow(key string, value []byte) { store.rows[key] = bytes.Clone(value) }
-func (store *memoryStore) DeleteRow(key string)            { delete(store.rows, key) }
+
+func newMemoryStore() *memoryStore { return &memoryStore{rowtable.New(RankRow), map[string][]byte{}} }
+
+func (store *memoryStore) GetRows() *rowtable.Table        { return store.rows }
+func (store *memoryStore) PutRow(key string, value []byte) { store.rows.Put([]byte(key), value) }
+func (store *memoryStore) DeleteRow(key string)            { store.rows.Delete(key) }
 func (store *memoryStore) PutRecord(key string, value []byte) {
 	store.records[key] = bytes.Clone(value)
 }
@@ -179,8 +177,19 @@ func TestDebitBeyondFreePanics(t *testing.T) {
 
 func TestLoadRejectsNewerFormat(t *testing.T) {
 	store := newMemoryStore()
-	store.rows[identityRowPrefix], _ = (&Identity{FormatVersion: formatVersion + 1}).MarshalMsg(nil)
+	value, _ := (&Identity{FormatVersion: formatVersion + 1}).MarshalMsg(nil)
+	store.PutRow(identityRowPrefix, value)
 	if _, err := Load(store); err == nil || !strings.Contains(err.Error(), "formatVersion=2") {
 		t.Fatalf("err=%v, expected one that names the version", err)
+	}
+}
+
+func TestLoadRejectsMalformedRows(t *testing.T) {
+	for _, key := range []string{poolRowPrefix + poolName, linkRowPrefix, linkRowPrefix + encodePeer(1) + poolName, holdRowPrefix + "id", "?"} {
+		store := newMemoryStore()
+		store.PutRow(key, []byte{0xc1})
+		if _, err := Load(store); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("key=%q", key)) {
+			t.Errorf("err=%v, expected one that names key=%q", err, key)
+		}
 	}
 }

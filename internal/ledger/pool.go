@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/protocol"
@@ -22,8 +21,6 @@ type Pool struct {
 	isDirty    bool
 	dirtyLinks []*Link
 }
-
-func comparePools(left, right *Pool) int { return strings.Compare(left.Name, right.Name) }
 
 // GetRow returns the durable counters. The caller must not modify them.
 func (pool *Pool) GetRow() *PoolRow { return &pool.row }

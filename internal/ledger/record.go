@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/deadline"
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/rowtable"
 )
 
 // GetRecord returns the saved outcome of an id.
@@ -45,8 +46,9 @@ func (pool *Pool) Grant(id string, record *Record) {
 	if record.ExpiresAtMillis != 0 {
 		record.State = protocol.StateHeld
 		row.Held += record.Quantity
-		pool.ledger.holds.Set(id, time.Duration(record.ExpiresAtMillis)*time.Millisecond)
-		pool.ledger.store.PutRow(holdRowPrefix+id, msgp.AppendInt64(nil, record.ExpiresAtMillis))
+		entry := makeHoldEntry(id, record)
+		pool.ledger.holds.Insert(entry)
+		pool.ledger.store.PutRow(entry.Key, msgp.AppendInt64(nil, record.ExpiresAtMillis))
 	}
 	pool.ledger.PutRecord(id, record)
 }
@@ -55,7 +57,7 @@ func (pool *Pool) Grant(id string, record *Record) {
 func (pool *Pool) Confirm(id string, record *Record) {
 	if record.State == protocol.StateHeld {
 		pool.editRow().Held -= record.Remaining
-		pool.ledger.RemoveHold(id)
+		pool.ledger.RemoveHold(id, record)
 	}
 	record.State, record.ConfirmedUnits = protocol.StateConfirmed, record.Remaining
 	pool.ledger.PutRecord(id, record)
@@ -83,7 +85,7 @@ func (pool *Pool) Release(id string, record *Record, units int64, finalState pro
 	if record.State == protocol.StateHeld {
 		row.Held -= units
 		if record.Remaining == 0 {
-			pool.ledger.RemoveHold(id)
+			pool.ledger.RemoveHold(id, record)
 		}
 	}
 	if record.Remaining == 0 {
@@ -92,19 +94,33 @@ func (pool *Pool) Release(id string, record *Record, units int64, finalState pro
 	pool.ledger.PutRecord(id, record)
 }
 
+func makeHoldEntry(id string, record *Record) rowtable.Entry {
+	return rowtable.Entry{Rank: record.ExpiresAtMillis, Key: holdRowPrefix + id}
+}
+
 // RemoveHold takes an id out of the expiry index.
-func (ledger *Ledger) RemoveHold(id string) {
-	ledger.holds.Set(id, deadline.Never)
-	ledger.store.DeleteRow(holdRowPrefix + id)
+func (ledger *Ledger) RemoveHold(id string, record *Record) {
+	entry := makeHoldEntry(id, record)
+	ledger.holds.Delete(entry)
+	ledger.store.DeleteRow(entry.Key)
 }
 
 // GetEarliestExpiry returns the next expiry as time since the Unix epoch, or deadline.Never.
-func (ledger *Ledger) GetEarliestExpiry() time.Duration { return ledger.holds.GetEarliest() }
+func (ledger *Ledger) GetEarliestExpiry() time.Duration {
+	if entry, found := ledger.holds.GetFirst(); found {
+		return time.Duration(entry.Rank) * time.Millisecond
+	}
+	return deadline.Never
+}
 
 // PopDueHold returns a hold that is due at wallMillis, once. Its row stays until it is released, so
 // a new leader finds it again.
 func (ledger *Ledger) PopDueHold(wallMillis int64) (id string, isDue bool) {
-	return ledger.holds.PopDue(time.Duration(wallMillis) * time.Millisecond)
+	if ledger.GetEarliestExpiry() > time.Duration(wallMillis)*time.Millisecond {
+		return "", false
+	}
+	entry, _ := ledger.holds.PopFirst()
+	return entry.Key[len(holdRowPrefix):], true
 }
 
 // GetRelease returns the saved answer to a release id.

@@ -171,8 +171,3 @@ func (l *Leadership) GetCommittedCount() uint64 { return l.committedCount }
 
 // GetOpenBatchSize returns the size of the open batch in bytes.
 func (l *Leadership) GetOpenBatchSize() int { return len(l.open.data) }
-
-// RangeRows visits the committed rows in key order. A value is valid only during its visit.
-func (l *Leadership) RangeRows(visit func(key string, value []byte)) {
-	l.replica.state.rows.rangeSorted(visit)
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/shard"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -67,7 +68,8 @@ func newCommittedState() committedState {
 
 func (state *committedState) getShard(id topology.ShardID) *committedShard {
 	if state.shards[id] == nil {
-		state.shards[id] = &committedShard{ledger: &ledger.Ledger{}}
+		empty, _ := ledger.Load(committedRows{table: rowtable.New(ledger.RankRow)}) // Only a row can be invalid.
+		state.shards[id] = &committedShard{ledger: empty}
 	}
 	return state.shards[id]
 }
@@ -146,13 +148,10 @@ func (simulator *Simulator) DeclareLost(id topology.ShardID) {
 // committedRows is a read-only ledger.Store. A write would call the nil Store, and panic.
 type committedRows struct {
 	ledger.Store
-	host  *shard.Host
-	shard topology.ShardID
+	table *rowtable.Table
 }
 
-func (rows committedRows) RangeRows(visit func(key string, value []byte)) {
-	rows.host.RangeCommittedRows(rows.shard, visit)
-}
+func (rows committedRows) GetRows() *rowtable.Table { return rows.table }
 
 // observeHost runs after every turn of a node. It checks what the node has applied and now leads.
 func (simulator *Simulator) observeHost(node topology.NodeID, host *shard.Host) {
@@ -188,13 +187,13 @@ func (simulator *Simulator) updateLeader(node topology.NodeID, host *shard.Host,
 }
 
 func (simulator *Simulator) updateShard(id topology.ShardID, appliedIndex uint64, host *shard.Host) error {
-	loaded, err := ledger.Load(committedRows{host: host, shard: id})
+	loaded, err := ledger.Load(committedRows{table: host.CloneCommittedRows(id)})
 	if err != nil {
 		return err
 	}
 	committed := simulator.committed.getShard(id)
 	if committed.isLost {
-		if pools := loaded.ListPools(); len(pools) > 0 {
+		if pools := slices.Collect(loaded.RangePools("")); len(pools) > 0 {
 			return fmt.Errorf("it lost every copy, but holds pool=%q again", pools[0].Name)
 		}
 		return nil
@@ -204,12 +203,12 @@ func (simulator *Simulator) updateShard(id topology.ShardID, appliedIndex uint64
 	}
 	previous := committed.ledger
 	committed.ledger, committed.appliedIndex, simulator.committed.lastAppliedAt = loaded, appliedIndex, simulator.now
-	for _, account := range previous.ListPools() {
+	for account := range previous.RangePools("") {
 		if err := checkMonotonic(account, loaded.GetPool(account.Name)); err != nil {
 			return fmt.Errorf("pool=%q: %w", account.Name, err)
 		}
 	}
-	for _, account := range loaded.ListPools() {
+	for account := range loaded.RangePools("") {
 		if err := simulator.updatePool(id, previous.GetPool(account.Name), account); err != nil {
 			return fmt.Errorf("pool=%q: %w", account.Name, err)
 		}
