@@ -17,13 +17,12 @@ const (
 	// poolCallsPerSite is the concurrency of creations and audits. Each waits for other sites.
 	poolCallsPerSite = 200
 	// settleTime lets the rights of new pools reach the shards.
-	settleTime    = 500 * time.Millisecond
-	auditInterval = 250 * time.Millisecond
+	settleTime = 500 * time.Millisecond
 )
 
 // forEachPool calls operation concurrently for each pool, through clients in all sites. Each call's
 // context ends after run.DrainTimeout.
-func (run *Run) forEachPool(ctx context.Context, operation func(ctx context.Context, connected *client.Client, index uint32, limit int64) error) error {
+func (run *Run) forEachPool(ctx context.Context, callsPerSite int, operation func(ctx context.Context, connected *client.Client, index uint32, limit int64) error) error {
 	var clients []*client.Client
 	for siteIndex := range run.Cluster.Cluster.Sites {
 		connected, err := run.Cluster.ConnectClient(ctx, siteIndex)
@@ -34,7 +33,7 @@ func (run *Run) forEachPool(ctx context.Context, operation func(ctx context.Cont
 		clients = append(clients, connected)
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(poolCallsPerSite * len(clients))
+	group.SetLimit(callsPerSite * len(clients))
 	for index, limit := range run.Workload.ListLimits() {
 		if groupCtx.Err() != nil {
 			break
@@ -57,7 +56,7 @@ func (run *Run) CreatePools(ctx context.Context) error {
 		return err
 	}
 	run.Observer.ReportEvent(fmt.Sprintf("creating the pools (%d)", len(run.Workload.ListLimits())))
-	err := run.forEachPool(ctx, func(ctx context.Context, connected *client.Client, index uint32, limit int64) error {
+	err := run.forEachPool(ctx, poolCallsPerSite, func(ctx context.Context, connected *client.Client, index uint32, limit int64) error {
 		name := run.Cluster.FormatPoolName(index)
 		// CreatePool cannot tell an earlier run from its own retry.
 		if index == 0 {
@@ -73,37 +72,6 @@ func (run *Run) CreatePools(ctx context.Context) error {
 	}
 	sleepFor(ctx, settleTime)
 	return nil
-}
-
-// AuditPools reads each pool's audit once its transfers have settled, or else as it is after
-// run.DrainTimeout. Every part must have finished.
-func (run *Run) AuditPools(ctx context.Context) (*Record, error) {
-	run.Observer.ReportEvent("auditing every pool")
-	record := run.newRecord()
-	record.Start, record.Audits = time.Now(), make([]history.Audit, len(run.Workload.ListLimits()))
-	err := run.forEachPool(ctx, func(ctx context.Context, connected *client.Client, index uint32, _ int64) error {
-		for hasAudit := false; ; hasAudit = true {
-			audit, err := connected.AuditPool(ctx, run.Cluster.FormatPoolName(index))
-			if hasAudit && ctx.Err() != nil {
-				return nil //nolint:nilerr // The checker reports the unsettled audit.
-			} else if err != nil {
-				return err
-			}
-			record.Audits[index] = history.Audit{
-				Pool: index, Limit: audit.Limit, Allocated: audit.Allocated, Free: audit.Free,
-				InFlight: audit.InFlight, Complete: audit.Complete, Balanced: audit.Balanced,
-			}
-			if audit.Balanced && audit.InFlight == 0 || !sleepFor(ctx, auditInterval) {
-				return nil
-			}
-		}
-	})
-	if err != nil && ctx.Err() == nil {
-		// The history may still show why.
-		record.Problems, err = []string{"audit the pools: " + err.Error()}, nil
-		record.Audits = record.Audits[:0]
-	}
-	return record, err
 }
 
 // summarizeCreations returns the history of CreatePools, which ends before any part starts.

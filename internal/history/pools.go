@@ -144,7 +144,9 @@ func (checker *poolChecker) checkAudit(audit Audit) {
 	minLimit, maxLimit := checker.minLimit+pool.MinAdjusted.getValue(time), checker.maxLimit+pool.MaxAdjusted.getValue(time)
 	minAllocated, maxAllocated := pool.MinAllocated.getValue(time), pool.MaxAllocated.getValue(time)
 	switch {
-	case !audit.Complete || !audit.Balanced || audit.InFlight != 0 || audit.Allocated+audit.Free != audit.Limit:
+	case !audit.Complete:
+		checker.verdict.IncompleteAuditCount++
+	case !audit.Balanced || audit.InFlight != 0 || audit.Allocated+audit.Free != audit.Limit:
 		checker.reportViolation(NoLeak, "audit=%+v is not settled and balanced", audit)
 	case audit.Limit < minLimit || audit.Limit > maxLimit:
 		checker.reportViolation(NoLeak, "audit has limit=%d, the history implies %d to %d", audit.Limit, minLimit, maxLimit)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 )
@@ -32,6 +33,8 @@ type Verdict struct {
 	UndecidedIDCount int64 `json:"undecided_ids"`
 	// RefusedUnits sums, over pools, the most units that were free throughout a false sold_out.
 	RefusedUnits int64 `json:"refused_units"`
+	// IncompleteAuditCount counts audits that omit a shard. They show neither a leak nor its absence.
+	IncompleteAuditCount int64 `json:"incomplete_audits"`
 	// Violations has an entry for each broken promise.
 	Violations map[Promise]Violations `json:"violations"`
 }
@@ -42,7 +45,7 @@ type Violations struct {
 	Examples []string `json:"examples"`
 }
 
-// GetError returns an error that describes the violations, or nil if there are none.
+// GetError returns an error that describes the violations and incomplete checks, or nil if there are none.
 func (verdict *Verdict) GetError() error {
 	var lines []string
 	for _, promise := range Promises {
@@ -50,10 +53,14 @@ func (verdict *Verdict) GetError() error {
 			lines = append(lines, fmt.Sprintf("%s: count=%d: %s", promise, violations.Count, strings.Join(violations.Examples, "; ")))
 		}
 	}
-	if lines == nil {
-		return nil
+	var err error
+	if lines != nil {
+		err = fmt.Errorf("history violates %s", strings.Join(lines, "\n"))
 	}
-	return fmt.Errorf("history violates %s", strings.Join(lines, "\n"))
+	if count := verdict.IncompleteAuditCount; count > 0 {
+		err = errors.Join(err, fmt.Errorf("the check is incomplete: the audits of pool_count=%d pools did not reach every shard", count))
+	}
+	return err
 }
 
 func (verdict *Verdict) reportViolation(promise Promise, format string, arguments ...any) {
