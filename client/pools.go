@@ -97,6 +97,9 @@ func (client *Client) CreatePool(ctx context.Context, request PoolRequest) (crea
 func (client *Client) GetPool(ctx context.Context, name string) (Pool, error) {
 	var pool Pool
 	_, err := client.executeCall(ctx, makePoolCall(http.MethodGet, name, "", nil, &pool))
+	if err == nil && pool.Name != name { // A proxy that decodes "show%2Faudit" returns the audit of "show".
+		return Pool{}, &Error{Status: http.StatusOK, Code: ErrUnexpectedResponse.Code, Detail: fmt.Sprintf("the read of pool=%q returned pool=%q", name, pool.Name)}
+	}
 	return pool, err
 }
 

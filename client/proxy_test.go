@@ -95,3 +95,12 @@ func TestEndpointWithAMaintenancePageIsSkipped(t *testing.T) {
 	}
 	connected.Close()
 }
+
+func TestAuditOfAnotherPoolIsNotTakenForAStatus(t *testing.T) {
+	connected, _ := connectThroughProxy(t, func(topology.NodeID, protocol.Request) protocol.Response {
+		return protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Pools: []protocol.PoolCounters{{Pool: "show"}}}}
+	})
+	if pool, err := connected.GetPool(makeContext(t), "show/audit"); !errors.Is(err, client.ErrUnexpectedResponse) {
+		t.Errorf("got pool=%+v and err=%v, expected ErrUnexpectedResponse", pool, err)
+	}
+}

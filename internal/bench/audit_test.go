@@ -39,9 +39,11 @@ func TestIncompleteAuditIsNeitherALeakNorAPass(t *testing.T) {
 				if isOrigin && test.isOriginDown || !isOrigin && readCount.Add(1) <= test.failedReadCount {
 					return protocol.Response{Code: protocol.CodeHomeUnreachable}
 				}
-				return protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{
-					Pools: []protocol.PoolCounters{{Pool: "run-0", Limit: limit / 2, Free: test.freePerShard}},
-				}}
+				counters := protocol.PoolCounters{Pool: "run-0", Free: test.freePerShard}
+				if isOrigin {
+					counters.Limit = limit
+				}
+				return protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Pools: []protocol.PoolCounters{counters}}}
 			}}
 			listener := apitest.Listen(t, layout.GetNode(0))
 			apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
