@@ -83,8 +83,8 @@ type Pool struct {
 	wakeAt        time.Duration
 }
 
-// NewPool returns the lease state of a pool. It must be created at the election for every account
-// whose IsLeased flag is set, and may be dropped once Advance returns deadline.Never.
+// NewPool returns the lease state of a pool. For an account whose IsLeased flag is set, it must be created
+// before the count first falls in a term. It may be dropped once Advance returns deadline.Never.
 func NewPool(leader *Leader, name string, account *ledger.Pool) *Pool {
 	pool := &Pool{name: name, leader: leader, account: account, promisedCount: account.GetCount()}
 	for level := range pool.usedAt {

@@ -1,6 +1,10 @@
 package storage
 
 import (
+	"bufio"
+	"hash/crc32"
+	"io"
+	"iter"
 	"os"
 	"slices"
 
@@ -14,9 +18,37 @@ const temporarySuffix = ".tmp"
 // previous payload or this one. It blocks, so the event loop calls it through
 // the Executor, one call at a time per name.
 func WriteAtomicFile(fs disk.FS, name string, payload []byte) error {
-	data := make([]byte, 0, fileHeaderSize+len(payload)+checksumSize)
-	data = appendChecksum(append(append(data, encodeFileHeader(atomicFileMagic, formatVersion)...), payload...))
-	return replaceFile(fs, name, name+temporarySuffix, data)
+	return StreamAtomicFile(fs, name, slices.Values([][]byte{payload}))
+}
+
+// StreamAtomicFile is WriteAtomicFile for a payload that is the concatenation
+// of parts. Copying a large payload as a whole cannot be preempted, so the
+// garbage collector would stop every goroutine until it ends.
+func StreamAtomicFile(fs disk.FS, name string, parts iter.Seq[[]byte]) error {
+	return replaceFile(fs, name, name+temporarySuffix, func(file disk.File) error {
+		writer, checksum := bufio.NewWriterSize(&bulkWriter{file: file}, maxBulkWriteSize), crc32.New(castagnoliTable)
+		checksummed := io.MultiWriter(writer, checksum)
+		_, _ = checksummed.Write(encodeFileHeader(atomicFileMagic, formatVersion)) // Flush returns the first error.
+		for part := range parts {
+			_, _ = checksummed.Write(part)
+		}
+		_, _ = writer.Write(byteOrder.AppendUint32(nil, checksum.Sum32()))
+		return writer.Flush()
+	})
+}
+
+// bulkWriter writes a file sequentially with writeBulk.
+type bulkWriter struct {
+	file   disk.File
+	offset int64
+}
+
+func (w *bulkWriter) Write(data []byte) (int, error) {
+	if err := writeBulk(w.file, data, w.offset); err != nil {
+		return 0, err
+	}
+	w.offset += int64(len(data))
+	return len(data), nil
 }
 
 // ReadAtomicFile returns the payload of name, which is durable on return. Its

@@ -112,13 +112,13 @@ func writeBulk(file disk.File, data []byte, offset int64) error {
 	return nil
 }
 
-// replaceFile atomically and durably sets the content of name to data, which must not be empty.
-func replaceFile(fs disk.FS, name, temporaryName string, data []byte) error {
+// replaceFile atomically and durably replaces name with a file that write fills and syncs.
+func replaceFile(fs disk.FS, name, temporaryName string, write func(disk.File) error) error {
 	err := useFile(fs, temporaryName, func(file disk.File) error {
 		if err := file.Truncate(0); err != nil {
 			return err
 		}
-		return writeBulk(file, data, 0)
+		return write(file)
 	})
 	if err != nil {
 		return err

@@ -149,5 +149,7 @@ func (s *walScanner) truncateLog(fs disk.FS, numbers []uint64) error {
 	}
 	// After a failed sync the last frame can be readable from clean pages without
 	// being on disk. It may equally have been acknowledged, so it is written to a copy.
-	return replaceFile(fs, formatSegmentName(s.segments[len(s.segments)-1].number), temporarySegmentName, s.lastContent)
+	return replaceFile(fs, formatSegmentName(s.segments[len(s.segments)-1].number), temporarySegmentName, func(file disk.File) error {
+		return writeBulk(file, s.lastContent, 0)
+	})
 }
