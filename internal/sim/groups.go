@@ -134,7 +134,8 @@ func (node *node) recordDeletion(id topology.ShardID) error {
 	record, group := node.replicas[id], node.simulator.getGroup(id)
 	delete(node.replicas, id)
 	node.simulator.statistics["check: deletion of a replica"]++
-	if !node.isCorrupted && slices.Contains(group.status.Voters, node.id) && record.appliedIndex > group.joinIndexes[node.id] {
+	isSurplus := len(group.status.Voters) > node.simulator.cluster.ReplicaCount // It may be the first to apply its own removal.
+	if !node.isCorrupted && !isSurplus && slices.Contains(group.status.Voters, node.id) && record.appliedIndex > group.joinIndexes[node.id] {
 		return fmt.Errorf("deleted voter: it had appliedIndex=%d, and is one of voters=%v", record.appliedIndex, formatIDs(group.status.Voters))
 	}
 	return nil
