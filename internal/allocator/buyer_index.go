@@ -33,7 +33,8 @@ type buyer struct {
 func newBuyerIndex(waiters []*call) *buyerIndex {
 	buyers := make([]buyer, 0, len(waiters))
 	for rank, waiter := range waiters {
-		if waiter.isParked && waiter.request.Operation != protocol.OperationDeletePool {
+		// Only a grant raises the shard's count by the units that it takes.
+		if waiter.isParked && waiter.request.Operation == protocol.OperationGrant {
 			buyers = append(buyers, buyer{waiter, waiter.getUnits(), rank})
 		}
 	}

@@ -32,12 +32,12 @@ func TestBuyerIndexEqualsLinearScan(t *testing.T) {
 		var waiters []*call
 		for range rapid.IntRange(0, 70).Draw(t, "waiterCount") {
 			waiters = append(waiters, &call{isParked: true, request: protocol.Request{
-				Operation: rapid.SampledFrom([]protocol.Operation{protocol.OperationGrant, protocol.OperationDeletePool}).Draw(t, "operation"),
+				Operation: rapid.SampledFrom([]protocol.Operation{protocol.OperationGrant, protocol.OperationAdjust, protocol.OperationDeletePool}).Draw(t, "operation"),
 				Quantity:  rapid.Int64Range(1, 12).Draw(t, "quantity"),
 			}})
 		}
 		index := newBuyerIndex(waiters)
-		waiters = slices.DeleteFunc(waiters, func(waiter *call) bool { return waiter.request.Operation == protocol.OperationDeletePool })
+		waiters = slices.DeleteFunc(waiters, func(waiter *call) bool { return waiter.request.Operation != protocol.OperationGrant })
 		for range 30 {
 			maxUnits := rapid.Int64Range(1, 30).Draw(t, "maxUnits")
 			minUnits := maxUnits - rapid.Int64Range(0, 4).Draw(t, "width")

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/failpoint"
+	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
 
@@ -28,6 +29,8 @@ type call struct {
 	isRejected bool
 	// slotOwner is the pool whose slot the call holds while it is parked or a follower.
 	slotOwner *pool
+	// deletedAccount is set for a deletion that needs all the units of that pool.
+	deletedAccount *ledger.Pool
 	// followers are later calls that conflict with this one, usually by id. They run when it has its answer.
 	followers []*call
 }
@@ -59,6 +62,8 @@ func (allocator *Allocator) dispatch(current *call) {
 		allocator.executeOnGrant(current)
 	case protocol.OperationMint:
 		allocator.executeMint(current)
+	case protocol.OperationUnclaim:
+		allocator.executeUnclaim(current)
 	case protocol.OperationCreatePool:
 		allocator.executeCreate(current)
 	case protocol.OperationDeletePool:
@@ -75,7 +80,7 @@ func (allocator *Allocator) dispatch(current *call) {
 // isRevocable reports whether a request that got this final code could succeed if it ran again.
 func isRevocable(code protocol.Code) bool {
 	return code == protocol.CodePoolNotFound || code == protocol.CodeGrantNotFound ||
-		code == protocol.CodePoolInUse || code == protocol.CodeLimitTooLarge
+		code == protocol.CodePoolInUse || code == protocol.CodeLimitTooLarge || code == protocol.CodeIDConflict
 }
 
 func (allocator *Allocator) finish(current *call, response *protocol.Response) {

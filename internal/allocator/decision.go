@@ -25,9 +25,8 @@ func (allocator *Allocator) executeDecision(current *call) {
 	switch account := pool.rights.Account; {
 	case account.IsDeleted() || (account == nil && allocator.isOrigin(pool)):
 		allocator.finishWithCode(current, protocol.CodePoolNotFound)
-	case request.Operation == protocol.OperationAdjust && request.Quantity >= 0:
-		// The id is claimed here, and the router then has the origin mint.
-		allocator.saveOutcome(current, protocol.OutcomeGranted)
+	case current.isRaise():
+		allocator.claimID(current)
 	default:
 		if request.Operation == protocol.OperationGrant {
 			pool.rights.RecordAttempt(allocator.now.Monotonic, request.Quantity)
@@ -44,6 +43,8 @@ func (allocator *Allocator) replayDecision(current *call, record *ledger.Record)
 		allocator.finishDecision(current, record, true)
 	case record.IsAdjustment != isAdjustment || record.Pool != request.Pool || record.Quantity != request.Quantity || record.TTLMillis != request.TTLMillis:
 		allocator.finishWithCode(current, protocol.CodeIDConflict)
+	case current.isRaise():
+		allocator.finishClaim(current) // Only the origin knows whether the claim took effect.
 	case allocator.ledger.GetPool(record.Pool).IsDeleted():
 		allocator.finishWithCode(current, protocol.CodePoolNotFound)
 	default:
@@ -53,6 +54,9 @@ func (allocator *Allocator) replayDecision(current *call, record *ledger.Record)
 
 // getUnits returns the free units that a call consumes.
 func (current *call) getUnits() int64 {
+	if current.deletedAccount != nil {
+		return current.deletedAccount.GetKnownLimit()
+	}
 	return max(current.request.Quantity, -current.request.Quantity)
 }
 
@@ -105,11 +109,11 @@ func (allocator *Allocator) consumeUnits(pool *pool, current *call) {
 		pool.rights.Account.Grant(request.ID, &record)
 		allocator.finishDecision(current, &record, false)
 	case protocol.OperationAdjust:
-		pool.rights.Account.AdjustLimit(request.Quantity)
+		pool.rights.Burn(allocator.now.Monotonic, current.getUnits())
 		allocator.saveOutcome(current, protocol.OutcomeGranted)
 	default:
 		failpoint.Count("unforced_deletion_acquired_all_units")
-		allocator.deleteGatheredPool(pool, current)
+		allocator.startDeletion(pool, current)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/broker"
 	"github.com/escrowd/escrowd/internal/deadline"
-	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -65,62 +64,6 @@ func (allocator *Allocator) advanceCreation(pool *pool) time.Duration {
 	return deadline.Never
 }
 
-// executeMint raises the limit for an adjustment whose id its home shard has claimed.
-func (allocator *Allocator) executeMint(current *call) {
-	request := &current.request
-	isMinted, err := allocator.ledger.IsMinted(request.ID)
-	if allocator.failOn(err) {
-		return
-	}
-	switch account := allocator.ledger.GetPool(request.Pool); {
-	case account == nil || account.IsDeleted():
-		allocator.finishWithCode(current, protocol.CodePoolNotFound)
-	case isMinted:
-		allocator.finishMint(current, true)
-	case exceedsMaxLimit(account, request.Quantity):
-		allocator.finishWithCode(current, protocol.CodeLimitTooLarge)
-	default:
-		allocator.reserveMint(current)
-	}
-}
-
-// reserveMint starts a raise if the limit has room for it and for every waiting raise, so that their
-// sum cannot overflow a floor. Otherwise it runs again when one of those has finished.
-func (allocator *Allocator) reserveMint(current *call) {
-	request := &current.request
-	pool, units := allocator.getPool(request.Pool), request.Quantity
-	for _, waiting := range pool.lowerings {
-		if !waiting.isMint() {
-			continue
-		}
-		if units += waiting.units; exceedsMaxLimit(pool.rights.Account, units) {
-			allocator.addFollower(waiting.call, current)
-			return
-		}
-	}
-	allocator.markTouched(pool)
-	// Minted units are spread over the sites, so no buyer can be their match.
-	allocator.lowerCount(pool, &lowering{units: request.Quantity, stage: stageUnmatched}, current)
-}
-
-// exceedsMaxLimit is conservative: the origin does not know of units burned elsewhere.
-func exceedsMaxLimit(account *ledger.Pool, delta int64) bool {
-	return account.GetRow().Limit+delta > protocol.MaxUnits
-}
-
-func (allocator *Allocator) applyMint(pool *pool, current *call) {
-	request := &current.request
-	pool.rights.Account.Mint(request.ID, request.Quantity)
-	pool.rights.Distribute(allocator.now.Monotonic, request.Quantity, nil)
-	allocator.finishMint(current, false)
-}
-
-func (allocator *Allocator) finishMint(current *call, isReplay bool) {
-	record := current.newRecord()
-	record.Outcome = protocol.OutcomeGranted
-	allocator.finishDecision(current, &record, isReplay)
-}
-
 func (allocator *Allocator) executeDelete(current *call) {
 	pool := allocator.touchPool(current.request.Pool)
 	switch account := pool.rights.Account; {
@@ -133,16 +76,9 @@ func (allocator *Allocator) executeDelete(current *call) {
 		allocator.startDeletion(pool, current)
 	default:
 		// Holding the whole limit in one place proves that no unit is allocated, or can be.
+		current.deletedAccount = account
 		allocator.acquireUnits(pool, current)
 	}
-}
-
-func (allocator *Allocator) deleteGatheredPool(pool *pool, current *call) {
-	if pool.rights.Account.GetRow().Limit != current.request.Query.OriginLimit {
-		allocator.finishWithCode(current, protocol.CodeTimeout) // The gathered quantity is no longer the limit.
-		return
-	}
-	allocator.startDeletion(pool, current)
 }
 
 func (allocator *Allocator) startDeletion(pool *pool, current *call) {
@@ -160,16 +96,16 @@ func (allocator *Allocator) advanceDeletion(pool *pool) time.Duration {
 	if !pool.rights.Account.GetRow().IsDeleting {
 		return deadline.Never
 	}
-	if pool.shardsWithoutTombstone == nil {
-		pool.shardsWithoutTombstone = allocator.Cluster.ListShards()
-		pool.recordTombstone(allocator.shard)
+	if pool.tombstone == nil {
+		pool.tombstone = new(allocator.newBroadcast())
 	}
-	isFinished := len(pool.shardsWithoutTombstone) == 0
+	isFinished := pool.tombstone.isFinished()
 	pool.deleters = slices.DeleteFunc(pool.deleters, func(deleter *call) bool {
 		if isFinished {
 			allocator.finishWithCode(deleter, protocol.CodeOK)
 		} else if now-deleter.arrivedAt >= callTimeout {
-			allocator.finishWithCode(deleter, protocol.CodeRightsUnreachable)
+			report := &protocol.Report{PendingSites: pool.tombstone.listPendingSites(allocator.Cluster)}
+			allocator.finish(deleter, &protocol.Response{Code: protocol.CodeRightsUnreachable, Report: report})
 		}
 		return !deleter.isParked
 	})
@@ -177,19 +113,7 @@ func (allocator *Allocator) advanceDeletion(pool *pool) time.Duration {
 		pool.rights.Account.SetDeleted(false)
 		return deadline.Never
 	}
-	if now >= pool.tombstoneRetryAt {
-		pool.tombstoneRetryAt = broker.GetRetryTime(now, broker.RetryInterval)
-		for _, shard := range pool.shardsWithoutTombstone {
-			if allocator.outbox.IsReachable(shard) {
-				allocator.sendPoolNotice(shard, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeDelete})
-			}
-		}
-	}
-	return pool.tombstoneRetryAt
-}
-
-func (pool *pool) recordTombstone(shard topology.ShardID) {
-	pool.shardsWithoutTombstone = slices.DeleteFunc(pool.shardsWithoutTombstone, func(other topology.ShardID) bool { return other == shard })
+	return allocator.repeatBroadcast(pool.tombstone, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeDelete})
 }
 
 func (allocator *Allocator) sendPoolNotice(to topology.ShardID, notice protocol.PoolNotice) {
@@ -219,6 +143,12 @@ func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *prot
 		reply.Kind = protocol.PoolNoticeDeleteAck
 		allocator.sendPoolNotice(from, reply)
 	case protocol.PoolNoticeDeleteAck:
-		pool.recordTombstone(from)
+		if pool.tombstone != nil {
+			pool.tombstone.recordReply(from)
+		}
+	case protocol.PoolNoticeBurnQuery:
+		allocator.handleBurnQuery(pool, from, reply)
+	case protocol.PoolNoticeBurnsConfirmed:
+		allocator.handleBurnsConfirmed(pool, from, notice)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/escrowd/escrowd/internal/deadline"
 	"github.com/escrowd/escrowd/internal/lease"
 	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
 )
 
 // pool is the leader's volatile state for one pool name, which need not exist.
@@ -32,9 +31,10 @@ type pool struct {
 	// isKnownToExist matters only while the shard has no account for the pool.
 	isKnownToExist bool
 	queryAt        time.Duration
-	// shardsWithoutTombstone is nil until this leader has started to spread a deletion.
-	shardsWithoutTombstone []topology.ShardID
-	tombstoneRetryAt       time.Duration
+	// tombstone is nil until this leader has started to spread a deletion.
+	tombstone *broadcast
+	// burnPoll is the origin's latest one, or nil.
+	burnPoll *burnPoll
 
 	isTouched bool
 	wakeAt    time.Duration
@@ -55,7 +55,10 @@ func (pool *pool) takeParkedCalls() []*call {
 	for _, lowering := range pool.lowerings {
 		calls = append(calls, lowering.call)
 	}
-	pool.waiters, pool.lowerings, pool.creators, pool.deleters = nil, nil, nil, nil
+	if pool.burnPoll != nil && pool.burnPoll.owner != nil {
+		calls = append(calls, pool.burnPoll.owner)
+	}
+	pool.waiters, pool.lowerings, pool.creators, pool.deleters, pool.burnPoll = nil, nil, nil, nil, nil
 	return calls
 }
 
@@ -126,7 +129,7 @@ func (allocator *Allocator) advancePool(pool *pool) {
 		need, wakeAt = allocator.resolveWaiters(pool)
 		wakeAt = min(wakeAt, allocator.advanceLowerings(pool))
 	}
-	wakeAt = min(wakeAt, nextExpiryAt, pool.rights.Advance(now, need, pool.leases), allocator.advanceCreation(pool))
+	wakeAt = min(wakeAt, nextExpiryAt, pool.rights.Advance(now, need, pool.leases), allocator.advanceCreation(pool), allocator.advanceBurnPoll(pool))
 	if pool.rights.IsScarce() {
 		allocator.getLeases(pool).PrepareBound(now)
 	}

@@ -65,6 +65,9 @@ type Pool struct {
 
 // NewPool returns the state of a pool. Its first Advance announces any unsettled links.
 func NewPool(tree *Tree, name string, account *ledger.Pool) Pool {
+	if account != nil {
+		account.UpgradeAdjustments(tree.Shard, tree.Cluster.GetOrigin(name))
+	}
 	return Pool{
 		name: name, tree: tree, Account: account,
 		attempts: newRateEstimator(attemptTimeConstant), outflow: newRateEstimator(outflowTimeConstant), restoreAt: deadline.Never,

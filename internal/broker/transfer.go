@@ -24,6 +24,9 @@ func (pool *Pool) HandleTransfer(now time.Duration, from topology.ShardID, trans
 	if err != nil {
 		return 0, err
 	}
+	if err := pool.mergeLimit(now, link, &transfer.Limit); err != nil {
+		return 0, err
+	}
 	if credited > 0 {
 		pool.endPrefetchRecall(from)
 	}
@@ -118,7 +121,7 @@ func (pool *Pool) announce(now time.Duration, link *ledger.Link, isReply bool) {
 	}
 	envelope.Transfers = append(envelope.Transfers, protocol.Transfer{
 		Pool: pool.name, CreatedLimit: pool.Account.GetCreatedLimit(),
-		Sent: totals.Sent, Received: totals.Received, IsReply: isReply,
+		Sent: totals.Sent, Received: totals.Received, IsReply: isReply, Limit: link.GetLimitReport(),
 	})
 	if !isReply {
 		pool.announceAt = min(pool.announceAt, GetRetryTime(now, RetryInterval))

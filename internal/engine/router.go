@@ -42,11 +42,13 @@ const (
 
 type call struct {
 	// id is the slot's index in the low bits and a sequence number above, so late answers miss.
-	id      uint64
-	token   uint64
-	state   callState
-	request protocol.Request
-	route   *route
+	id    uint64
+	token uint64
+	state callState
+	// rejection is the origin's response to a raise, while the id is being unclaimed.
+	rejection protocol.Code
+	request   protocol.Request
+	route     *route
 	// The call holds an active slot of home, its first route, until it takes a slot of parkedPool.
 	home       *route
 	parkedPool string
@@ -184,14 +186,8 @@ func (router *router) finishCall(id uint64, response *protocol.Response) {
 	case current == nil:
 	case response == nil:
 		current.state = callUnsent
-	case current.request.Operation == protocol.OperationAdjust && current.request.Quantity > 0 && response.Code == protocol.CodeOK:
-		// The home shard has claimed the id. A new call id keeps a repeat of that answer from
-		// passing for the origin's.
-		current.request.Operation, current.id = protocol.OperationMint, router.takeCallID(int(id&slotMask))
-		if !failpoint.IsEnabled("mint_outside_origin") {
-			current.route = router.engine.directory.getRoute(router.engine.config.Cluster.GetOrigin(current.request.Pool))
-		}
-		router.markReady(current)
+	case isRaise(&current.request):
+		router.advanceRaise(current, response)
 	default:
 		router.respond(current, response)
 	}

@@ -30,6 +30,11 @@ func (call *Call) isClaim() bool {
 	return call.Operation == OperationGrant || call.Operation == OperationAdjust
 }
 
+// isRejected reports whether the call's final response says that it saved nothing.
+func (call *Call) isRejected() bool {
+	return call.Result == ResultPoolNotFound || call.Result == ResultLimitTooLarge
+}
+
 // compareRequests orders calls so that the retries of one request compare equal.
 func compareRequests(a, b *Call) int {
 	if a.ID != b.ID {

@@ -37,6 +37,7 @@ func TestCheck(t *testing.T) {
 	granted := makeGrant(1, 8, 10, 20, ResultOK)
 	hold, hashed, otherBody := granted, granted, makeGrant(1, 8, 30, 40, ResultOK)
 	hold.TTL, hashed.BodyHash, otherBody.BodyHash, otherBody.Replayed = 100, 1, 2, true
+	rejectedRaise := makeCall(OperationAdjust, 1, maxLimit, 5, ResultLimitTooLarge)
 	testCases := []struct {
 		name     string
 		calls    []Call
@@ -93,6 +94,8 @@ func TestCheck(t *testing.T) {
 
 		{name: "unexpected status", calls: []Call{makeGrant(1, 1, 10, 20, ResultUnexpected)}, expected: NoUnexpectedStatus},
 		{name: "conflict without other parameters", calls: []Call{makeGrant(1, 1, 10, 20, ResultIDConflict)}, expected: NoUnexpectedStatus},
+		{name: "conflict after a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 7, 8, ResultIDConflict)}, expected: NoUnexpectedStatus},
+		{name: "conflict during a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultIDConflict), granted}},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

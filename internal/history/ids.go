@@ -139,6 +139,8 @@ func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call)
 		case call.Result == ResultIDConflict && !hasConflictingCall(idCalls, call):
 			summarizer.reportViolation(NoUnexpectedStatus, "%v, but the id has no other parameters", call)
 		case first == nil:
+		case call.Result == ResultIDConflict && call.isClaim() && call.Start <= first.End && hasConflictingRaise(idCalls, call):
+			// The raise held the id only until it was rejected.
 		case isDenial:
 			summarizer.reportViolation(OneOutcome, "%v contradicts %v", call, first)
 		case !call.hasSavedAnswer():
@@ -157,14 +159,25 @@ func (call *Call) hasEffect() bool {
 	return call.Result != ResultCancelled && (call.isClaim() || call.Released > 0)
 }
 
-// hasConflictingCall reports whether the id was sent with other parameters before call ended.
+// hasConflictingCall reports whether the id was sent with other parameters before call ended, in a
+// call that was not rejected before call started.
 func hasConflictingCall(idCalls []Call, call *Call) bool {
 	return slices.ContainsFunc(idCalls, func(other Call) bool {
 		isRelated := other.Operation == OperationAdjust ||
 			call.isClaim() && (other.isClaim() || other.Operation == OperationCancel && call.Operation == OperationAdjust) ||
 			call.Operation == OperationRelease && other.Operation == OperationRelease && other.ReleaseID == call.ReleaseID
-		return isRelated && other.Start <= call.End && compareRequests(&other, call) != 0
+		return isRelated && mayConflict(&other, call)
 	})
+}
+
+func hasConflictingRaise(idCalls []Call, call *Call) bool {
+	return slices.ContainsFunc(idCalls, func(other Call) bool {
+		return other.Operation == OperationAdjust && other.Quantity > 0 && mayConflict(&other, call)
+	})
+}
+
+func mayConflict(other, call *Call) bool {
+	return other.Start <= call.End && (!other.isRejected() || other.End >= call.Start) && compareRequests(other, call) != 0
 }
 
 // addAbsences records the not-found answers that only the absence of claim's pool can explain.

@@ -92,6 +92,12 @@ func appendOperations(operations []porcupine.Operation, idCalls []Call, options 
 			slices.ContainsFunc(idCalls, func(call Call) bool { return call.Result == ResultIDConflict }) {
 			first.Operation, first.Result = operationReserve, ResultUnanswered
 			add(first, first.Start, never)
+			for _, call := range retries {
+				if call.isRejected() {
+					add(first, call.Start, never) // Another retry can reserve the id again.
+					add(Call{ID: call.ID, Operation: operationUnreserve, Pool: call.Pool, Quantity: call.Quantity}, first.Start, never)
+				}
+			}
 		}
 		if first := retries[0]; first.TTL > 0 {
 			add(Call{ID: first.ID, Operation: operationExpire}, first.Start+first.TTL-options.EarlyExpiry, never)

@@ -11,7 +11,11 @@ const (
 	operationExpire = OperationDelete + 1 + iota
 	// operationReserve takes the id of a raise, which other calls can see before the limit rises.
 	operationReserve
+	// operationUnreserve frees the id of a raise that was rejected.
+	operationUnreserve
 )
+
+const maxLimit = 1<<53 - 1
 
 // model is the sequential specification: one central counter per pool. It is a persistent value, as
 // Porcupine requires: apply copies what it changes.
@@ -65,7 +69,10 @@ func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
 	case call.Operation == operationReserve && !found:
 		reserved := modelID{claim: modelClaim{OperationAdjust, call.Pool, call.Quantity, int64(call.TTL)}, isReserved: true}
 		state.ids = copyWithEntry(state.ids, call.ID, reserved)
-	case call.Operation == operationReserve:
+	case call.Operation == operationUnreserve && id.isReserved && id.claim.pool == call.Pool && id.claim.quantity == call.Quantity:
+		state.ids = maps.Clone(state.ids)
+		delete(state.ids, call.ID)
+	case call.Operation == operationReserve, call.Operation == operationUnreserve:
 	case call.Operation == OperationCancel && !found:
 		state.ids = copyWithEntry(state.ids, call.ID, modelID{outcome: ResultCancelled})
 	case !found || id.claim.operation == OperationAdjust:
@@ -106,6 +113,9 @@ func (state model) applyClaim(limit int64, call Call) (model, Call) {
 		units = -units
 	}
 	switch {
+	case units < 0 && limit+state.sumAdjustments(call.Pool)-units > maxLimit:
+		call.Result = ResultLimitTooLarge
+		return state, call
 	case state.used[call.Pool]+units > limit:
 		id.outcome, units = ResultSoldOut, 0
 	case call.Operation == OperationAdjust:
@@ -118,6 +128,15 @@ func (state model) applyClaim(limit int64, call Call) (model, Call) {
 	state.ids = copyWithEntry(state.ids, call.ID, id)
 	call.Result = id.outcome
 	return state, call
+}
+
+func (state model) sumAdjustments(pool uint32) (sum int64) {
+	for _, id := range state.ids {
+		if id.claim.operation == OperationAdjust && id.claim.pool == pool && id.outcome == ResultOK {
+			sum += id.claim.quantity
+		}
+	}
+	return sum
 }
 
 func (state model) applyRelease(call Call) (model, Call) {

@@ -54,7 +54,7 @@ func (server *Server) handleDeletePool(exchange *exchange) {
 	}
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: exchange.parameter, Query: &protocol.Query{Force: force}}
 	if !force {
-		if code := server.prepareDeletion(&request); code != protocol.CodeOK {
+		if code := server.checkDeletion(request.Pool); code != protocol.CodeOK {
 			exchange.writePoolRefusal(code)
 			return
 		}
@@ -76,22 +76,20 @@ func (exchange *exchange) parseBooleanQuery(name string) (bool, error) {
 	}
 }
 
-// prepareDeletion completes a deletion without force. The origin deletes the pool only if it can
-// gather request.Quantity units, so a grant that races this check is still safe.
-func (server *Server) prepareDeletion(request *protocol.Request) protocol.Code {
-	audit, code := server.view.AuditPool(request.Pool)
+// checkDeletion rejects a deletion without force that cannot succeed, before it would drain the other
+// shards of their rights. The origin decides the rest, so a call that races this check is still safe.
+func (server *Server) checkDeletion(pool string) protocol.Code {
+	audit, code := server.view.AuditPool(pool)
 	switch {
 	case code != protocol.CodeOK:
 		return code
 	case audit.Totals.Deleted:
-		request.Query.Force = true // Finishes a deletion that was interrupted.
+		// The origin knows whether the deletion has finished.
 	case !audit.Complete:
 		// A partial sum proves nothing, because a silent shard's Allocated may be negative.
 		return protocol.CodeRightsUnreachable
 	case audit.Totals.Allocated > 0:
 		return protocol.CodePoolInUse
-	default:
-		request.Quantity, request.Query.OriginLimit = audit.Totals.Limit, audit.OriginLimit
 	}
 	return protocol.CodeOK
 }

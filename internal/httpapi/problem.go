@@ -3,6 +3,7 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/protocol"
 )
@@ -82,6 +83,20 @@ var refusals = [...]refusal{
 	protocol.CodeHomeUnreachable: {newUnavailableProblem("home_unreachable"), false, "depends on a shard that is unreachable"},
 	protocol.CodeOverloaded:      {problemOverloaded, false, "was not admitted: the node's queue is full"},
 	protocol.CodeTimeout:         {newUnavailableProblem("timeout"), false, "got no answer in time, and may have been decided"},
+}
+
+func appendPendingDeletion(output []byte, pool string, pendingSites []string) []byte {
+	output = refusals[protocol.CodeRightsUnreachable].problem.appendDocument(output, fmt.Sprintf(
+		"pool=%s is deleted, but pending_sites=%s may still sell it; the deletion finishes by itself once they are reachable",
+		pool, strings.Join(pendingSites, ",")))
+	output = append(output[:len(output)-1], `,"pending_sites":[`...)
+	for index, site := range pendingSites {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		output = appendString(output, site)
+	}
+	return append(output, "]}"...)
 }
 
 func appendRefusal(output []byte, request *protocol.Request, code protocol.Code) []byte {

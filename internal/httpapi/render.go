@@ -50,6 +50,9 @@ func getStatusCode(request *protocol.Request, response *protocol.Response) int {
 // fields that a replay must repeat, so a replay is byte-identical.
 func appendAnswer(output []byte, request *protocol.Request, response *protocol.Response) []byte {
 	if response.Code != protocol.CodeOK {
+		if response.Report != nil {
+			return appendPendingDeletion(output, request.Pool, response.Report.PendingSites)
+		}
 		return appendRefusal(output, request, response.Code)
 	}
 	switch request.Operation {

@@ -178,9 +178,9 @@ func TestDeletionWithoutForce(t *testing.T) {
 		status         int
 		expectedQuery  *protocol.Query
 	}{
-		"unused":      {counters: protocol.PoolCounters{Pool: "show", Limit: 5, Free: 5}, status: 204, expectedQuery: &protocol.Query{OriginLimit: 5}},
+		"unused":      {counters: protocol.PoolCounters{Pool: "show", Limit: 5, Free: 5}, status: 204, expectedQuery: &protocol.Query{}},
 		"in use":      {counters: protocol.PoolCounters{Pool: "show", Limit: 5, Allocated: 5}, status: 409},
-		"unfinished":  {counters: protocol.PoolCounters{Pool: "show", Deleted: true}, status: 204, expectedQuery: &protocol.Query{Force: true}},
+		"unfinished":  {counters: protocol.PoolCounters{Pool: "show", Deleted: true}, status: 204, expectedQuery: &protocol.Query{}},
 		"unreachable": {counters: protocol.PoolCounters{Pool: "show", Limit: 5, Free: 5}, isShardMissing: true, status: 503},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -196,11 +196,18 @@ func TestDeletionWithoutForce(t *testing.T) {
 			if test.expectedQuery == nil && last.Operation == protocol.OperationDeletePool {
 				t.Errorf("sent request=%+v", last)
 			}
-			if test.expectedQuery != nil && (!reflect.DeepEqual(last.Query, test.expectedQuery) || last.Quantity != 4*test.counters.Limit) {
-				t.Errorf("got quantity=%d query=%+v: expected %+v", last.Quantity, last.Query, test.expectedQuery)
+			if test.expectedQuery != nil && !reflect.DeepEqual(last.Query, test.expectedQuery) {
+				t.Errorf("got query=%+v: expected %+v", last.Query, test.expectedQuery)
 			}
 		})
 	}
+}
+
+func TestUnfinishedDeletionNamesPendingSites(t *testing.T) {
+	fixture := startFixture(t, func(protocol.Request) protocol.Response {
+		return protocol.Response{Code: protocol.CodeRightsUnreachable, Report: &protocol.Report{PendingSites: []string{"fra", "iad"}}}
+	})
+	fixture.sendCall("DELETE /v1/pools/show?force=true", "").assertContains(t, 503, `"pending_sites":["fra","iad"]}`)
 }
 
 func TestIncompleteExportFailsVisibly(t *testing.T) {

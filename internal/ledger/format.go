@@ -4,7 +4,8 @@ import "github.com/escrowd/escrowd/internal/protocol"
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:replace protocol.Operation with:uint8
-//msgp:tuple HandoffRow Identity PoolRow SoleHolder LinkRow AnswerRow Record ReleaseRecord
+//msgp:tuple HandoffRow Identity SoleHolder AnswerRow Record ReleaseRecord
+//msgp:vartuple PoolRow LinkRow
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.State with:uint8
 
@@ -22,11 +23,12 @@ const (
 	answerRowPrefix   = "a" // + big-endian slot: AnswerRow
 )
 
-// A Record is stored under its id. Ids have no control characters, so these keys cannot collide.
+// A Record is stored under its id, where an empty value means none. Ids have no control characters, so these keys cannot collide.
 const (
 	releaseRecordPrefix = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
 	handoffRecordPrefix = "\x03" // + big-endian home shard and handoff id: whether it was applied
-	mintRecordPrefix    = "\x02" // + adjustment id: no value
+	mintRecordPrefix    = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if minted
+	unclaimRecordPrefix = "\x0e" // + id: the number of its rejected claims
 	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
 )
 
@@ -44,7 +46,8 @@ type Identity struct {
 type PoolRow struct {
 	// CreatedLimit is the limit that the pool was created with.
 	CreatedLimit int64
-	// Limit is minted - burned at this shard.
+	// Limit is, at the origin, minted - burned, including the burns received from other shards. Elsewhere
+	// it is minus the LinkRow.CountedBurns.
 	Limit int64
 	// Allocated is granted - released at this shard, where a handoff counts as released at its target.
 	Allocated int64
@@ -59,6 +62,12 @@ type PoolRow struct {
 	IsDeleted bool
 	// IsDeleting is set at the origin until every shard has saved the tombstone.
 	IsDeleting bool
+
+	// Format 1 ends here.
+
+	// LimitChange is the sum of the pool's adjustments, as the origin knew it at LimitVersion.
+	LimitVersion uint64
+	LimitChange  int64
 }
 
 // SoleHolder names the only holder of the floors that a shard has promised for a pool. It is valid only at the
@@ -81,6 +90,19 @@ type LinkRow struct {
 	// Owed is the peer's part of newly minted units. It is debited only when the peer answers, so
 	// that the part of an unreachable site stays on sale.
 	Owed int64
+
+	// Format 1 ends here.
+
+	// IsPeerLimitStale is set until the peer is known to have this shard's PoolRow.LimitVersion.
+	IsPeerLimitStale bool
+	// These are like Sent, Received and Confirmed, for the units that a shard has burned and reports
+	// to the origin.
+	BurnsSent      uint64
+	BurnsReceived  uint64
+	BurnsConfirmed uint64
+	// CountedBurns is the part of BurnsSent - BurnsReceived that dates from format 1, and therefore
+	// stays in the count of the shard that burned it.
+	CountedBurns int64
 }
 
 // AnswerRow is the result code that one call was given.

@@ -200,13 +200,18 @@ func (z *Identity) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinkRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Sent)
 	o = msgp.AppendUint64(o, z.Received)
 	o = msgp.AppendUint64(o, z.Confirmed)
 	o = msgp.AppendBool(o, z.IsEstablished)
 	o = msgp.AppendInt64(o, z.Owed)
+	o = msgp.AppendBool(o, z.IsPeerLimitStale)
+	o = msgp.AppendUint64(o, z.BurnsSent)
+	o = msgp.AppendUint64(o, z.BurnsReceived)
+	o = msgp.AppendUint64(o, z.BurnsConfirmed)
+	o = msgp.AppendInt64(o, z.CountedBurns)
 	return
 }
 
@@ -218,34 +223,94 @@ func (z *LinkRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sent")
-		return
-	}
-	z.Received, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Received")
-		return
-	}
-	z.Confirmed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Confirmed")
-		return
-	}
-	z.IsEstablished, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsEstablished")
-		return
-	}
-	z.Owed, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Owed")
-		return
+	for zb0001 > 0 {
+		z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Received, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Received")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Confirmed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsEstablished, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsEstablished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Owed, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPeerLimitStale, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPeerLimitStale")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BurnsSent, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BurnsSent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BurnsReceived, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BurnsReceived")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BurnsConfirmed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BurnsConfirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CountedBurns, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CountedBurns")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -253,15 +318,15 @@ func (z *LinkRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LinkRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -271,6 +336,8 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsLeased)
 	o = msgp.AppendBool(o, z.IsDeleted)
 	o = msgp.AppendBool(o, z.IsDeleting)
+	o = msgp.AppendUint64(o, z.LimitVersion)
+	o = msgp.AppendInt64(o, z.LimitChange)
 	return
 }
 
@@ -282,54 +349,102 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CreatedLimit")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Allocated")
-		return
-	}
-	z.Held, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Held")
-		return
-	}
-	z.LastGrantID, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LastGrantID")
-		return
-	}
-	z.Lender, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lender")
-		return
-	}
-	z.IsLeased, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsLeased")
-		return
-	}
-	z.IsDeleted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsDeleted")
-		return
-	}
-	z.IsDeleting, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsDeleting")
-		return
+	for zb0001 > 0 {
+		z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatedLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Allocated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Held, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastGrantID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastGrantID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lender, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lender")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLeased, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLeased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDeleted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDeleted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDeleting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDeleting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LimitVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LimitVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LimitChange, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LimitChange")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -337,7 +452,7 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolRow) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

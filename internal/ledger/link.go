@@ -64,7 +64,7 @@ func (link *Link) GetUnconfirmed() int64 { return int64(link.row.Sent - link.row
 
 // IsSettled reports whether the peer has nothing left to confirm or to collect.
 func (link *Link) IsSettled() bool {
-	return link.row.IsEstablished && link.GetUnconfirmed() == 0 && link.row.Owed == 0
+	return link.row.IsEstablished && link.GetUnconfirmed() == 0 && link.row.Owed == 0 && link.IsLimitSettled()
 }
 
 // Debit moves free units into flight. It is never undone.

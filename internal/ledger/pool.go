@@ -13,7 +13,7 @@ type Pool struct {
 	ledger     *Ledger
 	row        PoolRow
 	soleHolder SoleHolder
-	// free is row.Limit - row.Allocated + sum(Received - Sent). It is derived, never stored.
+	// free is row.Limit - row.Allocated + the links' balances. It is derived, never stored.
 	free  int64
 	links []*Link
 
@@ -61,6 +61,7 @@ func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	if failpoint.IsEnabled("held_counted_twice") {
 		counters.Held *= 2
 	}
+	pool.addLimitCounters(&counters)
 	if includeLinks {
 		for _, link := range pool.links {
 			counters.Links = append(counters.Links,
@@ -70,7 +71,7 @@ func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	return counters
 }
 
-// AdjustLimit mints units if delta is positive, and burns free units if it is negative.
+// AdjustLimit mints units if delta is positive, and burns free units if it is negative. It tells no other shard.
 func (pool *Pool) AdjustLimit(delta int64) {
 	pool.addFree(delta)
 	pool.editRow().Limit += delta

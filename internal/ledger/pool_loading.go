@@ -54,7 +54,7 @@ func (ledger *Ledger) RangePools(startName string) iter.Seq[*Pool] {
 	}
 }
 
-// PopUnfinishedPool returns a pool that had a lease, a deletion or a transfer in progress when the ledger was
+// PopUnfinishedPool returns a pool that had a lease, a deletion or an announcement in progress when the ledger was
 // loaded. It returns a pool once for each such row.
 func (ledger *Ledger) PopUnfinishedPool() (name string, found bool) {
 	entry, found := ledger.unfinishedRows.PopFirst()
@@ -78,7 +78,7 @@ func (ledger *Ledger) decodePool(rowKey, value string) *Pool {
 			linkValue, _ := ledger.rows.Get(linkKey)
 			link := pool.addLink(decodePeer(linkKey[len(linkRowPrefix):]))
 			link.row, _ = decodeLinkRow(linkValue)
-			pool.free += int64(link.row.Received - link.row.Sent)
+			pool.free += link.row.getBalance()
 		}
 	}
 	return pool

@@ -14,7 +14,7 @@ import (
 // GetRecord returns the saved outcome of an id.
 func (ledger *Ledger) GetRecord(id string) (record Record, found bool, err error) {
 	value, found, err := ledger.store.GetRecord(id)
-	if found {
+	if found = found && len(value) > 0; found {
 		_, err = record.UnmarshalMsg(value)
 	}
 	return record, found, err
@@ -139,16 +139,4 @@ func (ledger *Ledger) PutRelease(grantID, releaseID string, release ReleaseRecor
 
 func getReleaseKey(grantID, releaseID string) string {
 	return releaseRecordPrefix + grantID + "\x00" + releaseID
-}
-
-// IsMinted reports whether the adjustment with this id has raised a limit here.
-func (ledger *Ledger) IsMinted(id string) (bool, error) {
-	_, found, err := ledger.store.GetRecord(mintRecordPrefix + id)
-	return found, err
-}
-
-// Mint raises the limit for an adjustment id that has not done so yet.
-func (pool *Pool) Mint(id string, units int64) {
-	pool.AdjustLimit(units)
-	pool.ledger.store.PutRecord(mintRecordPrefix+id, nil)
 }

@@ -19,8 +19,8 @@ const (
 )
 
 // Aggregator sums the shards of one site for the Views of all nodes, so that the messages of status
-// reads grow with nodes × sites instead of nodes × shards. Every node has one, but only that of the
-// leader of the site's first shard is used. It keeps no state that matters after a failover.
+// reads grow with nodes × sites instead of nodes × shards. Every node has one, but only those that an
+// aggregatorSelector names are used. It keeps no state that matters after a failover.
 type Aggregator struct {
 	pools *siteCache
 	list  listCache

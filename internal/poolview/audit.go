@@ -13,12 +13,10 @@ const maxAuditRounds = 4
 
 // Audit is the conservation equation of one pool, read from every shard without a cache.
 type Audit struct {
-	// Totals sums the shards that answered. Totals.Deleted is the origin's word.
-	Totals protocol.PoolCounters
-	// OriginLimit is the origin's part of Totals.Limit.
-	OriginLimit int64
-	InFlight    int64
-	Complete    bool
+	// Totals sums the shards that answered. Unless Complete is set, Totals.Limit is the last known limit.
+	Totals   protocol.PoolCounters
+	InFlight int64
+	Complete bool
 	// Balanced is set if the audit is complete, free + in flight + allocated = limit with no negative
 	// term, each shard's counters are valid, and no shard has received more than its peer sent.
 	Balanced bool
@@ -62,11 +60,11 @@ func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
 		audit.Totals = addCounters(audit.Totals, part.Counters)
 		audit.Complete = audit.Complete && part.Reachable
 		// A shard that accepts handoffs can have a negative Allocated. spec/handoff.md bounds only its
-		// count, Allocated - Limit, and only outside the origin.
-		isCountValid := shard == origin.Shard || part.Counters.Allocated >= part.Counters.Limit
+		// count, and only outside the origin.
+		isCountValid := shard == origin.Shard || part.Counters.Allocated >= part.Counters.Limit+part.Counters.Burned
 		audit.Balanced = audit.Balanced && part.Counters.Free >= 0 && isCountValid
 	}
-	audit.Totals.Deleted, audit.OriginLimit = origin.Counters.Deleted, origin.Counters.Limit
+	audit.Totals.Limit = getLimit(&audit.Totals, audit.Complete)
 	audit.Balanced = audit.Balanced && audit.Complete && audit.Totals.Allocated >= 0 &&
 		audit.Totals.Free+audit.InFlight+audit.Totals.Allocated == audit.Totals.Limit
 	switch {

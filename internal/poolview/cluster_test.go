@@ -106,7 +106,7 @@ func (cluster *testCluster) setCounters(shard topology.ShardID, counters protoco
 }
 
 func (cluster *testCluster) createPool(pool string, limit int64) {
-	cluster.setCounters(cluster.layout.GetOrigin(pool), protocol.PoolCounters{Pool: pool, Limit: limit, Free: limit})
+	cluster.setCounters(cluster.layout.GetOrigin(pool), protocol.PoolCounters{Pool: pool, Limit: limit, Free: limit, KnownLimit: protocol.KnownLimit{Limit: limit}})
 }
 
 // selectRemoteShard returns a shard in a site that is neither site 0 nor the site of the pool's origin.

@@ -58,6 +58,8 @@ type totals struct {
 	readAt time.Time
 	// complete is set if every shard answered.
 	complete bool
+	// failedShards lists the shards whose request failed.
+	failedShards []topology.ShardID
 }
 
 // sumPages executes the requests, follows their cursors to the end, and sums the reports by pool.
@@ -66,22 +68,17 @@ func sumPages(backend Backend, timeout time.Duration, requests []protocol.Reques
 	startedAt := time.Now()
 	sum := totals{pools: map[string]protocol.PoolCounters{}, complete: true}
 	var ageMillis int64
-	cluster := backend.GetCluster()
 	for len(requests) > 0 {
 		var nextRequests []protocol.Request
 		for index, response := range executeWithin(backend, timeout, requests...) {
 			if response.Code != protocol.CodeOK {
-				sum.complete = false
+				sum.complete, sum.failedShards = false, append(sum.failedShards, requests[index].Query.Shard)
 				continue
 			}
 			request := requests[index]
 			ageMillis = max(ageMillis, response.Report.AgeMillis)
 			sum.complete = sum.complete && !response.Report.Incomplete
 			for _, counters := range response.Report.Pools {
-				// Only the origin's tombstone decides. An aggregator has applied this rule already.
-				if counters.Deleted && request.Operation == protocol.OperationReadPools {
-					counters.Deleted = cluster.GetOrigin(counters.Pool) == request.Query.Shard
-				}
 				sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
 			}
 			if cursor := response.Report.NextCursor; cursor != "" {
@@ -103,13 +100,23 @@ func makeNextPageRequest(request protocol.Request, cursor string) protocol.Reque
 
 func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 	return protocol.PoolCounters{
-		Pool:      cmp.Or(sum.Pool, counters.Pool),
-		Limit:     sum.Limit + counters.Limit,
-		Allocated: sum.Allocated + counters.Allocated,
-		Held:      sum.Held + counters.Held,
-		Free:      sum.Free + counters.Free,
-		Deleted:   sum.Deleted || counters.Deleted,
+		Pool:       cmp.Or(sum.Pool, counters.Pool),
+		Limit:      sum.Limit + counters.Limit,
+		Allocated:  sum.Allocated + counters.Allocated,
+		Held:       sum.Held + counters.Held,
+		Free:       sum.Free + counters.Free,
+		Deleted:    sum.Deleted || counters.Deleted,
+		KnownLimit: sum.KnownLimit.Merge(counters.KnownLimit),
 	}
+}
+
+// getLimit returns the limit of a pool whose counters were summed. A partial sum of the shards'
+// limits means nothing: it can lack the origin's part, or a decrease.
+func getLimit(sum *protocol.PoolCounters, complete bool) int64 {
+	if complete {
+		return sum.Limit
+	}
+	return sum.KnownLimit.GetLimit()
 }
 
 func (sum totals) listSorted() []protocol.PoolCounters {

@@ -42,20 +42,17 @@ type View struct {
 
 // New returns a view that reads through backend. It sends nothing until it is read.
 func New(backend Backend) *View {
-	readAggregators := func(query protocol.Query, aggregators ...topology.ShardID) totals {
-		return sumPages(backend, remoteTimeout, makeRequests(protocol.OperationReadSite, aggregators, query))
-	}
 	view := &View{backend: backend}
-	var aggregators []topology.ShardID
-	for siteIndex := range backend.GetCluster().Sites {
-		aggregator := topology.MakeShardID(siteIndex, 0)
-		aggregators = append(aggregators, aggregator)
+	var selectors []*aggregatorSelector
+	for siteIndex, site := range backend.GetCluster().Sites {
+		selector := &aggregatorSelector{siteIndex: siteIndex, shardCount: site.ShardCount}
+		selectors = append(selectors, selector)
 		view.sites = append(view.sites, newSiteCache(viewRefreshInterval, func(pools []string) totals {
-			return readAggregators(protocol.Query{Pools: pools}, aggregator)
+			return readAggregators(backend, protocol.Query{Pools: pools}, selector)
 		}))
 	}
 	view.list = listCache{maxAge: maxStaleness, scan: func(force bool) totals {
-		return readAggregators(protocol.Query{Force: force}, aggregators...)
+		return readAggregators(backend, protocol.Query{Force: force}, selectors...)
 	}}
 	return view
 }
@@ -132,14 +129,11 @@ func (view *View) readSites(readings []reading, pool string, notBefore time.Time
 }
 
 // makePoolStatus keeps 0 <= held <= allocated <= limit. The raw sums can break that order: a unit
-// that is released at one shard and granted at another between their reads is counted twice, a
-// shard's allocated count can be negative, and a missing origin takes the limit with it.
+// that is released at one shard and granted at another between their reads is counted twice, and a
+// shard's allocated count can be negative.
 // currentFree is the part of sum.Free that is not stale.
 func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool) PoolStatus {
-	limit, allocated := max(sum.Limit, 0), max(sum.Allocated, 0)
-	if !complete && limit == 0 {
-		limit = allocated + sum.Free
-	}
+	limit, allocated := max(getLimit(&sum, complete), 0), max(sum.Allocated, 0)
 	allocated = min(allocated, limit)
 	available := limit - allocated
 	if !complete {

@@ -90,7 +90,9 @@ func TestUnreachableRightsAreNotAvailable(t *testing.T) {
 			t.Run(name+"/"+shardRole, func(t *testing.T) {
 				runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 					remote := cluster.selectRemoteShard("show", shardIndex)
-					cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{Pool: "show", Limit: 10, Allocated: -1, Free: 4})
+					cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{
+						Pool: "show", Limit: 10, Allocated: -1, Free: 4, KnownLimit: protocol.KnownLimit{Limit: 10},
+					})
 					cluster.setCounters(remote, protocol.PoolCounters{Pool: "show", Allocated: 2, Free: 5})
 					polledView := New(cluster.makeBackend(0))
 					if status := read(polledView); status.Available != 9 {
@@ -149,7 +151,6 @@ func TestOnlyTheOriginSaysNotFound(t *testing.T) {
 		expectCode(protocol.CodeHomeUnreachable)
 		cluster.setUnreachable(origin, false)
 		cluster.createPool("show", 10)
-		cluster.setCounters(cluster.selectRemoteShard("show", 1), protocol.PoolCounters{Pool: "show", Deleted: true})
 		expectCode(protocol.CodeOK)
 	})
 }

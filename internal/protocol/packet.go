@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file packet.go -io=false -tests=false
-//msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer Demand PoolNotice
+//msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport Demand PoolNotice
 //msgp:tuple Subscription Promise Floor LeaseAck Handoff MarketNotice
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
@@ -117,6 +117,18 @@ type Transfer struct {
 	Sent         uint64
 	Received     uint64
 	IsReply      bool
+	Limit        LimitReport
+}
+
+// LimitReport is the message of "The limit" in spec/adjustments.md.
+type LimitReport struct {
+	// Change is the sum of the pool's adjustments at Version, the newest that the sender has.
+	Version uint64
+	Change  int64
+	// These are the sender's totals on the link. BurnsSent is 0 except to the origin.
+	BurnsSent     uint64
+	BurnsReceived uint64
+	CountedBurns  int64
 }
 
 // Direction places a Demand in the two-level tree.
@@ -151,14 +163,16 @@ type PoolNoticeKind uint8
 
 // Kinds of PoolNotice.
 const (
-	PoolNoticeQuery     PoolNoticeKind = iota // Asks the origin whether the pool exists.
-	PoolNoticeExists                          // Answers a query.
-	PoolNoticeAbsent                          // Answers a query.
-	PoolNoticeDelete                          // Spreads the origin's tombstone.
-	PoolNoticeDeleteAck                       // Confirms that the tombstone is saved.
+	PoolNoticeQuery          PoolNoticeKind = iota // Asks the origin whether the pool exists.
+	PoolNoticeExists                               // Answers a query.
+	PoolNoticeAbsent                               // Answers a query.
+	PoolNoticeDelete                               // Spreads the origin's tombstone.
+	PoolNoticeDeleteAck                            // Confirms that the tombstone is saved.
+	PoolNoticeBurnQuery                            // Asks whether the origin has confirmed all the receiver's burns.
+	PoolNoticeBurnsConfirmed                       // Replies that it has.
 )
 
-// PoolNotice is a message about a pool's existence.
+// PoolNotice is a message about a pool's existence or limit.
 type PoolNotice struct {
 	Pool string
 	Kind PoolNoticeKind

@@ -904,6 +904,66 @@ func (z LeaseLevel) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LimitReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendInt64(o, z.Change)
+	o = msgp.AppendUint64(o, z.BurnsSent)
+	o = msgp.AppendUint64(o, z.BurnsReceived)
+	o = msgp.AppendInt64(o, z.CountedBurns)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Change, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Change")
+		return
+	}
+	z.BurnsSent, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BurnsSent")
+		return
+	}
+	z.BurnsReceived, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BurnsReceived")
+		return
+	}
+	z.CountedBurns, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CountedBurns")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LimitReport) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *MarketNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -1519,13 +1579,18 @@ func (z *Subscription) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Transfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendUint64(o, z.Sent)
 	o = msgp.AppendUint64(o, z.Received)
 	o = msgp.AppendBool(o, z.IsReply)
+	o, err = z.Limit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
 	return
 }
 
@@ -1537,8 +1602,8 @@ func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -1566,12 +1631,17 @@ func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsReply")
 		return
 	}
+	bts, err = z.Limit.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Transfer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Limit.Msgsize()
 	return
 }

@@ -4,7 +4,7 @@ package protocol
 import "github.com/escrowd/escrowd/internal/topology"
 
 //go:generate go tool msgp -file request.go -io=false -tests=false
-//msgp:tuple Request Query Response Report Grant PoolCounters LinkCounters
+//msgp:tuple Request Query Response Report Grant PoolCounters KnownLimit LinkCounters
 //msgp:replace topology.ShardID with:uint32
 //msgp:limit arrays:16777216
 
@@ -23,13 +23,14 @@ const (
 	OperationCancel                          // ID
 	OperationAdjust                          // ID, Pool, Quantity (the signed delta)
 	OperationCreatePool                      // Pool, Quantity (the limit), Query.SiteWeights (optional)
-	OperationDeletePool                      // Pool, Query.Force, or else Quantity (the current limit) and Query.OriginLimit
+	OperationDeletePool                      // Pool, Query.Force
 	OperationReadPools                       // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
 	OperationListGrants                      // Query.Shard, Pool, Query.Cursor
 	OperationReadSite                        // Query.Shard, Query.Pools, Query.Cursor, Query.Force; answered by the shard's node
-	OperationMint                            // Internal second step of a positive OperationAdjust.
+	OperationMint                            // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
 	OperationHandoff                         // Internal to a shard: another shard's release.
 	OperationExpire                          // Internal to a shard: ID.
+	OperationUnclaim                         // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID.
 )
 
 // Request is one validated operation. Executing it again is always safe.
@@ -52,8 +53,9 @@ type Query struct {
 	Cursor       string
 	IncludeLinks bool
 	Force        bool
-	// OriginLimit is the origin's PoolCounters.Limit in the read that gave the current limit.
-	OriginLimit int64
+	// Claim is the Response.Claim of a raise's first step, and ClaimCallID the call id of that step.
+	Claim       uint32
+	ClaimCallID uint64
 	// SiteWeights holds one relative share per site, by site index.
 	SiteWeights []int64
 }
@@ -92,6 +94,8 @@ type Response struct {
 	Code Code
 	// Replayed is set if an earlier request saved this answer, or had created the pool.
 	Replayed bool
+	// Claim is set by the first step of a raise. It is the number of the id's earlier, rejected claims.
+	Claim uint32
 	// Grant is set by get, confirm and cancel. A grant sets only Outcome and ExpiresAtMillis, as first
 	// decided, and a release only Remaining.
 	Grant Grant
@@ -144,20 +148,52 @@ type Report struct {
 	// AgeMillis and Incomplete describe the cached sums in an answer to OperationReadSite.
 	AgeMillis  int64
 	Incomplete bool
+	// PendingSites is set only by a deletion that is saved but unfinished. It names the sites that may still sell.
+	PendingSites []string
 }
 
 // PoolCounters is one shard's part of a pool. Each number sums over all shards to the pool's figure.
 type PoolCounters struct {
 	Pool string
-	// Limit is the units minted here minus the units burned here, so it may be negative.
-	Limit     int64
+	// Limit is the units minted here minus the units burned here, so it may be negative. It
+	// wraps around, so only the sum over all shards has a meaning.
+	Limit int64
+	// Burned is the burns that this shard has passed to the origin, or minus those that the origin has
+	// received. The shard's count in spec/sold-out.md is Allocated - Limit - Burned.
+	Burned    int64
 	Allocated int64
 	Held      int64
 	Free      int64
-	// Deleted is set if the shard holds the pool's tombstone. The origin's word is final.
-	Deleted bool
-	Links   []LinkCounters
+	// Deleted is set if the shard holds the pool's tombstone. Any shard's tombstone proves the deletion.
+	Deleted    bool
+	KnownLimit KnownLimit
+	Links      []LinkCounters
 }
+
+// KnownLimit is what one or more shards know of the whole pool's limit.
+type KnownLimit struct {
+	// Limit is the limit that the origin announced with Version.
+	Version uint64
+	Limit   int64
+	// UnconfirmedBurns is the shards' own decreases that the origin has not confirmed.
+	UnconfirmedBurns int64
+}
+
+// Merge combines the knowledge of two disjoint sets of shards. It drops the burns beside an older
+// version, because the newer one may include them.
+func (known KnownLimit) Merge(other KnownLimit) KnownLimit {
+	switch {
+	case other.Version > known.Version:
+		return other
+	case other.Version == known.Version:
+		return KnownLimit{known.Version, max(known.Limit, other.Limit), known.UnconfirmedBurns + other.UnconfirmedBurns}
+	default:
+		return known
+	}
+}
+
+// GetLimit returns the last known limit.
+func (known KnownLimit) GetLimit() int64 { return max(known.Limit-known.UnconfirmedBurns, 0) }
 
 // LinkCounters holds the cumulative transfers between a shard and one peer. The totals wrap around
 // at 2^64; only their differences have meaning.

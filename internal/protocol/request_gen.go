@@ -121,6 +121,54 @@ func (z *Grant) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z KnownLimit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendInt64(o, z.Limit)
+	o = msgp.AppendInt64(o, z.UnconfirmedBurns)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KnownLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
+	z.UnconfirmedBurns, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UnconfirmedBurns")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KnownLimit) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z LinkCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -231,14 +279,20 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
+	o = msgp.AppendInt64(o, z.Burned)
 	o = msgp.AppendInt64(o, z.Allocated)
 	o = msgp.AppendInt64(o, z.Held)
 	o = msgp.AppendInt64(o, z.Free)
 	o = msgp.AppendBool(o, z.Deleted)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.KnownLimit.Version)
+	o = msgp.AppendInt64(o, z.KnownLimit.Limit)
+	o = msgp.AppendInt64(o, z.KnownLimit.UnconfirmedBurns)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Links)))
 	for za0001 := range z.Links {
 		// array header, size 3
@@ -258,8 +312,8 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -270,6 +324,11 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Limit")
+		return
+	}
+	z.Burned, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Burned")
 		return
 	}
 	z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
@@ -295,37 +354,62 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "KnownLimit")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.KnownLimit.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownLimit", "Version")
+		return
+	}
+	z.KnownLimit.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownLimit", "Limit")
+		return
+	}
+	z.KnownLimit.UnconfirmedBurns, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownLimit", "UnconfirmedBurns")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Links")
 		return
 	}
-	if zb0002 > za023cff4limitArrays {
+	if zb0003 > za023cff4limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Links) >= int(zb0002) {
-		z.Links = (z.Links)[:zb0002]
+	if cap(z.Links) >= int(zb0003) {
+		z.Links = (z.Links)[:zb0003]
 	} else {
-		z.Links = make([]LinkCounters, zb0002)
+		z.Links = make([]LinkCounters, zb0003)
 	}
 	for za0001 := range z.Links {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Links", za0001)
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
 		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Links", za0001, "Peer")
 				return
 			}
-			z.Links[za0001].Peer = topology.ShardID(zb0004)
+			z.Links[za0001].Peer = topology.ShardID(zb0005)
 		}
 		z.Links[za0001].Sent, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
@@ -344,15 +428,15 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolCounters) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -361,7 +445,8 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Cursor)
 	o = msgp.AppendBool(o, z.IncludeLinks)
 	o = msgp.AppendBool(o, z.Force)
-	o = msgp.AppendInt64(o, z.OriginLimit)
+	o = msgp.AppendUint32(o, z.Claim)
+	o = msgp.AppendUint64(o, z.ClaimCallID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SiteWeights)))
 	for za0002 := range z.SiteWeights {
 		o = msgp.AppendInt64(o, z.SiteWeights[za0002])
@@ -377,8 +462,8 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -427,9 +512,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Force")
 		return
 	}
-	z.OriginLimit, bts, err = msgp.ReadInt64Bytes(bts)
+	z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "OriginLimit")
+		err = msgp.WrapError(err, "Claim")
+		return
+	}
+	z.ClaimCallID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ClaimCallID")
 		return
 	}
 	var zb0004 uint32
@@ -464,15 +554,15 @@ func (z *Query) Msgsize() (s int) {
 	for za0001 := range z.Pools {
 		s += msgp.StringPrefixSize + len(z.Pools[za0001])
 	}
-	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size))
+	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
 		o, err = z.Pools[za0001].MarshalMsg(o)
@@ -492,6 +582,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.NextCursor)
 	o = msgp.AppendInt64(o, z.AgeMillis)
 	o = msgp.AppendBool(o, z.Incomplete)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingSites)))
+	for za0003 := range z.PendingSites {
+		o = msgp.AppendString(o, z.PendingSites[za0003])
+	}
 	return
 }
 
@@ -503,8 +597,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -566,6 +660,28 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Incomplete")
 		return
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PendingSites")
+		return
+	}
+	if zb0004 > za023cff4limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.PendingSites) >= int(zb0004) {
+		z.PendingSites = (z.PendingSites)[:zb0004]
+	} else {
+		z.PendingSites = make([]string, zb0004)
+	}
+	for za0003 := range z.PendingSites {
+		z.PendingSites[za0003], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingSites", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -580,7 +696,10 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Grants {
 		s += z.Grants[za0002].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.NextCursor) + msgp.Int64Size + msgp.BoolSize
+	s += msgp.StringPrefixSize + len(z.NextCursor) + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.PendingSites {
+		s += msgp.StringPrefixSize + len(z.PendingSites[za0003])
+	}
 	return
 }
 
@@ -687,10 +806,11 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendBool(o, z.Replayed)
+	o = msgp.AppendUint32(o, z.Claim)
 	o, err = z.Grant.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Grant")
@@ -717,8 +837,8 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -733,6 +853,11 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Replayed, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Replayed")
+		return
+	}
+	z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Claim")
 		return
 	}
 	bts, err = z.Grant.UnmarshalMsg(bts)
@@ -767,7 +892,7 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Response) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize + z.Grant.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.Int64Size
 	if z.Report == nil {
 		s += msgp.NilSize
 	} else {

@@ -187,7 +187,11 @@ func (simulator *Simulator) finishCall(call *Call) {
 func (simulator *Simulator) checkAnswer(call *Call) {
 	request, code := &call.Request, call.Response.Code
 	switch {
-	case code == protocol.CodePoolInUse, code == protocol.CodeSoldOut && isClaim(request):
+	case code == protocol.CodePoolInUse:
+		if pool := simulator.committed.getPool(request.Pool); pool.totals.Allocated == 0 && pool.lastAllocatedAt < call.Start {
+			simulator.reportViolation("false refusal: %v, but allocated=0 since %v", call, pool.lastAllocatedAt)
+		}
+	case code == protocol.CodeSoldOut && isClaim(request):
 		// A replay repeats a decision that an earlier call with this id has made.
 		start := call.Start
 		if call.Response.Replayed {
@@ -197,8 +201,6 @@ func (simulator *Simulator) checkAnswer(call *Call) {
 		if minimum := simulator.committed.findMinUnallocated(request.Pool, start); minimum >= quantity {
 			simulator.reportViolation("false refusal: %v, but unallocated>=%d since %v", call, minimum, start)
 		}
-	case code == protocol.CodeTimeout && request.Operation == protocol.OperationDeletePool && !request.Query.Force:
-		// It also means that the limit has changed since the client read it.
 	case code.IsRetryable() && call.Start >= simulator.progressFrom:
 		simulator.reportViolation("no progress: %v, although no fault has been in force since %v", call, simulator.progressFrom-progressDelay)
 	}

@@ -36,6 +36,8 @@ type committedPool struct {
 	totals PoolTotals
 	// timeline has one sample for each change of the unallocated units.
 	timeline []sample
+	// lastAllocatedAt is the last time at which units were allocated, before the current totals.
+	lastAllocatedAt time.Duration
 	// deletedAt holds the time at which each shard committed the pool's tombstone.
 	deletedAt map[topology.ShardID]time.Duration
 }
@@ -233,6 +235,9 @@ func checkMonotonic(previous, current *ledger.Pool) error {
 // updatePool replaces a shard's part of a pool, and checks the invariant of spec/conservation.md.
 func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *ledger.Pool) error {
 	pool, counters := simulator.committed.getPool(current.Name), current.GetCounters(true)
+	if pool.totals.Allocated > 0 {
+		pool.lastAllocatedAt = simulator.now
+	}
 	if previous != nil {
 		previousCounters := previous.GetCounters(true)
 		pool.totals.addCounters(&previousCounters, -1)
@@ -258,8 +263,8 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 	switch {
 	case counters.Free < 0 || counters.Held < 0 || (current.GetCount() < 0 && id != simulator.cluster.GetOrigin(current.Name)):
 		return fmt.Errorf("conservation: counters=%+v are out of range", counters)
-	case counters.Limit > 0 && id != simulator.cluster.GetOrigin(current.Name):
-		return fmt.Errorf("conservation: limit=%d was minted outside the origin", counters.Limit)
+	case current.GetRow().Limit > 0 && id != simulator.cluster.GetOrigin(current.Name):
+		return fmt.Errorf("conservation: limit=%d was minted outside the origin", current.GetRow().Limit)
 	case totals.Allocated > totals.Limit || totals.Free+totals.InFlight+totals.Allocated != totals.Limit:
 		return fmt.Errorf("conservation: totals=%+v do not balance", totals)
 	case totals.Held > totals.Allocated && totals.Held > totals.Allocated+simulator.committed.sumHandoffUnits(current.Name):

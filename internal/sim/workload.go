@@ -260,7 +260,6 @@ func (workload *workload) sendCreate(pool string) {
 	workload.simulator.SubmitUntilFinal(workload.drawSite(), request, nil)
 }
 
-// deletePool takes the limit of an unforced deletion from the true counters, as a consistent audit would.
 func (workload *workload) deletePool(pool string) {
 	simulator := workload.simulator
 	account := simulator.committed.getShard(simulator.cluster.GetOrigin(pool)).ledger.GetPool(pool)
@@ -268,8 +267,5 @@ func (workload *workload) deletePool(pool string) {
 		return
 	}
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool, Query: &protocol.Query{Force: drawBool(workload.random, 0.4)}}
-	if !request.Query.Force {
-		request.Quantity, request.Query.OriginLimit = simulator.GetTotals(pool).Limit, account.GetRow().Limit
-	}
 	workload.sendRequest(workload.drawSite(), request, nil)
 }

@@ -27,9 +27,9 @@ func TestWALSurvivesCrashes(t *testing.T) {
 				fs.HaltAfter(random.IntN(12)) // A crash during recovery.
 			}
 			log, err := openTestWAL(fs, WALOptions{SegmentSize: (1 + random.IntN(8)) * disk.BlockSize, KeepValidPrefix: random.IntN(2) == 0})
-if err == nil {
-err = log.recovery.Corruption
-}
+			if err == nil {
+				err = log.recovery.Corruption
+			}
 			if err == nil {
 				err = model.checkReplay(log.replayed)
 			}

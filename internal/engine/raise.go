@@ -1,0 +1,44 @@
+package engine
+
+import (
+	"github.com/escrowd/escrowd/internal/failpoint"
+	"github.com/escrowd/escrowd/internal/protocol"
+)
+
+// isRaise reports whether a request is a step of "Raises" in spec/adjustments.md.
+func isRaise(request *protocol.Request) bool {
+	return request.Operation == protocol.OperationAdjust && request.Quantity > 0 ||
+		request.Operation == protocol.OperationMint || request.Operation == protocol.OperationUnclaim
+}
+
+// advanceRaise handles the response to one step of a raise.
+func (router *router) advanceRaise(current *call, response *protocol.Response) {
+	request, code := &current.request, response.Code
+	switch operation := request.Operation; {
+	case operation == protocol.OperationAdjust && code == protocol.CodeOK:
+		request.Query = &protocol.Query{Claim: response.Claim, ClaimCallID: current.id}
+		router.startStep(current, protocol.OperationMint)
+	case operation == protocol.OperationMint && code == protocol.CodePoolDeleted:
+		// The raise took effect before the deletion, so it keeps its id.
+		router.respond(current, &protocol.Response{Code: protocol.CodePoolNotFound})
+	case operation == protocol.OperationMint && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
+		current.rejection = code
+		router.startStep(current, protocol.OperationUnclaim)
+	case operation == protocol.OperationUnclaim && code == protocol.CodeOK && current.rejection == protocol.CodeCancelled:
+		// The claim was rejected in another call, for a reason that no longer holds.
+		router.startStep(current, protocol.OperationAdjust)
+	case operation == protocol.OperationUnclaim && code == protocol.CodeOK:
+		router.respond(current, &protocol.Response{Code: current.rejection})
+	default:
+		router.respond(current, response)
+	}
+}
+
+// startStep takes a new call id, so that a repeated response to one step cannot pass for the next one's.
+func (router *router) startStep(current *call, operation protocol.Operation) {
+	current.request.Operation, current.id = operation, router.takeCallID(int(current.id&slotMask))
+	if shard, _ := selectShard(router.engine.config.Cluster, &current.request); !failpoint.IsEnabled("mint_outside_origin") {
+		current.route = router.engine.directory.getRoute(shard)
+	}
+	router.markReady(current)
+}
