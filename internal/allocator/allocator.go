@@ -25,7 +25,7 @@ const maxPoolsPerAdvance = 512
 // Time is one reading of both clocks. It must be taken after the events that it accompanies arrived.
 type Time struct {
 	Monotonic time.Duration
-	// WallMillis is Unix time. Only the expiry of holds uses it.
+	// WallMillis is Unix time. It expires holds, and reveals a suspend that Monotonic did not count.
 	WallMillis int64
 }
 
@@ -124,7 +124,7 @@ func New(now Time, config Config) (*Allocator, error) {
 // Receive handles the messages of another shard's leader, or of this one. It drops them if the log is too
 // far behind, and the sender repeats them.
 func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
-	allocator.now = now
+	allocator.setTime(now)
 	if !allocator.outbox.hasRoom(maxPeerBacklog) || !allocator.checkIncarnation(envelope) {
 		return
 	}
@@ -178,7 +178,7 @@ func (allocator *Allocator) handleTransfer(from topology.ShardID, transfer *prot
 // Advance does the work that events and timers have made due, proposes the open batch if the log
 // accepts one, and emits the output whose batch has committed. An error is fatal.
 func (allocator *Allocator) Advance(now Time) error {
-	allocator.now = now
+	allocator.setTime(now)
 	allocator.advanceRegistration()
 	if allocator.IsServing() {
 		allocator.expireHolds()
