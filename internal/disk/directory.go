@@ -30,14 +30,19 @@ func OpenDirectory(path string) (*Directory, error) {
 		return nil, err
 	}
 	// A lock on the directory itself cannot be lost by deleting a lock file.
-	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := lockFile(handle); err != nil {
 		handle.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = ErrLocked
-		}
 		return nil, fmt.Errorf("data directory %q: %w", path, err)
 	}
 	return &Directory{path: path, handle: handle, writer: newAsyncWriter()}, nil
+}
+
+func lockFile(file *os.File) error {
+	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return ErrLocked
+	}
+	return err
 }
 
 // createDirectory is os.MkdirAll with every new directory entry made durable.

@@ -1,0 +1,60 @@
+package disk
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// BootMemory is memory that outlives its process but not the boot. It starts zeroed.
+type BootMemory struct {
+	Bytes []byte
+	file  *os.File
+}
+
+// OpenBootMemory maps and locks the file for key in directory, which should be on a tmpfs. The file's name covers
+// the boot id, so a file that has survived a reboot, and may have lost stores, is never used.
+func OpenBootMemory(directory, key string, size int) (*BootMemory, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, fmt.Sprintf("escrowd-%.16x", sha256.Sum256(fmt.Appendf(bootID, "%d %s", os.Geteuid(), key))))
+	memory := &BootMemory{}
+	if memory.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600); err != nil {
+		return nil, err
+	}
+	if err := memory.mapFile(size); err != nil {
+		return nil, errors.Join(fmt.Errorf("file %q: %w", path, err), memory.file.Close())
+	}
+	return memory, nil
+}
+
+func (memory *BootMemory) mapFile(size int) (err error) {
+	var status unix.Stat_t
+	descriptor := int(memory.file.Fd())
+	if err := unix.Fstat(descriptor, &status); err != nil {
+		return err
+	}
+	if int(status.Uid) != os.Geteuid() { // Any user can create files in /dev/shm.
+		return fmt.Errorf("owner uid=%d is not this process's uid=%d", status.Uid, os.Geteuid())
+	}
+	if err := lockFile(memory.file); err != nil {
+		return err
+	}
+	// A store to a hole would raise SIGBUS if the file system were full.
+	if _, err := memory.file.WriteAt(make([]byte, max(0, int64(size)-status.Size)), status.Size); err != nil {
+		return err
+	}
+	memory.Bytes, err = unix.Mmap(descriptor, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return err
+}
+
+// Close unmaps and unlocks the memory, and keeps its contents.
+func (memory *BootMemory) Close() error {
+	return errors.Join(unix.Munmap(memory.Bytes), memory.file.Close())
+}

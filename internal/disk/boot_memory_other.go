@@ -1,0 +1,14 @@
+//go:build !linux
+
+package disk
+
+// BootMemory outlives its process only on Linux.
+type BootMemory struct{ Bytes []byte }
+
+// OpenBootMemory returns zeroed memory, as after a reboot.
+func OpenBootMemory(_, _ string, size int) (*BootMemory, error) {
+	return &BootMemory{Bytes: make([]byte, size)}, nil
+}
+
+// Close does nothing.
+func (*BootMemory) Close() error { return nil }
