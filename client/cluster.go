@@ -65,6 +65,8 @@ type Replica struct {
 	Voters       []string `json:"voters"`
 	// Problem says why the replica cannot serve, or is "".
 	Problem string `json:"problem,omitempty"`
+	// CanVouch is set while the node would accept Vouch for the shard.
+	CanVouch bool `json:"can_vouch,omitzero"`
 }
 
 // GetCluster reads the cluster's status from any node, preferably the first endpoint.
@@ -86,13 +88,21 @@ func (client *Client) Vouch(ctx context.Context, nodeName, shard string) error {
 	if index < 0 {
 		return makeInvalidRequestError("node=%q is not in the cluster", nodeName)
 	}
-	nodeURL := cluster.Nodes[index].URL
-	if !client.router.hasEndpointScheme(nodeURL) {
-		return makeInvalidRequestError("node=%q has url=%q, whose scheme differs from the endpoints'", nodeName, nodeURL)
+	return client.callNode(ctx, cluster.Nodes[index], call{method: http.MethodPost, path: "/v1/shards/" + url.PathEscape(shard) + "/vouch"})
+}
+
+// GetNodeView reads the cluster's status from one of the nodes that GetCluster lists.
+func (client *Client) GetNodeView(ctx context.Context, node Node) (Cluster, error) {
+	var cluster Cluster
+	err := client.callNode(ctx, node, call{method: http.MethodGet, path: "/v1/cluster", output: &cluster})
+	return cluster, err
+}
+
+func (client *Client) callNode(ctx context.Context, node Node, call call) error {
+	if !client.router.hasEndpointScheme(node.URL) {
+		return makeInvalidRequestError("node=%q has url=%q, whose scheme differs from the endpoints'", node.Name, node.URL)
 	}
-	_, err = client.executeCall(ctx, call{
-		method: http.MethodPost, path: "/v1/shards/" + url.PathEscape(shard) + "/vouch",
-		selectNode: func() string { return nodeURL },
-	})
+	call.selectNode = func() string { return node.URL }
+	_, err := client.executeCall(ctx, call)
 	return err
 }

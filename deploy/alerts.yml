@@ -4,13 +4,20 @@ groups:
   - name: escrowd
     rules:
       - alert: EscrowdShardHalted
-        expr: escrowd_shard_halted == 1
+        expr: max by (shard) (escrowd_shard_halted) == 1
         labels: {severity: page}
         annotations:
-          summary: "Shard {{ $labels.shard }} has lost committed state and will not serve again"
+          summary: "Shard {{ $labels.shard }} has lost committed state and sells nothing"
           runbook: halted-shard
 
-      # A halted or unregistered shard has a leader, and so does not match.
+      - alert: EscrowdReplicaStalled
+        expr: escrowd_replica_stalled == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} leads {{ $labels.shard }} but commits nothing, or its disk hangs"
+          runbook: shard-that-commits-nothing
+
       - alert: EscrowdShardWithoutLeader
         expr: count by (shard) (escrowd_replica_role) unless count by (shard) (escrowd_replica_role{role="leader"})
         for: 30s
@@ -32,7 +39,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "Shard {{ $labels.shard }} has {{ $value }} voters, and stops at the next failure"
+          summary: "Shard {{ $labels.shard }} has {{ $value }} working voters, and stops at the next failure"
           runbook: dead-node
 
       - alert: EscrowdNodeDown

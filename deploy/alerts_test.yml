@@ -61,6 +61,7 @@ tests:
     interval: 15s
     input_series:
       - {series: 'escrowd_shard_halted{instance="a", shard="fra/0"}', values: 1x80}
+      - {series: 'escrowd_replica_stalled{instance="a", shard="fra/2"}', values: 1x80}
       - {series: 'escrowd_replica_role{instance="a", shard="fra/1", role="recovering"}', values: 1x80}
       - {series: 'escrowd_replica_problem{instance="a", shard="fra/1"}', values: 1x80}
       - {series: 'escrowd_shard_voters{instance="a", shard="fra/2"}', values: 2x80}
@@ -80,4 +81,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]

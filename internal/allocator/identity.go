@@ -11,24 +11,25 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// A shard that lost every copy looks exactly like a new one. It would be credited every cumulative
-// transfer again and would decide old ids again. So a new shard serves nothing until its witnesses,
-// whose disks are elsewhere, confirm that they have known no other incarnation of it.
+// A shard that is created a second time would be credited every cumulative transfer again and would decide old
+// ids again. Recovery prevents that while a watermark or a witness node has a record of the shard, but each such
+// record is a single copy, and disk format 1 has none. Pins are replicated: a new shard serves nothing until its
+// registrars, whose disks are elsewhere, confirm that they have known no other incarnation of it.
 
 type registration struct {
-	pendingWitnesses []topology.ShardID
-	retryAt          time.Duration
+	pendingRegistrars []topology.ShardID
+	retryAt           time.Duration
 }
 
-// listWitnesses returns the shard half-way around the own site's ring, and one in every other site.
-func listWitnesses(cluster *topology.Cluster, shard topology.ShardID) []topology.ShardID {
-	var witnesses []topology.ShardID
+// listRegistrars returns the shard half-way around the own site's ring, and one in every other site.
+func listRegistrars(cluster *topology.Cluster, shard topology.ShardID) []topology.ShardID {
+	var registrars []topology.ShardID
 	for siteIndex, site := range cluster.Sites {
-		if witness := topology.MakeShardID(siteIndex, (shard.GetIndex()+site.ShardCount/2)%site.ShardCount); witness != shard {
-			witnesses = append(witnesses, witness)
+		if registrar := topology.MakeShardID(siteIndex, (shard.GetIndex()+site.ShardCount/2)%site.ShardCount); registrar != shard {
+			registrars = append(registrars, registrar)
 		}
 	}
-	return witnesses
+	return registrars
 }
 
 func (allocator *Allocator) startRegistration() {
@@ -41,7 +42,7 @@ func (allocator *Allocator) startRegistration() {
 	if identity.HaltReason != "" {
 		allocator.logHalt()
 	} else if !identity.IsRegistered {
-		allocator.registration = registration{listWitnesses(allocator.Cluster, allocator.shard), allocator.now.Monotonic}
+		allocator.registration = registration{listRegistrars(allocator.Cluster, allocator.shard), allocator.now.Monotonic}
 	}
 }
 
@@ -50,14 +51,14 @@ func (allocator *Allocator) advanceRegistration() {
 	if registration.retryAt == deadline.Never {
 		return
 	}
-	if len(registration.pendingWitnesses) == 0 {
+	if len(registration.pendingRegistrars) == 0 {
 		identity := allocator.ledger.GetIdentity()
 		identity.IsRegistered, registration.retryAt = true, deadline.Never
 		allocator.ledger.SetIdentity(identity)
 	} else if allocator.now.Monotonic >= registration.retryAt {
 		registration.retryAt = allocator.now.Monotonic + broker.RetryInterval
-		for _, witness := range registration.pendingWitnesses {
-			allocator.outbox.GetDurableEnvelope(witness).RequestsPin = true
+		for _, registrar := range registration.pendingRegistrars {
+			allocator.outbox.GetDurableEnvelope(registrar).RequestsPin = true
 		}
 	}
 }
@@ -68,8 +69,8 @@ func (allocator *Allocator) checkIncarnation(envelope *protocol.Envelope) bool {
 	switch envelope.PinnedIncarnation {
 	case 0:
 	case identity.Incarnation:
-		allocator.registration.pendingWitnesses = slices.DeleteFunc(allocator.registration.pendingWitnesses,
-			func(witness topology.ShardID) bool { return witness == envelope.From })
+		allocator.registration.pendingRegistrars = slices.DeleteFunc(allocator.registration.pendingRegistrars,
+			func(registrar topology.ShardID) bool { return registrar == envelope.From })
 	default:
 		allocator.halt(fmt.Sprintf("every copy was lost: shard=%s knows it as incarnation=%d, but its disks hold incarnation=%d",
 			allocator.Cluster.FormatShard(envelope.From), envelope.PinnedIncarnation, identity.Incarnation))
@@ -78,10 +79,12 @@ func (allocator *Allocator) checkIncarnation(envelope *protocol.Envelope) bool {
 		return allocator.IsServing()
 	}
 	pinned := allocator.ledger.PinIncarnation(envelope.From, envelope.Incarnation)
-	if envelope.RequestsPin || pinned != envelope.Incarnation {
+	// A shard that does not serve may itself be on the wrong disks, so its pin must not halt another.
+	isMatch := pinned == envelope.Incarnation
+	if (isMatch && envelope.RequestsPin) || (!isMatch && allocator.IsServing()) {
 		allocator.outbox.GetDurableEnvelope(envelope.From).PinnedIncarnation = pinned
 	}
-	return pinned == envelope.Incarnation && allocator.IsServing()
+	return isMatch && allocator.IsServing()
 }
 
 // halt stops the shard for good. Its rights stay unsold, which is the only safe outcome.
@@ -116,7 +119,7 @@ func (allocator *Allocator) GetProblem() string {
 	case identity.HaltReason != "":
 		return "halted: " + identity.HaltReason
 	case !identity.IsRegistered:
-		return fmt.Sprintf("new shard is waiting for witnessCount=%d other shards to register it", len(allocator.registration.pendingWitnesses))
+		return fmt.Sprintf("new shard is waiting for registrarCount=%d other shards to register it", len(allocator.registration.pendingRegistrars))
 	default:
 		return ""
 	}

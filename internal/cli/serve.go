@@ -32,12 +32,13 @@ const (
 )
 
 type serveOptions struct {
-	configPath        string
-	nodeName          string
-	dataDirectory     string
-	emulatedLinksPath string
-	allowInsecure     bool
-	logLevel          slog.Level
+	configPath         string
+	nodeName           string
+	dataDirectory      string
+	watermarkDirectory string
+	emulatedLinksPath  string
+	allowInsecure      bool
+	logLevel           slog.Level
 }
 
 func newServeCommand() *cobra.Command {
@@ -67,6 +68,8 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&options.configPath, "config", "", "cluster configuration `file`")
 	flags.StringVar(&options.nodeName, "node", "", "`name` of this node in the configuration")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "`directory` for this node's state; created if missing")
+	flags.StringVar(&options.watermarkDirectory, "watermark-dir", "/dev/shm",
+		"tmpfs `directory` that outlives the process and is never backed up; it proves the disk current after a restart")
 	flags.BoolVar(&options.allowInsecure, "insecure", false, "allow listening beyond loopback without TLS and tokens")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&options.emulatedLinksPath, "emulated-links", "", "link table of a dev cluster")
@@ -84,7 +87,7 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 	if err != nil {
 		return err
 	}
-	nodeConfig := node.Config{Cluster: file.Cluster, DataDirectory: options.dataDirectory, Logger: logger}
+	nodeConfig := node.Config{Cluster: file.Cluster, DataDirectory: options.dataDirectory, WatermarkDirectory: options.watermarkDirectory, Logger: logger}
 	if nodeConfig.Node, err = file.FindNode(options.nodeName); err != nil {
 		return err
 	}

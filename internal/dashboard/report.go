@@ -66,7 +66,7 @@ type ReplicaReport struct {
 func MakeReport(cluster *topology.Cluster, status *protocol.NodeStatus, isReady bool, counters Counters) Report {
 	report := Report{Node: cluster.GetNode(status.Node).Name, IsReady: isReady, Counters: counters, Links: SummarizeLinks(cluster, status.Links)}
 	for _, replica := range status.Replicas {
-		report.Replicas = append(report.Replicas, ReplicaReport{replica.Shard, replica.IsLeader(), len(replica.Voters), replica.Problem})
+		report.Replicas = append(report.Replicas, ReplicaReport{replica.Shard, replica.IsLeader(), replica.HealthyVoterCount, replica.Problem})
 	}
 	return report
 }

@@ -97,7 +97,9 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 		return
 	}
 	route := directory.getRoute(notice.Shard)
-	if notice.Term > route.term {
+	// The known term can be that of a group which ran on the wrong disks and is gone.
+	isReplacement := notice.IsServing && notice.Term < route.term && route.probeCount >= suspectedProbeCount
+	if notice.Term > route.term || isReplacement {
 		hasMoved := notice.Node != route.node || route.term != 0
 		route.node, route.term, route.probeCount = notice.Node, notice.Term, 0
 		if hasMoved {
@@ -122,7 +124,7 @@ func (directory *directory) describeLeader(shard topology.ShardID) protocol.Lead
 	if node, term, found := engine.host.GetLeader(shard); found && node != engine.config.Node {
 		directory.handleNotice(protocol.LeaderNotice{Shard: shard, Node: node, Term: term})
 	}
-	notice := protocol.LeaderNotice{Shard: shard, Node: shard.GetPreferredNode()}
+	notice := protocol.LeaderNotice{Shard: shard, Node: shard.GetPreferredNode(), IsHalted: engine.host.IsHalted(shard)}
 	if route := directory.routes[shard]; route != nil {
 		notice.Node, notice.Term = route.node, route.term
 	}

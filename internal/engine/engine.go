@@ -10,6 +10,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/allocator"
 	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/shard"
 	"github.com/escrowd/escrowd/internal/topology"
@@ -27,6 +28,8 @@ type Config struct {
 	Random   *rand.Rand
 	Logger   *slog.Logger
 	Tuning   shard.Tuning
+	// Watermarks is described in shard.Config.
+	Watermarks []byte
 	// Send transmits a packet, which is valid only during the call.
 	Send func(to topology.NodeID, packet *protocol.Packet)
 	// Respond answers a Submit. The response is valid only during the call.
@@ -65,6 +68,7 @@ func New(config Config) (*Engine, error) {
 	engine.host, err = shard.NewHost(shard.Config{
 		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
+		Watermarks: config.Watermarks, ReadIncarnation: ledger.ReadIncarnation,
 	})
 	if err != nil {
 		return nil, err

@@ -9,7 +9,7 @@ import (
 
 // IsReady reports whether the node's replicas have caught up and its own shard is being served. A
 // halted shard does not count, since waiting cannot change that. Readiness depends on
-// nothing outside the site, except when the cluster is first created. While the answer is no, calling
+// nothing outside the site, except while a shard needs its witnesses. While the result is false, calling
 // it also makes the node look for that shard's leader.
 func (engine *Engine) IsReady() bool {
 	node := engine.config.Node
@@ -49,7 +49,8 @@ func (engine *Engine) getReplicaStatuses() []protocol.ReplicaStatus {
 	for _, replica := range engine.host.GetStatus() {
 		status := protocol.ReplicaStatus{
 			Shard: replica.Shard, Role: replica.Role, Term: replica.Term,
-			AppliedIndex: replica.AppliedIndex, Voters: replica.Voters, Problem: replica.Problem,
+			AppliedIndex: replica.AppliedIndex, Voters: replica.Voters, HealthyVoterCount: replica.HealthyVoterCount,
+			Problem: replica.Problem, CanVouch: replica.CanVouch, IsHalted: replica.IsHalted, IsStalled: replica.IsStalled,
 		}
 		if leader := engine.findLeader(replica.Shard); leader != nil && status.Problem == "" {
 			status.Problem, status.IsHalted = leader.GetProblem(), leader.IsHalted()

@@ -50,7 +50,7 @@ func (server *Server) handleGetCluster(exchange *exchange) {
 		}
 		document.Replicas = append(document.Replicas, client.Replica{
 			Shard: cluster.FormatShard(replica.Shard), Role: replica.Role, Term: replica.Term,
-			AppliedIndex: replica.AppliedIndex, Voters: voters, Problem: replica.Problem,
+			AppliedIndex: replica.AppliedIndex, Voters: voters, Problem: replica.Problem, CanVouch: replica.CanVouch,
 		})
 	}
 	exchange.writeDocument(document)
@@ -85,7 +85,7 @@ func (*Server) handleHealth(exchange *exchange) {
 
 func (server *Server) handleReadiness(exchange *exchange) {
 	if !server.backend.IsReady() {
-		exchange.writeProblem(problemNotReady, "the node is starting, recovering or stopping")
+		exchange.writeProblem(problemNotReady, "the node is starting, recovering, stalled or stopping; GET /v1/cluster names the problem")
 		return
 	}
 	server.handleHealth(exchange)

@@ -14,8 +14,9 @@ var (
 	replicaCountDescription = prometheus.NewDesc("escrowd_configured_replicas", "Copies that each shard should have.", nil, nil)
 	roleDescription         = prometheus.NewDesc("escrowd_replica_role", "1 for each replica on this node.", []string{"shard", "role"}, nil)
 	problemDescription      = prometheus.NewDesc("escrowd_replica_problem", "1 if the replica cannot serve.", []string{"shard"}, nil)
-	voterDescription        = prometheus.NewDesc("escrowd_shard_voters", "Voters of a shard that this node leads.", []string{"shard"}, nil)
-	haltDescription         = prometheus.NewDesc("escrowd_shard_halted", "1 if a shard that this node leads is halted.", []string{"shard"}, nil)
+	voterDescription        = prometheus.NewDesc("escrowd_shard_voters", "Voters that keep up with a shard that this node leads.", []string{"shard"}, nil)
+	haltDescription         = prometheus.NewDesc("escrowd_shard_halted", "1 if the replica's shard has lost committed state.", []string{"shard"}, nil)
+	stallDescription        = prometheus.NewDesc("escrowd_replica_stalled", "1 if the replica leads but commits nothing, or its disk hangs.", []string{"shard"}, nil)
 	linkDescription         = prometheus.NewDesc("escrowd_links", "Peers of this node, by site and link state.", []string{"site", "state"}, nil)
 	expiryDescription       = prometheus.NewDesc("escrowd_certificate_expiry_timestamp_seconds", "Expiry of the node's certificate chain.", nil, nil)
 )
@@ -30,9 +31,10 @@ func (collector nodeCollector) collectHealth(output chan<- prometheus.Metric, cl
 		shard := cluster.FormatShard(replica.Shard)
 		sendGauge(roleDescription, 1, shard, replica.Role)
 		sendGauge(problemDescription, countTrue(replica.Problem != ""), shard)
+		sendGauge(haltDescription, countTrue(replica.IsHalted), shard)
+		sendGauge(stallDescription, countTrue(replica.IsStalled), shard)
 		if replica.IsLeader() {
-			sendGauge(voterDescription, len(replica.Voters), shard)
-			sendGauge(haltDescription, countTrue(replica.IsHalted), shard)
+			sendGauge(voterDescription, replica.HealthyVoterCount, shard)
 		}
 	}
 	for siteIndex, links := range dashboard.SummarizeLinks(cluster, status.Links) {

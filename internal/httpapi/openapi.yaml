@@ -275,7 +275,7 @@ paths:
       parameters:
         - {name: shard, in: path, required: true, description: "SITE/INDEX, percent-encoded.", schema: {type: string}}
       responses:
-        "204": {description: Accepted.}
+        "204": {description: This replica waits no longer. Other replicas of the shard may need a vouch too.}
         "409": {$ref: "#/components/responses/Conflict"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /metrics:
@@ -597,3 +597,4 @@ components:
               applied_index: {type: integer}
               voters: {type: array, items: {type: string}}
               problem: {type: string, description: Why the replica cannot serve.}
+              can_vouch: {type: boolean, description: The node would accept a vouch for the shard.}

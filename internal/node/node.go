@@ -15,6 +15,7 @@ import (
 	"github.com/escrowd/escrowd/internal/engine"
 	"github.com/escrowd/escrowd/internal/poolview"
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/shard"
 	"github.com/escrowd/escrowd/internal/topology"
 	"github.com/escrowd/escrowd/internal/transport"
 	"github.com/escrowd/escrowd/internal/transport/emulation"
@@ -29,6 +30,8 @@ type Config struct {
 	Cluster       *topology.Cluster
 	Node          topology.NodeID
 	DataDirectory string
+	// WatermarkDirectory holds the file behind shard.Config.Watermarks.
+	WatermarkDirectory string
 	// Credentials is nil for plaintext, and Emulator is nil outside dev clusters.
 	Credentials *credentials.Store
 	Emulator    *emulation.Table
@@ -41,6 +44,7 @@ type Node struct {
 	cluster    atomic.Pointer[topology.Cluster]
 	startedAt  time.Time
 	directory  *disk.Directory
+	watermarks *disk.BootMemory
 	transport  *transport.Transport
 	aggregator *poolview.Aggregator
 	inbox      inbox
@@ -74,12 +78,16 @@ func Open(config Config) (*Node, error) {
 	if node.directory, err = disk.OpenDirectory(config.DataDirectory); err != nil {
 		return nil, err
 	}
+	watermarkKey := fmt.Sprintf("%q %d", config.Cluster.ID, config.Node)
+	if node.watermarks, err = disk.OpenBootMemory(config.WatermarkDirectory, watermarkKey, shard.GetWatermarkSize(config.Cluster, config.Node)); err != nil {
+		return nil, errors.Join(fmt.Errorf("open watermarkDirectory=%q: %w", config.WatermarkDirectory, err), node.directory.Close())
+	}
 	if err := node.openEngine(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open dataDirectory=%q: %w", config.DataDirectory, err), node.directory.Close())
+		return nil, errors.Join(fmt.Errorf("open dataDirectory=%q: %w", config.DataDirectory, err), node.releaseLocks())
 	}
 	listener, err := net.Listen("tcp", config.Cluster.GetNode(config.Node).PeerAddress)
 	if err != nil {
-		return nil, errors.Join(err, node.closeEngine(), node.directory.Close())
+		return nil, errors.Join(err, node.closeEngine(), node.releaseLocks())
 	}
 	node.transport = transport.New(transport.Config{
 		Cluster: config.Cluster, Node: config.Node, Listener: listener,
@@ -98,7 +106,11 @@ func (node *Node) close() {
 	}
 	close(node.stopped)
 	node.transport.Close()
-	_ = node.directory.Close() // It only releases the lock.
+	_ = node.releaseLocks()
+}
+
+func (node *Node) releaseLocks() error {
+	return errors.Join(node.watermarks.Close(), node.directory.Close())
 }
 
 // runOnLoop waits until the loop has run action, and reports false if the loop ended first.

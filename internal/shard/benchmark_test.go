@@ -70,7 +70,7 @@ func BenchmarkRebuild(b *testing.B) {
 		s.waitForCommits(30_000_000)
 		b.StartTimer()
 		node, isActive := s.nodes[1], make(chan bool)
-		node.events <- func() { node.host.findReplica(0).rebuildFromPeers("benchmark") }
+		node.events <- func() { node.host.findReplica(0).replaceWithEmpty(node.host.findReplica(0).id) }
 		for isDone := false; !isDone; isDone = <-isActive {
 			time.Sleep(50 * time.Millisecond)
 			node.events <- func() { isActive <- node.host.findReplica(0).phase == phaseActive }
@@ -101,7 +101,7 @@ func startBenchmarkSite(b *testing.B, replicaCount, rate int) *benchmarkSite {
 		b.Cleanup(func() { _ = directory.Close() })
 		id, node := topology.NodeID(index), &benchmarkNode{site: s, events: make(chan func(), 1<<16)}
 		node.host, err = NewHost(Config{
-			Cluster: newTestCluster(3, 0, replicaCount), Node: id, FS: directory, Executor: node,
+			Cluster: newTestCluster(3, 0, replicaCount), Node: id, FS: directory, Executor: node, ReadIncarnation: readTestIncarnation,
 			Random: rand.New(rand.NewPCG(uint64(index), 0)), Logger: slog.New(slog.DiscardHandler),
 			Send: func(to topology.NodeID, message []byte) {
 				receiver, copied := s.nodes[to], slices.Clone(message)

@@ -54,12 +54,12 @@ func (r *replica) captureCheckpoint(applied image, unapplied []*raftpb.Entry) *c
 		Member:   r.id,
 		Newest:   r.newest,
 		Image:    applied,
-		Log:      logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(unapplied)},
+		Log:      logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(unapplied), Runs: r.runs},
 	}
 }
 
-// advanceCheckpoints runs a round once the WAL has grown enough: it starts a segment, checkpoints every
-// replica, one at a time, and removes the earlier segments.
+// advanceCheckpoints runs a round once the WAL has grown enough: it starts a segment, copies the witness
+// records to it, checkpoints every replica, one at a time, and removes the earlier segments.
 func (h *Host) advanceCheckpoints() {
 	if h.err != nil {
 		return
@@ -77,6 +77,8 @@ func (h *Host) advanceCheckpoints() {
 		}
 		h.log.wal.Rotate()
 		h.log.checkpointOffset, h.log.checkpointTime, h.log.checkpointSegment = h.log.appendedOffset, h.clock, h.log.wal.GetSegment()
+		h.saveWitnessRecords(h.witness.records)
+		h.log.witnessCopyOffset = h.witness.writtenOffset
 	}
 	for _, r := range h.replicas {
 		if r.phase != phaseRemoved && r.checkpointer.segment < h.log.checkpointSegment {
@@ -86,8 +88,10 @@ func (h *Host) advanceCheckpoints() {
 			return
 		}
 	}
-	h.log.wal.RemoveSegmentsBefore(h.log.checkpointSegment)
-	h.log.checkpointSegment = 0
+	if h.log.durableOffset >= h.log.witnessCopyOffset {
+		h.log.wal.RemoveSegmentsBefore(h.log.checkpointSegment)
+		h.log.checkpointSegment = 0
+	}
 }
 
 // isCheckpointDue compares the threshold with the WAL's size on disk, where each flush fills whole blocks.
@@ -172,6 +176,7 @@ func (r *replica) writeSuccessor() {
 		}
 		successor.checkpointer.segment = r.checkpointer.segment
 		h.insertReplica(successor)
+		successor.beginRecovery()
 		if successor.phase == phaseRemoved {
 			r.logger.Info("replica was removed from this node")
 		} else {

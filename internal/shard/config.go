@@ -16,6 +16,12 @@ type Config struct {
 	Node     topology.NodeID
 	FS       disk.FS
 	Executor disk.Executor
+	// Watermarks has GetWatermarkSize bytes. It must keep every store across restarts of the process, and must be
+	// zeroed whenever it may have missed one. It is no part of FS, and no copy of it is ever restored.
+	// If it is nil, every start counts as one after a reboot.
+	Watermarks []byte
+	// ReadIncarnation returns the random number that a shard's rows have held since its creation, or 0.
+	ReadIncarnation func(getRow func(key string) (string, bool)) uint64
 	// Random must not repeat its sequence after a restart: it supplies the recovery nonces.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -35,9 +41,7 @@ type Tuning struct {
 	LogCacheBytes int
 	// ChunkBytes is the size of one snapshot message. The default is 1 MiB.
 	ChunkBytes int
-	// DemotionTimeout is the silence after which a voter becomes a learner. The default is 5 s.
-	DemotionTimeout time.Duration
-	// ReplacementTimeout is the silence after which a member is replaced. The default is 15 s.
+	// ReplacementTimeout is the time without progress after which a member is replaced. The default is 15 s.
 	ReplacementTimeout time.Duration
 }
 
@@ -46,7 +50,6 @@ func (tuning Tuning) applyDefaults() Tuning {
 		CheckpointBytes:    cmp.Or(tuning.CheckpointBytes, 32<<20),
 		LogCacheBytes:      cmp.Or(tuning.LogCacheBytes, 2<<20),
 		ChunkBytes:         cmp.Or(tuning.ChunkBytes, 1<<20),
-		DemotionTimeout:    cmp.Or(tuning.DemotionTimeout, 5*time.Second),
 		ReplacementTimeout: cmp.Or(tuning.ReplacementTimeout, 15*time.Second),
 	}
 }

@@ -10,19 +10,14 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// startSiteWithTwoVoters returns a site whose node 2 has been demoted and is down.
-func startSiteWithTwoVoters(t *testing.T) *testSite {
-	s := startTestSite(t, 3, 0)
-	s.nodes[2].crash()
-	s.waitForVoters(6*time.Second, 0, 1)
-	s.runFor(time.Second)
-	return s
-}
-
 func TestVoteRequestOfADemotedMemberIsIgnored(t *testing.T) {
 	const term = 100
-	s := startSiteWithTwoVoters(t)
+	s := startTestSite(t, 3, 1)
+	s.nodes[2].crash()
+	s.waitForVoters(17*time.Second, 0, 1, 3)
+	s.runFor(time.Second)
 	s.nodes[0].crash()
+	s.nodes[3].crash()
 	s.runFor(time.Second)
 	s.nodes[1].deliverEnvelope(&envelope{
 		From: makeMemberID(0, 2), To: makeMemberID(0, 1), Raft: &raftMessage{Type: raftpb.MsgVote, Term: term, LogTerm: term - 1, Index: 1 << 20},
@@ -30,13 +25,6 @@ func TestVoteRequestOfADemotedMemberIsIgnored(t *testing.T) {
 	s.runFor(tickInterval)
 	if status := s.nodes[1].host.GetStatus()[0]; status.Term >= term {
 		t.Errorf("node 1 has adopted the demoted member's term=%d", status.Term)
-	}
-}
-
-func TestNeitherOfTwoVotersIsDemoted(t *testing.T) {
-	s := startSiteWithTwoVoters(t)
-	if s.nodes[0].host.findReplica(0).supervisor.proposeChange(raftpb.ConfChangeAddLearnerNode, makeMemberID(0, 1)) {
-		t.Error("the leader proposed a membership with one voter")
 	}
 }
 
@@ -55,7 +43,7 @@ func TestDrainedVotersDoNotPassLeadershipAround(t *testing.T) {
 }
 
 func TestLeaderElectedAfterItsDemotionStepsDown(t *testing.T) {
-	s := startTestSite(t, 3, 0)
+	s := startTestSite(t, 3, 1)
 	commitDemotionOnLeaderOnly(s)
 	s.waitUntil(time.Second, "node 1 wins an election", func() bool { return s.nodes[1].host.findReplica(0).supervisor != nil })
 	s.nodes[0].restartWith(s.nodes[0].fs)
@@ -67,18 +55,19 @@ func TestLeaderElectedAfterItsDemotionStepsDown(t *testing.T) {
 // commitDemotionOnLeaderOnly commits the demotion of node 1 on node 0, whose messages are lost from then on.
 func commitDemotionOnLeaderOnly(s *testSite) membership {
 	first := s.nodes[0].host.findReplica(0)
-	s.isDropped = func(from, _ topology.NodeID, _ *envelope) bool {
-		return from == 0 && first.state.membership.Version > 0
-	}
-	s.nodes[0].runOnLoop(s.nodes[0].host, func() { first.supervisor.proposeChange(raftpb.ConfChangeAddLearnerNode, makeMemberID(0, 1)) })
-	s.waitUntil(time.Second, "node 0 applies the demotion", func() bool { return first.state.membership.Version > 0 })
+	isDemoted := func() bool { return !first.state.membership.hasVoter(makeMemberID(0, 1)) }
+	s.isDropped = func(from, _ topology.NodeID, _ *envelope) bool { return from == 0 && isDemoted() }
+	s.setDrained(1, true)
+	s.waitForJointMembership()
+	s.setDrained(1, false) // Node 1 is now the first to campaign.
+	s.waitUntil(time.Second, "node 0 applies the demotion", isDemoted)
 	return first.state.membership
 }
 
 func TestCandidateThatLearnsOfItsDemotionIsNotElected(t *testing.T) {
 	for _, role := range []raft.StateType{raft.StatePreCandidate, raft.StateCandidate} {
 		t.Run(role.String(), func(t *testing.T) {
-			s := startTestSite(t, 3, 0)
+			s := startTestSite(t, 3, 1)
 			committed := commitDemotionOnLeaderOnly(s)
 			demoted := s.nodes[1].host.findReplica(0)
 			for deadline := s.now + time.Second; demoted.role != role; s.runFor(10 * time.Microsecond) {
@@ -87,7 +76,7 @@ func TestCandidateThatLearnsOfItsDemotionIsNotElected(t *testing.T) {
 				}
 			}
 			s.nodes[1].deliverEnvelope(&envelope{
-				From: makeMemberID(0, 0), To: demoted.id, PollAnswer: &pollAnswer{Nonce: demoted.recovery.nonce, Newest: committed},
+				From: makeMemberID(0, 0), To: demoted.id, PollAnswer: &pollAnswer{Nonce: demoted.recovery.nonce, Evidence: evidence{Membership: committed}},
 			})
 			s.runFor(tickInterval / 2)
 			if demoted.role != raft.StateFollower {
@@ -103,7 +92,7 @@ func TestCandidateThatLearnsOfItsDemotionIsNotElected(t *testing.T) {
 
 // Node 0 ignores the demoted leader, but the membership version in its envelopes is the older, applied one.
 func TestDemotedLeaderStepsDownIfNoVoterHasAppliedTheDemotion(t *testing.T) {
-	s := startTestSite(t, 3, 0)
+	s := startTestSite(t, 3, 1)
 	oldDisk := s.nodes[0].fs.Clone()
 	committed := commitDemotionOnLeaderOnly(s)
 	s.waitUntil(time.Second, "node 1 wins an election", func() bool { return s.nodes[1].host.findReplica(0).supervisor != nil })

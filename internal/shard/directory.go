@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -60,7 +61,7 @@ func (h *Host) isRepairable(err error) bool {
 }
 
 // loadDirectory opens the replicas and replays the WAL. Damage leaves a replica with an older or empty
-// state, which the restart rule handles like any restored disk.
+// state, which recovery handles like any restored disk.
 func (h *Host) loadDirectory() error {
 	stored, identityErr := storage.ReadAtomicFile(h.config.FS, identityName)
 	switch {
@@ -203,9 +204,13 @@ func (h *Host) replayLog() error {
 		if err := decodeFromDisk(data, &record); err != nil {
 			return err
 		}
+		if len(record.Witnessed) > 0 {
+			h.witness.restoreRecords(record.Witnessed)
+			return nil
+		}
 		index := slices.IndexFunc(h.replicas, func(r *replica) bool { return r.epoch == record.Epoch && r.phase != phaseRemoved })
 		switch {
-		case index >= 0 && record.Sequence == h.replicas[index].sequence+1:
+		case index >= 0 && h.replicas[index].isContinuedBy(&record):
 			return h.wrapShardError(h.replicas[index].shard, h.replicas[index].replayRecord(&record))
 		case h.isReplicated() || (index >= 0 && record.Sequence <= h.replicas[index].sequence):
 			return nil // The record is superseded, or follows a gap that peers will fill.
@@ -217,6 +222,7 @@ func (h *Host) replayLog() error {
 	}
 	h.log.wal = wal
 	if report.Corruption != nil {
+		failpoint.Count("corrupt_wal_suffix_dropped")
 		h.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)
 		h.counters.Rebuilds++
 	} else if report.TornTail {
@@ -225,8 +231,20 @@ func (h *Host) replayLog() error {
 	return nil
 }
 
+// isContinuedBy also compares indexes, because the checkpoint of a snapshot extends the log without a record.
+func (r *replica) isContinuedBy(record *logRecord) bool {
+	requiredIndex := record.HardState.Commit
+	if len(record.Entries) > 0 {
+		requiredIndex = record.Entries[0].Position.Index - 1
+	}
+	return record.Sequence == r.sequence+1 && requiredIndex <= r.log.getLast().Index
+}
+
 func (r *replica) replayRecord(record *logRecord) error {
 	r.sequence = record.Sequence
+	if len(record.Runs) > 0 {
+		r.runs = record.Runs
+	}
 	r.log.appendEntries(decodeEntries(record.Entries))
 	// A record that was written during a snapshot install has an older commit index than the snapshot.
 	commit := max(r.hardState.Commit, record.HardState.Commit)

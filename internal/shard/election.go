@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -66,7 +67,7 @@ func (r *replica) isBackingOff() bool { return r.election.campaignCount > 1 }
 // repeatVoteRequests keeps a lost request or vote from costing the whole backoff. The term must be durable.
 func (r *replica) repeatVoteRequests() {
 	last := r.log.getLast()
-	for _, voter := range r.state.membership.Voters {
+	for _, voter := range r.state.membership.listVoters() {
 		if voter != r.id {
 			r.sendEnvelope(&envelope{To: voter, Raft: &raftMessage{Type: raftpb.MsgVote, Term: r.hardState.Term, LogTerm: last.Term, Index: last.Index}})
 		}
@@ -107,15 +108,18 @@ func (r *replica) recordSentMessage(message *raftpb.Message) {
 }
 
 func (r *replica) canCampaign() bool {
-	return r.phase == phaseActive && !r.host.isShuttingDown && r.newest.hasVoter(r.id)
+	hasRecovered := r.phase == phaseActive && r.reachesEvidence(r.log.getLast())
+	if failpoint.IsEnabled("campaign_while_behind") {
+		hasRecovered = r.raft != nil
+	}
+	return hasRecovered && !r.host.isShuttingDown && r.newest.hasVoter(r.id)
 }
 
 // handleElectionTimeout polls the other members, which is also how a replica that was removed while it
 // was away finds out, and starts a pre-vote if it may.
 func (r *replica) handleElectionTimeout() {
 	r.setElectionTimer(tickInterval)
-	r.sendPolls()
-	r.completePollRound()
+	r.repeatPoll()
 	if r.canCampaign() {
 		_ = r.raft.Campaign() // Cannot fail.
 		r.drainReady()
@@ -137,7 +141,7 @@ func (h *Host) ReportDisconnect(now time.Duration, node topology.NodeID) {
 }
 
 func (r *replica) admitVoteRequest(candidate memberID, message *raftMessage) bool {
-	if r.phase == phaseCatchingUp && (position{Term: message.LogTerm, Index: message.Index}).isBefore(r.recovery.target) {
+	if !r.isElectable(position{Term: message.LogTerm, Index: message.Index}) && !failpoint.IsEnabled("vote_ignores_target") {
 		return false
 	}
 	// Followers are not ticked, so the library's lease lasts until it is told to forget the leader.

@@ -4,18 +4,21 @@ import (
 	"fmt"
 
 	"github.com/tinylib/msgp/msgp"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported
-//msgp:tuple hardState logRecord image checkpoint
+//msgp:tuple hardState image checkpoint witnessRecord watermark
+//msgp:vartuple logRecord
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
 
 // diskVersion is the first byte of a WAL record and of a checkpoint.
-const diskVersion = 1
+const diskVersion = 2
 
 // blob is declared here so that the array limit of message.go does not apply to it.
 type blob []byte
@@ -34,6 +37,24 @@ type logRecord struct {
 	Sequence  uint64
 	HardState hardState
 	Entries   []entry
+	// Runs is nil if the table has not changed.
+	Runs runTable
+	// Witnessed is set, with no other field, in a record that belongs to no replica.
+	Witnessed []witnessRecord
+}
+
+// witnessRecord is what a shard's leaders have reported to this node.
+type witnessRecord struct {
+	Shard    topology.ShardID
+	Evidence evidence
+}
+
+// watermark describes the last write of a replica on which an output may depend. See watermark.go.
+type watermark struct {
+	Incarnation     uint64
+	Member          memberID
+	RunID, Sequence uint64
+	Last, Committed position
 }
 
 // image is a replica's applied state, apart from the contents of the record log.
@@ -72,12 +93,42 @@ func encodeForDisk(buffer []byte, value msgp.Marshaler) []byte {
 	return appendEncoding(append(buffer, diskVersion), value)
 }
 
-func decodeFromDisk(data []byte, value msgp.Unmarshaler) error {
-	if len(data) == 0 || data[0] != diskVersion {
-		return fmt.Errorf("%w: %T does not start with version=%d", storage.ErrUnsupportedVersion, value, diskVersion)
+// diskValue is a WAL record or a checkpoint.
+type diskValue interface {
+	msgp.Unmarshaler
+	getEntries() []entry
+}
+
+func (record *logRecord) getEntries() []entry { return record.Entries }
+func (saved *checkpoint) getEntries() []entry { return saved.Log.Entries }
+
+func decodeFromDisk(data []byte, value diskValue) error {
+	if len(data) == 0 || data[0] == 0 || data[0] > diskVersion {
+		return fmt.Errorf("%w: %T does not start with a version from 1 to %d", storage.ErrUnsupportedVersion, value, diskVersion)
 	}
-	if _, err := value.UnmarshalMsg(data[1:]); err != nil {
+	_, err := value.UnmarshalMsg(data[1:])
+	if err == nil && data[0] == 1 {
+		err = migrateMembershipChanges(value.getEntries())
+	}
+	if err != nil {
 		return fmt.Errorf("%w: decode %T: %w", storage.ErrCorrupt, value, err)
+	}
+	return nil
+}
+
+// migrateMembershipChanges converts the raftpb.ConfChange entries of version 1, which otherwise only lacks
+// trailing fields.
+func migrateMembershipChanges(entries []entry) (err error) {
+	for index := range entries {
+		if current := &entries[index]; current.IsMembershipChange {
+			change := &raftpb.ConfChange{}
+			if err = proto.Unmarshal(current.Data, change); err != nil {
+				return err
+			}
+			if current.Data, err = proto.Marshal(change.AsV2()); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -240,8 +240,8 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
 	// array header, size 3
@@ -257,6 +257,22 @@ func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Runs.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnessed)))
+	for za0002 := range z.Witnessed {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Witnessed[za0002].Shard))
+		o, err = z.Witnessed[za0002].Evidence.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnessed", za0002, "Evidence")
+			return
+		}
+	}
 	return
 }
 
@@ -268,61 +284,126 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HardState")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.HardState.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HardState", "Term")
-		return
-	}
-	z.HardState.Vote, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HardState", "Vote")
-		return
-	}
-	z.HardState.Commit, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HardState", "Commit")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entries")
-		return
-	}
-	if cap(z.Entries) >= int(zb0003) {
-		z.Entries = (z.Entries)[:zb0003]
-	} else {
-		z.Entries = make([]entry, zb0003)
-	}
-	for za0001 := range z.Entries {
-		bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001)
+			err = msgp.WrapError(err, "Epoch")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HardState")
+			return
+		}
+		if zb0002 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+			return
+		}
+		z.HardState.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HardState", "Term")
+			return
+		}
+		z.HardState.Vote, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HardState", "Vote")
+			return
+		}
+		z.HardState.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HardState", "Commit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if cap(z.Entries) >= int(zb0003) {
+			z.Entries = (z.Entries)[:zb0003]
+		} else {
+			z.Entries = make([]entry, zb0003)
+		}
+		for za0001 := range z.Entries {
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Runs.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnessed")
+			return
+		}
+		if cap(z.Witnessed) >= int(zb0004) {
+			z.Witnessed = (z.Witnessed)[:zb0004]
+		} else {
+			z.Witnessed = make([]witnessRecord, zb0004)
+		}
+		for za0002 := range z.Witnessed {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnessed", za0002)
+				return
+			}
+			if zb0005 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				return
+			}
+			{
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Witnessed", za0002, "Shard")
+					return
+				}
+				z.Witnessed[za0002].Shard = topology.ShardID(zb0006)
+			}
+			bts, err = z.Witnessed[za0002].Evidence.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnessed", za0002, "Evidence")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -335,5 +416,137 @@ func (z *logRecord) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
+	s += z.Runs.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Witnessed {
+		s += 1 + msgp.Uint32Size + z.Witnessed[za0002].Evidence.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *watermark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendUint64(o, uint64(z.Member))
+	o = msgp.AppendUint64(o, z.RunID)
+	o = msgp.AppendUint64(o, z.Sequence)
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o, err = z.Committed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Member")
+			return
+		}
+		z.Member = memberID(zb0002)
+	}
+	z.RunID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RunID")
+		return
+	}
+	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sequence")
+		return
+	}
+	bts, err = z.Last.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	bts, err = z.Committed.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *watermark) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Committed.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Shard))
+	o, err = z.Evidence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Evidence")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		z.Shard = topology.ShardID(zb0002)
+	}
+	bts, err = z.Evidence.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Evidence")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *witnessRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Evidence.Msgsize()
 	return
 }

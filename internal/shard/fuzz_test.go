@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -15,7 +16,7 @@ import (
 // startDownloadingSite returns a site in which node 0 leads shard 0, node 1 follows, and node 2 has begun to
 // fetch a snapshot. It passes every envelope on the way there to record.
 func startDownloadingSite(t testing.TB, seed uint64, record func(*envelope)) *testSite {
-	s := newTestSite(t, seed, newTestCluster(3, 0, 3))
+	s := newTestSite(t, seed, newTestCluster(3, 1, 3))
 	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
 		record(sent)
 		return false
@@ -84,6 +85,8 @@ func describeKind(sent *envelope) string {
 		return "record chunk"
 	case sent.ChunkRequest != nil:
 		return "chunk request"
+	case sent.Witness != nil:
+		return fmt.Sprint("witness, isResponse=", sent.Witness.IsResponse)
 	case sent.PollAnswer != nil:
 		return "poll answer"
 	}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -33,6 +34,7 @@ type Host struct {
 	identity    string
 	log         sharedLog
 	outbox      outbox
+	witness     witness
 	replicas    []*replica // Ordered by shard. Includes the tombstones of removed replicas.
 	leaderships []*Leadership
 	counters    Counters
@@ -53,6 +55,9 @@ type Host struct {
 // NewHost checks the data directory's identity and replays its files. It blocks.
 func NewHost(config Config) (*Host, error) {
 	config.Tuning = config.Tuning.applyDefaults()
+	if config.Watermarks == nil {
+		config.Watermarks = make([]byte, GetWatermarkSize(config.Cluster, config.Node))
+	}
 	h := &Host{
 		config:    config,
 		identity:  describeIdentity(config.Cluster, config.Node),
@@ -62,13 +67,16 @@ func NewHost(config Config) (*Host, error) {
 	if err := h.loadDirectory(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
+	for _, r := range h.replicas {
+		r.beginRecovery()
+	}
 	return h, nil
 }
 
 // Receive handles a message from a peer's Config.Send. It does not retain message, and drops
 // malformed input.
 func (h *Host) Receive(now time.Duration, from topology.NodeID, message []byte) {
-	if h.err != nil || from == h.config.Node || from.GetSiteIndex() != h.config.Node.GetSiteIndex() {
+	if h.err != nil || from == h.config.Node {
 		return
 	}
 	h.advanceClock(now)
@@ -80,22 +88,32 @@ func (h *Host) Receive(now time.Duration, from topology.NodeID, message []byte) 
 func (h *Host) routeEnvelope(from topology.NodeID, received *envelope) {
 	switch {
 	case h.err != nil:
+	case received.Witness != nil:
+		h.receiveWitnessMessage(from, received.Shard, received.Witness)
+	case from.GetSiteIndex() != h.config.Node.GetSiteIndex():
 	case received.IsPing:
-		h.sendEnvelope(from, &envelope{IsPong: true})
+		if !h.isDiskStalled() {
+			h.sendEnvelope(from, &envelope{IsPong: true})
+		}
 	case received.IsPong:
 		h.pongTimes[from] = h.clock
 	case received.From.getNode() == from && h.canHostMember(received.Shard, received.To):
-		// A message for a newer member is how a node learns that it has been assigned a replica, and
-		// how a wiped node finds its replicas again. The sender repeats whatever is dropped here.
-		r := h.findReplica(received.Shard)
-		if r == nil {
-			r = newReplica(h, h.newCheckpoint(received.Shard, received.To))
-			h.insertReplica(r)
-		} else if received.To <= r.id {
-			r.receiveEnvelope(received)
-			return
-		}
+		h.deliverEnvelope(received)
+	}
+}
+
+// deliverEnvelope creates the addressed member if that destroys no data. This is how a node learns that it has
+// been assigned a replica, and how a wiped node finds its replicas again. The sender repeats the message.
+func (h *Host) deliverEnvelope(received *envelope) {
+	switch r := h.findReplica(received.Shard); {
+	case r == nil:
+		r = newReplica(h, h.newCheckpoint(received.Shard, received.To))
+		h.insertReplica(r)
 		r.replaceWithEmpty(received.To)
+	case received.To > r.id && (r.phase == phaseRemoved || failpoint.IsEnabled("higher_member_id_empties_replica")):
+		r.replaceWithEmpty(received.To)
+	default:
+		r.receiveEnvelope(received)
 	}
 }
 
@@ -122,6 +140,7 @@ func (h *Host) Advance(now time.Duration) error {
 	if isTick {
 		h.nextTick = h.clock + tickInterval
 	}
+	h.releaseWitnessResponses()
 	for _, r := range h.replicas {
 		r.releaseDurableOutputs()
 		r.runTimers(isTick)
@@ -130,6 +149,7 @@ func (h *Host) Advance(now time.Duration) error {
 	h.flushLog() // The fsync overlaps with the apply.
 	for _, r := range h.replicas {
 		r.applyCommittedEntries()
+		r.storeCommittedPosition()
 	}
 	h.advanceCheckpoints()
 	h.flushLog()
@@ -184,7 +204,12 @@ func (h *Host) refreshLeaderships() {
 }
 
 // SetCluster adopts a layout with added or drained nodes. Its founding layout must be unchanged.
-func (h *Host) SetCluster(cluster *topology.Cluster) { h.config.Cluster = cluster }
+func (h *Host) SetCluster(cluster *topology.Cluster) {
+	h.config.Cluster = cluster
+	for _, r := range h.replicas {
+		r.witnesses = selectWitnesses(cluster, r.shard, h.config.Node)
+	}
+}
 
 // BeginShutdown starts handing every leadership over, and declines new ones.
 func (h *Host) BeginShutdown() {

@@ -31,9 +31,29 @@ func getFoundingMembership(cluster *topology.Cluster, shard topology.ShardID) (f
 	return founding
 }
 
-func (m membership) listMembers() []memberID { return slices.Concat(m.Voters, m.Learners) }
+func (m membership) isJoint() bool { return len(m.Outgoing) > 0 }
 
-func (m membership) hasVoter(id memberID) bool { return slices.Contains(m.Voters, id) }
+// listVoterSets returns the sets of which a quorum needs a majority.
+func (m membership) listVoterSets() [][]memberID {
+	if m.isJoint() {
+		return [][]memberID{m.Outgoing, m.Voters}
+	}
+	return [][]memberID{m.Voters}
+}
+
+func (m membership) listVoters() []memberID  { return uniteMembers(m.Voters, m.Outgoing) }
+func (m membership) listMembers() []memberID { return uniteMembers(m.Voters, m.Outgoing, m.Learners) }
+
+func (m membership) hasVoter(id memberID) bool {
+	return slices.Contains(m.Voters, id) || slices.Contains(m.Outgoing, id)
+}
+
+// hasQuorum reports whether the voters that isCounted selects are a quorum.
+func (m membership) hasQuorum(isCounted func(memberID) bool) bool {
+	return !slices.ContainsFunc(m.listVoterSets(), func(voters []memberID) bool {
+		return 2*countMatches(voters, isCounted) <= len(voters)
+	})
+}
 
 func (m membership) hasMember(id memberID) bool {
 	return m.hasVoter(id) || slices.Contains(m.Learners, id)
@@ -46,30 +66,48 @@ func (m membership) hasRemoved(id memberID) bool {
 
 // isValid reports whether the Raft library accepts the membership.
 func (m membership) isValid() bool {
-	members := m.listMembers()
-	slices.Sort(members)
-	return len(m.Voters) > 0 && len(slices.Compact(members)) == len(m.Voters)+len(m.Learners) &&
-		!slices.ContainsFunc(members, func(id memberID) bool { return !id.isValid() })
+	return len(m.Voters) > 0 && len(uniteMembers(m.Voters, m.Learners)) == len(m.Voters)+len(m.Learners) &&
+		len(uniteMembers(m.Outgoing)) == len(m.Outgoing) &&
+		!slices.ContainsFunc(m.listMembers(), func(id memberID) bool { return !id.isValid() })
+}
+
+// acceptsChange reports whether change is one of: leaving a joint membership, entering one explicitly, or a
+// single step outside one.
+func (m membership) acceptsChange(change *raftpb.ConfChangeV2) bool {
+	if m.isJoint() {
+		return change.LeaveJoint()
+	}
+	return (change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit && len(change.Changes) > 0) ||
+		(change.GetTransition() == raftpb.ConfChangeTransitionAuto && len(change.Changes) == 1)
 }
 
 // applyChange returns the membership after change, which is at position at.
-func (m membership) applyChange(change *raftpb.ConfChange, at position) membership {
-	id := memberID(change.GetNodeId())
-	isChanged := func(other memberID) bool { return other == id }
-	next := membership{
-		Version:  m.Version + 1,
-		Position: at,
-		Voters:   slices.DeleteFunc(slices.Clone(m.Voters), isChanged),
-		Learners: slices.DeleteFunc(slices.Clone(m.Learners), isChanged),
-	}
-	switch change.GetType() {
-	case raftpb.ConfChangeAddNode:
-		next.Voters = insertMember(next.Voters, id)
-	case raftpb.ConfChangeAddLearnerNode:
-		next.Learners = insertMember(next.Learners, id)
-	case raftpb.ConfChangeRemoveNode:
-	default:
+func (m membership) applyChange(change *raftpb.ConfChangeV2, at position) membership {
+	if !m.acceptsChange(change) {
 		return m
+	}
+	next := membership{Version: m.Version + 1, Position: at, Voters: slices.Clone(m.Voters), Learners: slices.Clone(m.Learners)}
+	if len(change.Context) > 0 {
+		if _, err := next.Runs.UnmarshalMsg(change.Context); err != nil {
+			return m
+		}
+	}
+	if change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit {
+		next.Outgoing = m.Voters
+	}
+	for _, step := range change.Changes {
+		id := memberID(step.GetNodeId())
+		isChanged := func(other memberID) bool { return other == id }
+		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, isChanged), slices.DeleteFunc(next.Learners, isChanged)
+		switch step.GetType() {
+		case raftpb.ConfChangeAddNode:
+			next.Voters = insertMember(next.Voters, id)
+		case raftpb.ConfChangeAddLearnerNode:
+			next.Learners = insertMember(next.Learners, id)
+		case raftpb.ConfChangeRemoveNode:
+		default:
+			return m
+		}
 	}
 	if !next.isValid() {
 		return m
@@ -79,11 +117,11 @@ func (m membership) applyChange(change *raftpb.ConfChange, at position) membersh
 
 // applyEntry returns the membership after logEntry and the change that it holds. The change is nil if
 // the entry is a batch or has no effect.
-func (m membership) applyEntry(logEntry *raftpb.Entry) (membership, *raftpb.ConfChange) {
-	if logEntry.GetType() != raftpb.EntryConfChange {
+func (m membership) applyEntry(logEntry *raftpb.Entry) (membership, *raftpb.ConfChangeV2) {
+	if logEntry.GetType() != raftpb.EntryConfChangeV2 {
 		return m, nil
 	}
-	change := &raftpb.ConfChange{}
+	change := &raftpb.ConfChangeV2{}
 	if proto.Unmarshal(logEntry.Data, change) == nil {
 		if next := m.applyChange(change, getPosition(logEntry)); next.Version != m.Version {
 			return next, change
@@ -97,10 +135,33 @@ func (m membership) getConfState() *raftpb.ConfState {
 	for _, id := range m.Voters {
 		confState.Voters = append(confState.Voters, uint64(id))
 	}
+	for _, id := range m.Outgoing {
+		confState.VotersOutgoing = append(confState.VotersOutgoing, uint64(id))
+	}
 	for _, id := range m.Learners {
-		confState.Learners = append(confState.Learners, uint64(id))
+		if m.hasVoter(id) {
+			confState.LearnersNext = append(confState.LearnersNext, uint64(id))
+		} else {
+			confState.Learners = append(confState.Learners, uint64(id))
+		}
 	}
 	return confState
+}
+
+// uniteMembers returns the sorted union of sets.
+func uniteMembers(sets ...[]memberID) []memberID {
+	united := slices.Concat(sets...)
+	slices.Sort(united)
+	return slices.Compact(united)
+}
+
+func countMatches[Element any](elements []Element, isMatch func(Element) bool) (count int) {
+	for _, element := range elements {
+		if isMatch(element) {
+			count++
+		}
+	}
+	return count
 }
 
 // insertMember adds id to the sorted set ids.

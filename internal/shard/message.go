@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -11,7 +12,8 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -io=false -tests=false -unexported
-//msgp:tuple envelope raftMessage entry position membership pollRequest pollAnswer chunkRequest chunk
+//msgp:tuple envelope raftMessage entry position run evidence witnessMessage pollRequest pollAnswer chunkRequest chunk
+//msgp:vartuple membership
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
 //msgp:replace raftpb.MessageType with:int32
@@ -19,21 +21,26 @@ import (
 
 const (
 	// wireVersion is the first byte of a message. One or more envelopes follow it.
-	wireVersion = 1
+	wireVersion = 2
 	// maxEntriesPerMessage equals the decoder's array limit above.
 	maxEntriesPerMessage = 4096
 	// maxCounter bounds a peer's terms and indexes, so that arithmetic on them cannot overflow.
 	maxCounter = 1 << 62
 )
 
-// envelope is one message between two replicas of a shard, or a ping between two nodes.
+// envelope is one message between two replicas of a shard, or a ping or a witnessMessage between two nodes.
 type envelope struct {
 	IsPing, IsPong bool
+	Witness        *witnessMessage
 
 	Shard    topology.ShardID
 	From, To memberID
 	// MembershipVersion is the version that the sender has applied.
 	MembershipVersion uint32
+	// Incarnation, IsProven and Runs are the sender's.
+	Incarnation uint64
+	IsProven    bool
+	Runs        runTable
 
 	Raft         *raftMessage
 	PollRequest  *pollRequest
@@ -54,7 +61,7 @@ type raftMessage struct {
 	Entries                                  []entry
 }
 
-// entry is a log entry. Data is a raftpb.ConfChange if IsMembershipChange is set, else a batch.
+// entry is a log entry. Data is a raftpb.ConfChangeV2 if IsMembershipChange is set, else a batch.
 type entry struct {
 	Position           position
 	IsMembershipChange bool
@@ -73,6 +80,34 @@ type membership struct {
 	// Position is that of the last change.
 	Position         position
 	Voters, Learners []memberID
+	// Outgoing holds the previous Voters while the membership is joint. A quorum needs a majority of both.
+	Outgoing []memberID
+	// Runs is the proposer's table, from which a new voter learns of the runs that never polled it.
+	Runs runTable
+}
+
+// run names the latest known recovery of a member. See run.go.
+type run struct {
+	Member memberID
+	ID     uint64
+}
+
+// runTable is never modified in place.
+type runTable []run
+
+// evidence is what a shard is known to have committed.
+type evidence struct {
+	// Incarnation is 0 if it is unknown.
+	Incarnation uint64
+	Membership  membership
+	Committed   position
+}
+
+// witnessMessage asks a witness to save Evidence, which may be zero, or is the response with all that it knows.
+type witnessMessage struct {
+	IsResponse bool
+	Nonce      uint64
+	Evidence   evidence
 }
 
 type pollRequest struct {
@@ -85,9 +120,8 @@ type pollAnswer struct {
 	Term  uint64
 	Last  position
 	// IsVoter is set if the sender is a voter of the membership that it has applied.
-	IsVoter bool
-	// Newest is the newest committed membership that the sender has heard of.
-	Newest membership
+	IsVoter  bool
+	Evidence evidence
 	// Pending lists the results of the unapplied changes in the sender's log.
 	Pending []membership
 }
@@ -138,12 +172,23 @@ func (e *envelope) validate() error {
 	switch {
 	case e.IsPing || e.IsPong:
 		return nil
+	case e.Witness != nil:
+		return e.Witness.Evidence.validate()
 	case !e.From.isValid() || !e.To.isValid():
 		return fmt.Errorf("from=%#x or to=%#x is not a member id", e.From, e.To)
 	case e.Raft != nil:
 		return e.Raft.validate()
 	case e.PollAnswer != nil && e.PollAnswer.Term > maxCounter:
 		return fmt.Errorf("poll answer has term=%d above limit=%d", e.PollAnswer.Term, maxCounter)
+	case e.PollAnswer != nil:
+		return e.PollAnswer.Evidence.validate()
+	}
+	return nil
+}
+
+func (e *evidence) validate() error {
+	if max(e.Committed.Term, e.Membership.Position.Term) > maxCounter || (e.Membership.Version > 0 && !e.Membership.isValid()) {
+		return fmt.Errorf("evidence has an invalid committed=%v or membership=%+v", e.Committed, e.Membership)
 	}
 	return nil
 }
@@ -181,14 +226,24 @@ func (m *raftMessage) validate() error {
 
 func (e *entry) validateData() error {
 	if e.IsMembershipChange {
-		return proto.Unmarshal(e.Data, &raftpb.ConfChange{})
+		return proto.Unmarshal(e.Data, &raftpb.ConfChangeV2{})
 	}
 	return rangeOperations(e.Data, func(operationKind, []byte, []byte) error { return nil })
 }
 
-// isBefore orders logs by their last entries, as Raft elections do.
-func (p position) isBefore(other position) bool {
-	return p.Term < other.Term || (p.Term == other.Term && p.Index < other.Index)
+// compare orders logs by their last entries, as Raft elections do.
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+func (p position) isBefore(other position) bool { return p.compare(other) < 0 }
+
+// reaches reports whether a log that ends at p can hold the committed entry at other.
+func (p position) reaches(other position) bool { return p.Term >= other.Term && p.Index >= other.Index }
+
+// extendTo returns the lowest position that reaches both p and other.
+func (p position) extendTo(other position) position {
+	return position{Term: max(p.Term, other.Term), Index: max(p.Index, other.Index)}
 }
 
 func getPosition(logEntry *raftpb.Entry) position {
@@ -200,7 +255,7 @@ func encodeEntries(entries []*raftpb.Entry) []entry {
 	for index, logEntry := range entries {
 		encoded[index] = entry{
 			Position:           getPosition(logEntry),
-			IsMembershipChange: logEntry.GetType() == raftpb.EntryConfChange,
+			IsMembershipChange: logEntry.GetType() == raftpb.EntryConfChangeV2,
 			Data:               logEntry.Data,
 		}
 	}
@@ -213,7 +268,7 @@ func decodeEntries(entries []entry) []*raftpb.Entry {
 		encoded := &entries[index]
 		decoded[index] = &raftpb.Entry{Term: new(encoded.Position.Term), Index: new(encoded.Position.Index), Data: encoded.Data}
 		if encoded.IsMembershipChange {
-			decoded[index].Type = raftpb.EntryConfChange.Enum()
+			decoded[index].Type = raftpb.EntryConfChangeV2.Enum()
 		}
 	}
 	return decoded

@@ -210,14 +210,36 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendBool(o, z.IsPing)
 	o = msgp.AppendBool(o, z.IsPong)
+	if z.Witness == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBool(o, z.Witness.IsResponse)
+		o = msgp.AppendUint64(o, z.Witness.Nonce)
+		o, err = z.Witness.Evidence.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness", "Evidence")
+			return
+		}
+	}
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.From))
 	o = msgp.AppendUint64(o, uint64(z.To))
 	o = msgp.AppendUint32(o, z.MembershipVersion)
+	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendBool(o, z.IsProven)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Runs[za0001].Member))
+		o = msgp.AppendUint64(o, z.Runs[za0001].ID)
+	}
 	if z.Raft == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -272,8 +294,8 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	z.IsPing, bts, err = msgp.ReadBoolBytes(bts)
@@ -286,37 +308,124 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsPong")
 		return
 	}
-	{
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Witness = nil
+	} else {
+		if z.Witness == nil {
+			z.Witness = new(witnessMessage)
+		}
 		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness")
+			return
+		}
+		if zb0002 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+			return
+		}
+		z.Witness.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness", "IsResponse")
+			return
+		}
+		z.Witness.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness", "Nonce")
+			return
+		}
+		bts, err = z.Witness.Evidence.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness", "Evidence")
+			return
+		}
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		z.From = memberID(zb0003)
+		z.Shard = topology.ShardID(zb0003)
 	}
 	{
 		var zb0004 uint64
 		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		z.From = memberID(zb0004)
+	}
+	{
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "To")
 			return
 		}
-		z.To = memberID(zb0004)
+		z.To = memberID(zb0005)
 	}
 	z.MembershipVersion, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "MembershipVersion")
 		return
+	}
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsProven")
+		return
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if zb0006 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Runs) >= int(zb0006) {
+		z.Runs = (z.Runs)[:zb0006]
+	} else {
+		z.Runs = make(runTable, zb0006)
+	}
+	for za0001 := range z.Runs {
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+		if zb0007 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+			return
+		}
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0001, "Member")
+				return
+			}
+			z.Runs[za0001].Member = memberID(zb0008)
+		}
+		z.Runs[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001, "ID")
+			return
+		}
 	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
@@ -344,14 +453,14 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.PollRequest == nil {
 			z.PollRequest = new(pollRequest)
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PollRequest")
 			return
 		}
-		if zb0005 != 1 {
-			err = msgp.ArrayError{Wanted: 1, Got: zb0005}
+		if zb0009 != 1 {
+			err = msgp.ArrayError{Wanted: 1, Got: zb0009}
 			return
 		}
 		z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -414,7 +523,13 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *envelope) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.BoolSize + msgp.BoolSize
+	if z.Witness == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.BoolSize + msgp.Uint64Size + z.Witness.Evidence.Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	if z.Raft == nil {
 		s += msgp.NilSize
 	} else {
@@ -444,10 +559,80 @@ func (z *envelope) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *evidence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Incarnation)
+	o, err = z.Membership.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Committed.Term)
+	o = msgp.AppendUint64(o, z.Committed.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	bts, err = z.Membership.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Committed.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed", "Term")
+		return
+	}
+	z.Committed.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed", "Index")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *evidence) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Membership.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, z.Version)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -461,6 +646,17 @@ func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Learners {
 		o = msgp.AppendUint64(o, uint64(z.Learners[za0002]))
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outgoing)))
+	for za0003 := range z.Outgoing {
+		o = msgp.AppendUint64(o, uint64(z.Outgoing[za0003]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0004 := range z.Runs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Runs[za0004].Member))
+		o = msgp.AppendUint64(o, z.Runs[za0004].ID)
+	}
 	return
 }
 
@@ -472,85 +668,175 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position", "Term")
-		return
-	}
-	z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position", "Index")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voters")
-		return
-	}
-	if zb0003 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Voters) >= int(zb0003) {
-		z.Voters = (z.Voters)[:zb0003]
-	} else {
-		z.Voters = make([]memberID, zb0003)
-	}
-	for za0001 := range z.Voters {
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Voters", za0001)
-				return
-			}
-			z.Voters[za0001] = memberID(zb0004)
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Learners")
-		return
-	}
-	if zb0005 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Learners) >= int(zb0005) {
-		z.Learners = (z.Learners)[:zb0005]
-	} else {
-		z.Learners = make([]memberID, zb0005)
-	}
-	for za0002 := range z.Learners {
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Term")
+			return
+		}
+		z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters")
+			return
+		}
+		if zb0003 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Voters) >= int(zb0003) {
+			z.Voters = (z.Voters)[:zb0003]
+		} else {
+			z.Voters = make([]memberID, zb0003)
+		}
+		for za0001 := range z.Voters {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Voters", za0001)
+					return
+				}
+				z.Voters[za0001] = memberID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Learners")
+			return
+		}
+		if zb0005 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Learners) >= int(zb0005) {
+			z.Learners = (z.Learners)[:zb0005]
+		} else {
+			z.Learners = make([]memberID, zb0005)
+		}
+		for za0002 := range z.Learners {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Learners", za0002)
+					return
+				}
+				z.Learners[za0002] = memberID(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outgoing")
+			return
+		}
+		if zb0007 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Outgoing) >= int(zb0007) {
+			z.Outgoing = (z.Outgoing)[:zb0007]
+		} else {
+			z.Outgoing = make([]memberID, zb0007)
+		}
+		for za0003 := range z.Outgoing {
+			{
+				var zb0008 uint64
+				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outgoing", za0003)
+					return
+				}
+				z.Outgoing[za0003] = memberID(zb0008)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0009 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Runs) >= int(zb0009) {
+			z.Runs = (z.Runs)[:zb0009]
+		} else {
+			z.Runs = make(runTable, zb0009)
+		}
+		for za0004 := range z.Runs {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Learners", za0002)
+				err = msgp.WrapError(err, "Runs", za0004)
 				return
 			}
-			z.Learners[za0002] = memberID(zb0006)
+			if zb0010 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+				return
+			}
+			{
+				var zb0011 uint64
+				zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Runs", za0004, "Member")
+					return
+				}
+				z.Runs[za0004].Member = memberID(zb0011)
+			}
+			z.Runs[za0004].ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0004, "ID")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -559,7 +845,7 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *membership) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Outgoing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -575,9 +861,9 @@ func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Last.Term)
 	o = msgp.AppendUint64(o, z.Last.Index)
 	o = msgp.AppendBool(o, z.IsVoter)
-	o, err = z.Newest.MarshalMsg(o)
+	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Newest")
+		err = msgp.WrapError(err, "Evidence")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
@@ -638,9 +924,9 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsVoter")
 		return
 	}
-	bts, err = z.Newest.UnmarshalMsg(bts)
+	bts, err = z.Evidence.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Newest")
+		err = msgp.WrapError(err, "Evidence")
 		return
 	}
 	var zb0003 uint32
@@ -671,7 +957,7 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pollAnswer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Newest.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}
@@ -884,5 +1170,169 @@ func (z *raftMessage) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z run) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Member))
+	o = msgp.AppendUint64(o, z.ID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *run) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Member")
+			return
+		}
+		z.Member = memberID(zb0002)
+	}
+	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z run) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z runTable) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z[za0001].Member))
+		o = msgp.AppendUint64(o, z[za0001].ID)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *runTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(runTable, zb0002)
+	}
+	for zb0001 := range *z {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001, "Member")
+				return
+			}
+			(*z)[zb0001].Member = memberID(zb0004)
+		}
+		(*z)[zb0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001, "ID")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z runTable) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.IsResponse)
+	o = msgp.AppendUint64(o, z.Nonce)
+	o, err = z.Evidence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Evidence")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsResponse")
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	bts, err = z.Evidence.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Evidence")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *witnessMessage) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize()
 	return
 }

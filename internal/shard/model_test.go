@@ -17,6 +17,14 @@ import (
 // recentWriteCount is the number of acknowledged writes that each new leader is checked for.
 const recentWriteCount = 50
 
+const incarnationKey = "incarnation"
+
+func readTestIncarnation(getRow func(string) (string, bool)) uint64 {
+	value, _ := getRow(incarnationKey)
+	incarnation, _ := strconv.ParseUint(value, 10, 64)
+	return incarnation
+}
+
 // model numbers every write of a test, and checks that acknowledged writes survive, that a term has one
 // leader, and that replicas at the same index have the same state.
 type model struct {
@@ -107,6 +115,9 @@ func (m *model) runWriters(host *Host, previous []*writer, now time.Duration) (w
 			}
 			shard.leaderTerms[leadership.GetTerm()] = true
 			shard.checkRecords(leadership.GetRecord, leadership.GetTerm(), len(shard.acknowledged)-recentWriteCount)
+			if readTestIncarnation(leadership.replica.state.rows.Get) == 0 {
+				leadership.PutRow(incarnationKey, strconv.AppendUint(nil, host.config.Random.Uint64()|1, 10))
+			}
 		}
 		for len(current.pending) > 0 && current.pending[0].batchNumber <= leadership.GetCommittedCount() {
 			shard.acknowledged = append(shard.acknowledged, current.pending[0])

@@ -20,8 +20,14 @@ var (
 // data that its node has not recovered.
 type faultInjector struct {
 	*testSite
-	backups     map[topology.NodeID]*disk.MemoryFS
-	damagedNode *testNode
+	backups        map[topology.NodeID]*disk.MemoryFS
+	formerMachines map[topology.NodeID]machine
+	damagedNode    *testNode
+}
+
+type machine struct {
+	fs         *disk.MemoryFS
+	watermarks []byte
 }
 
 func runSeeds(t *testing.T, runSeed func(t *testing.T, seed uint64)) {
@@ -47,11 +53,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 	s := newTestSite(t, seed, newTestCluster(3+int(seed%2), int(seed/2%3), 3))
-	s.tuning.DemotionTimeout = 300*time.Millisecond + s.drawDelay(time.Second)
-	s.tuning.ReplacementTimeout = s.tuning.DemotionTimeout + s.drawDelay(time.Second)
+	s.tuning.ReplacementTimeout = 300*time.Millisecond + s.drawDelay(2*time.Second)
 	s.writeInterval = s.drawDelay(40 * time.Millisecond)
 	s.startAll()
-	injector := faultInjector{testSite: s, backups: map[topology.NodeID]*disk.MemoryFS{}}
+	injector := faultInjector{testSite: s, backups: map[topology.NodeID]*disk.MemoryFS{}, formerMachines: map[topology.NodeID]machine{}}
 	meanGap := s.drawDelay(time.Second)
 	for s.now < 20*time.Second {
 		s.runFor(time.Duration(s.random.ExpFloat64() * float64(meanGap)))
@@ -84,7 +89,7 @@ func (f *faultInjector) healNetwork() {
 func (f *faultInjector) injectFault() {
 	index := f.random.IntN(len(f.nodes))
 	node := f.nodes[index]
-	action := f.random.IntN(20)
+	action := f.random.IntN(24)
 	f.t.Logf("time=%v node=%d action=%d", f.now, node.id, action)
 	switch action {
 	case 0:
@@ -122,6 +127,13 @@ func (f *faultInjector) injectFault() {
 	case 13, 14, 15:
 		f.healNetwork()
 		node.maxDiskDelay = time.Millisecond
+	case 16, 17:
+		node.kill()
+	case 18:
+		node.kill()
+		node.start()
+	case 19:
+		f.formerMachines[node.id] = node.moveToAnotherMachine()
 	default:
 		f.startAll()
 	}
@@ -132,20 +144,23 @@ func (f *faultInjector) damageDisk(node *testNode) {
 		return
 	}
 	f.damagedNode = node
-	switch backup := f.backups[node.id]; f.random.IntN(3) {
-	case 0:
+	node.kill()
+	if f.random.IntN(2) == 0 {
 		node.crash()
-		f.t.Logf("corrupted file=%q", node.fs.FlipRandomBit(f.random))
-		node.start()
-	case 1:
-		if backup != nil {
-			node.restartWith(backup.Clone())
-			break
-		}
-		fallthrough
-	default:
-		node.restartWith(disk.NewMemoryFS())
 	}
+	backup, former := f.backups[node.id], f.formerMachines[node.id]
+	switch kind := f.random.IntN(4); {
+	case kind == 0:
+		f.t.Logf("corrupted file=%q", node.fs.FlipRandomBit(f.random))
+	case kind == 1 && backup != nil:
+		node.fs = backup.Clone()
+	case kind == 2 && former.fs != nil:
+		node.fs, node.watermarks = former.fs, former.watermarks
+		delete(f.formerMachines, node.id)
+	default:
+		node.fs = disk.NewMemoryFS()
+	}
+	node.start()
 }
 
 // hasRecovered reports whether node has caught up in every shard whose leader lists it.

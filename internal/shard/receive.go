@@ -6,14 +6,21 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/failpoint"
 )
 
-// receiveEnvelope handles a message addressed to this member, or to an earlier one on this node.
+// receiveEnvelope handles a message addressed to this member, or to another one on this node.
 func (r *replica) receiveEnvelope(received *envelope) {
-	if r.phase == phaseRetiring {
+	if r.phase == phaseDiverged || r.phase == phaseRetiring {
+		return
+	}
+	if areDifferentIncarnations(received.Incarnation, r.incarnation) {
+		r.recovery.foreignSender = received.From
 		return
 	}
 	r.recovery.lastSender = received.From
+	r.learnRuns(received.Runs)
 	switch {
 	case received.Raft != nil:
 		if r.raft != nil && received.To == r.id {
@@ -26,8 +33,9 @@ func (r *replica) receiveEnvelope(received *envelope) {
 		}
 	case received.To != r.id || r.phase == phaseRemoved:
 	case received.PollAnswer != nil:
-		r.receivePollAnswer(received.From, received.PollAnswer)
+		r.receivePollAnswer(received)
 	case received.ChunkRequest != nil && r.supervisor != nil:
+		r.supervisor.recordChunkRequest(received.From, received.ChunkRequest)
 		r.host.setError(r.host.wrapShardError(r.shard, r.supervisor.serveChunk(received.From, received.ChunkRequest)))
 	case received.Chunk != nil && r.download != nil:
 		r.host.setError(r.host.wrapShardError(r.shard, r.receiveChunk(received.Chunk)))
@@ -42,9 +50,10 @@ func (r *replica) receiveRaftMessage(received *envelope) {
 	var isAdmitted bool
 	switch {
 	case isResponse:
-		isAdmitted = !wasLeader || message.Term != r.hardState.Term || r.supervisor.admitResponse(from, message)
-	case received.MembershipVersion < r.newest.Version && !r.newest.hasVoter(from):
+		isAdmitted = !wasLeader || message.Term != r.hardState.Term || r.supervisor.admitResponse(received)
+	case received.MembershipVersion < r.newest.Version && !r.newest.hasVoter(from) && !failpoint.IsEnabled("former_voter_admitted"):
 		// The sender leads or campaigns under a membership that has since demoted or removed it.
+		failpoint.Count("former_voter_ignored")
 	case message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgVote:
 		isAdmitted = r.admitVoteRequest(from, message)
 	case message.Type == raftpb.MsgTimeoutNow:
@@ -83,7 +92,7 @@ func (r *replica) admitLeaderMessage(from memberID, message *raftMessage) bool {
 	previous := position{Term: message.LogTerm, Index: message.Index}
 	if r.contradictsCommitted(previous) ||
 		slices.ContainsFunc(message.Entries, func(e entry) bool { return r.contradictsCommitted(e.Position) }) {
-		r.rebuildFromPeers(fmt.Sprintf("the leader's log from position=%v contradicts committed entries", previous))
+		r.stopAsDiverged(fmt.Sprintf("the leader's log from position=%v contradicts committed entries", previous))
 		return false
 	}
 	if r.download != nil && r.download.isInstalling {
@@ -106,10 +115,11 @@ func (r *replica) admitHeartbeat(message *raftMessage) bool {
 	case committed.Index <= r.log.getLast().Index && committed.Term == 0:
 		message.Commit = 0 // The leader has compacted the entry, so it cannot be verified.
 	case committed.Term != 0 && r.contradictsCommitted(committed):
-		r.rebuildFromPeers(fmt.Sprintf("the leader's committed position=%v contradicts committed entries", committed))
+		r.stopAsDiverged(fmt.Sprintf("the leader's committed position=%v contradicts committed entries", committed))
 		return false
 	case committed.Index > r.log.getLast().Index || !r.hasPosition(committed):
 		// A leader never lowers a follower's match index, but a new term resets it.
+		failpoint.Count("acknowledged_entries_missing")
 		r.logger.Warn("acknowledged entries are missing from this disk", "acknowledged", committed.Index, "last", r.log.getLast().Index)
 		r.adoptTerm(hardState{Term: message.Term + 1})
 		message.Commit = 0
@@ -123,10 +133,19 @@ func (r *replica) hasPosition(at position) bool {
 }
 
 // contradictsCommitted reports whether a current leader's entry differs from a committed one here.
-// That can happen only after an operator has vouched for a disk that lacked committed entries.
+// That can happen only after a false vouch, or the undetected loss of two disks.
 func (r *replica) contradictsCommitted(at position) bool {
 	if at.Index < r.log.compacted.Index {
 		return at.Term > r.log.compacted.Term
 	}
 	return at.Index <= r.hardState.Commit && r.log.getTerm(at.Index) != at.Term
+}
+
+// stopAsDiverged ends a replica whose contents contradict its leader's. Its files may be the only copy of
+// acknowledged writes, so only an operator deletes them.
+func (r *replica) stopAsDiverged(reason string) {
+	r.logger.Error("replica has diverged from its leader and is stopped", "reason", reason)
+	r.stopRaft()
+	r.phase, r.recovery.divergence = phaseDiverged, reason
+	r.deferred, r.download = nil, nil
 }

@@ -1,150 +1,141 @@
 package shard
 
 import (
-	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// recovery is the state of the restart rule. A replica cannot tell whether its disk is old, so every
-// start polls the other voters for the terms and entries that it may have promised to keep.
-// spec/recovery.md has the model, and journal/restart-rule.md the reasons.
+// recovery is the state of the rules by which a started replica rejoins its group. A disk may be old or empty, so the
+// replica needs positive evidence: its watermark, the other voters, or witnesses. spec/recovery.md has the rules
+// and their models, and journal/recovery-evidence.md the reasons.
 type recovery struct {
-	// nonce identifies the current round, so that only answers given after the restart count.
-	nonce   uint64
-	answers map[memberID]*pollAnswer
-	// target is the log position that ends phaseCatchingUp.
-	target position
-	// lastSender is polled as well. It may be the only member that an empty replica knows of.
+	pollRound
+	// runID is the run that this process has continued or begun.
+	runID uint64
+
+	// target is the log position that ends phaseCatchingUp. minTarget is the watermark's, if the disk lacks that.
+	target, minTarget position
+	// isLogLost means that in the last round no voter's log reached the evidence.
+	isLogLost bool
+
+	// lastSender is polled as well. It may be the only member that an empty or a removed replica knows of.
 	lastSender memberID
+	// foreignSender is the last sender of another incarnation, and divergence the reason for phaseDiverged.
+	foreignSender memberID
+	divergence    string
 }
 
-func (r *replica) beginPollRound() {
-	r.recovery.nonce = r.host.config.Random.Uint64()
-	r.recovery.answers = map[memberID]*pollAnswer{}
-}
-
-// sendPolls also repeats the request to members that have answered, since they may know a newer
-// membership by now.
-func (r *replica) sendPolls() {
-	recipients := r.listPolledVoters()
-	if sender := r.recovery.lastSender; sender != 0 {
-		recipients = insertMember(recipients, sender)
-	}
-	for _, member := range recipients {
-		r.sendEnvelope(&envelope{To: member, PollRequest: &pollRequest{Nonce: r.recovery.nonce}})
-	}
-}
-
-// answerPoll describes the log in memory, once that is durable. A leader thus reports, and keeps, every
-// entry that the poller may have acknowledged before its restart.
-func (r *replica) answerPoll(from memberID, request *pollRequest) {
-	r.deferOutput(deferredOutput{envelope: &envelope{To: from, PollAnswer: &pollAnswer{
-		Nonce:   request.Nonce,
-		Term:    r.hardState.Term,
-		Last:    r.log.getLast(),
-		IsVoter: r.state.membership.hasVoter(r.id),
-		Newest:  r.newest,
-		Pending: r.listPendingMemberships(),
-	}}})
-}
-
-// listPendingMemberships returns the results of the unapplied changes in the log.
-func (r *replica) listPendingMemberships() (pending []membership) {
-	current := r.state.membership
-	for _, logEntry := range r.log.getEntriesAfter(r.state.applied.Index) {
-		if next, change := current.applyEntry(logEntry); change != nil {
-			current = next
-			pending = append(pending, next)
-		}
-	}
-	return pending
-}
-
-func (r *replica) receivePollAnswer(from memberID, answer *pollAnswer) {
-	if answer.Nonce != r.recovery.nonce || !answer.Newest.isValid() {
+// beginRecovery compares the replayed disk with the watermark.
+func (r *replica) beginRecovery() {
+	if r.phase == phaseRemoved {
 		return
 	}
-	isNewer := r.learnMembership(answer.Newest)
-	if r.newest.hasRemoved(r.id) {
-		r.replaceWithEmpty(r.id)
+	r.readIncarnation()
+	loaded := r.loadWatermark()
+	if areDifferentIncarnations(loaded.Incarnation, r.incarnation) {
+		loaded = watermark{}
+	}
+	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, Committed: loaded.Committed})
+	if r.matchesWatermark(loaded) {
+		failpoint.Count("watermark_matched")
+		r.isProven, r.watermark, r.recovery.runID = true, loaded, loaded.RunID
+		r.beginPollRound()
 		return
 	}
-	if r.role != raft.StateFollower && !r.newest.hasVoter(r.id) {
-		r.restartRaft() // Ends its campaign or its term as leader, in which it could commit nothing.
+	if loaded.Member == r.id {
+		failpoint.Count("disk_behind_watermark")
+		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "previous_last", loaded.Last.Index)
+		r.recovery.minTarget = loaded.Last
 	}
-	if r.phase == phaseActive {
-		return
-	}
-	r.recovery.answers[from] = answer
-	if isNewer {
-		r.sendPolls()
-	}
-	r.completePollRound()
+	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))
 }
 
-func (r *replica) learnMembership(committed membership) (isNewer bool) {
-	if committed.Version <= r.newest.Version {
-		return false
-	}
-	r.newest = committed
-	return true
-}
-
-// listPolledVoters returns the other voters of the newest committed membership, and of every later one
-// in this log or an answerer's. Earlier memberships are covered by newest.Position.
-func (r *replica) listPolledVoters() []memberID {
-	voters := slices.Clone(r.newest.Voters)
-	candidates := r.listPendingMemberships()
-	for _, answer := range r.recovery.answers { // The result is sorted, so the order is irrelevant.
-		candidates = append(candidates, answer.Pending...)
-	}
-	for _, pending := range candidates {
-		if pending.Version > r.newest.Version {
-			voters = append(voters, pending.Voters...)
-		}
-	}
-	slices.Sort(voters)
-	return slices.DeleteFunc(slices.Compact(voters), func(id memberID) bool { return id.getNode() == r.id.getNode() })
-}
-
-func (r *replica) listSilentVoters() []memberID {
-	return slices.DeleteFunc(r.listPolledVoters(), func(id memberID) bool { return r.recovery.answers[id] != nil })
-}
-
-// completePollRound acts on the answers once all have arrived. A later round replaces the target, which
+// completePollRound acts on the answers once they suffice. A later round replaces the target, which
 // is unreachable if its only holder has lost an unacknowledged suffix since.
 func (r *replica) completePollRound() {
-	if r.phase <= phaseCatchingUp && r.newest.hasMember(r.id) && len(r.listSilentVoters()) == 0 {
+	r.restartSupersededRun()
+	if r.phase <= phaseCatchingUp && !r.recovery.isComplete && r.newest.hasMember(r.id) && r.isPollComplete() {
 		r.adoptAnswers()
 	}
 }
 
-func (r *replica) adoptAnswers() {
-	highestTerm, target := r.hardState.Term, r.newest.Position
-	for member, answer := range r.recovery.answers { // Computes maxima, so the order is irrelevant.
-		highestTerm = max(highestTerm, answer.Term)
-		// A non-voter's log can be the longest one, yet it cannot campaign to supply it.
-		if answer.IsVoter && r.newest.hasVoter(member) && target.isBefore(answer.Last) {
-			target = answer.Last
+func (r *replica) isPollComplete() bool {
+	haveAllAnswered := len(r.listSilentVoters()) == 0
+	if failpoint.IsEnabled("poll_one_voter") {
+		haveAllAnswered = len(r.recovery.answers) > 0
+	}
+	// Proven voters that are a quorum hold every committed change, so the membership is not a former one.
+	if r.hasPolledQuorum(r.hasProof) {
+		// A forgotten vote or acknowledgement may be known to just one voter. A learner has given none that counts.
+		isVoter := slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool { return polled.hasVoter(r.id) })
+		return haveAllAnswered || r.isProven || !isVoter
+	}
+	return haveAllAnswered && (r.haveWitnessesResponded() || failpoint.IsEnabled("recovery_without_witnesses"))
+}
+
+// haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. An empty
+// voter raises the bar: drained witnesses are needed too, and one without a record, which may also have been wiped,
+// counts only if every witness has responded. Creating a shard always takes them all.
+func (r *replica) haveWitnessesResponded() bool {
+	lasts := []position{r.log.getLast()}
+	for _, voter := range r.listPolledVoters() {
+		if r.hasAnswered(voter) {
+			lasts = append(lasts, r.recovery.answers[voter].Last)
 		}
 	}
-	r.recovery.target = target
-	r.beginPollRound()
+	emptyCount := countMatches(lasts, func(last position) bool { return last.Index == 0 && !failpoint.IsEnabled("empty_witness_counted") })
+	isCounted := func(id topology.NodeID) bool {
+		return r.recovery.witnessHasRecord[id] || (emptyCount == 0 && r.hasWitnessResponded(id))
+	}
+	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool {
+		witnesses := r.witnesses.excludeVoters(polled.Voters)
+		if emptyCount == 0 {
+			witnesses = witnesses.excludeLocal(r.host.isDrained)
+		}
+		hasQuorum := emptyCount < len(lasts) && witnesses.hasLocalQuorum(isCounted) && witnesses.hasRemoteQuorum(isCounted)
+		return !hasQuorum && len(slices.DeleteFunc(witnesses.listAll(), r.hasWitnessResponded)) > 0
+	})
+}
+
+func (r *replica) adoptAnswers() {
+	longest := r.findLongestLog()
+	r.setLogLost(!r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast()))
+	r.recovery.target = slices.MaxFunc([]position{longest, r.newest.Position, r.recovery.minTarget}, position.compare)
+	highestTerm := max(r.hardState.Term, r.committed.Term, r.recovery.target.Term)
+	for _, answer := range r.recovery.answers { // Computes a maximum, so the order is irrelevant.
+		highestTerm = max(highestTerm, answer.Term)
+	}
+	r.recovery.isComplete = true
 	wasPolling := r.phase == phasePolling
 	if wasPolling {
 		// The vote is spent, since this member may have cast it before the restart.
+		adopted := hardState{Term: highestTerm, Vote: uint64(r.id)}
+		if failpoint.IsEnabled("vote_not_spent") {
+			adopted.Vote = 0
+		}
 		r.phase = phaseCatchingUp
-		r.adoptTerm(hardState{Term: highestTerm, Vote: uint64(r.id)})
+		r.adoptTerm(adopted)
 		r.resetElectionTimer()
 	}
 	r.checkCaughtUp()
 	if wasPolling && r.canCampaign() && r.getRank() == 0 {
 		r.election.deadline = r.host.clock // If there is a leader, its followers ignore the pre-vote.
 	}
+}
+
+func (r *replica) setLogLost(isLogLost bool) {
+	wasLogLost := r.recovery.isLogLost
+	if r.recovery.isLogLost = isLogLost; r.isHalted() && !wasLogLost {
+		failpoint.Count("committed_entries_lost")
+		r.logger.Error("shard is halted because it has lost committed state", "reason", r.describeProblem())
+	}
+}
+
+// isHalted reports whether the shard cannot elect a leader before one of its nodes starts on another disk.
+func (r *replica) isHalted() bool {
+	return r.phase == phaseCatchingUp && r.recovery.isLogLost && r.leader == 0
 }
 
 // adoptTerm sets the term and the vote of next. Until they are durable, the replica's acknowledgements
@@ -155,37 +146,16 @@ func (r *replica) adoptTerm(next hardState) {
 	r.restartRaft()
 }
 
-// checkCaughtUp may use the in-memory log, because no vote or vote request leaves before it is durable.
+// isElectable reports whether this replica may help to elect a log that ends at last.
+func (r *replica) isElectable(last position) bool {
+	return r.reachesEvidence(last) && (r.phase == phaseActive || !last.isBefore(r.recovery.target))
+}
+
+// checkCaughtUp may use the in-memory log, because no vote, poll answer or watermark leaves before it is durable.
 func (r *replica) checkCaughtUp() {
-	if r.phase == phaseCatchingUp && !r.log.getLast().isBefore(r.recovery.target) {
-		r.phase = phaseActive
+	if r.phase == phaseCatchingUp && r.isElectable(r.log.getLast()) {
+		r.phase, r.isProven = phaseActive, true
+		r.deferWatermark()
 		r.logger.Debug("replica has recovered", "term", r.hardState.Term, "last", r.log.getLast().Index)
 	}
-}
-
-// Vouch ends the wait that GetStatus reports for a recovering replica, on the operator's word that this
-// disk has not been restored or wiped. If it has, and only the silent members hold some acknowledged
-// batches, those batches are lost.
-func (h *Host) Vouch(shard topology.ShardID) error {
-	r := h.findReplica(shard)
-	switch {
-	case r == nil || r.phase > phaseActive:
-		return fmt.Errorf("this node has no replica of shard=%s", h.config.Cluster.FormatShard(shard))
-	case r.phase == phaseActive:
-		return fmt.Errorf("the replica of shard=%s is not recovering", h.config.Cluster.FormatShard(shard))
-	}
-	r.logger.Warn("an operator vouched for this disk", "problem", r.describeProblem())
-	if r.phase == phasePolling {
-		r.adoptAnswers() // What the other voters hold is still fetched first.
-	} else {
-		r.phase = phaseActive
-	}
-	return nil
-}
-
-// rebuildFromPeers discards a replica whose contents contradict its leader's.
-func (r *replica) rebuildFromPeers(reason string) {
-	r.logger.Error("replica has diverged; rebuilding it from its peers", "reason", reason)
-	r.host.counters.Rebuilds++
-	r.replaceWithEmpty(r.id)
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,45 +96,10 @@ func TestVoteOfTheAdoptedTermIsSpent(t *testing.T) {
 	s.runFor(tickInterval)
 }
 
-func (n *testNode) deliverEnvelope(sent *envelope) {
-	n.runOnLoop(n.host, func() { n.host.Receive(n.site.now, sent.From.getNode(), appendEncoding([]byte{wireVersion}, sent)) })
-}
+func (n *testNode) deliverEnvelope(sent *envelope) { n.deliverFrom(sent.From.getNode(), sent) }
 
-func TestVouchEndsTheWait(t *testing.T) {
-	s := startTestSite(t, 3, 0)
-	if err := s.nodes[1].host.Vouch(0); err == nil {
-		t.Error("Vouch succeeded for a replica that is not recovering")
-	}
-	s.nodes[0].crash()
-	s.nodes[1].restartWith(s.nodes[1].fs)
-	s.runFor(2 * time.Second)
-	vouchForShard(t, s.nodes[1])
-	s.waitForCommit(time.Second, 0)
-	s.nodes[0].start()
-	s.requireSteadyState(5 * time.Second)
-}
-
-func TestReplicaThatContradictsAVouchedDiskIsRebuilt(t *testing.T) {
-	for _, downtime := range []time.Duration{500 * time.Millisecond, 4 * time.Second} {
-		s := startSiteWithOneCopy(t)
-		s.model.shards[0] = nil // The operator accepts the loss.
-		s.model.isDivergenceAllowed = true
-		vouchForShard(t, s.nodes[1])
-		s.runFor(downtime)
-		s.nodes[0].start()
-		s.requireSteadyState(5 * time.Second)
-		if s.nodes[0].host.GetCounters().Rebuilds == 0 {
-			t.Errorf("downtime=%v: the diverged replica was not rebuilt", downtime)
-		}
-	}
-}
-
-func vouchForShard(t *testing.T, node *testNode) {
-	node.runOnLoop(node.host, func() {
-		if err := node.host.Vouch(0); err != nil {
-			t.Fatal(err)
-		}
-	})
+func (n *testNode) deliverFrom(from topology.NodeID, sent *envelope) {
+	n.runOnLoop(n.host, func() { n.host.Receive(n.site.now, from, appendEncoding([]byte{wireVersion}, sent)) })
 }
 
 func TestWholeSiteRestarts(t *testing.T) {
@@ -149,7 +115,7 @@ func TestWholeSiteRestarts(t *testing.T) {
 	s.requireSteadyState(3 * time.Second)
 }
 
-// The restart rule finds a forgotten acknowledgement only through the leader's disk.
+// Recovery finds a forgotten acknowledgement only through the leader's disk.
 func TestCommitWaitsForTheLeadersOwnFsync(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.writeInterval = 0
@@ -171,5 +137,58 @@ func TestSnapshotFinishesUnderLoadOnALossyNetwork(t *testing.T) {
 	s.requireSteadyState(5 * time.Second)
 	if count := s.nodes[2].host.GetCounters().SnapshotsInstalled; count < 3 {
 		t.Errorf("snapshotCount=%d, expected one per shard", count)
+	}
+}
+
+// Node 1 has polled, and has received nothing. Only its target keeps it from electing node 2.
+func TestReplicaBehindItsTargetElectsNoShorterLog(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	s.runFor(time.Second)
+	leader, node := s.nodes[0], s.nodes[1]
+	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool { return from == 0 && sent.Raft != nil }
+	leader.runOnLoop(leader.host, func() { leader.writers[0].write(s.random) }) // Node 1 may have acknowledged it.
+	s.runFor(10 * time.Millisecond)
+	node.restartWith(node.fs)
+	s.waitUntil(tickInterval, "node 1 has polled", func() bool { return node.host.findReplica(0).phase == phaseCatchingUp })
+	leader.isPaused = true
+	s.requireNoLeader(2 * time.Second)
+	node.kill() // An unfinished recovery leaves no proof.
+	node.start()
+	s.requireNoLeader(2 * time.Second)
+}
+
+func TestVoteRequestsAndPollAnswersWaitForTheFsync(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	s.runFor(time.Second)
+	term := s.nodes[1].host.GetStatus()[0].Term
+	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
+		revealsTerm := (sent.Raft != nil && sent.Raft.Type == raftpb.MsgVote) || (sent.PollAnswer != nil && sent.PollAnswer.Term > term)
+		if from == 1 && sent.Shard == 0 && revealsTerm {
+			t.Fatalf("node 1 revealed an unsynced term in envelope=%+v", sent)
+		}
+		return false
+	}
+	s.nodes[1].maxDiskDelay = time.Hour
+	s.nodes[0].crash()
+	s.runFor(time.Second)
+	if status := s.nodes[1].host.GetStatus()[0]; status.Term == term {
+		t.Errorf("status=%+v, expected a new term", status)
+	}
+}
+
+func TestPollWaitsForThePendingVoters(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.setDrained(2, true)
+	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
+		isPromoting := slices.Contains(s.nodes[0].host.GetStatus()[0].PendingVoters, 3)
+		return isPromoting && (from == 3 || (sent.Raft != nil && sent.Raft.Type == raftpb.MsgAppResp))
+	}
+	s.runFor(2 * time.Second)
+	s.nodes[1].restartWith(s.nodes[1].fs)
+	s.runFor(time.Second)
+	if problem := s.nodes[1].host.GetStatus()[0].Problem; !strings.Contains(problem, "voters=[fra-3]") {
+		t.Errorf("problem=%q, expected a wait for the pending voter", problem)
 	}
 }

@@ -17,7 +17,7 @@ func (s *testSite) waitForVoters(timeout time.Duration, expected ...topology.Nod
 	s.t.Helper()
 	s.waitUntil(timeout, fmt.Sprint("shard 0 has voters=", expected), func() bool {
 		leader := s.findLeader(0)
-		return leader != nil && slices.Equal(listNodes(leader.host.findReplica(0).state.membership.Voters), expected)
+		return leader != nil && slices.Equal(listNodes(leader.host.findReplica(0).state.membership.listVoters()), expected)
 	})
 }
 
@@ -25,49 +25,78 @@ func TestLongPauseIsReplacedAndRestored(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.writeInterval = 50 * time.Millisecond
 	s.nodes[0].isPaused = true
-	s.waitForVoters(6*time.Second, 1, 2)
-	s.waitForVoters(11*time.Second, 1, 2, 3)
+	s.waitForVoters(17*time.Second, 1, 2, 3)
 	s.runFor(45 * time.Second)
 	s.nodes[0].resume()
 	s.requireSteadyState(3 * time.Second)
 }
 
-func TestDemotionLetsAnotherVoterRestart(t *testing.T) {
-	s := startTestSite(t, 3, 0)
-	s.nodes[2].crash()
-	s.waitForVoters(6*time.Second, 0, 1)
-	s.runFor(time.Second)
-	for _, node := range s.nodes[:2] {
-		node.crash()
-	}
-	s.nodes[0].restartWith(disk.NewMemoryFS())
-	s.nodes[1].start()
-	s.waitForCommit(time.Second, 0)
-
-	s.nodes[1].crash()
-	s.runFor(30 * time.Second)
-	if voters := s.nodes[0].host.GetStatus()[0].Voters; len(voters) != minVoterCount {
-		t.Errorf("voters=%v, expected count=%d", voters, minVoterCount)
-	}
-	s.startAll()
-	s.requireSteadyState(5 * time.Second)
+func (s *testSite) waitForJointMembership() {
+	s.t.Helper()
+	s.waitUntil(2*time.Second, "shard 0 has a joint membership", func() bool { return s.nodes[0].host.findReplica(0).state.membership.isJoint() })
 }
 
-func TestDemotionNeedsBothRemainingVoters(t *testing.T) {
+func TestFollowerWithHungDiskIsReportedAndReplaced(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[1].maxDiskDelay = time.Hour
+	s.waitUntil(2*stallTimeout, "node 1 reports its disk", func() bool {
+		status := s.nodes[1].host.GetStatus()[0]
+		return status.IsStalled && status.Problem != "" && s.nodes[0].host.GetStatus()[0].HealthyVoterCount == 2
+	})
+	s.waitForVoters(15*time.Second, 0, 2, 3)
+	s.nodes[2].restartWith(s.nodes[2].fs)
+	s.waitForCommit(time.Second, 0)
+}
+
+func TestLeaderThatCommitsNothingIsReported(t *testing.T) {
 	s := startTestSite(t, 3, 0)
+	s.nodes[1].maxDiskDelay = time.Hour // Its heartbeat responses keep node 0 in its role.
+	s.nodes[2].crash()
+	s.runFor(stallTimeout + time.Second)
+	if status := s.nodes[0].host.GetStatus()[0]; status.Role != RoleLeader || !status.IsStalled || status.Problem == "" {
+		t.Errorf("status=%+v, expected a stalled leader", status)
+	}
+}
+
+func TestHostLossDuringASwapOnThatHostLeavesAQuorum(t *testing.T) {
+	cluster := newTestCluster(3, 1, 3)
+	cluster.Sites[0].Nodes[3].Host = "host-2"
+	s := newTestSite(t, 1, cluster)
+	s.startAll()
+	s.runFor(2 * time.Second)
+	s.setDrained(1, true) // It has nowhere to move to.
+	s.setDrained(2, true)
+	s.waitForJointMembership()
+	s.nodes[2].crash()
+	s.nodes[3].crash()
+	s.waitForVoters(time.Second, 0, 1, 3)
+	s.waitForCommit(time.Second, 0)
+}
+
+func TestSwapKeepsVotersOnDistinctHosts(t *testing.T) {
+	cluster := newTestCluster(3, 1, 3)
+	cluster.Sites[0].Nodes[3].Host = "host-2"
+	s := newTestSite(t, 1, cluster)
+	s.startAll()
+	s.runFor(2 * time.Second)
+	s.nodes[1].crash()
+	s.runFor(20 * time.Second)
+	s.setDrained(2, true)
+	s.waitForVoters(5*time.Second, 0, 1, 3)
+}
+
+func TestElectionUsesAChangeThatOnlyTheFormerVoterKnowsToBeCommitted(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.setDrained(2, true)
+	s.waitForJointMembership()
+	first := s.nodes[0].host.findReplica(0)
 	s.isDropped = func(from, to topology.NodeID, sent *envelope) bool {
-		isChange := sent.Raft != nil && slices.ContainsFunc(sent.Raft.Entries, func(e entry) bool { return e.IsMembershipChange })
-		if isChange {
-			s.isDropped = isolateNode(1) // Node 2 returns just as node 1 falls silent.
-		}
-		return isChange || from == 2 || to == 2
+		isFormerVotersVote := from == 2 && sent.Raft != nil && sent.Raft.Type == raftpb.MsgVoteResp
+		return !first.state.membership.isJoint() && ((from == 0 && to != 2) || isFormerVotersVote)
 	}
-	s.runFor(10 * time.Second)
-	if version := s.nodes[0].host.findReplica(0).state.membership.Version; version != 0 {
-		t.Errorf("membership version=%d was committed without node 1", version)
-	}
-	s.isDropped = nil
-	s.requireSteadyState(5 * time.Second)
+	s.waitUntil(time.Second, "node 2 knows that it is no voter", func() bool { return s.nodes[2].host.GetStatus()[0].Role == RoleLearner })
+	s.nodes[0].crash()
+	s.waitForCommit(2*time.Second, 0)
 }
 
 func TestDrainMovesReplicasToAnAddedNode(t *testing.T) {
@@ -78,7 +107,7 @@ func TestDrainMovesReplicasToAnAddedNode(t *testing.T) {
 	s.waitForVoters(0, 0, 1, 2) // There is nowhere to move to yet.
 
 	s.editNodes(func(nodes []topology.Node) []topology.Node {
-		return append(nodes, topology.Node{Name: "same-host", Host: "host-1"}, topology.Node{Name: "new-host", Host: "host-4"})
+		return append(nodes, topology.Node{Name: "same-host", Host: "host-1", PeerAddress: "unused"}, topology.Node{Name: "new-host", Host: "host-4", PeerAddress: "unused"})
 	})
 	s.addNode(3).start()
 	s.addNode(4).start()
@@ -108,11 +137,14 @@ func TestDrainMovesReplicasToAnAddedNode(t *testing.T) {
 func TestInvalidMembershipChangesHaveNoEffect(t *testing.T) {
 	only := makeMemberID(0, 0)
 	current := membership{Voters: []memberID{only}}
-	for _, change := range []*raftpb.ConfChange{
-		{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(only))},
-		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(0))},
-		{Type: raftpb.ConfChangeUpdateNode.Enum(), NodeId: new(uint64(only))},
+	for _, steps := range [][]*raftpb.ConfChangeSingle{
+		{makeStep(raftpb.ConfChangeRemoveNode, only)},
+		{makeStep(raftpb.ConfChangeAddNode, 0)},
+		{makeStep(raftpb.ConfChangeUpdateNode, only)},
+		{makeStep(raftpb.ConfChangeAddNode, only+1), makeStep(raftpb.ConfChangeAddNode, only+2)},
+		nil,
 	} {
+		change := &raftpb.ConfChangeV2{Changes: steps}
 		if next := current.applyChange(change, position{}); next.Version != current.Version {
 			t.Errorf("change=%v produced membership=%+v", change, next)
 		}

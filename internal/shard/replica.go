@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -34,6 +35,8 @@ const (
 	// phaseCatchingUp: the replica follows, but its log may lack entries that it once acknowledged.
 	phaseCatchingUp
 	phaseActive
+	// phaseDiverged: the replica contradicts its leader. It is inert, and keeps its files for the operator.
+	phaseDiverged
 	// phaseRetiring: the replica is inert while its files are replaced. See checkpoint.go.
 	phaseRetiring
 	// phaseRemoved: the replica is a tombstone, which only answers polls.
@@ -53,6 +56,16 @@ type replica struct {
 	hardState hardState
 	// newest is the newest committed membership heard of. It may be ahead of state.membership.
 	newest membership
+	// committed is the highest position that others, or the watermark, know to be committed.
+	committed position
+	// incarnation is that of the rows, or else of the first evidence. It is 0 while it is unknown.
+	incarnation uint64
+
+	// isProven means that the disk is known to hold all that the member has promised. See recovery.go.
+	isProven          bool
+	watermark         watermark // The last one stored in this run, or zero.
+	runs, unsavedRuns runTable
+	witnesses         witnessSet
 
 	epoch, sequence uint64 // Of the last logRecord.
 	writtenOffset   int    // The sharedLog offset after that record.
@@ -77,16 +90,15 @@ type replica struct {
 
 // newReplica returns a replica with the identity of source and no state.
 func newReplica(h *Host, source *checkpoint) *replica {
-	r := &replica{
-		host:   h,
-		logger: h.config.Logger.With("shard", h.config.Cluster.FormatShard(source.Shard)),
-		shard:  source.Shard,
-		id:     source.Member,
-		newest: source.Newest,
-		epoch:  source.Log.Epoch,
+	return &replica{
+		host:      h,
+		logger:    h.config.Logger.With("shard", h.config.Cluster.FormatShard(source.Shard)),
+		shard:     source.Shard,
+		id:        source.Member,
+		newest:    source.Newest,
+		epoch:     source.Log.Epoch,
+		witnesses: selectWitnesses(h.config.Cluster, source.Shard, h.config.Node),
 	}
-	r.beginPollRound()
-	return r
 }
 
 // restartRaft creates the Raft node from hardState, log and state. It is how this package changes
@@ -175,6 +187,9 @@ func (r *replica) dispatchRaftOutput(message *raftpb.Message) {
 		// A voter that loses its disk relearns the term from the candidate, so the candidate must
 		// have saved it before any vote is cast.
 		r.deferOutput(deferredOutput{message: message})
+		if failpoint.IsEnabled("vote_request_before_fsync") {
+			r.sendRaftMessage(message)
+		}
 	case raftpb.MsgApp:
 		// An append that only announces the commit index would double the messages per batch. The
 		// next batch or heartbeat announces it.
@@ -207,6 +222,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 
 func (r *replica) sendEnvelope(message *envelope) {
 	message.Shard, message.From, message.MembershipVersion = r.shard, r.id, r.state.membership.Version
+	message.Incarnation, message.IsProven, message.Runs = r.incarnation, r.isProven, r.runs
 	r.host.sendEnvelope(message.To.getNode(), message)
 }
 
@@ -269,12 +285,15 @@ func (r *replica) applyCommittedEntries() {
 
 func (r *replica) applyEntry(logEntry *raftpb.Entry) error {
 	r.state.applied = getPosition(logEntry)
-	if logEntry.GetType() == raftpb.EntryConfChange {
+	if logEntry.GetType() == raftpb.EntryConfChangeV2 {
 		r.applyMembershipChange(logEntry)
 		return nil
 	}
 	if err := r.state.applyBatch(logEntry.Data); err != nil {
 		return err
+	}
+	if r.incarnation == 0 {
+		r.readIncarnation()
 	}
 	if r.leadership != nil {
 		r.leadership.commitBatch()
@@ -294,9 +313,10 @@ func (r *replica) applyMembershipChange(logEntry *raftpb.Entry) {
 	if r.raft == nil {
 		return // The WAL is being replayed.
 	}
-	r.logger.Info("membership changed", "version", next.Version, "voters", r.host.listNames(next.Voters), "learners", r.host.listNames(next.Learners))
+	r.logger.Info("membership changed", "version", next.Version, "voters", r.host.listNames(listNodes(next.Voters)),
+		"outgoing_voters", r.host.listNames(listNodes(next.Outgoing)), "learners", r.host.listNames(listNodes(next.Learners)))
 	r.host.counters.MembershipChanges++
-	r.writeLogRecord(nil) // Saves the commit index, so that a restart does not wait for a demoted voter.
+	r.writeLogRecord(nil) // Saves the commit index, so that a restart does not wait for a former voter.
 	r.raft.ApplyConfChange(change)
 	r.drainReady()
 }

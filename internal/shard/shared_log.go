@@ -9,8 +9,12 @@ import (
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
-// maxLogBacklog is the size of non-durable WAL records at which this node stops proposing.
-const maxLogBacklog = 16 << 20
+const (
+	// maxLogBacklog is the size of non-durable WAL records at which this node stops proposing.
+	maxLogBacklog = 16 << 20
+	// stallTimeout is the time without a completed write or commit after which the status reports a stall.
+	stallTimeout = 3 * time.Second
+)
 
 // sharedLog is the node's WAL. Offsets count the record bytes appended since the Host was created.
 type sharedLog struct {
@@ -19,21 +23,32 @@ type sharedLog struct {
 	flushedOffset  int
 	durableOffset  int
 	buffer         []byte
+	// progressTime is the Host.clock value since which the oldest incomplete flush has been the next to complete.
+	progressTime time.Duration
 
 	// checkpointOffset and checkpointTime are appendedOffset and Host.clock when the last checkpoint round began.
 	checkpointOffset int
 	checkpointTime   time.Duration
 	// checkpointSegment is the first segment that the current checkpoint round retains, or 0.
 	checkpointSegment uint64
+	// witnessCopyOffset is the offset after that round's copy of the witness records.
+	witnessCopyOffset int
 }
 
 func (l *sharedLog) hasUnflushedRecords() bool { return l.appendedOffset > l.flushedOffset }
 func (l *sharedLog) isBacklogged() bool        { return l.appendedOffset-l.durableOffset > maxLogBacklog }
 
+func (h *Host) isDiskStalled() bool {
+	return h.log.durableOffset < h.log.flushedOffset && h.clock-h.log.progressTime >= stallTimeout
+}
+
 // flushLog starts one fsync for the records of all replicas.
 func (h *Host) flushLog() {
 	if h.err != nil || !h.log.hasUnflushedRecords() {
 		return
+	}
+	if h.log.durableOffset == h.log.flushedOffset {
+		h.log.progressTime = h.clock
 	}
 	offset := h.log.appendedOffset
 	h.log.flushedOffset = offset
@@ -42,33 +57,40 @@ func (h *Host) flushLog() {
 			h.setError(fmt.Errorf("flush the WAL: %w", err))
 			return
 		}
-		h.log.durableOffset = offset
+		h.log.durableOffset, h.log.progressTime = offset, h.clock
 	})
+}
+
+// appendRecord returns the offset after record.
+func (l *sharedLog) appendRecord(record *logRecord) int {
+	l.buffer = encodeForDisk(l.buffer[:0], record)
+	l.wal.Append(l.buffer)
+	l.appendedOffset += len(l.buffer)
+	if cap(l.buffer) > maxReusedBufferBytes {
+		l.buffer = nil
+	}
+	return l.appendedOffset
 }
 
 // writeLogRecord appends the replica's hard state and entries to the WAL.
 func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
-	log := &r.host.log
 	r.sequence++
-	log.buffer = encodeForDisk(log.buffer[:0], &logRecord{
-		Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries),
+	r.writtenOffset = r.host.log.appendRecord(&logRecord{
+		Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries), Runs: r.unsavedRuns,
 	})
-	log.wal.Append(log.buffer)
-	log.appendedOffset += len(log.buffer)
-	r.writtenOffset = log.appendedOffset
-	if cap(log.buffer) > maxReusedBufferBytes {
-		log.buffer = nil
-	}
+	r.unsavedRuns = nil
+	r.deferWatermark()
 }
 
 func (r *replica) isLogDurable() bool { return r.writtenOffset <= r.host.log.durableOffset }
 
-// deferredOutput is a Raft message or an envelope that must not leave before the WAL is durable up
+// deferredOutput is a Raft message, an envelope or else a watermark. It must not leave before the WAL is durable up
 // to offset.
 type deferredOutput struct {
-	offset   int
-	message  *raftpb.Message
-	envelope *envelope
+	offset    int
+	message   *raftpb.Message
+	envelope  *envelope
+	watermark watermark
 }
 
 // deferOutput holds output until everything that the replica has written so far is durable.
@@ -85,6 +107,8 @@ func (r *replica) releaseDurableOutputs() {
 		switch {
 		case output.envelope != nil:
 			r.sendEnvelope(output.envelope)
+		case output.message == nil:
+			r.storeWatermark(output.watermark)
 		case memberID(output.message.GetTo()) != r.id:
 			r.sendRaftMessage(output.message)
 			r.recordSentMessage(output.message)

@@ -54,6 +54,7 @@ type testNode struct {
 	site         *testSite
 	id           topology.NodeID
 	fs           *disk.MemoryFS
+	watermarks   []byte
 	host         *Host
 	maxDiskDelay time.Duration
 	crashCount   int
@@ -69,7 +70,7 @@ type testNode struct {
 func newTestCluster(shardCount, spareCount, replicaCount int) *topology.Cluster {
 	site := topology.Site{Name: "fra", ShardCount: shardCount}
 	for index := range shardCount + spareCount {
-		site.Nodes = append(site.Nodes, topology.Node{Name: fmt.Sprintf("fra-%d", index), Host: fmt.Sprintf("host-%d", index)})
+		site.Nodes = append(site.Nodes, topology.Node{Name: fmt.Sprintf("fra-%d", index), Host: fmt.Sprintf("host-%d", index), PeerAddress: "unused"})
 	}
 	return &topology.Cluster{ID: "test", ReplicaCount: replicaCount, Sites: []topology.Site{site}}
 }
@@ -95,7 +96,7 @@ func startTestSite(t testing.TB, shardCount, spareCount int) *testSite {
 }
 
 func (s *testSite) addNode(id topology.NodeID) *testNode {
-	node := &testNode{site: s, id: id, fs: disk.NewMemoryFS(), maxDiskDelay: time.Millisecond}
+	node := &testNode{site: s, id: id, fs: disk.NewMemoryFS(), watermarks: make([]byte, GetWatermarkSize(s.cluster, id)), maxDiskDelay: time.Millisecond}
 	s.nodes = append(s.nodes, node)
 	return node
 }
@@ -224,6 +225,7 @@ func (n *testNode) getConfig() Config {
 	}
 	return Config{
 		Cluster: s.cluster, Node: n.id, FS: n.fs, Executor: n, Random: s.random, Tuning: s.tuning,
+		Watermarks: n.watermarks, ReadIncarnation: readTestIncarnation,
 		Logger: slog.New(handler).With("node", n.id),
 		Send:   func(to topology.NodeID, message []byte) { s.send(n.id, to, message) },
 	}
@@ -250,10 +252,17 @@ func (n *testNode) recordFailure(err error) {
 	}
 }
 
-// crash cuts the machine's power.
-func (n *testNode) crash() {
+// kill ends the process. Its watermarks and unsynced writes survive.
+func (n *testNode) kill() {
 	n.host, n.isPaused, n.backlog, n.writers = nil, false, nil, nil
 	n.crashCount++
+	n.fs.Restart()
+}
+
+// crash cuts the machine's power.
+func (n *testNode) crash() {
+	n.kill()
+	n.watermarks = make([]byte, len(n.watermarks))
 	n.fs.Crash(n.site.random)
 }
 

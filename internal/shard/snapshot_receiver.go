@@ -113,7 +113,7 @@ func (r *replica) receiveChunk(received *chunk) error {
 func (r *replica) receiveRecordChunk(received *chunk) error {
 	d, records := r.download, r.state.records
 	if received.IsMismatch {
-		r.rebuildFromPeers(fmt.Sprintf("the first length=%d bytes of the record log differ from the leader's", received.Offset))
+		r.stopAsDiverged(fmt.Sprintf("the first length=%d bytes of the record log differ from the leader's", received.Offset))
 		return nil
 	}
 	if len(received.Data) == 0 && d.isNearEnd {
@@ -224,14 +224,14 @@ func (r *replica) installImage() error {
 		return err
 	}
 	if applied.RecordChecksum != d.image.recordChecksum {
-		r.rebuildFromPeers(fmt.Sprintf("the first length=%d bytes of the record log differ from the snapshot's", restored.recordLength))
+		r.stopAsDiverged(fmt.Sprintf("the first length=%d bytes of the record log differ from the snapshot's", restored.recordLength))
 		return nil
 	}
 	d.isInstalling = true
 	saved := r.captureCheckpoint(applied, nil)
 	saved.Log.HardState.Commit = restored.applied.Index
 	r.writeCheckpoint(saved, rows, func() {
-		if r.phase == phaseRetiring {
+		if r.phase > phaseActive {
 			return
 		}
 		r.logger.Info("installed a snapshot", "index", restored.applied.Index)
@@ -239,6 +239,8 @@ func (r *replica) installImage() error {
 		r.state, r.log, r.download = restored, entryLog{compacted: restored.applied}, nil
 		r.hardState.Commit = restored.applied.Index
 		r.learnMembership(restored.membership)
+		r.readIncarnation()
+		r.writeLogRecord(nil) // A disk from before the install must not match the next watermark.
 		r.restartRaft()
 		r.checkCaughtUp()
 		// Acknowledges the image without waiting for the next offer.

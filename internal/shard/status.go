@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -27,10 +28,17 @@ type ReplicaStatus struct {
 	HasLeader bool
 	Voters    []topology.NodeID
 	Learners  []topology.NodeID
+	// HealthyVoterCount counts, on a leader, the Voters that have made progress within stallTimeout.
+	HealthyVoterCount int
+	// OutgoingVoters are the previous Voters while the membership is joint.
+	OutgoingVoters []topology.NodeID
 	// PendingVoters are the voters after the log's last membership change, or nil if that is known to have committed.
 	PendingVoters []topology.NodeID
 	// Problem says why the replica cannot take the place of another voter, or is "".
-	Problem                              string
+	Problem string
+	// CanVouch means that Vouch would succeed. IsHalted means that no voter holds all committed entries. IsStalled
+	// means that the replica leads but commits nothing, or that its disk completes no write.
+	CanVouch, IsHalted, IsStalled        bool
 	LastIndex, CommitIndex, AppliedIndex uint64
 }
 
@@ -44,7 +52,7 @@ type Counters struct {
 	SnapshotsInstalled uint64
 	// MembershipChanges counts the changes applied, summed over replicas.
 	MembershipChanges uint64
-	// Rebuilds counts the damaged or diverged replicas and WALs that were left to peers to restore.
+	// Rebuilds counts the damaged replicas and WALs that were left to peers to restore.
 	Rebuilds uint64
 }
 
@@ -63,25 +71,38 @@ func (h *Host) GetLeader(shard topology.ShardID) (leader topology.NodeID, term u
 	return 0, 0, false
 }
 
+// IsHalted reports ReplicaStatus.IsHalted of this node's replica of shard, if it has one.
+func (h *Host) IsHalted(shard topology.ShardID) bool {
+	r := h.findReplica(shard)
+	return r != nil && r.isHalted()
+}
+
 // GetStatus describes every replica, ordered by shard.
 func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 	for _, r := range h.replicas {
-		if r.phase > phaseActive {
+		if r.phase > phaseDiverged {
 			continue
 		}
 		status := ReplicaStatus{
-			Shard:        r.shard,
-			Role:         r.describeRole(),
-			Term:         r.hardState.Term,
-			Voters:       listNodes(r.newest.Voters),
-			Learners:     listNodes(r.newest.Learners),
-			Problem:      r.describeProblem(),
-			LastIndex:    r.log.getLast().Index,
-			CommitIndex:  r.hardState.Commit,
-			AppliedIndex: r.state.applied.Index,
+			Shard:          r.shard,
+			Role:           r.describeRole(),
+			Term:           r.hardState.Term,
+			Voters:         listNodes(r.newest.Voters),
+			Learners:       listNodes(r.newest.Learners),
+			OutgoingVoters: listNodes(r.newest.Outgoing),
+			Problem:        r.describeProblem(),
+			CanVouch:       r.checkVouch() == nil,
+			IsHalted:       r.isHalted(),
+			IsStalled:      h.isDiskStalled() || r.isCommitStalled(),
+			LastIndex:      r.log.getLast().Index,
+			CommitIndex:    r.hardState.Commit,
+			AppliedIndex:   r.state.applied.Index,
 		}
 		if pending := r.listPendingMemberships(); len(pending) > 0 && pending[len(pending)-1].Version > r.newest.Version {
 			status.PendingVoters = listNodes(pending[len(pending)-1].Voters)
+		}
+		if r.supervisor != nil {
+			status.HealthyVoterCount = countMatches(r.newest.Voters, func(id memberID) bool { return r.supervisor.getTimeWithoutProgress(id) < stallTimeout })
 		}
 		status.Leader, _, status.HasLeader = h.GetLeader(r.shard)
 		statuses = append(statuses, status)
@@ -123,21 +144,57 @@ func (r *replica) describeRole() string {
 	return RoleLearner
 }
 
+func (r *replica) isCommitStalled() bool {
+	return r.supervisor != nil && r.supervisor.stalledTicks >= int(stallTimeout/tickInterval)
+}
+
 func (r *replica) describeProblem() string {
+	last := r.log.getLast()
 	switch {
-	case r.phase == phasePolling:
-		return fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them, or vouch for this disk",
-			r.host.listNames(r.listSilentVoters()))
+	case r.phase == phaseDiverged:
+		return "diverged: " + r.recovery.divergence + "; keep a copy of the data directory, then start this node with an empty one"
+	case r.host.isDiskStalled():
+		return fmt.Sprintf("stalled: the disk has completed no write for timeout=%v", stallTimeout)
+	case r.isCommitStalled():
+		return fmt.Sprintf("stalled: this leader has committed nothing for timeout=%v; check its followers", stallTimeout)
+	case r.isHalted():
+		return fmt.Sprintf("halted: term=%d index=%d was committed, but no voter holds it, and this log ends at term=%d index=%d; "+
+			"start the shard's nodes on their latest data directories", r.committed.Term, r.committed.Index, last.Term, last.Index)
+	case r.phase == phasePolling || r.checkVouch() == nil:
+		return r.describeWait()
 	case r.download != nil:
 		return fmt.Sprintf("fetching a snapshot: record_bytes=%d so far", r.state.records.GetLength())
 	case r.phase == phaseCatchingUp:
-		last, target := r.log.getLast(), r.recovery.target
+		target := r.recovery.target.extendTo(r.committed)
 		return fmt.Sprintf("waiting for a leader to extend this log from term=%d index=%d to term=%d index=%d",
 			last.Term, last.Index, target.Term, target.Index)
+	case r.watermark.Member == 0:
+		return "syncing the recovered log"
 	case !r.state.membership.hasVoter(r.id):
 		return "waiting to be promoted to a voter"
 	}
 	return ""
+}
+
+// describeWait says what a recovering replica lacks, and what the operator can do.
+func (r *replica) describeWait() string {
+	h, silent := r.host, r.listSilentVoters()
+	var description string
+	switch foreign := r.recovery.foreignSender; {
+	case slices.Contains(silent, foreign):
+		return fmt.Sprintf("voter=%s holds another incarnation of this shard; one of the two nodes has the wrong data directory", h.getName(foreign.getNode()))
+	case len(silent) > 0:
+		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
+	case r.phase == phasePolling:
+		description = fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them", h.listNames(r.listSilentWitnesses()))
+	default:
+		description = fmt.Sprintf("waiting for a voter whose log reaches index=%d; start the nodes on their latest data directories", r.recovery.target.Index)
+	}
+	if r.checkVouch() == nil {
+		description += fmt.Sprintf(", or run `escrowd cluster vouch --site %s`, which can oversell if a disk was wiped or restored",
+			h.config.Cluster.Sites[r.shard.GetSiteIndex()].Name)
+	}
+	return description
 }
 
 // getName falls back to the id of a node that this node's configuration does not list yet.
@@ -148,8 +205,8 @@ func (h *Host) getName(id topology.NodeID) string {
 	return fmt.Sprint(id)
 }
 
-func (h *Host) listNames(members []memberID) (names []string) {
-	for _, node := range listNodes(members) {
+func (h *Host) listNames(nodes []topology.NodeID) (names []string) {
+	for _, node := range nodes {
 		names = append(names, h.getName(node))
 	}
 	return names

@@ -5,13 +5,16 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/failpoint"
 )
 
 // responsiveTimeout is the silence after which a leader no longer counts on a follower.
 const responsiveTimeout = 3 * tickInterval
 
 // supervisor is a leader's view of its followers. It hands leadership over (hand_over.go), repairs the
-// membership (repair.go) and serves snapshots (snapshot_sender.go). Times are Host.clock values.
+// membership (repair.go), reports to witnesses (witness_report.go) and serves snapshots (snapshot_sender.go).
+// Times are Host.clock values.
 type supervisor struct {
 	replica   *replica
 	followers map[memberID]*follower
@@ -30,7 +33,8 @@ type supervisor struct {
 	pending  membership
 	nextPing time.Duration
 
-	upload *upload
+	reporter reporter
+	upload   *upload
 }
 
 type logIndexes struct {
@@ -39,6 +43,11 @@ type logIndexes struct {
 
 type follower struct {
 	lastResponse time.Duration
+	// lastProgress is when the follower last had the whole log, or had synced or fetched more of it. Responses
+	// alone do not show that its disk works.
+	lastProgress time.Duration
+	chunkOffset  int64
+	isProven     bool
 	nextProbe    time.Duration
 	match        uint64
 	isDeclining  bool
@@ -62,34 +71,43 @@ func (s *supervisor) findPendingChange() {
 	}
 }
 
-// getFollower starts a member's silence at the first call for it.
+// getFollower starts a member's timeouts at the first call for it.
 func (s *supervisor) getFollower(id memberID) *follower {
 	if s.followers[id] == nil {
-		s.followers[id] = &follower{lastResponse: s.replica.host.clock}
+		s.followers[id] = &follower{lastResponse: s.replica.host.clock, lastProgress: s.replica.host.clock}
 	}
 	return s.followers[id]
 }
 
-func (s *supervisor) getSilence(id memberID) time.Duration {
+func (s *supervisor) getTimeWithoutProgress(id memberID) time.Duration {
 	if id == s.replica.id {
 		return 0
 	}
-	return s.replica.host.clock - s.getFollower(id).lastResponse
+	return s.replica.host.clock - s.getFollower(id).lastProgress
 }
 
-func (s *supervisor) isResponsive(id memberID) bool { return s.getSilence(id) < responsiveTimeout }
+func (s *supervisor) isResponsive(id memberID) bool {
+	return id == s.replica.id || s.replica.host.clock-s.getFollower(id).lastResponse < responsiveTimeout
+}
+
+func (s *supervisor) recordChunkRequest(from memberID, request *chunkRequest) {
+	if sender := s.followers[from]; sender != nil && request.Offset != sender.chunkOffset {
+		sender.chunkOffset, sender.lastProgress = request.Offset, s.replica.host.clock
+	}
+}
 
 // admitResponse records a response of the current term, and reports whether Raft may see it.
-func (s *supervisor) admitResponse(from memberID, message *raftMessage) bool {
-	r := s.replica
+func (s *supervisor) admitResponse(received *envelope) bool {
+	r, from, message := s.replica, received.From, received.Raft
 	if !r.state.membership.hasMember(from) {
 		return false
 	}
 	sender := s.getFollower(from)
-	sender.lastResponse = r.host.clock
+	sender.lastResponse, sender.isProven = r.host.clock, received.IsProven
+	if sender.match >= s.previous.last {
+		sender.lastProgress = r.host.clock
+	}
 	switch {
-	case s.isDeparting(from):
-		return false // Heartbeats too, so that a leader that cannot commit the change steps down.
 	case message.Type == raftpb.MsgHeartbeatResp:
 		sender.isDeclining = message.Reject
 		if sender.match < s.previous.last {
@@ -109,7 +127,12 @@ func (s *supervisor) admitResponse(from memberID, message *raftMessage) bool {
 	case message.Reject:
 		r.probedFollower = from
 	default:
-		sender.match = max(sender.match, message.Index)
+		if message.Index > sender.match {
+			sender.match, sender.lastProgress = message.Index, r.host.clock
+		}
+		if failpoint.IsEnabled("commit_before_leader_fsync") {
+			return true
+		}
 		// An entry must not commit before it is on this disk: a follower that acknowledged it and then
 		// lost its own disk learns of it only from this node. acknowledgeOwnWrite supplies the rest.
 		message.Index = min(message.Index, s.durableIndex)
@@ -126,11 +149,9 @@ func (s *supervisor) acknowledgeOwnWrite(own *raftpb.Message) {
 	}
 	previous := s.durableIndex
 	s.durableIndex = own.GetIndex()
-	if !s.isDeparting(r.id) {
-		r.stepRaft(own)
-	}
+	r.stepRaft(own)
 	for _, id := range r.state.membership.listMembers() {
-		if member := s.followers[id]; member != nil && member.match > previous && !s.isDeparting(id) {
+		if member := s.followers[id]; member != nil && member.match > previous {
 			held := raftMessage{Type: raftpb.MsgAppResp, Term: own.GetTerm(), Index: min(member.match, s.durableIndex)}
 			r.stepRaft(held.decode(id, r.id))
 		}
@@ -141,15 +162,8 @@ func (s *supervisor) isChangingMembership() bool {
 	return s.pending.Version > s.replica.state.membership.Version
 }
 
-// isDeparting reports whether a pending change leaves two voters and id is not one of them. The
-// acknowledgements of id are then ignored. Otherwise the change could commit on only one of the two,
-// and be lost with that disk although no remaining voter is silent.
-func (s *supervisor) isDeparting(id memberID) bool {
-	return s.isChangingMembership() && len(s.pending.Voters) == minVoterCount && !s.pending.hasVoter(id)
-}
-
 // isBlockingProposals holds during a membership change, so that every batch is committed by a quorum of
-// the membership that precedes it in the log. The restart rule relies on that.
+// the membership that precedes it in the log. Recovery relies on that.
 func (s *supervisor) isBlockingProposals() bool {
 	return s.handOverTarget != 0 || s.isChangingMembership()
 }
@@ -179,6 +193,9 @@ func (s *supervisor) handleTick() {
 		// The change may have committed in an earlier term. A voter that knows so ignores this leader's Raft
 		// messages, while the other one follows it and does not campaign. A poll answer ends that stall.
 		r.sendPolls()
+	}
+	if r.leadership != nil {
+		s.reportToWitnesses()
 	}
 	if r.leadership != nil && !s.isBlockingProposals() && r.host.isReplicated() && !r.host.isShuttingDown {
 		s.repairMembership()

@@ -27,6 +27,8 @@ type node struct {
 	// process is nil while the node is down.
 	process *process
 
+	// watermarks is nil after a power loss.
+	watermarks  []byte
 	fs          *disk.MemoryFS
 	diskFaults  disk.Faults
 	diskLatency time.Duration
@@ -117,6 +119,7 @@ func (simulator *Simulator) Crash(id topology.NodeID) {
 	simulator.recordFault("power loss", id)
 	simulator.nodes[id].stopProcess()
 	simulator.nodes[id].fs.Crash(simulator.random)
+	simulator.nodes[id].watermarks = nil
 }
 
 // StopGracefully hands a node's leaderships over, ends its process, and then calls onStopped.

@@ -9,6 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/disk"
 	"github.com/escrowd/escrowd/internal/engine"
 	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/shard"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -61,9 +62,12 @@ func startProcess(node *node) (*process, error) {
 		simulator: simulator, node: node, cluster: simulator.cluster, timerAt: deadline.Never,
 		hadDiskFault: node.diskFaults != (disk.Faults{}),
 	}
+	if node.watermarks == nil {
+		node.watermarks = make([]byte, shard.GetWatermarkSize(process.cluster, node.id))
+	}
 	var err error
 	process.engine, err = engine.New(engine.Config{
-		Cluster: process.cluster, Node: node.id, FS: node.fs, Executor: process, Tuning: simulator.config.Tuning,
+		Cluster: process.cluster, Node: node.id, FS: node.fs, Watermarks: node.watermarks, Executor: process, Tuning: simulator.config.Tuning,
 		Random: rand.New(rand.NewPCG(simulator.random.Uint64(), 0)), Logger: simulator.newLogger(node.id),
 		Send:    func(to topology.NodeID, packet *protocol.Packet) { simulator.network.sendPacket(node.id, to, packet) },
 		Respond: process.handleResponse,

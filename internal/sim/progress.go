@@ -100,10 +100,14 @@ func (simulator *Simulator) hasLeadership(id topology.ShardID) bool {
 func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 	var newest shard.ReplicaStatus
 	var recovered, pendingVoters []topology.NodeID
+	needsWitnesses := false
 	for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
 		status, found := simulator.nodes[node].findReplica(id)
 		if found && (status.AppliedIndex > newest.AppliedIndex || status.AppliedIndex == newest.AppliedIndex && newest.Role != shard.RoleLeader) {
 			newest = status
+		}
+		if status.CanVouch && slices.ContainsFunc(simulator.cluster.ListNodes(), func(id topology.NodeID) bool { return simulator.nodes[id].process == nil }) {
+			needsWitnesses = true
 		}
 		if found && status.Problem == "" {
 			recovered = append(recovered, node)
@@ -111,13 +115,8 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 		pendingVoters = append(pendingVoters, status.PendingVoters...)
 	}
 	isDown := func(node topology.NodeID) bool { return simulator.nodes[node].process == nil }
-	if !slices.ContainsFunc(slices.Concat(newest.Voters, pendingVoters), isDown) {
+	if !needsWitnesses && !slices.ContainsFunc(slices.Concat(newest.Voters, newest.OutgoingVoters, pendingVoters), isDown) {
 		return len(newest.Voters) > 0
-	}
-	// A change that leaves two voters commits only on both of them.
-	if newest.Role == shard.RoleLeader && len(newest.PendingVoters) == 2 && slices.ContainsFunc(newest.PendingVoters, isDown) {
-		simulator.statistics["check: shard skipped for a pending demotion"]++
-		return false
 	}
 	// A restarted replica waits for a silent voter, so only the recovered ones count.
 	recovered = slices.DeleteFunc(recovered, func(node topology.NodeID) bool { return !slices.Contains(newest.Voters, node) })

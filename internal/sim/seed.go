@@ -98,9 +98,8 @@ func drawConfig(seed uint64) Config {
 		// Low thresholds bring checkpoints, snapshots and replacements into a run of a few seconds.
 		config.Tuning = shard.Tuning{
 			CheckpointBytes: drawLogUniform(random, 64<<10, 2<<20), LogCacheBytes: drawLogUniform(random, 512, 32<<10),
-			ChunkBytes: drawLogUniform(random, 512, 32<<10), DemotionTimeout: drawLogUniform(random, 500*time.Millisecond, 2*time.Second),
+			ChunkBytes: drawLogUniform(random, 512, 32<<10), ReplacementTimeout: drawLogUniform(random, 500*time.Millisecond, 3*time.Second),
 		}
-		config.Tuning.ReplacementTimeout = config.Tuning.DemotionTimeout + drawUniform(random, 0, time.Second)
 	}
 	for range drawElement(random, []int{1, 2, 2, 3, 3, 4, 5}) {
 		config.ShardCounts = append(config.ShardCounts, drawLogUniform(random, config.ReplicaCount, 7))

@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/escrowd/escrowd/internal/failpoint"
+)
+
+func areDifferentIncarnations(left, right uint64) bool {
+	return left != right && left != 0 && right != 0 && !failpoint.IsEnabled("incarnation_ignored")
+}
+
+// merge returns what e and other show together. Of two incarnations, the one that has committed more prevails.
+func (e evidence) merge(other evidence) evidence {
+	if areDifferentIncarnations(e.Incarnation, other.Incarnation) {
+		if other.Committed.Index > e.Committed.Index {
+			return other
+		}
+		return e
+	}
+	e.Incarnation = cmp.Or(e.Incarnation, other.Incarnation)
+	if other.Committed.reaches(e.Committed) {
+		e.Committed = other.Committed
+	}
+	if other.Membership.Version > e.Membership.Version {
+		e.Membership = other.Membership
+	}
+	return e
+}
+
+func (r *replica) getEvidence() evidence {
+	return evidence{Incarnation: r.incarnation, Membership: r.newest, Committed: r.committed.extendTo(r.newest.Position).extendTo(r.state.applied)}
+}
+
+func (r *replica) readIncarnation() {
+	r.incarnation = cmp.Or(r.host.config.ReadIncarnation(r.state.rows.Get), r.incarnation)
+}
+
+// reachesEvidence reports whether a log that ends at last can hold every entry that is known to be committed. Raft
+// implies that for every leader, unless two disks have lost writes.
+func (r *replica) reachesEvidence(last position) bool {
+	return last.reaches(r.committed) || failpoint.IsEnabled("evidence_ignored")
+}
+
+// learnEvidence acts on what a member, a witness or the watermark knows. It may retire the replica.
+func (r *replica) learnEvidence(learned evidence) {
+	if areDifferentIncarnations(learned.Incarnation, r.incarnation) {
+		return
+	}
+	r.incarnation, r.committed = cmp.Or(r.incarnation, learned.Incarnation), r.committed.extendTo(learned.Committed)
+	// A change that the applied entries should include, but do not, belongs to another history.
+	isNewer := learned.Membership.Position.reaches(r.state.applied) && r.learnMembership(learned.Membership)
+	changed := r.newest.Position
+	switch {
+	case r.newest.hasRemoved(r.id):
+		r.replaceWithEmpty(r.id)
+		return
+	case r.role != raft.StateFollower && (!r.newest.hasVoter(r.id) || !r.reachesEvidence(r.log.getLast())):
+		r.restartRaft() // Ends its campaign or its term as leader, in which it must commit nothing.
+	case r.raft != nil && r.role != raft.StateLeader && changed.Index > r.hardState.Commit && r.hasPosition(changed) &&
+		!failpoint.IsEnabled("committed_membership_not_applied"):
+		// Otherwise an election would need a quorum of the previous membership, which may never exist again.
+		failpoint.Count("membership_committed_by_evidence")
+		r.hardState.Commit = changed.Index
+		r.restartRaft()
+	}
+	if isNewer && r.phase != phaseActive {
+		r.sendPolls()
+	}
+}
+
+func (r *replica) learnMembership(committed membership) (isNewer bool) {
+	if committed.Version <= r.newest.Version {
+		return false
+	}
+	r.newest = committed
+	r.mergeRuns(committed.Runs...)
+	return true
+}

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/failpoint"
+	"github.com/escrowd/escrowd/internal/topology"
+)
+
+// witness is this node's durable record of other nodes' shards. It contradicts replicas that agree with each other on
+// an old state: former members, or restored copies.
+type witness struct {
+	records []witnessRecord
+	// writtenOffset is the sharedLog offset after the last write of a record.
+	writtenOffset int
+	responses     []deferredWitnessResponse
+}
+
+type deferredWitnessResponse struct {
+	offset   int
+	to       topology.NodeID
+	envelope *envelope
+}
+
+func (w *witness) getEvidence(shard topology.ShardID) evidence {
+	for _, record := range w.records {
+		if record.Shard == shard {
+			return record.Evidence
+		}
+	}
+	return evidence{}
+}
+
+func (w *witness) restoreRecords(records []witnessRecord) {
+	for _, record := range records {
+		w.records = append(slices.DeleteFunc(w.records, func(known witnessRecord) bool { return known.Shard == record.Shard }), record)
+	}
+}
+
+func (h *Host) saveWitnessRecords(records []witnessRecord) {
+	if len(records) > 0 {
+		h.witness.writtenOffset = h.log.appendRecord(&logRecord{Witnessed: records})
+	}
+}
+
+func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
+	switch r := h.findReplica(shard); {
+	case message.IsResponse && r != nil && r.phase <= phaseActive:
+		r.receiveWitnessResponse(from, message)
+	case !message.IsResponse && h.config.Cluster.HasShard(shard) && shard.GetSiteIndex() == from.GetSiteIndex():
+		h.serveWitnessRequest(from, shard, message)
+	}
+}
+
+func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {
+	saved := h.witness.getEvidence(shard)
+	known := saved.merge(request.Evidence)
+	if known.Committed != saved.Committed {
+		changed := []witnessRecord{{Shard: shard, Evidence: known}}
+		h.witness.restoreRecords(changed)
+		h.saveWitnessRecords(changed)
+	}
+	if r := h.findReplica(shard); r != nil && r.phase != phaseDiverged {
+		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
+	}
+	response := &envelope{Shard: shard, Witness: &witnessMessage{IsResponse: true, Nonce: request.Nonce, Evidence: known}}
+	if h.witness.writtenOffset <= h.log.durableOffset || failpoint.IsEnabled("witness_responds_before_fsync") {
+		h.sendEnvelope(from, response)
+	} else if !h.isDiskStalled() {
+		h.witness.responses = append(h.witness.responses, deferredWitnessResponse{offset: h.witness.writtenOffset, to: from, envelope: response})
+	}
+}
+
+func (h *Host) releaseWitnessResponses() {
+	h.witness.responses = slices.DeleteFunc(h.witness.responses, func(response deferredWitnessResponse) bool {
+		isDurable := response.offset <= h.log.durableOffset
+		if isDurable {
+			h.sendEnvelope(response.to, response.envelope)
+		}
+		return isDurable
+	})
+}

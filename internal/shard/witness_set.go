@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/topology"
+)
+
+// maxLocalWitnesses leaves five witnesses outside any three voters.
+const maxLocalWitnesses = 8
+
+// witnessSet holds the witnesses of a shard, other than this node. It depends only on the configuration, so that
+// former members ask the nodes that the current leader reports to.
+type witnessSet struct {
+	// remote has one node of each other site.
+	local, remote []topology.NodeID
+}
+
+func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected witnessSet) {
+	// The nodes that replicas move to come first, the first node of each host precedes any second one, and drained
+	// nodes come last.
+	local := slices.DeleteFunc(listReplacementNodes(cluster, shard), func(id topology.NodeID) bool { return cluster.GetNode(id).IsRemoved() })
+	hostCounts, ranks := map[string]int{}, map[topology.NodeID]int{}
+	for _, id := range local {
+		if node := cluster.GetNode(id); node.Drained {
+			ranks[id] = len(local)
+		} else {
+			ranks[id] = hostCounts[node.Host]
+			hostCounts[node.Host]++
+		}
+	}
+	slices.SortStableFunc(local, func(left, right topology.NodeID) int { return cmp.Compare(ranks[left], ranks[right]) })
+	selected.local = slices.DeleteFunc(local[:min(len(local), maxLocalWitnesses)], func(id topology.NodeID) bool { return id == self })
+
+	for siteIndex, site := range cluster.Sites {
+		for offset := 0; offset < len(site.Nodes) && siteIndex != shard.GetSiteIndex(); offset++ {
+			if index := (shard.GetIndex()%site.ShardCount + offset) % len(site.Nodes); !site.Nodes[index].Drained {
+				selected.remote = append(selected.remote, topology.MakeNodeID(siteIndex, index))
+				break
+			}
+		}
+	}
+	return selected
+}
+
+// excludeVoters returns the witnesses that can contradict voters.
+func (set witnessSet) excludeVoters(voters []memberID) witnessSet {
+	nodes := listNodes(voters)
+	return set.excludeLocal(func(id topology.NodeID) bool { return slices.Contains(nodes, id) })
+}
+
+func (set witnessSet) excludeLocal(isExcluded func(topology.NodeID) bool) witnessSet {
+	set.local = slices.DeleteFunc(slices.Clone(set.local), isExcluded)
+	return set
+}
+
+func (set witnessSet) listAll() []topology.NodeID { return slices.Concat(set.local, set.remote) }
+
+// hasLocalQuorum requires a majority, or all but one: a single node outside the voters cannot have replaced them.
+func (set witnessSet) hasLocalQuorum(isCounted func(topology.NodeID) bool) bool {
+	count := countMatches(set.local, isCounted)
+	return 2*count > len(set.local) || count >= len(set.local)-1
+}
+
+func (set witnessSet) hasRemoteQuorum(isCounted func(topology.NodeID) bool) bool {
+	return 2*countMatches(set.remote, isCounted) >= len(set.remote)
+}

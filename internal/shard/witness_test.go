@@ -1,0 +1,193 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/topology"
+)
+
+// replaceFounders moves every replica from nodes 0 to 2 to the first three spares.
+func (s *testSite) replaceFounders() {
+	s.t.Helper()
+	for index := range 3 {
+		s.setDrained(index, true)
+	}
+	s.waitForVoters(20*time.Second, 3, 4, 5)
+	s.runFor(5 * time.Second)
+}
+
+func separateFounders(from, to topology.NodeID, _ *envelope) bool { return (from < 3) != (to < 3) }
+
+// requireOneGroup starts the former founders, first cut off from the current members. The model fails the test if
+// they elect a leader.
+func (s *testSite) requireOneGroup() {
+	s.t.Helper()
+	current := s.nodes[3].host.findReplica(0)
+	s.isDropped = separateFounders
+	s.startAll()
+	s.runFor(20 * time.Second)
+	s.isDropped = nil
+	s.waitUntil(2*time.Second, "the former founders have learned of their removal", func() bool {
+		return !slices.ContainsFunc(s.nodes[:3], func(node *testNode) bool {
+			r := node.host.findReplica(0)
+			return r.id.getGeneration() == 0 && r.phase != phaseRemoved
+		})
+	})
+	if s.nodes[3].host.findReplica(0) != current || current.phase != phaseActive {
+		s.t.Errorf("a current replica was emptied or stopped\n%s", s.describe())
+	}
+	s.waitForCommit(2*time.Second, 0)
+}
+
+func TestFormerFoundersFormNoSecondGroup(t *testing.T) {
+	// Node 0 is killed (k) or paused (p) before the move. The others are wiped (w) or restored (r), and rebooted.
+	for _, states := range []string{"www", "rrr", "rww", "kww", "krr", "krw", "pww", "prr"} {
+		t.Run(states, func(t *testing.T) {
+			s := startTestSite(t, 3, 3)
+			s.writeInterval = 50 * time.Millisecond
+			disks := make([]*disk.MemoryFS, 3)
+			for index, state := range states {
+				switch node := s.nodes[index]; state {
+				case 'k':
+					node.kill()
+				case 'p':
+					node.isPaused = true
+				case 'r':
+					disks[index] = node.fs.Clone()
+				case 'w':
+					disks[index] = disk.NewMemoryFS()
+				}
+			}
+			s.replaceFounders()
+			for index, fs := range disks {
+				if fs != nil {
+					s.nodes[index].crash()
+					s.nodes[index].fs = fs
+				}
+			}
+			s.requireOneGroup()
+		})
+	}
+}
+
+func TestWipedFoundersWaitForDrainedWitnesses(t *testing.T) {
+	s := startTestSite(t, 3, 3)
+	s.replaceFounders()
+	for index, node := range s.nodes[:3] {
+		node.crash()
+		node.fs = disk.NewMemoryFS()
+		s.setDrained(index, false)
+		s.setDrained(index+3, true)
+	}
+	s.requireOneGroup()
+	s.requireSteadyState(20 * time.Second)
+}
+
+func TestWipedWitnessesDoNotConfirmWipedVoters(t *testing.T) {
+	s := startTestSite(t, 3, 3)
+	s.nodes[5].crash()
+	for _, node := range s.nodes[:5] {
+		node.restartWith(disk.NewMemoryFS())
+	}
+	s.requireNoLeader(3 * time.Second)
+	if problem := s.nodes[0].host.GetStatus()[0].Problem; !strings.Contains(problem, "witnesses=[fra-5]") {
+		t.Errorf("problem=%q does not name the witness", problem)
+	}
+}
+
+func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(6, 0, 3))
+	var staleResponses []func()
+	s.isDropped = func(from, to topology.NodeID, sent *envelope) bool {
+		if node := s.nodes[to]; sent.Witness != nil && sent.Witness.IsResponse && sent.Shard == 0 && sent.Witness.Evidence.Committed.Index == 0 {
+			staleResponses = append(staleResponses, func() { node.deliverFrom(from, sent) })
+		}
+		return false
+	}
+	s.startAll()
+	s.runFor(2 * time.Second)
+	oldDisks := []*disk.MemoryFS{s.nodes[0].fs.Clone(), s.nodes[1].fs.Clone(), s.nodes[2].fs.Clone()}
+	s.runFor(reportInterval + 2*tickInterval)
+	for _, node := range s.nodes[:3] {
+		node.crash()
+	}
+	// The records must outlive the WAL segments that they were first written to.
+	checkpointCount := s.nodes[4].host.GetCounters().Checkpoints
+	s.waitUntil(time.Minute, "the witnesses have written checkpoints", func() bool { return s.nodes[4].host.GetCounters().Checkpoints >= checkpointCount+9 })
+	s.isDropped = separateFounders
+	for index, node := range s.nodes {
+		if index < len(oldDisks) {
+			node.fs = oldDisks[index]
+		}
+		node.restartWith(node.fs)
+	}
+	for _, deliver := range staleResponses {
+		deliver()
+	}
+	s.requireNoLeader(2 * time.Second)
+	s.isDropped = nil
+	s.requireNoLeader(2 * time.Second)
+	if status := s.nodes[0].host.GetStatus()[0]; !status.IsHalted {
+		t.Errorf("status=%+v, expected a halted shard", status)
+	}
+}
+
+func TestJointMembershipWaitsForWitnesses(t *testing.T) {
+	s := startTestSite(t, 3, 3)
+	s.nodes[4].maxDiskDelay, s.nodes[5].maxDiskDelay = time.Hour, time.Hour
+	s.setDrained(2, true)
+	s.waitForJointMembership()
+	s.runFor(5 * time.Second)
+	s.waitForVoters(0, 0, 1, 2, 3)
+	s.waitForCommit(tickInterval, 0)
+	s.nodes[4].maxDiskDelay = time.Millisecond
+	s.nodes[4].restartWith(s.nodes[4].fs)
+	s.waitForVoters(time.Second, 0, 1, 3)
+}
+
+func TestMessageForAHigherMemberIDDeletesNothing(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	current := s.nodes[1].host.findReplica(0)
+	s.nodes[1].deliverEnvelope(&envelope{From: makeMemberID(7, 3), To: makeMemberID(9, 1), PollRequest: &pollRequest{}})
+	s.runFor(time.Second)
+	if s.nodes[1].host.findReplica(0) != current {
+		t.Error("the replica was replaced")
+	}
+}
+
+// Without witnesses, a site that boots on empty disks cannot be told from a new one.
+func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	node, originalDisk := s.nodes[1], s.nodes[1].fs
+	s.model = newModel(t)
+	for _, wiped := range s.nodes {
+		wiped.restartWith(disk.NewMemoryFS())
+	}
+	s.runFor(4 * time.Second)
+	s.model.isDivergenceAllowed = true
+	node.restartWith(originalDisk)
+	expected := node.host.GetStatus()[0].LastIndex
+	s.runFor(2 * time.Second)
+	if status := node.host.GetStatus()[0]; status.LastIndex != expected || !strings.Contains(status.Problem, "another incarnation") {
+		t.Errorf("status=%+v, expected lastIndex=%d and a report", status, expected)
+	}
+}
+
+func TestWitnessSelection(t *testing.T) {
+	cluster := newTestCluster(9, 3, 3)
+	cluster.Sites = append(cluster.Sites, newTestCluster(3, 0, 3).Sites[0])
+	nodes := cluster.Sites[0].Nodes
+	nodes[9].Drained, nodes[9].PeerAddress = true, ""
+	nodes[10].Drained = true
+	nodes[5].Host = nodes[4].Host
+	cluster.Sites[1].Nodes[1].Drained = true
+	expected := witnessSet{local: []topology.NodeID{11, 6, 7, 8, 0, 1, 2}, remote: []topology.NodeID{topology.MakeNodeID(1, 2)}}
+	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
+		t.Errorf("witnesses=%v, expected %v", selected, expected)
+	}
+}
