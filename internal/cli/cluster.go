@@ -12,25 +12,10 @@ import (
 	"github.com/escrowd/escrowd/client"
 )
 
-const vouchRisk = `Declare NODE's disk current for SHARD (such as fra/0), which is stalled because NODE restarted while
-another of the shard's replicas was silent.
-
-Risk: if NODE's data directory was wiped or restored from a copy, acknowledged grants can be lost and
-a pool can be oversold. Bringing the silent replica back is always safe; prefer that.`
-
 func newClusterCommand() *cobra.Command {
 	group, flags := newRemoteGroup("cluster", "Inspect and repair a running cluster")
 	flags.addCommand(group, "status", "Print the nodes and shards, and the first URL's links and replicas", printClusterStatus)
-
-	var acceptsRisk bool
-	vouch := flags.addCommand(group, "vouch NODE SHARD", "Resume a stalled shard by trusting one node's disk", func(ctx context.Context, remote *remote, arguments []string) error {
-		if !acceptsRisk {
-			return fmt.Errorf("--accept-risk is required\n\n%s", vouchRisk)
-		}
-		return remote.Vouch(ctx, arguments[0], arguments[1])
-	})
-	vouch.Long = vouchRisk
-	vouch.Flags().BoolVar(&acceptsRisk, "accept-risk", false, "state that the disk was neither wiped nor restored")
+	addVouchCommand(group, flags)
 	return group
 }
 

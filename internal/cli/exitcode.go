@@ -38,6 +38,8 @@ func GetExitCode(err error) int {
 	switch {
 	case err == nil:
 		return 0
+	case errors.Is(err, errNothingVouched):
+		return exitRefused
 	case errors.Is(err, errUnbalanced):
 		return exitUnbalanced
 	case errors.Is(err, errIncomplete), errors.Is(err, errDegraded), errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
