@@ -88,10 +88,6 @@ func (outbox *outbox) GetDurableEnvelope(to topology.ShardID) *protocol.Envelope
 func (outbox *outbox) requireNewEntry() { outbox.needsNewEntry = true }
 
 func (outbox *outbox) addAnswer(caller Caller, response *protocol.Response) {
-	if failpoint.IsEnabled("response_before_commit") {
-		outbox.Network.Respond(outbox.Log.GetShard(), caller, response)
-		return
-	}
 	outbox.openAnswers = append(outbox.openAnswers, answer{caller, *response})
 	outbox.openItemCount++
 	// A retryable code claims nothing. During a cut, retries would otherwise fill the log.
@@ -105,6 +101,12 @@ func (outbox *outbox) needsBatch() bool {
 }
 
 func (outbox *outbox) flush(now time.Duration) {
+	if failpoint.IsEnabled("response_before_commit") {
+		for _, open := range outbox.openAnswers {
+			outbox.Network.Respond(outbox.Log.GetShard(), open.caller, &open.response)
+		}
+		outbox.openAnswers = nil
+	}
 	outbox.sendEnvelopes(outbox.immediate.takeEnvelopes())
 	needsBatch := outbox.needsBatch()
 	if needsBatch && outbox.Log.CanPropose(now) {
