@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"strings"
 	"testing"
@@ -15,8 +17,13 @@ func expectError(t *testing.T, err error, expected string) {
 	}
 }
 
+func compareWithModule(all catalog, module fs.FS) error {
+	source, err := indexSource(module)
+	return errors.Join(err, all.compareWithSource(source))
+}
+
 func TestCatalogMatchesSource(t *testing.T) {
-	expectError(t, catalog{failpoints, rarePaths}.compareWithSource(os.DirFS("../../..")), "")
+	expectError(t, compareWithModule(catalog{failpoints, rarePaths}, os.DirFS("../../..")), "")
 }
 
 func TestDifferencesFromSourceAreReported(t *testing.T) {
@@ -30,7 +37,7 @@ func TestDifferencesFromSourceAreReported(t *testing.T) {
 		{listedCalls + `failpoint.Count("other")`, `failpoint.Count("other") has no entry`},
 		{listedCalls + `failpoint.Count(variable)`, "name=variable must be a string literal"},
 	} {
-		expectError(t, all.compareWithSource(fstest.MapFS{
+		expectError(t, compareWithModule(all, fstest.MapFS{
 			"rule.go":      {Data: []byte("package rule; func apply() {" + test.statements + "}")},
 			"rule_test.go": {Data: []byte("package rule; func test() {" + listedCalls + "}")},
 		}), test.expectedError)
@@ -71,9 +78,18 @@ func TestRunnerVerdicts(t *testing.T) {
 	expectError(t, err, "TestValue never reaches rarePath=unreached_path")
 }
 
-func TestOnlyTaggedBuildContainsFailpoints(t *testing.T) {
-	runner, all := runner{outputDirectory: t.TempDir()}, catalog{failpoints: []entry{{name: "returns_wrong_value"}}}
-	expectError(t, runner.checkReleaseBuild(t.Context(), "./testdata/example", all), "")
-	t.Setenv("GOFLAGS", "-tags=failpoints")
-	expectError(t, runner.checkReleaseBuild(t.Context(), "./testdata/example", all), "contains failpoint=returns_wrong_value")
+func TestCostsInTheReleaseBuildAreReported(t *testing.T) {
+	for _, test := range []struct{ directory, goFlags, expectedError string }{
+		{"example", "", ""},
+		{"example", "-tags=failpoints", "contains failpoint=returns_wrong_value"},
+		{"escape", "", "moved to heap: value"},
+	} {
+		t.Run(test.directory+test.goFlags, func(t *testing.T) {
+			t.Chdir("testdata/" + test.directory)
+			t.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" "+test.goFlags)
+			source, err := indexSource(os.DirFS("."))
+			expectError(t, err, "")
+			expectError(t, runner{outputDirectory: t.TempDir()}.checkReleaseBuild(t.Context(), ".", source), test.expectedError)
+		})
+	}
 }

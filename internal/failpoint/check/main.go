@@ -32,7 +32,14 @@ func runChecks(seedCount int, names []string) error {
 	}
 	all := catalog{failpoints, rarePaths}
 	selected, err := all.selectEntries(names)
-	if err = errors.Join(err, all.compareWithSource(os.DirFS("."))); err != nil {
+	if err != nil {
+		return err
+	}
+	source, err := indexSource(os.DirFS("."))
+	if err != nil {
+		return err
+	}
+	if err := all.compareWithSource(source); err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -43,7 +50,7 @@ func runChecks(seedCount int, names []string) error {
 	}
 	defer os.RemoveAll(outputDirectory)
 	runner := runner{packageRoot: "internal", outputDirectory: outputDirectory, seedCount: seedCount, report: os.Stdout}
-	return errors.Join(runner.checkReleaseBuild(ctx, "./cmd/escrowd", all), runner.checkCatalog(ctx, selected))
+	return errors.Join(runner.checkReleaseBuild(ctx, "./cmd/escrowd", source), runner.checkCatalog(ctx, selected))
 }
 
 // selectEntries returns the entries with these names, or all entries if names is empty.
@@ -52,7 +59,7 @@ func (all catalog) selectEntries(names []string) (catalog, error) {
 		return all, nil
 	}
 	for _, name := range names {
-		if !slices.ContainsFunc(all.listEntries(), func(entry entry) bool { return entry.name == name }) {
+		if !hasName(all.listEntries(), name) {
 			return catalog{}, fmt.Errorf("name=%q is not in %s", name, catalogPath)
 		}
 	}

@@ -46,7 +46,7 @@ func (runner runner) checkCatalog(ctx context.Context, selected catalog) error {
 		}
 		if !isBuilt[control.packagePath] {
 			isBuilt[control.packagePath] = true
-			if err := runGo(ctx, "test", "-c", "-tags=failpoints", "-o", runner.getBinaryPath(control), runner.getPackageDirectory(control)); err != nil {
+			if _, err := runGo(ctx, "test", "-c", "-tags=failpoints", "-o", runner.getBinaryPath(control), runner.getPackageDirectory(control)); err != nil {
 				return err
 			}
 		}
@@ -120,21 +120,6 @@ func (runner runner) checkFailpoint(ctx context.Context, failpoint entry) (strin
 	return string(testMessagePattern.Find(output)), nil
 }
 
-// checkReleaseBuild returns an error if the untagged build of a command contains the name of a failpoint.
-func (runner runner) checkReleaseBuild(ctx context.Context, commandDirectory string, all catalog) error {
-	path := filepath.Join(runner.outputDirectory, "release")
-	if err := runGo(ctx, "build", "-o", path, commandDirectory); err != nil {
-		return err
-	}
-	executable, err := os.ReadFile(path)
-	for _, failpoint := range all.failpoints {
-		if bytes.Contains(executable, []byte(failpoint.name)) {
-			err = errors.Join(err, fmt.Errorf("the release build of command=%s contains failpoint=%s", commandDirectory, failpoint.name))
-		}
-	}
-	return err
-}
-
 // runTest runs an entry's test with the failpoint entry.name enabled, if that is not empty.
 func (runner runner) runTest(ctx context.Context, entry entry, counterDirectory string) ([]byte, error) {
 	command := exec.CommandContext(ctx, runner.getBinaryPath(entry), "-test.v", "-test.run=^"+entry.test+"$")
@@ -154,12 +139,13 @@ func hasVerdict(output []byte, verdict string, entry entry) bool {
 	return bytes.Contains(output, fmt.Appendf(nil, "--- %s: %s (", verdict, entry.test))
 }
 
-func runGo(ctx context.Context, arguments ...string) error {
+func runGo(ctx context.Context, arguments ...string) (string, error) {
 	command := exec.CommandContext(ctx, "go", arguments...)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("run command=%q: %w\n%s", command, err, output)
+	output, err := command.CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("run command=%q: %w\n%s", command, err, output)
 	}
-	return nil
+	return string(output), nil
 }
 
 func (runner runner) getPackageDirectory(entry entry) string {

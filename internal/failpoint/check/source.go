@@ -8,7 +8,6 @@ import (
 	"go/token"
 	"go/types"
 	"io/fs"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,40 +18,46 @@ const (
 	counterFunction   = "failpoint.Count"
 )
 
-// compareWithSource returns an error unless the product code uses exactly the catalog's names.
-func (all catalog) compareWithSource(module fs.FS) error {
-	calls, err := findCalls(module)
-	if err != nil {
-		return err
-	}
-	return errors.Join(
-		compareNames(failpointFunction, all.failpoints, calls[failpointFunction]),
-		compareNames(counterFunction, all.rarePaths, calls[counterFunction]))
+// call is a use of package failpoint in the product code.
+type call struct {
+	function, name string
+	start, end     token.Position
 }
 
-func compareNames(function string, entries []entry, positions map[string]token.Position) error {
+// sourceIndex describes the product code's use of package failpoint.
+type sourceIndex struct {
+	calls []call
+	// isFailpointOnly is set for each "path:line" that runs only if a failpoint is enabled.
+	isFailpointOnly map[string]bool
+}
+
+// compareWithSource returns an error unless the product code uses exactly the catalog's names.
+func (all catalog) compareWithSource(source *sourceIndex) error {
+	return errors.Join(source.compareNames(failpointFunction, all.failpoints), source.compareNames(counterFunction, all.rarePaths))
+}
+
+func (source *sourceIndex) compareNames(function string, entries []entry) error {
 	var errs []error
-	isListed := map[string]bool{}
 	for _, entry := range entries {
-		isListed[entry.name] = true
-		if _, isCalled := positions[entry.name]; !isCalled {
+		if !slices.ContainsFunc(source.calls, func(call call) bool { return call.function == function && call.name == entry.name }) {
 			errs = append(errs, fmt.Errorf("%s: no product code calls %s(%q)", catalogPath, function, entry.name))
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(positions)) {
-		if !isListed[name] {
-			errs = append(errs, fmt.Errorf("%s: %s(%q) has no entry in %s", positions[name], function, name, catalogPath))
+	for _, call := range source.calls {
+		if call.function == function && !hasName(entries, call.name) {
+			errs = append(errs, fmt.Errorf("%s: %s(%q) has no entry in %s", call.start, function, call.name, catalogPath))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-// callIndex holds the position of one call per function and name.
-type callIndex map[string]map[string]token.Position
+func hasName(entries []entry, name string) bool {
+	return slices.ContainsFunc(entries, func(entry entry) bool { return entry.name == name })
+}
 
-func findCalls(module fs.FS) (callIndex, error) {
-	calls := callIndex{failpointFunction: {}, counterFunction: {}}
-	return calls, fs.WalkDir(module, ".", func(path string, file fs.DirEntry, err error) error {
+func indexSource(module fs.FS) (*sourceIndex, error) {
+	source := &sourceIndex{isFailpointOnly: map[string]bool{}}
+	return source, fs.WalkDir(module, ".", func(path string, file fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
@@ -61,33 +66,50 @@ func findCalls(module fs.FS) (callIndex, error) {
 		case file.IsDir() || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go"):
 			return nil
 		}
-		return calls.addFile(module, path)
+		return source.addFile(module, path)
 	})
 }
 
-func (calls callIndex) addFile(module fs.FS, path string) error {
-	source, err := fs.ReadFile(module, path)
+func (source *sourceIndex) addFile(module fs.FS, path string) error {
+	text, err := fs.ReadFile(module, path)
 	if err != nil {
 		return err
 	}
 	fileSet := token.NewFileSet()
-	file, err := parser.ParseFile(fileSet, path, source, parser.SkipObjectResolution)
+	file, err := parser.ParseFile(fileSet, path, text, parser.SkipObjectResolution)
 	if err != nil {
 		return err
 	}
 	for node := range ast.Preorder(file) {
-		call, isCall := node.(*ast.CallExpr)
-		if !isCall || len(call.Args) != 1 {
-			continue
-		}
-		if positions, isTracked := calls[types.ExprString(call.Fun)]; isTracked {
-			position, argument := fileSet.Position(call.Pos()), types.ExprString(call.Args[0])
-			name, err := strconv.Unquote(argument)
-			if err != nil {
-				return fmt.Errorf("%s: name=%s must be a string literal", position, argument)
+		switch node := node.(type) {
+		case *ast.IfStmt:
+			if requiresFailpoint(node.Cond) {
+				for line := fileSet.Position(node.Body.Lbrace).Line + 1; line < fileSet.Position(node.Body.Rbrace).Line; line++ {
+					source.isFailpointOnly[fmt.Sprintf("%s:%d", path, line)] = true
+				}
 			}
-			positions[name] = position
+		case *ast.CallExpr:
+			if function := types.ExprString(node.Fun); (function == failpointFunction || function == counterFunction) && len(node.Args) == 1 {
+				start, argument := fileSet.Position(node.Pos()), types.ExprString(node.Args[0])
+				name, err := strconv.Unquote(argument)
+				if err != nil {
+					return fmt.Errorf("%s: name=%s must be a string literal", start, argument)
+				}
+				source.calls = append(source.calls, call{function, name, start, fileSet.Position(node.End())})
+			}
 		}
 	}
 	return nil
+}
+
+// requiresFailpoint reports whether a condition is a failpoint, or a conjunction that includes one.
+func requiresFailpoint(condition ast.Expr) bool {
+	switch condition := condition.(type) {
+	case *ast.CallExpr:
+		return types.ExprString(condition.Fun) == failpointFunction
+	case *ast.BinaryExpr:
+		return condition.Op == token.LAND && (requiresFailpoint(condition.X) || requiresFailpoint(condition.Y))
+	default:
+		return false
+	}
 }

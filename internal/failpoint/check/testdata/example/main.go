@@ -1,7 +1,11 @@
 // Command example is the subject of the runner's tests.
 package main
 
-import "github.com/escrowd/escrowd/internal/failpoint"
+import (
+	"errors"
+
+	"github.com/escrowd/escrowd/internal/failpoint"
+)
 
 func main() { println(getValue()) }
 
@@ -9,7 +13,7 @@ func getValue() int {
 	failpoint.Count("reached_path")
 	if failpoint.IsEnabled("panics_in_get_value") {
 		failpoint.Count("unreached_path")
-		panic("the failpoint is enabled")
+		panic(errors.ErrUnsupported)
 	}
 	if failpoint.IsEnabled("returns_wrong_value") {
 		return 2
