@@ -439,6 +439,10 @@ components:
             pool_not_found, pool_exists, pool_deleted, pool_in_use, vouch_refused, unavailable, not_ready,
             invalid_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout, too_large]
         reason: {type: string, enum: [rights_unreachable, home_unreachable, overloaded, timeout]}
+        pending_sites:
+          type: array
+          items: {type: string}
+          description: Only for a deletion that is saved. These sites may sell until they are reachable; it then finishes by itself.
         detail: {type: string}
     Decision:
       type: object
@@ -507,7 +511,9 @@ components:
       required: [name, limit, allocated, held, available, complete]
       properties:
         name: {$ref: "#/components/schemas/Name"}
-        limit: {$ref: "#/components/schemas/Units"}
+        limit:
+          allOf: [{$ref: "#/components/schemas/Units"}]
+          description: The last known limit if complete is false.
         allocated: {$ref: "#/components/schemas/Units"}
         held: {$ref: "#/components/schemas/Units"}
         available:

@@ -10,7 +10,7 @@ import "github.com/escrowd/escrowd/internal/protocol"
 //msgp:replace protocol.State with:uint8
 
 // formatVersion covers every key and value in this file.
-const formatVersion = 1
+const formatVersion = 2
 
 // Row keys start with one of these bytes.
 const (

@@ -179,7 +179,7 @@ func TestLoadRejectsNewerFormat(t *testing.T) {
 	store := newMemoryStore()
 	value, _ := (&Identity{FormatVersion: formatVersion + 1}).MarshalMsg(nil)
 	store.PutRow(identityRowPrefix, value)
-	if _, err := Load(store); err == nil || !strings.Contains(err.Error(), "formatVersion=2") {
+	if _, err := Load(store); err == nil || !strings.Contains(err.Error(), fmt.Sprint("formatVersion=", formatVersion+1)) {
 		t.Fatalf("err=%v, expected one that names the version", err)
 	}
 }
