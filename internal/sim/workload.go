@@ -171,6 +171,13 @@ func (workload *workload) sendRaise() {
 	workload.sendClaim(protocol.OperationAdjust, workload.drawPool(), drawLogUniform[int64](workload.random, 1, 50))
 }
 
+// sendBoundaryRaise raises a limit to about the maximum.
+func (workload *workload) sendBoundaryRaise() {
+	pool := workload.drawPool()
+	delta := protocol.MaxUnits - workload.simulator.GetTotals(pool).Limit + drawUniform[int64](workload.random, 0, 3)
+	workload.sendClaim(protocol.OperationAdjust, pool, min(max(delta, 1), protocol.MaxUnits))
+}
+
 func (workload *workload) sendLowering() {
 	workload.sendClaim(protocol.OperationAdjust, workload.drawPool(), -drawLogUniform[int64](workload.random, 1, 30))
 }
