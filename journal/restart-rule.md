@@ -1,5 +1,7 @@
 # The restart rule, as built
 
+The watermark, witnesses and joint swaps have since replaced the stall and the demotion: see [recovery-evidence.md](recovery-evidence.md).
+
 ## Problem
 
 Raft assumes that disks never go back. With the library as it is, a wiped follower either panics or helps

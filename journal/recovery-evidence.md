@@ -1,0 +1,79 @@
+# Recovery on positive evidence
+
+## Problem
+
+[The restart rule](restart-rule.md) polled the voters that a disk named, and nothing else. Checks of `0bc6e99` showed that
+this was both too weak and too strong.
+
+| Sequence | Result |
+| --- | --- |
+| Move a shard off its three founders, wipe two, start all three | They polled each other, formed a second group, and sold 650 of 600 units |
+| The second group replaces a member | Its higher member id emptied the three intact replicas |
+| Restore a whole site from copies | 901 of 900 sold, and the audit balanced |
+| Kill one node and restart another | Two intact disks stalled until an operator vouched |
+| A node is down for 7 s, another crashes, the first returns | It had been demoted, so two intact nodes had no quorum, and vouching did nothing |
+| A follower's disk hangs | It still responded to heartbeats, so it was never replaced |
+| Two of four voters share a host, or a committed removal is known only to the removed node | No election, for good |
+
+The common cause is that agreement among disks was taken for proof. [recovery-model.md](recovery-model.md) covers the models.
+
+## Proof after a process restart
+
+| Option | Verdict |
+| --- | --- |
+| A clean-shutdown mark on the disk | A backup of a stopped node has it too, and a crash has none |
+| Trust one live leader | Needs a lease, so "no oversell" would depend on clocks |
+| A watermark on tmpfs (chosen) | Two stores of 96 bytes per fsync and per commit, and no system call |
+
+- **It compares WAL sequence numbers, not log positions.** A follower's last position can go down when a leader overwrites its
+  suffix, so a kill between that fsync and the store would have looked like an old disk. A sequence number also covers terms,
+  votes and run ids. The price is one extra record after a snapshot install, which otherwise writes none.
+- **Each slot has two copies**, since SIGKILL can land inside a store.
+- **The boot id is in the file's name**, so there is no header to check.
+- **It is keyed by cluster and node, not by path.** Keying by path would let test scripts reuse a configuration on new
+  directories, but a mistyped `--data-dir` on a one-site cluster would then create the shards again.
+- **Run ids** void the watermark of a machine that the node has left. The first plan was a random id in the poll request. A delayed
+  request could then overwrite a newer id, so ids are ordered. A learner that polls only a majority could be promoted by a leader that
+  never heard of its run, so every envelope carries the whole table, and so does every membership.
+
+## A group without proof
+
+| Option | Verdict |
+| --- | --- |
+| Extend the ledger's incarnation pins with a position | A second group would still elect a leader, change its membership, and leave its term in routes. Old copies have the right incarnation |
+| Witnesses that acknowledge every commit | An inter-site round trip in each sale |
+| Witness nodes that hear reports in the background (chosen) | The group never elects anyone. The last second before a double reboot and restore is not covered |
+
+Watermarks, poll answers and witnesses all yield one type, `evidence`, and one rule uses it: no log that lacks a committed
+position is elected. A restored shard therefore needs no saved halt and no command to undo one.
+
+Wrong first versions, found by a model-labelled review of the design before any code ran:
+
+| First version | Counterexample |
+| --- | --- |
+| Evidence is compared like logs, by term first | One election makes a restored log of 10 entries "later" than a committed index of 500 |
+| Drained nodes are no witnesses | Move a shard to three spares, wipe the founders, then undrain them and drain the spares: nobody is left to ask. Always requiring them would stall every reboot of a site whose old machines are switched off, so they are required only beside an empty voter |
+| Witness responses last for the whole recovery | A replica pauses between two rounds while everyone is replaced |
+
+Witnesses are not "the non-founders", since spares become former members too when founders return. They are eight nodes fixed by the
+configuration, of which those outside the polled voters count. Spares come first, because replicas move there.
+
+## Membership
+
+| Option | Against it |
+| --- | --- |
+| Demote to two voters (before) | Two intact nodes can have no quorum. It also needed a rule that the change commits on both |
+| Add, then remove | Four voters need three: a dead voter plus any other failure stalls the shard, as does the loss of a shared host |
+| Joint swap (chosen) | One more entry, and a new entry type to migrate |
+
+The joint membership also gives the witnesses a committed fact to save before the old voters stop mattering, so they never store
+a pending change.
+
+**The price falls on a site of three hosts.** With one node down for good, a reboot of another used to recover alone, thanks to the
+demotion. It now needs a vouch. Process restarts, which are far more common, went the other way.
+
+## Vouching
+
+A vouch replaces missing responses, never evidence. The node refuses one unless the responding voters could elect a leader, and the
+command waits for that leader. There is no override for a proven loss: the lost grants are unknown, so any unit that the shard sold
+could be sold twice.
