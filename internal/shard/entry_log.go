@@ -82,7 +82,7 @@ func (l *entryLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	if low <= l.compacted.Index {
 		return nil, raft.ErrCompacted
 	}
-	entries := l.getEntriesAfter(low - 1)[:min(high-low, maxEntriesPerMessage)]
+	entries := l.getEntriesAfter(low - 1)[:min(high-low, maxEntriesPerMessage-1)] // The library may add a new proposal.
 	size := 0
 	for index, logEntry := range entries {
 		if size += getEntrySize(logEntry); index > 0 && uint64(size) > maxSize {

@@ -47,6 +47,8 @@ type envelope struct {
 	PollAnswer   *pollAnswer
 	ChunkRequest *chunkRequest
 	Chunk        *chunk
+
+	FragmentRequest *fragmentRequest
 }
 
 // raftMessage holds the fields of raftpb.Message that peers exchange. Three uses are this package's:
@@ -59,6 +61,7 @@ type raftMessage struct {
 	Reject                                   bool
 	Context                                  []byte
 	Entries                                  []entry
+	Fragment                                 *fragment
 }
 
 // entry is a log entry. Data is a raftpb.ConfChangeV2 if IsMembershipChange is set, else a batch.

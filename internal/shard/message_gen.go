@@ -210,8 +210,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendBool(o, z.IsPing)
 	o = msgp.AppendBool(o, z.IsPong)
 	if z.Witness == nil {
@@ -283,6 +283,15 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.FragmentRequest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.FragmentRequest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FragmentRequest")
+			return
+		}
+	}
 	return
 }
 
@@ -294,8 +303,8 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	z.IsPing, bts, err = msgp.ReadBoolBytes(bts)
@@ -517,13 +526,29 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.FragmentRequest = nil
+	} else {
+		if z.FragmentRequest == nil {
+			z.FragmentRequest = new(fragmentRequest)
+		}
+		bts, err = z.FragmentRequest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FragmentRequest")
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *envelope) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize
+	s = 3 + msgp.BoolSize + msgp.BoolSize
 	if z.Witness == nil {
 		s += msgp.NilSize
 	} else {
@@ -554,6 +579,11 @@ func (z *envelope) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Chunk.Msgsize()
+	}
+	if z.FragmentRequest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FragmentRequest.Msgsize()
 	}
 	return
 }
@@ -1045,8 +1075,8 @@ func (z position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *raftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt32(o, int32(z.Type))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Index)
@@ -1063,6 +1093,15 @@ func (z *raftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Fragment == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Fragment.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fragment")
+			return
+		}
+	}
 	return
 }
 
@@ -1074,8 +1113,8 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	{
@@ -1160,6 +1199,22 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Fragment = nil
+	} else {
+		if z.Fragment == nil {
+			z.Fragment = new(fragment)
+		}
+		bts, err = z.Fragment.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fragment")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -1169,6 +1224,11 @@ func (z *raftMessage) Msgsize() (s int) {
 	s = 1 + msgp.Int32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Context) + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
+	}
+	if z.Fragment == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Fragment.Msgsize()
 	}
 	return
 }

@@ -23,7 +23,7 @@ func (r *replica) receiveEnvelope(received *envelope) {
 	r.learnRuns(received.Runs)
 	switch {
 	case received.Raft != nil:
-		if r.raft != nil && received.To == r.id {
+		if r.raft != nil && received.To == r.id && r.assembleAppend(received.From, received.Raft) {
 			r.receiveRaftMessage(received)
 		}
 	case received.PollRequest != nil:
@@ -37,6 +37,8 @@ func (r *replica) receiveEnvelope(received *envelope) {
 	case received.ChunkRequest != nil && r.supervisor != nil:
 		r.supervisor.recordChunkRequest(received.From, received.ChunkRequest)
 		r.host.setError(r.host.wrapShardError(r.shard, r.supervisor.serveChunk(received.From, received.ChunkRequest)))
+	case received.FragmentRequest != nil && r.supervisor != nil:
+		r.serveFragment(received.From, received.FragmentRequest)
 	case received.Chunk != nil && r.download != nil:
 		r.host.setError(r.host.wrapShardError(r.shard, r.receiveChunk(received.Chunk)))
 	}

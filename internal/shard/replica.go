@@ -86,6 +86,7 @@ type replica struct {
 	supervisor *supervisor // Not nil while role is raft.StateLeader.
 	leadership *Leadership
 	download   *download
+	partial    partialEntry
 }
 
 // newReplica returns a replica with the identity of source and no state.
@@ -209,6 +210,8 @@ func (r *replica) dispatchRaftOutput(message *raftpb.Message) {
 func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	encoded := encodeRaftMessage(message)
 	switch encoded.Type {
+	case raftpb.MsgApp:
+		r.limitAppend(encoded)
 	case raftpb.MsgHeartbeat:
 		encoded.LogTerm = r.log.getTerm(encoded.Commit)
 	case raftpb.MsgHeartbeatResp:
