@@ -241,6 +241,8 @@ func (workload *workload) runRareOperation() {
 		{1, func() { workload.deletePool(drawElement(workload.random, workload.pools)) }},
 		{1, func() { workload.sendCreate(workload.drawPool()) }},
 		{2, func() { workload.sendClaim(protocol.OperationGrant, "absent", 1) }},
+		{1, func() { workload.sendClaim(protocol.OperationAdjust, "absent", 1) }},
+		{1, workload.sendBoundaryRaise},
 		{5, func() { workload.hotSite = workload.simulator.drawSite() }},
 	})
 }
