@@ -21,7 +21,7 @@ I expected `O_DSYNC` to win clearly, as it did on raw writes (139 against 168 µ
 
 So these runs do not decide it. I chose `O_DIRECT` because the raw 200-writer figure favours it and because the log is never read while the node runs, so caching it only evicts outcomes. I kept `fdatasync` because the simulator can then crash between the two calls of the same code. `O_DSYNC` is worth measuring again on a quiet machine or a disk with FUA; the benchmark keeps all three modes.
 
-Frames are not padded. A flush rewrites the used part of its first block unchanged, so a segment holds forty times more 100-byte flushes than with padding.
+Frames are not padded. A flush rewrites the used part of its first block unchanged, so a segment holds forty times more 100-byte flushes than with padding. That lost data on a torn block: [torn-blocks.md](torn-blocks.md) replaces it, the `fdatasync` above, and the rewrite during recovery below.
 
 ## Interference from the record store
 
