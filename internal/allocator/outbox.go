@@ -109,14 +109,15 @@ func (outbox *outbox) flush(now time.Duration) {
 	}
 	outbox.sendEnvelopes(outbox.immediate.takeEnvelopes())
 	needsBatch := outbox.needsBatch()
-	if needsBatch && outbox.Log.CanPropose(now) {
+	switch {
+	case needsBatch && outbox.Log.CanPropose(now):
 		outbox.ledger.Flush()
 		outbox.Log.Propose(now)
 		outbox.needsNewEntry = false
 		outbox.sealOpenOutput()
-	} else if !needsBatch && len(outbox.durable.envelopes)+len(outbox.openAnswers) > 0 {
+	case !needsBatch && len(outbox.durable.envelopes)+len(outbox.openAnswers) > 0:
 		outbox.sealOpenOutput()
-	} else if outbox.ledger.CountUnflushedPools() >= maxUnflushedPools {
+	case outbox.ledger.CountUnflushedPools() >= maxUnflushedPools:
 		outbox.ledger.Flush()
 	}
 	outbox.emitCommitted()
