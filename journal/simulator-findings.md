@@ -87,4 +87,4 @@ had three gaps, now closed:
 
 Eleven seeded bugs rely on a Spin variant. Eight of them were given 250 to 400 seeds without a matching
 violation: they need a message delayed across a specific change of term, or a window of a few
-milliseconds at the end of a lease.
+milliseconds at the end of a lease. They later got [directed tests](failpoints.md).
