@@ -101,7 +101,6 @@ func (r *replica) haveWitnessesResponded() bool {
 
 func (r *replica) adoptAnswers() {
 	longest := r.findLongestLog()
-	r.setLogLost(!r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast()))
 	r.recovery.target = slices.MaxFunc([]position{longest, r.newest.Position, r.recovery.minTarget}, position.compare)
 	highestTerm := max(r.hardState.Term, r.committed.Term, r.recovery.target.Term)
 	for _, answer := range r.recovery.answers { // Computes a maximum, so the order is irrelevant.
@@ -119,6 +118,7 @@ func (r *replica) adoptAnswers() {
 		r.adoptTerm(adopted)
 		r.resetElectionTimer()
 	}
+	r.setLogLost(!r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast()))
 	r.checkCaughtUp()
 	if wasPolling && r.canCampaign() && r.getRank() == 0 {
 		r.election.deadline = r.host.clock // If there is a leader, its followers ignore the pre-vote.
