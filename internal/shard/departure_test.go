@@ -45,10 +45,11 @@ func TestDrainedVotersDoNotPassLeadershipAround(t *testing.T) {
 func TestLeaderElectedAfterItsDemotionStepsDown(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	commitDemotionOnLeaderOnly(s)
-	s.waitUntil(time.Second, "node 1 wins an election", func() bool { return s.nodes[1].host.findReplica(0).supervisor != nil })
-	s.nodes[0].restartWith(s.nodes[0].fs)
+	s.waitForRoleOfNode1(raft.StateLeader)
+	s.nodes[3].crash() // Node 1 now needs node 0, which ignores it, while node 2 follows it.
 	s.isDropped = nil
 	s.waitForCommit(2*time.Second, 0)
+	s.nodes[3].start()
 	s.requireSteadyState(5 * time.Second)
 }
 
@@ -64,17 +65,22 @@ func commitDemotionOnLeaderOnly(s *testSite) membership {
 	return first.state.membership
 }
 
+// waitForRoleOfNode1 takes small steps, because a role can last less than a round trip.
+func (s *testSite) waitForRoleOfNode1(role raft.StateType) {
+	for deadline := s.now + time.Second; s.nodes[1].host.findReplica(0).role != role; s.runFor(10 * time.Microsecond) {
+		if s.now > deadline {
+			s.t.Fatalf("node 1 did not reach role=%v\n%s", role, s.describe())
+		}
+	}
+}
+
 func TestCandidateThatLearnsOfItsDemotionIsNotElected(t *testing.T) {
 	for _, role := range []raft.StateType{raft.StatePreCandidate, raft.StateCandidate} {
 		t.Run(role.String(), func(t *testing.T) {
 			s := startTestSite(t, 3, 1)
 			committed := commitDemotionOnLeaderOnly(s)
 			demoted := s.nodes[1].host.findReplica(0)
-			for deadline := s.now + time.Second; demoted.role != role; s.runFor(10 * time.Microsecond) {
-				if s.now > deadline {
-					t.Fatalf("node 1 did not reach role=%v\n%s", role, s.describe())
-				}
-			}
+			s.waitForRoleOfNode1(role)
 			s.nodes[1].deliverEnvelope(&envelope{
 				From: makeMemberID(0, 0), To: demoted.id, PollAnswer: &pollAnswer{Nonce: demoted.recovery.nonce, Evidence: evidence{Membership: committed}},
 			})
@@ -95,10 +101,24 @@ func TestDemotedLeaderStepsDownIfNoVoterHasAppliedTheDemotion(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	oldDisk := s.nodes[0].fs.Clone()
 	committed := commitDemotionOnLeaderOnly(s)
-	s.waitUntil(time.Second, "node 1 wins an election", func() bool { return s.nodes[1].host.findReplica(0).supervisor != nil })
+	s.waitForRoleOfNode1(raft.StateLeader)
 	s.nodes[0].restartWith(oldDisk)
 	s.nodes[0].host.findReplica(0).learnMembership(committed) // As from a learner's poll answer.
 	s.isDropped = nil
 	s.waitForCommit(2*time.Second, 0)
 	s.requireSteadyState(5 * time.Second)
+}
+
+// A poller that knows of a demotion does not ask the former voter, which may hold its forgotten vote.
+func TestPolledVoterIgnoresTheVotersThatThePollOmits(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	committed := commitDemotionOnLeaderOnly(s)
+	s.isDropped = isolateNode(2)
+	node, voter := s.nodes[2], makeMemberID(0, 2)
+	node.deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: voter, PollRequest: &pollRequest{Newest: committed}})
+	s.runFor(tickInterval)
+	node.restartWith(node.fs)
+	if newest := node.host.findReplica(0).newest; newest.hasVoter(makeMemberID(0, 1)) {
+		t.Errorf("node 2 has membership=%+v after a restart, expected version=%d", newest, committed.Version)
+	}
 }

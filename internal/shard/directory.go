@@ -242,6 +242,9 @@ func (r *replica) isContinuedBy(record *logRecord) bool {
 
 func (r *replica) replayRecord(record *logRecord) error {
 	r.sequence = record.Sequence
+	if record.Newest != nil {
+		r.learnMembership(*record.Newest)
+	}
 	if len(record.Runs) > 0 {
 		r.runs = record.Runs
 	}

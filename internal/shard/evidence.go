@@ -75,7 +75,8 @@ func (r *replica) learnMembership(committed membership) (isNewer bool) {
 	if committed.Version <= r.newest.Version {
 		return false
 	}
-	r.newest = committed
+	r.newest, r.unsavedNewest = committed, &committed
 	r.mergeRuns(committed.Runs...)
+	r.beginPollRound() // Earlier answerers may still follow a voter that this membership drops.
 	return true
 }

@@ -37,8 +37,9 @@ type logRecord struct {
 	Sequence  uint64
 	HardState hardState
 	Entries   []entry
-	// Runs is nil if the table has not changed.
-	Runs runTable
+	// Runs and Newest are nil if they have not changed.
+	Runs   runTable
+	Newest *membership
 	// Witnessed is set, with no other field, in a record that belongs to no replica.
 	Witnessed []witnessRecord
 }

@@ -240,8 +240,8 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
 	// array header, size 3
@@ -261,6 +261,15 @@ func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Runs")
 		return
+	}
+	if z.Newest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Newest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest")
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnessed)))
 	for za0002 := range z.Witnessed {
@@ -358,6 +367,25 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Newest = nil
+		} else {
+			if z.Newest == nil {
+				z.Newest = new(membership)
+			}
+			bts, err = z.Newest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -416,7 +444,13 @@ func (z *logRecord) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += z.Runs.Msgsize() + msgp.ArrayHeaderSize
+	s += z.Runs.Msgsize()
+	if z.Newest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Newest.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Witnessed {
 		s += 1 + msgp.Uint32Size + z.Witnessed[za0002].Evidence.Msgsize()
 	}

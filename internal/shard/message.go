@@ -115,6 +115,8 @@ type witnessMessage struct {
 
 type pollRequest struct {
 	Nonce uint64
+	// Newest is the sender's. The poll omits former voters, so the receiver must ignore them from now on.
+	Newest membership
 }
 
 // pollAnswer describes the durable state of a replica at a time after it received the request.
@@ -183,6 +185,8 @@ func (e *envelope) validate() error {
 		return e.Raft.validate()
 	case e.PollAnswer != nil && e.PollAnswer.Term > maxCounter:
 		return fmt.Errorf("poll answer has term=%d above limit=%d", e.PollAnswer.Term, maxCounter)
+	case e.PollRequest != nil:
+		return (&evidence{Membership: e.PollRequest.Newest}).validate()
 	case e.PollAnswer != nil:
 		return e.PollAnswer.Evidence.validate()
 	}

@@ -252,9 +252,14 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PollRequest == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
+		// array header, size 2
+		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.PollRequest.Nonce)
+		o, err = z.PollRequest.Newest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PollRequest", "Newest")
+			return
+		}
 	}
 	if z.PollAnswer == nil {
 		o = msgp.AppendNil(o)
@@ -468,13 +473,18 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PollRequest")
 			return
 		}
-		if zb0009 != 1 {
-			err = msgp.ArrayError{Wanted: 1, Got: zb0009}
+		if zb0009 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
 			return
 		}
 		z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PollRequest", "Nonce")
+			return
+		}
+		bts, err = z.PollRequest.Newest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PollRequest", "Newest")
 			return
 		}
 	}
@@ -563,7 +573,7 @@ func (z *envelope) Msgsize() (s int) {
 	if z.PollRequest == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size
+		s += 1 + msgp.Uint64Size + z.PollRequest.Newest.Msgsize()
 	}
 	if z.PollAnswer == nil {
 		s += msgp.NilSize
@@ -995,11 +1005,16 @@ func (z *pollAnswer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z pollRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *pollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Nonce)
+	o, err = z.Newest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
+	}
 	return
 }
 
@@ -1011,8 +1026,8 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1020,13 +1035,18 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Nonce")
 		return
 	}
+	bts, err = z.Newest.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z pollRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+func (z *pollRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Newest.Msgsize()
 	return
 }
 

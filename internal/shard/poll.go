@@ -49,7 +49,7 @@ func (r *replica) sendPolls() {
 		recipients = insertMember(recipients, sender)
 	}
 	for _, member := range recipients {
-		r.sendEnvelope(&envelope{To: member, PollRequest: &pollRequest{Nonce: r.recovery.nonce}})
+		r.sendEnvelope(&envelope{To: member, PollRequest: &pollRequest{Nonce: r.recovery.nonce, Newest: r.newest}})
 	}
 	if r.phase != phaseActive {
 		for _, node := range r.listSilentWitnesses() {
@@ -65,6 +65,14 @@ func (r *replica) sendWitnessRequest(to topology.NodeID, reported evidence) {
 // answerPoll describes the log in memory, once that is durable. A leader thus reports, and keeps, every
 // entry that the poller may have acknowledged before its restart.
 func (r *replica) answerPoll(from memberID, request *pollRequest) {
+	if r.phase <= phaseActive && !failpoint.IsEnabled("answerer_ignores_pollers_membership") {
+		if r.learnEvidence(evidence{Membership: request.Newest}); r.phase == phaseRetiring {
+			return
+		}
+		if r.unsavedNewest != nil {
+			r.writeLogRecord(nil)
+		}
+	}
 	answer := &envelope{To: from, PollAnswer: &pollAnswer{
 		Nonce:    request.Nonce,
 		Term:     r.hardState.Term,

@@ -55,7 +55,8 @@ type replica struct {
 	log       entryLog
 	hardState hardState
 	// newest is the newest committed membership heard of. It may be ahead of state.membership.
-	newest membership
+	newest        membership
+	unsavedNewest *membership
 	// committed is the highest position that others, or the watermark, know to be committed.
 	committed position
 	// incarnation is that of the rows, or else of the first evidence. It is 0 while it is unknown.

@@ -76,9 +76,10 @@ func (l *sharedLog) appendRecord(record *logRecord) int {
 func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
 	r.sequence++
 	r.writtenOffset = r.host.log.appendRecord(&logRecord{
-		Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries), Runs: r.unsavedRuns,
+		Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries),
+		Runs: r.unsavedRuns, Newest: r.unsavedNewest,
 	})
-	r.unsavedRuns = nil
+	r.unsavedRuns, r.unsavedNewest = nil, nil
 	r.deferWatermark()
 }
 

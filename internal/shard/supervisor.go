@@ -189,11 +189,6 @@ func (s *supervisor) handleTick() {
 	s.expireUpload()
 	r.compactLog()
 	s.checkHandOver()
-	if s.isChangingMembership() && !s.pending.hasVoter(r.id) {
-		// The change may have committed in an earlier term. A voter that knows so ignores this leader's Raft
-		// messages, while the other one follows it and does not campaign. A poll answer ends that stall.
-		r.sendPolls()
-	}
 	if r.leadership != nil {
 		s.reportToWitnesses()
 	}
