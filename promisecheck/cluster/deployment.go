@@ -1,0 +1,205 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Site is the layout of one site of a Deployment. Every node is on a host of its own.
+type Site struct {
+	Name                   string
+	ShardCount, SpareCount int
+}
+
+// Deployment is a secured cluster from "escrowd init", with one "escrowd serve" process for each node.
+type Deployment struct {
+	ctx               context.Context
+	binary, directory string
+	hasWatermarkFlag  bool
+	ports             portBlock
+	hostCount         int
+	nodes             []Node
+	processes         map[string]*process
+}
+
+// CreateDeployment writes the files of a cluster, and starts no node.
+func CreateDeployment(ctx context.Context, binary, directory string, sites []Site) (*Deployment, error) {
+	ports, err := reservePorts()
+	if err != nil {
+		return nil, err
+	}
+	deployment := &Deployment{ctx: ctx, directory: directory, ports: ports, processes: map[string]*process{}}
+	if err = deployment.SetBinary(binary); err == nil {
+		err = deployment.writeFiles(sites)
+	}
+	if err != nil {
+		return nil, errors.Join(err, deployment.Close())
+	}
+	return deployment, nil
+}
+
+func (deployment *Deployment) writeFiles(sites []Site) error {
+	arguments := []string{"init", "--dir", deployment.directory, "--base-port", deployment.ports.basePort}
+	for _, site := range sites {
+		var hosts []string
+		for range site.ShardCount {
+			hosts = append(hosts, deployment.allocateHost())
+		}
+		arguments = append(arguments, site.Name+"="+strings.Join(hosts, ","))
+	}
+	if _, err := runCommand(deployment.ctx, deployment.binary, arguments...); err != nil {
+		return err
+	}
+	for _, site := range sites {
+		for range site.SpareCount {
+			if err := deployment.AddNode(site.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return deployment.readNodes()
+}
+
+// allocateHost returns an unused loopback address.
+func (deployment *Deployment) allocateHost() string {
+	deployment.hostCount++
+	return fmt.Sprintf("127.0.1.%d", deployment.hostCount)
+}
+
+func (deployment *Deployment) readNodes() error {
+	content, err := os.ReadFile(deployment.getPath("cluster.toml"))
+	if err != nil {
+		return err
+	}
+	var config struct {
+		Sites []struct {
+			Name  string
+			Nodes []struct {
+				Name          string
+				ClientAddress string `toml:"client_address"`
+				Removed       bool
+			}
+		}
+	}
+	err = toml.Unmarshal(content, &config)
+	deployment.nodes = nil
+	for _, site := range config.Sites {
+		for _, node := range site.Nodes {
+			if !node.Removed {
+				deployment.nodes = append(deployment.nodes,
+					Node{node.Name, "https://" + node.ClientAddress, deployment.getPath("data", node.Name), site.Name})
+			}
+		}
+	}
+	return err
+}
+
+func (deployment *Deployment) getPath(elements ...string) string {
+	return filepath.Join(deployment.directory, filepath.Join(elements...))
+}
+
+// GetCredentialPaths returns the files of the CA certificate and of a role's token.
+func (deployment *Deployment) GetCredentialPaths(role string) (caFile, tokenFile string) {
+	return deployment.getPath("credentials", "ca.pem"), deployment.getPath("private", role+".token")
+}
+
+// SetBinary selects the binary of later commands and starts. It may be a release that predates --watermark-dir.
+func (deployment *Deployment) SetBinary(binary string) error {
+	help, err := runCommand(deployment.ctx, binary, "serve", "--help")
+	deployment.binary, deployment.hasWatermarkFlag = binary, strings.Contains(help, "--watermark-dir")
+	return err
+}
+
+// EditConfig runs a command that takes --config, such as "node drain NODE".
+func (deployment *Deployment) EditConfig(arguments ...string) error {
+	_, err := runCommand(deployment.ctx, deployment.binary, append(arguments, "--config", deployment.getPath("cluster.toml"))...)
+	return errors.Join(err, deployment.readNodes())
+}
+
+// AddNode appends a spare to a site, and does not start it.
+func (deployment *Deployment) AddNode(site string) error {
+	return deployment.EditConfig("node", "add", site, deployment.allocateHost(), "--base-port", deployment.ports.basePort)
+}
+
+// RunAdminCommand runs a command that calls a node's API, such as "cluster vouch".
+func (deployment *Deployment) RunAdminCommand(node Node, arguments ...string) error {
+	caFile, tokenFile := deployment.GetCredentialPaths("admin")
+	_, err := runCommand(deployment.ctx, deployment.binary, append(arguments, "--url", node.URL, "--ca-file", caFile, "--token-file", tokenFile)...)
+	return err
+}
+
+// ListNodes implements Cluster. It omits removed nodes.
+func (deployment *Deployment) ListNodes() []Node { return deployment.nodes }
+
+// StartNode implements Cluster.
+func (deployment *Deployment) StartNode(node Node) error {
+	if deployment.processes[node.Name] != nil {
+		return fmt.Errorf("node=%s is already running", node.Name)
+	}
+	arguments := []string{"serve", "--config", deployment.getPath("cluster.toml"), "--node", node.Name, "--data-dir", node.DataDirectory}
+	watermarkDirectory := deployment.getPath("watermarks", node.Name)
+	if err := errors.Join(os.MkdirAll(watermarkDirectory, 0o700), os.MkdirAll(node.DataDirectory, 0o700)); err != nil {
+		return err
+	}
+	if deployment.hasWatermarkFlag {
+		arguments = append(arguments, "--watermark-dir", watermarkDirectory)
+	}
+	child, err := startProcess(deployment.getPath("logs", node.Name+".log"), deployment.binary, arguments...)
+	if err == nil {
+		deployment.processes[node.Name] = child
+	}
+	return err
+}
+
+// ClearWatermark emulates the reboot of a stopped node's machine. Unlike a power loss, it keeps unsynced writes.
+func (deployment *Deployment) ClearWatermark(node Node) error {
+	return emptyDirectory(deployment.getPath("watermarks", node.Name))
+}
+
+// KillNode implements Cluster.
+func (deployment *Deployment) KillNode(node Node) error {
+	return deployment.signalNode(node, syscall.SIGKILL)
+}
+
+// StopNode stops a node gracefully.
+func (deployment *Deployment) StopNode(node Node) error {
+	return deployment.signalNode(node, syscall.SIGTERM)
+}
+
+// PauseNode implements Cluster.
+func (deployment *Deployment) PauseNode(node Node) error {
+	return deployment.signalNode(node, syscall.SIGSTOP)
+}
+
+// ResumeNode implements Cluster.
+func (deployment *Deployment) ResumeNode(node Node) error {
+	return deployment.signalNode(node, syscall.SIGCONT)
+}
+
+func (deployment *Deployment) signalNode(node Node, signal syscall.Signal) error {
+	child := deployment.processes[node.Name]
+	if child == nil {
+		return fmt.Errorf("node=%s is not running", node.Name)
+	}
+	if signal == syscall.SIGSTOP || signal == syscall.SIGCONT {
+		return child.sendSignal(signal)
+	}
+	delete(deployment.processes, node.Name)
+	return child.stopWithSignal(signal)
+}
+
+// Close implements Cluster.
+func (deployment *Deployment) Close() error {
+	var err error
+	for _, child := range deployment.processes {
+		err = errors.Join(err, child.stopWithSignal(syscall.SIGKILL))
+	}
+	return errors.Join(err, deployment.ports.lock.Close())
+}

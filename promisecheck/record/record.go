@@ -1,0 +1,159 @@
+// Package record defines what clients sent and received, and stores it as JSON Lines.
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// Operation names a call of the HTTP API.
+type Operation string
+
+// Operations.
+const (
+	CreatePool Operation = "create_pool"
+	Adjust     Operation = "adjust"
+	Grant      Operation = "grant"
+	Confirm    Operation = "confirm"
+	Release    Operation = "release"
+	Cancel     Operation = "cancel"
+	GetGrant   Operation = "get_grant"
+	GetPool    Operation = "get_pool"
+	Audit      Operation = "audit"
+	Export     Operation = "export"
+)
+
+// IsRead reports whether the operation changes nothing.
+func (operation Operation) IsRead() bool {
+	return operation == GetGrant || operation == GetPool || operation == Audit || operation == Export
+}
+
+// Request holds the parameters of a call. Equal requests are repeats of each other.
+type Request struct {
+	Operation Operation `json:"operation"`
+	GrantID   string    `json:"grant_id,omitempty"`
+	// ID is the id of a release or an adjustment.
+	ID   string `json:"id,omitempty"`
+	Pool string `json:"pool,omitempty"`
+	// Quantity is also the limit of CreatePool and the delta of Adjust. A release with 0 releases everything.
+	Quantity  int64 `json:"quantity,omitempty"`
+	TTLMillis int64 `json:"ttl_ms,omitempty"`
+}
+
+// Response is the result of a call. Status is 0, and Error is set, if no complete response arrived.
+type Response struct {
+	Status     int    `json:"status,omitempty"`
+	Body       string `json:"body,omitempty"`
+	IsReplayed bool   `json:"replayed,omitempty"`
+	// IsReencoded is set if the driver rebuilt Body, whose bytes are then not the server's.
+	IsReencoded bool   `json:"reencoded,omitempty"`
+	Error       string `json:"error,omitempty"`
+}
+
+// IsSuccess reports whether the status is 2xx.
+func (response Response) IsSuccess() bool { return response.Status/100 == 2 }
+
+// IsDecided reports whether the response is final. Any other call may or may not take effect, at any later time.
+func (response Response) IsDecided() bool {
+	return response.IsSuccess() || response.Status/100 == 4 && response.Status != http.StatusRequestTimeout
+}
+
+// Body is the union of the response members that the checks use.
+type Body struct {
+	Code      string    `json:"code,omitzero"`
+	Reason    string    `json:"reason,omitzero"`
+	ID        string    `json:"id,omitzero"`
+	Pool      string    `json:"pool,omitzero"`
+	Quantity  int64     `json:"quantity,omitzero"`
+	Outcome   string    `json:"outcome,omitzero"`
+	State     string    `json:"state,omitzero"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	Released  int64     `json:"released,omitzero"`
+	Remaining int64     `json:"remaining,omitzero"`
+	Limit     int64     `json:"limit,omitzero"`
+	Allocated int64     `json:"allocated,omitzero"`
+	Held      int64     `json:"held,omitzero"`
+	Available int64     `json:"available,omitzero"`
+	Free      int64     `json:"free,omitzero"`
+	InFlight  int64     `json:"in_flight,omitzero"`
+	Complete  bool      `json:"complete,omitzero"`
+	Balanced  bool      `json:"balanced,omitzero"`
+}
+
+// ParseBody decodes a response body, or one line of an export. Equal members give results that are ==.
+func ParseBody(text string) (Body, error) {
+	var body Body
+	err := json.Unmarshal([]byte(text), &body)
+	body.ExpiresAt = body.ExpiresAt.UTC()
+	return body, err
+}
+
+// Call is one attempt of a request.
+type Call struct {
+	Request
+	Response
+	Driver string `json:"driver"`
+	Node   string `json:"node"`
+	Start  Time   `json:"start"`
+	End    Time   `json:"end"`
+	// RetryLoopStart is when the client began to repeat the request until it is decided, or 0 for a single attempt.
+	RetryLoopStart Time `json:"retry_loop_start,omitempty"`
+}
+
+func (call Call) String() string {
+	request, _ := json.Marshal(call.Request)
+	return fmt.Sprintf("[%v-%v driver=%s node=%s %s: status=%d replayed=%t %.300s]",
+		call.Start, call.End, call.Driver, call.Node, request, call.Status, call.IsReplayed, call.Body+call.Error)
+}
+
+// EventKind classifies an Event.
+type EventKind string
+
+// Event kinds.
+const (
+	// Action is a fault or an operator's command. No check depends on it.
+	Action EventKind = "action"
+	// Available is an interval in which the cluster must decide every request.
+	Available EventKind = "available"
+	// Idle is an interval in which no write is in progress and no hold expires.
+	Idle EventKind = "idle"
+	// Upgrade is the end of an older binary's part of the record.
+	Upgrade EventKind = "upgrade"
+)
+
+// Event is something that is known about the cluster from outside.
+type Event struct {
+	Kind        EventKind `json:"kind"`
+	Start       Time      `json:"start"`
+	End         Time      `json:"end"`
+	Description string    `json:"description,omitempty"`
+}
+
+// Record holds calls and events, in no particular order.
+type Record struct {
+	Calls  []Call
+	Events []Event
+}
+
+// Time counts nanoseconds since the Unix epoch.
+type Time int64
+
+var processStart = time.Now()
+
+// GetTime returns the wall time at process start plus the monotonic time since, so a clock step reorders no calls.
+func GetTime() Time { return ConvertTime(processStart).Add(time.Since(processStart)) }
+
+// ConvertTime converts a wall time.
+func ConvertTime(wallTime time.Time) Time { return Time(wallTime.UnixNano()) }
+
+// Add returns instant + duration.
+func (instant Time) Add(duration time.Duration) Time { return instant + Time(duration) }
+
+// Sub returns instant - earlier.
+func (instant Time) Sub(earlier Time) time.Duration { return time.Duration(instant - earlier) }
+
+func (instant Time) String() string {
+	return time.Unix(0, int64(instant)).UTC().Format("15:04:05.0000")
+}

@@ -1,0 +1,109 @@
+package scenario
+
+import "time"
+
+func killAndPauseNodes(run *run) {
+	run.startLoad()
+	for _, names := range [][]string{{"fra-0"}, {"fra-1", "iad-0", "sfo-2"}} {
+		for _, interruptNodes := range []func(...string){run.killNodes, run.pauseNodes} {
+			interruptNodes(names...)
+			run.expectProgress()
+			run.expectRecovery()
+		}
+	}
+	run.pauseNodes(initialVoters...)
+	run.sleepFor(3 * time.Second)
+	run.expectRecovery()
+}
+
+// pauseNodeForOneMinute sells the rights that a paused node held, and then buys through it.
+func pauseNodeForOneMinute(run *run) {
+	run.createPool("show", 600)
+	run.startLoad()
+	run.pauseNodes("fra-0")
+	run.expectProgress()
+	run.buyUnits("iad-0", "show", 20, 30)
+	run.sleepFor(time.Minute)
+	run.resumeNodes("fra-0")
+	run.attemptGrants([]string{"fra-0"}, "show", 1, 2*time.Second)
+}
+
+func cutLinks(run *run) {
+	run.startLoad()
+	for _, cuts := range [][][]string{
+		{{"cut", "fra", "iad"}, {"cut", "fra", "sfo"}},
+		{{"cut", "iad", "fra", "--one-way"}, {"cut", "iad", "sfo", "--one-way"}},
+		{{"cut", "fra", "iad"}, {"cut", "fra", "sfo"}, {"cut", "iad", "sfo"}},
+		{{"cut", "sfo", "sfo"}},
+	} {
+		for _, arguments := range cuts {
+			run.injectFault(arguments...)
+		}
+		run.sleepFor(3 * time.Second)
+		run.injectFault("heal")
+		run.expectProgress()
+	}
+	// A single failed link is relayed through the third site.
+	run.injectFault("cut", "fra", "iad")
+	run.expectProgress()
+
+	// A cut-off site sells the rights that it holds.
+	run.injectFault("cut", "fra", "sfo")
+	run.buyUnits("fra-0", probePool, 20, 1)
+	run.buyUnits("iad-0", probePool, 20, 1)
+	run.injectFault("heal")
+}
+
+func replaceSingleDisks(run *run) {
+	run.startLoad()
+	names := []string{"fra-0", "iad-1"}
+	run.backUpRunningNodes(names...)
+	for _, replaceDisks := range []func(...string){run.wipeDisks, run.restoreDisks} {
+		for _, interruptNodes := range []func(...string){run.killNodes, run.powerOffNodes} {
+			// The other nodes of fra stop too, so only their disks know what fra-0 has lost.
+			interruptNodes("fra-0", "fra-1", "fra-2", "iad-1")
+			replaceDisks(names...)
+			run.expectRecovery()
+		}
+	}
+}
+
+func restartAndRebootNodes(run *run) {
+	run.startLoad()
+	performRollingRestart(run)
+	run.powerOffNodes("fra-0")
+	run.expectRecovery()
+	for _, interruptNodes := range []func(...string){run.killNodes, run.powerOffNodes} {
+		interruptNodes(run.listNodes(running)...)
+		run.expectRecovery()
+	}
+}
+
+func performRollingRestart(run *run) {
+	for _, suffix := range []string{"-0", "-1", "-2"} {
+		run.stopNodes("fra"+suffix, "iad"+suffix)
+		run.expectRecovery()
+	}
+}
+
+func restartWithDeadVoter(run *run) {
+	run.startLoad()
+	run.killNodes("fra-2")
+	run.sleepFor(2 * time.Second)
+	run.killNodes("fra-1")
+	run.startNodes("fra-1")
+}
+
+func restartSiteWithoutOneNode(run *run) {
+	run.startLoad()
+	run.killNodes(initialVoters...)
+	run.startNodes("fra-0", "fra-1")
+}
+
+func startDeadVoterAfterCrash(run *run) {
+	run.startLoad()
+	run.killNodes("fra-2")
+	run.sleepFor(7 * time.Second)
+	run.killNodes("fra-1")
+	run.startNodes("fra-2")
+}

@@ -1,0 +1,160 @@
+package scenario
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/promisecheck/cluster"
+)
+
+// randomRun draws actions that stay within the manual's assumption: a site loses at most one disk until all its nodes
+// are ready again. The sequence depends only on the seed.
+type randomRun struct {
+	*run
+	random    *rand.Rand
+	isDrained map[string]bool
+	hasBackup map[string]bool
+	// site is the target of the current round, so that its actions overlap on the same shards.
+	site        string
+	hasLostDisk bool
+}
+
+// applyRandomActions runs rounds of overlapping actions. It ends all faults after each round.
+func applyRandomActions(base *run) {
+	run := &randomRun{
+		run: base, random: rand.New(rand.NewPCG(base.options.Seed, 0)),
+		isDrained: map[string]bool{}, hasBackup: map[string]bool{},
+	}
+	actions := []func(){run.interruptNode, run.interruptSite, run.pauseNode, run.startNode, run.backUpNode, run.loseDisk}
+	if run.dev != nil {
+		actions = append(actions, run.cutLink, run.cutLink, run.cutLink)
+	} else {
+		actions = append(actions, run.drainNode, run.drainNode, run.undrainNode, run.replaceNode)
+	}
+	run.startLoad()
+	for range run.options.RoundCount {
+		run.site, run.hasLostDisk = drawElement(run.random, run.cluster.ListNodes()).Site, false
+		for range 3 + run.random.IntN(5) {
+			drawElement(run.random, actions)()
+			run.sleepFor(drawElement(run.random, []time.Duration{0, 50, 200, 500, 1000, 2000}) * time.Millisecond)
+		}
+		if run.dev != nil {
+			run.injectFault("heal")
+		}
+		run.expectRecovery()
+	}
+	run.waitUntilDrained(run.filterNodes(func(node cluster.Node) bool { return run.isDrained[node.Name] })...)
+}
+
+func drawElement[Element any](random *rand.Rand, elements []Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+func (run *randomRun) filterSiteNodes(matches func(name string) bool) []string {
+	return run.filterNodes(func(node cluster.Node) bool { return node.Site == run.site && matches(node.Name) })
+}
+
+func (run *randomRun) listSiteNodes(state nodeState) []string {
+	return run.filterSiteNodes(func(name string) bool { return run.nodeStates[name] == state })
+}
+
+func (run *randomRun) listNodesByDrain(isDrained bool) []string {
+	return run.filterSiteNodes(func(name string) bool { return run.isDrained[name] == isDrained })
+}
+
+// drawAtMostOne returns one of the names, or none if there is none.
+func (run *randomRun) drawAtMostOne(names []string) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	return []string{drawElement(run.random, names)}
+}
+
+// interruptNodes kills, stops or powers off the nodes.
+func (run *randomRun) interruptNodes(names ...string) {
+	methods := []func(...string){run.killNodes}
+	if run.deployment != nil {
+		methods = append(methods, run.stopNodes, run.powerOffNodes)
+	}
+	drawElement(run.random, methods)(names...)
+}
+
+func (run *randomRun) interruptNode() {
+	run.interruptNodes(run.drawAtMostOne(run.listSiteNodes(running))...)
+}
+
+func (run *randomRun) interruptSite() {
+	run.interruptNodes(run.listSiteNodes(running)...)
+	for range run.random.IntN(6) {
+		run.startNode()
+	}
+}
+
+func (run *randomRun) pauseNode() { run.pauseNodes(run.drawAtMostOne(run.listSiteNodes(running))...) }
+
+func (run *randomRun) startNode() { run.startNodes(run.drawAtMostOne(run.listSiteNodes(stopped))...) }
+
+func (run *randomRun) backUpNode() {
+	for _, name := range run.drawAtMostOne(run.listSiteNodes(running)) {
+		run.interruptNodes(name)
+		run.backUpDisks(name)
+		run.hasBackup[name] = true
+		run.startNodes(name)
+	}
+}
+
+// loseDisk wipes a node's disk, or restores its backup.
+func (run *randomRun) loseDisk() {
+	if run.hasLostDisk {
+		return
+	}
+	candidates, replaceDisks := run.listSiteNodes(running), run.wipeDisks
+	restorable := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return !run.hasBackup[name] })
+	if len(restorable) > 0 && run.random.IntN(3) > 0 {
+		candidates, replaceDisks = restorable, run.restoreDisks
+	}
+	for _, name := range run.drawAtMostOne(candidates) {
+		run.hasLostDisk = true
+		run.interruptNodes(name)
+		replaceDisks(name)
+		run.startNodes(name)
+	}
+}
+
+func (run *randomRun) cutLink() {
+	arguments := []string{"cut", run.site, drawElement(run.random, run.cluster.ListNodes()).Site}
+	if arguments[1] != arguments[2] && run.random.IntN(3) == 0 {
+		arguments = append(arguments, "--one-way")
+	}
+	run.injectFault(arguments...)
+}
+
+func (run *randomRun) drainNode() {
+	const replicaCount = 3
+	if undrained := run.listNodesByDrain(false); len(undrained) > replicaCount {
+		name := drawElement(run.random, undrained)
+		run.editNodes("drain", name)
+		run.isDrained[name] = true
+	}
+}
+
+func (run *randomRun) undrainNode() {
+	for _, name := range run.drawAtMostOne(run.listNodesByDrain(true)) {
+		run.editNodes("undrain", name)
+		run.isDrained[name] = false
+	}
+}
+
+// replaceNode adds a spare, and removes a drained node that may still hold replicas. It overlaps no other fault,
+// because a rebooted voter would need a vouch while the removed one is not replaced.
+func (run *randomRun) replaceNode() {
+	for _, name := range run.drawAtMostOne(run.listNodesByDrain(true)) {
+		run.expectRecovery()
+		run.addNode(run.site)
+		run.interruptNodes(name)
+		run.editNodes("remove", name)
+		run.expectRecovery()
+		run.waitUntilReplaced(name)
+	}
+}

@@ -1,0 +1,88 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/escrowd/escrowd/promisecheck/record"
+	"github.com/escrowd/escrowd/promisecheck/traffic"
+)
+
+const (
+	probePool      = "probe"
+	probePoolLimit = 1_000_000_000
+)
+
+func (run *run) createPool(pool string, limit int64) {
+	run.requireSuccess(run.client.CreatePool(run.ctx, pool, limit, run.getRequestTimeout()))
+}
+
+func (run *run) makeGrant(homeSite, pool string, quantity int64) record.Request {
+	return record.Request{Operation: record.Grant, GrantID: run.client.NewID(homeSite), Pool: pool, Quantity: quantity}
+}
+
+// buyUnits makes grantCount grants through a node, which must all succeed.
+func (run *run) buyUnits(nodeName, pool string, grantCount int, quantity int64) {
+	run.logAction("buy %d x %d of %s through %s", grantCount, quantity, pool, nodeName)
+	route := traffic.Route{Endpoint: run.listEndpoints(nodeName)[0]}
+	for range grantCount {
+		ctx, cancel := context.WithTimeout(run.ctx, run.getRequestTimeout())
+		response, err := run.client.SendUntilDecided(ctx, route, run.makeGrant(route.Endpoint.Site, pool, quantity))
+		cancel()
+		if err == nil && !response.IsSuccess() {
+			err = fmt.Errorf("expected a grant, got %s", response.Body)
+		}
+		run.requireSuccess(err)
+	}
+}
+
+// attemptGrants sends single attempts with new ids through each node for the duration, and counts those granted.
+func (run *run) attemptGrants(nodeNames []string, pool string, quantity int64, duration time.Duration) int64 {
+	run.logAction("attempt to buy %d of %s through %v", quantity, pool, nodeNames)
+	ctx, cancel := context.WithTimeout(run.ctx, duration)
+	defer cancel()
+	var attempts sync.WaitGroup
+	var grantedCount atomic.Int64
+	for endpoints := run.listEndpoints(nodeNames...); traffic.Sleep(ctx, 50*time.Millisecond) == nil; {
+		for _, endpoint := range endpoints {
+			attempts.Go(func() {
+				if run.client.SendOnce(ctx, traffic.Route{Endpoint: endpoint}, run.makeGrant(endpoint.Site, pool, quantity)).IsSuccess() {
+					grantedCount.Add(1)
+				}
+			})
+		}
+	}
+	attempts.Wait()
+	return grantedCount.Load()
+}
+
+// expectProgress records that the cluster must be available from now on. It returns when the load's open requests
+// have been decided, and every running node has served new ids of every site.
+func (run *run) expectProgress() {
+	// With two ids for each pair of nodes, a shard gets none with a probability below 1e-5.
+	const probesPerPair = 2
+	defer run.recorder.AddEvent(record.Available, record.GetTime(), run.lastAction)
+	ctx, cancel := context.WithTimeout(run.ctx, run.getRequestTimeout())
+	defer cancel()
+	var group errgroup.Group
+	if run.load != nil {
+		group.Go(func() error { return run.load.WaitForOpenRequests(ctx) })
+	}
+	for _, endpoint := range run.listEndpoints(run.listNodes(running)...) {
+		for index, home := range run.cluster.ListNodes() {
+			for range probesPerPair {
+				group.Go(func() error {
+					route := traffic.Route{Endpoint: endpoint, DriverIndex: index, IsPinned: true}
+					_, err := run.client.SendUntilDecided(ctx, route, run.makeGrant(home.Site, probePool, 1))
+					return err
+				})
+			}
+		}
+	}
+	run.requireSuccess(group.Wait())
+}
