@@ -107,3 +107,10 @@ func startDeadVoterAfterCrash(run *run) {
 	run.killNodes("fra-1")
 	run.startNodes("fra-2")
 }
+
+func rebootSiteWithDeadRemoteNode(run *run) {
+	run.startLoad()
+	run.killNodes("iad-2")
+	run.powerOffNodes(initialVoters...)
+	run.startNodes(initialVoters...)
+}

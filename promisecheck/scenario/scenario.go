@@ -46,6 +46,7 @@ var Catalog = []Scenario{
 	{Name: "restart-with-dead-voter", IsShort: true, sites: twoSites, script: restartWithDeadVoter},
 	{Name: "partial-site-restart", sites: twoSites, script: restartSiteWithoutOneNode},
 	{Name: "dead-voter-returns", IsShort: true, sites: twoSites, script: startDeadVoterAfterCrash},
+	{Name: "site-reboot-with-dead-remote-node", sites: twoSites, script: rebootSiteWithDeadRemoteNode},
 	{Name: "site-vouch", IsShort: true, sites: twoSites, script: vouchForRebootedSite},
 	{Name: "upgrade-moved-replicas", IsUpgrade: true, sites: twoSitesSpares, script: upgradeWithMovedReplicas},
 	{Name: "upgrade-dead-voter", IsUpgrade: true, sites: twoSites, script: upgradeWithDeadVoter},

@@ -68,7 +68,7 @@ func (run *run) waitUntilReplaced(name string) {
 func countVotes(replicas []traffic.Replica, nodeName string) int {
 	voteCount := 0
 	for _, replica := range replicas {
-		if slices.Contains(replica.Voters, nodeName) {
+		if slices.Contains(replica.Voters, nodeName) || slices.Contains(replica.OutgoingVoters, nodeName) {
 			voteCount++
 		}
 	}
