@@ -68,6 +68,7 @@ func (run *run) killNodes(names ...string) {
 }
 
 func (run *run) stopNodes(names ...string) {
+	run.waitUntilListening(names...) // A process that has only just started cannot handle SIGTERM yet.
 	run.applyToNodes("stop", run.deployment.StopNode, stopped, names)
 }
 

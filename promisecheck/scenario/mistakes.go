@@ -81,16 +81,22 @@ func restoreSite(run *run, interruptNodes func(...string)) {
 func startSiteWithoutDisks(run *run, interruptNodes func(...string)) {
 	run.startLoad()
 	interruptNodes(initialVoters...)
-	run.backUpDisks(initialVoters...)
-	run.wipeDisks(initialVoters...)
 	// Each start could raise the term of an empty group, until it exceeds that of the real one.
-	for range 3 {
-		run.startStoppedNodes()
-		run.sleepFor(2 * time.Second)
-		interruptNodes(initialVoters...)
-	}
-	run.restoreDisks(initialVoters...)
+	run.startWithoutDisks(initialVoters, 3, interruptNodes)
 	run.expectRecovery()
+}
+
+// startWithoutDisks starts and interrupts stopped nodes on empty directories, and then puts their own back.
+func (run *run) startWithoutDisks(names []string, startCount int, interruptNodes func(...string)) {
+	run.backUpDisks(names...)
+	run.wipeDisks(names...)
+	for range startCount {
+		run.startNodes(names...)
+		run.waitUntilListening(names...)
+		run.sleepFor(2 * time.Second)
+		interruptNodes(names...)
+	}
+	run.restoreDisks(names...)
 }
 
 // expectDetectedLoss expects that fra sells nothing, says why, and refuses a vouch.

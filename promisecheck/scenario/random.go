@@ -18,6 +18,7 @@ type randomRun struct {
 	// site is the target of the current round, so that its actions overlap on the same shards.
 	site        string
 	hasLostDisk bool
+	hasRebooted bool
 }
 
 // applyRandomActions runs rounds of overlapping actions. It ends all faults after each round.
@@ -30,11 +31,11 @@ func applyRandomActions(base *run) {
 	if run.dev != nil {
 		actions = append(actions, run.cutLink, run.cutLink, run.cutLink)
 	} else {
-		actions = append(actions, run.drainNode, run.drainNode, run.undrainNode, run.replaceNode)
+		actions = append(actions, run.drainNode, run.drainNode, run.undrainNode, run.replaceNode, run.unmountSite)
 	}
 	run.startLoad()
 	for range run.options.RoundCount {
-		run.site, run.hasLostDisk = drawElement(run.random, run.cluster.ListNodes()).Site, false
+		run.site, run.hasLostDisk, run.hasRebooted = drawElement(run.random, run.cluster.ListNodes()).Site, false, false
 		for range 3 + run.random.IntN(5) {
 			drawElement(run.random, actions)()
 			run.sleepFor(drawElement(run.random, []time.Duration{0, 50, 200, 500, 1000, 2000}) * time.Millisecond)
@@ -42,9 +43,29 @@ func applyRandomActions(base *run) {
 		if run.dev != nil {
 			run.injectFault("heal")
 		}
+		if !run.hasLostDisk {
+			run.expectProgressWithoutOneNode()
+		}
 		run.expectRecovery()
 	}
 	run.waitUntilDrained(run.filterNodes(func(node cluster.Node) bool { return run.isDrained[node.Name] })...)
+}
+
+// expectProgressWithoutOneNode leaves one node of the site down. Only a reboot may make that need a vouch.
+func (run *randomRun) expectProgressWithoutOneNode() {
+	run.resumeNodes(run.listSiteNodes(paused)...)
+	if len(run.listSiteNodes(stopped)) == 0 {
+		run.interruptNode()
+	}
+	for len(run.listSiteNodes(stopped)) > 1 {
+		run.startNode()
+	}
+	if run.hasRebooted {
+		run.waitUntilListening(run.listSiteNodes(running)...)
+		run.sleepFor(2 * time.Second)
+		_ = run.vouchForSite(run.listSiteNodes(running)[0]) // It fails if no shard is stalled.
+	}
+	run.expectProgress()
 }
 
 func drawElement[Element any](random *rand.Rand, elements []Element) Element {
@@ -73,11 +94,15 @@ func (run *randomRun) drawAtMostOne(names []string) []string {
 
 // interruptNodes kills, stops or powers off the nodes.
 func (run *randomRun) interruptNodes(names ...string) {
-	methods := []func(...string){run.killNodes}
-	if run.deployment != nil {
-		methods = append(methods, run.stopNodes, run.powerOffNodes)
+	switch method := run.random.IntN(3); {
+	case method == 0 || run.deployment == nil:
+		run.killNodes(names...)
+	case method == 1:
+		run.stopNodes(names...)
+	default:
+		run.powerOffNodes(names...)
+		run.hasRebooted = true
 	}
-	drawElement(run.random, methods)(names...)
 }
 
 func (run *randomRun) interruptNode() {
@@ -120,6 +145,17 @@ func (run *randomRun) loseDisk() {
 		replaceDisks(name)
 		run.startNodes(name)
 	}
+}
+
+// unmountSite runs the whole site on empty directories for a moment, and leaves it stopped with its own.
+func (run *randomRun) unmountSite() {
+	if run.hasLostDisk {
+		return
+	}
+	run.hasLostDisk = true
+	run.resumeNodes(run.listSiteNodes(paused)...)
+	run.interruptNodes(run.listSiteNodes(running)...)
+	run.startWithoutDisks(run.listSiteNodes(stopped), 1, run.interruptNodes)
 }
 
 func (run *randomRun) cutLink() {

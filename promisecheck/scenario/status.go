@@ -46,6 +46,10 @@ func (run *run) waitForReplicas(names []string, expectation string, isExpected f
 	})
 }
 
+func (run *run) waitUntilListening(names ...string) {
+	run.waitForReplicas(names, "a response", func([]traffic.Replica) bool { return true })
+}
+
 func (run *run) waitUntilDrained(names ...string) {
 	run.waitForReplicas(names, "no replica", func(replicas []traffic.Replica) bool { return len(replicas) == 0 })
 }
