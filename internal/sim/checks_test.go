@@ -6,7 +6,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/disk"
 	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/shard"
 )
 
 // A retry may lose its outcome only to the deletion of its own pool.
@@ -38,24 +37,17 @@ func TestOutageCheckReportsQuorumWithoutLeader(t *testing.T) {
 	// The check heals every link at its start, so this cut looks like a bug in the election.
 	scenario.Schedule(time.Millisecond, func() { scenario.Cut(nodes[1:2], nodes[2:]) })
 	scenario.checkProgressDuringOutage()
-	scenario.expectViolation("has a leader or no quorum")
+	scenario.expectViolation("although it has a quorum")
 }
 
-// Only a pending demotion excuses an elected leader that cannot commit while a voter is down.
-func TestOutageCheckExpectsLeaderWithoutPendingDemotionToCommit(t *testing.T) {
+func TestOutageCheckReportsLeaderThatCommitsNothing(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 10)
-	nodes, id := scenario.ListSiteNodes(0), scenario.cluster.ListShards()[0]
-	scenario.Crash(nodes[0])
-	if !scenario.runUntil(time.Second, func() bool {
-		status, _ := scenario.nodes[nodes[1]].findReplica(id)
-		return status.Role == shard.RoleLeader && status.CommitIndex < status.LastIndex
-	}) {
-		t.Fatal("node 1 was not elected")
-	}
-	if !scenario.hasQuorum(id) {
-		t.Error("hasQuorum=false for two running voters and no pending change")
-	}
+	// The check resets the latencies at its start, so these look like a bug in replication.
+	scenario.Schedule(0, func() { scenario.nodes[1].diskLatency, scenario.nodes[2].diskLatency = time.Hour, time.Hour })
+	scenario.checkProgressDuringOutage()
+	scenario.expectViolation("although it has a quorum")
+	scenario.require(scenario.hasLeadership(0), "shard 0 has no leader")
 }
 
 // runOnRestoredDisk sells a whole pool twice. After a reboot, a cluster of one node cannot detect a restored disk.

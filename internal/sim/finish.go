@@ -168,6 +168,10 @@ func (simulator *Simulator) waitForRepair() {
 			return len(voters) == simulator.cluster.ReplicaCount &&
 				!slices.ContainsFunc(voters, func(voter topology.NodeID) bool { return simulator.cluster.GetNode(voter).Drained })
 		})
+		if simulator.err != nil {
+			simulator.err = fmt.Errorf("%w%s", simulator.err, simulator.describeReplicas(id))
+			return
+		}
 	}
 }
 

@@ -34,7 +34,9 @@ type replicaRecord struct {
 	// appliedIndex was read from the process with this startCount.
 	startCount   int
 	appliedIndex uint64
+	// hasRecovered means that the replica has finished and synced a recovery, last at this bootCount.
 	hasRecovered bool
+	bootCount    int
 }
 
 func (simulator *Simulator) getGroup(id topology.ShardID) *raftGroup {
@@ -48,7 +50,7 @@ func (simulator *Simulator) getGroup(id topology.ShardID) *raftGroup {
 
 func (group *raftGroup) setStatus(status shard.ReplicaStatus) {
 	group.status = status
-	members := slices.Concat(status.Voters, status.Learners)
+	members := slices.Concat(status.Voters, status.OutgoingVoters, status.Learners)
 	maps.DeleteFunc(group.joinIndexes, func(id topology.NodeID, _ uint64) bool { return !slices.Contains(members, id) })
 	for _, id := range members {
 		if _, found := group.joinIndexes[id]; !found {
@@ -95,9 +97,10 @@ func (node *node) checkLeadership(leadership *shard.Leadership) error {
 
 func (node *node) observeReplica(host *shard.Host, id topology.ShardID, appliedIndex uint64) error {
 	record, group := getOrAddEntry(node.replicas, id), node.simulator.getGroup(id)
-	if !record.hasRecovered {
-		status, _ := node.findReplica(id)
-		record.hasRecovered = status.Role != shard.RoleRecovering
+	if (!record.hasRecovered || record.bootCount != node.bootCount) && len(node.process.diskJobs) == 0 {
+		if status, _ := node.findReplica(id); status.Role != shard.RoleRecovering {
+			record.hasRecovered, record.bootCount = true, node.bootCount
+		}
 	}
 	// A restart may lower the applied index, since the commit index lags on disk.
 	if record.startCount == node.startCount && appliedIndex < record.appliedIndex {
@@ -110,6 +113,9 @@ func (node *node) observeReplica(host *shard.Host, id topology.ShardID, appliedI
 	if appliedIndex > group.status.AppliedIndex {
 		status, _ := node.findReplica(id)
 		group.setStatus(status)
+		if hostCount := node.simulator.countHosts(status.Voters); hostCount != node.simulator.cluster.ReplicaCount || hostCount != len(status.Voters) {
+			return fmt.Errorf("voters=%v are on hostCount=%d hosts", formatIDs(status.Voters), hostCount)
+		}
 	}
 	rowHash := hashRows(host, id)
 	if expected, found := group.rowHashes[appliedIndex]; found && rowHash != expected {
@@ -134,15 +140,9 @@ func (node *node) recordDeletion(id topology.ShardID) error {
 	record, group := node.replicas[id], node.simulator.getGroup(id)
 	delete(node.replicas, id)
 	node.simulator.statistics["check: deletion of a replica"]++
-	isSurplus := len(group.status.Voters) > node.simulator.cluster.ReplicaCount // It may be the first to apply its own removal.
-	if !node.isCorrupted && !isSurplus && slices.Contains(group.status.Voters, node.id) && record.appliedIndex > group.joinIndexes[node.id] {
-		return fmt.Errorf("deleted voter: it had appliedIndex=%d, and is one of voters=%v", record.appliedIndex, formatIDs(group.status.Voters))
+	voters := slices.Concat(group.status.Voters, group.status.OutgoingVoters)
+	if !node.isCorrupted && slices.Contains(voters, node.id) && record.appliedIndex > group.joinIndexes[node.id] {
+		return fmt.Errorf("deleted voter: it had appliedIndex=%d, and is one of voters=%v", record.appliedIndex, formatIDs(voters))
 	}
 	return nil
-}
-
-// isIntact reports whether the node's replica of a shard has lost no synced write, or has recovered since.
-func (node *node) isIntact(id topology.ShardID) bool {
-	record := node.replicas[id]
-	return !node.isCorrupted && (!node.hasReplacedDisk || record != nil && record.hasRecovered)
 }

@@ -19,6 +19,8 @@ type faultInjector struct {
 	faults    []choice
 	// damagedNodes holds, by site index, the node whose disk has last lost data.
 	damagedNodes map[int]damage
+	// siteRestores holds the copies that checkSiteRestore puts back.
+	siteRestores map[topology.NodeID]func()
 }
 
 type damage struct {
@@ -29,7 +31,10 @@ type damage struct {
 
 func startFaultInjector(simulator *Simulator, plan *runPlan) *faultInjector {
 	random := simulator.random
-	injector := &faultInjector{simulator: simulator, random: random, endAt: simulator.now + plan.faultDuration, plan: plan, damagedNodes: map[int]damage{}}
+	injector := &faultInjector{
+		simulator: simulator, random: random, endAt: simulator.now + plan.faultDuration, plan: plan,
+		damagedNodes: map[int]damage{}, siteRestores: map[topology.NodeID]func(){},
+	}
 	injector.faults = plan.drawFaults(injector)
 	if drawBool(random, 0.5) {
 		for _, id := range simulator.cluster.ListNodes() {
@@ -47,6 +52,7 @@ func (injector *faultInjector) drawGeneralFaults() []choice {
 		{4, injector.pauseNode}, {4, injector.crashHost}, {2, injector.killNode}, {2, injector.stopNode}, {1, injector.crashGroup},
 		{2, injector.wipeDisk}, {3, injector.rollBackDisk}, {1, injector.corruptDisk}, {2, injector.failDisk}, {1, injector.slowDisk},
 		{2, injector.interruptRecovery}, {1, injector.addSpare}, {1, injector.drainNode}, {2, injector.driftClock}, {1, injector.jumpWallClock},
+		{1, injector.hangDisk}, {1, injector.moveNodeAndBack}, {1, injector.vouchForNode},
 	})
 }
 
@@ -156,6 +162,28 @@ func (injector *faultInjector) crashNodes(ids []topology.NodeID) {
 	}
 }
 
+// checkOutage runs at endAt, so its fault is not undone.
+func (injector *faultInjector) checkOutage() {
+	runChoice(injector.random, []choice{{3, injector.crashGroup}, {1, injector.crashHost}, {1, injector.hangDisk}, {2, injector.restartSitePartly}})
+	injector.simulator.checkProgressDuringOutage()
+}
+
+// restartSitePartly stops a whole site, and starts all but one of its hosts.
+func (injector *faultInjector) restartSitePartly() {
+	simulator, stopped := injector.simulator, injector.drawNode()
+	stopNode := injector.drawStop()
+	for _, id := range simulator.ListSiteNodes(stopped.GetSiteIndex()) {
+		if stopNode(id); !slices.Contains(simulator.ListHostNodes(stopped), id) {
+			simulator.Start(id)
+		}
+	}
+}
+
+// drawStop returns the way in which a group of nodes stops: process kills, power losses, or a mix.
+func (injector *faultInjector) drawStop() func(topology.NodeID) {
+	return drawElement(injector.random, []func(topology.NodeID){injector.simulator.Kill, injector.simulator.Crash, injector.stopAbruptly})
+}
+
 // stopAbruptly kills a node's process, or cuts its power.
 func (injector *faultInjector) stopAbruptly(id topology.NodeID) {
 	drawElement(injector.random, []func(topology.NodeID){injector.simulator.Kill, injector.simulator.Crash})(id)
@@ -226,7 +254,16 @@ func (injector *faultInjector) wipeDisk() {
 
 func (injector *faultInjector) rollBackDisk() {
 	id := injector.drawNode()
-	restore := injector.simulator.BackUpDisk(id)
+	injector.scheduleRollback(id, injector.simulator.BackUpDisk(id))
+}
+
+func (injector *faultInjector) moveNodeAndBack() {
+	id := injector.drawNode()
+	injector.scheduleRollback(id, injector.simulator.MoveToNewMachine(id))
+	injector.simulator.Start(id)
+}
+
+func (injector *faultInjector) scheduleRollback(id topology.NodeID, restore func()) {
 	injector.scheduleUndo(func() {
 		if injector.reserveDamage(id, false) {
 			restore()
@@ -247,7 +284,18 @@ func (injector *faultInjector) interruptRecovery() {
 	}
 	laggingIndex := random.IntN(2)
 	lagging, damaged := followers[laggingIndex], followers[1-laggingIndex]
-	healCut, restore := simulator.Cut([]topology.NodeID{leader}, []topology.NodeID{lagging}), simulator.BackUpDisk(damaged)
+	if drawBool(random, 0.7) {
+		injector.isolateLatestWrites(leader, lagging, damaged, simulator.BackUpDisk(damaged))
+		return
+	}
+	moveBack := simulator.MoveToNewMachine(damaged)
+	simulator.Start(damaged)
+	injector.schedule(drawUniform(random, 0, 500*time.Millisecond), func() { injector.isolateLatestWrites(leader, lagging, damaged, moveBack) })
+}
+
+func (injector *faultInjector) isolateLatestWrites(leader, lagging, damaged topology.NodeID, restore func()) {
+	simulator, random := injector.simulator, injector.random
+	healCut := simulator.Cut([]topology.NodeID{leader}, []topology.NodeID{lagging})
 	injector.schedule(drawUniform(random, 0, 500*time.Millisecond), func() {
 		if injector.reserveDamage(damaged, false) {
 			restore()

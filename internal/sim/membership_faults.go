@@ -11,7 +11,7 @@ import (
 func (injector *faultInjector) drawMembershipFaults() []choice {
 	return slices.Concat(injector.drawGeneralFaults(),
 		[]choice{{4, injector.drainNode}, {4, injector.undrainNode}, {2, injector.addSpare}},
-		drawSwarm(injector.random, []choice{{1, injector.removeNode}, {2, injector.vouchForNode}, {2, injector.hangDisk}}))
+		drawSwarm(injector.random, []choice{{1, injector.removeNode}, {2, injector.vouchForNode}, {1, injector.hangDisk}}))
 }
 
 func (injector *faultInjector) addSpare() {
@@ -25,13 +25,18 @@ func (injector *faultInjector) addSpare() {
 // canDrain reports whether a site keeps enough hosts for a full set of replicas without ids. A single
 // copy never moves.
 func (simulator *Simulator) canDrain(ids ...topology.NodeID) bool {
+	remaining := slices.DeleteFunc(simulator.ListSiteNodes(ids[0].GetSiteIndex()), func(id topology.NodeID) bool {
+		return simulator.cluster.GetNode(id).Drained || slices.Contains(ids, id)
+	})
+	return simulator.cluster.ReplicaCount > 1 && simulator.countHosts(remaining) >= simulator.cluster.ReplicaCount
+}
+
+func (simulator *Simulator) countHosts(ids []topology.NodeID) int {
 	hosts := map[string]bool{}
-	for _, id := range simulator.ListSiteNodes(ids[0].GetSiteIndex()) {
-		if node := simulator.cluster.GetNode(id); !node.Drained && !slices.Contains(ids, id) {
-			hosts[node.Host] = true
-		}
+	for _, id := range ids {
+		hosts[simulator.cluster.GetNode(id).Host] = true
 	}
-	return simulator.cluster.ReplicaCount > 1 && len(hosts) >= simulator.cluster.ReplicaCount
+	return len(hosts)
 }
 
 func (injector *faultInjector) drainNode() {

@@ -39,8 +39,8 @@ type node struct {
 	isDiskHung     bool
 	blockedActions []func()
 
-	startCount int
-	replicas   map[topology.ShardID]*replicaRecord
+	startCount, bootCount int
+	replicas              map[topology.ShardID]*replicaRecord
 }
 
 func (simulator *Simulator) addNode(id topology.NodeID) {
@@ -119,7 +119,26 @@ func (simulator *Simulator) Crash(id topology.NodeID) {
 	simulator.recordFault("power loss", id)
 	simulator.nodes[id].stopProcess()
 	simulator.nodes[id].fs.Crash(simulator.random)
-	simulator.nodes[id].watermarks = nil
+	simulator.nodes[id].recordBoot()
+}
+
+func (node *node) recordBoot() {
+	node.watermarks = nil
+	node.bootCount++
+}
+
+// MoveToNewMachine kills a node, and moves it to another machine with a copy of its disk. Calling moveBack kills it
+// again, and returns it to the first machine, whose old disk still matches its watermarks.
+func (simulator *Simulator) MoveToNewMachine(id topology.NodeID) (moveBack func()) {
+	simulator.recordFault("move to a new machine", id)
+	node := simulator.nodes[id]
+	node.stopProcess()
+	restore, watermarks := simulator.BackUpDisk(id), node.watermarks
+	node.recordBoot()
+	return func() {
+		restore()
+		node.watermarks = watermarks
+	}
 }
 
 // StopGracefully hands a node's leaderships over, ends its process, and then calls onStopped.
@@ -179,6 +198,19 @@ func (simulator *Simulator) BackUpDisk(id topology.NodeID) (restore func()) {
 		simulator.recordFault("disk rollback", id)
 		node.replaceDisk(backup.Clone())
 		node.isCorrupted = isCorrupted
+	}
+}
+
+// BackUpDisks is BackUpDisk for several nodes.
+func (simulator *Simulator) BackUpDisks(ids []topology.NodeID) (restore func()) {
+	var restores []func()
+	for _, id := range ids {
+		restores = append(restores, simulator.BackUpDisk(id))
+	}
+	return func() {
+		for _, restore := range restores {
+			restore()
+		}
 	}
 }
 

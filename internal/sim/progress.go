@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/disk"
@@ -19,11 +21,12 @@ func (simulator *Simulator) Heal() {
 	simulator.healRunningNodes()
 	simulator.progressFrom = simulator.now + progressDelay
 	for _, id := range simulator.cluster.ListNodes() {
+		simulator.ResumeDisk(id)
 		simulator.Start(id)
 	}
 }
 
-// healRunningNodes ends every fault, but leaves the nodes that are down as they are.
+// healRunningNodes ends every fault, but leaves stopped nodes and hung disks as they are.
 func (simulator *Simulator) healRunningNodes() {
 	simulator.traceEvent("heal all")
 	simulator.network.healLinks()
@@ -36,35 +39,98 @@ func (simulator *Simulator) healRunningNodes() {
 			node.stopProcess()
 		}
 		simulator.Resume(id)
-		simulator.ResumeDisk(id)
 	}
 }
 
-// checkProgressDuringOutage checks guarantee 5 while some shards have no quorum: one request must get
-// all the units that the other shards hold.
+// checkProgressDuringOutage checks guarantee 5 while some nodes are unavailable: the shards with a quorum must
+// commit, and one request must get all the units that they hold.
 func (simulator *Simulator) checkProgressDuringOutage() {
 	simulator.healRunningNodes()
+	simulator.expectCommits(simulator.cluster.ListShards(), "it has a quorum", simulator.hasQuorum)
 	simulator.RunFor(outageSettlingTime)
-	// The wait for leaders runs alongside the requests, so that it does not give those more time.
-	leaderless, leaderDeadline := simulator.cluster.ListShards(), simulator.now+progressDelay
-	var pollLeaders func()
-	pollLeaders = func() {
-		leaderless = slices.DeleteFunc(leaderless, func(id topology.ShardID) bool { return simulator.hasLeadership(id) || !simulator.hasQuorum(id) })
-		if len(leaderless) > 0 && simulator.now < leaderDeadline {
-			simulator.Schedule(pollInterval, pollLeaders)
+	// This check runs alongside the requests, so that it does not give those more time.
+	waitForCommits := simulator.expectCommits(simulator.cluster.ListShards(), "it has long had a quorum", simulator.hasQuorum)
+	simulator.requestReachableUnits()
+	waitForCommits()
+	simulator.checkVouching()
+}
+
+// checkVouching vouches for every intact replica. A shard must then commit if a majority of its voters is intact,
+// or if all its running replicas are and one has accepted the vouch.
+func (simulator *Simulator) checkVouching() {
+	var expected []topology.ShardID
+	for _, id := range simulator.cluster.ListShards() {
+		isAccepted, areAllIntact := false, true
+		for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
+			if simulator.nodes[node].isIntact(id) {
+				isAccepted = simulator.Vouch(node, id) == nil || isAccepted
+			} else if _, found := simulator.nodes[node].findReplica(id); found {
+				areAllIntact = false
+			}
+		}
+		if isAccepted && areAllIntact || simulator.hasMajority(id, (*node).isIntact) {
+			expected = append(expected, id)
 		}
 	}
-	pollLeaders()
-	simulator.requestReachableUnits()
-	simulator.runUntil(max(0, leaderDeadline-simulator.now), func() bool { return len(leaderless) == 0 })
-	if len(leaderless) > 0 {
-		simulator.reportViolation("none of shards=%v has a leader or no quorum after timeout=%v", formatIDs(leaderless), progressDelay)
+	simulator.WaitForCommits("an operator has vouched", expected...)
+}
+
+// WaitForCommits advances the simulation until each shard has committed a new write. It is a violation if that
+// takes longer than progressDelay; reason then says why it was expected.
+func (simulator *Simulator) WaitForCommits(reason string, ids ...topology.ShardID) {
+	simulator.expectCommits(ids, reason, func(topology.ShardID) bool { return true })()
+}
+
+// expectCommits starts WaitForCommits for the shards that satisfy isExpected throughout.
+func (simulator *Simulator) expectCommits(ids []topology.ShardID, reason string, isExpected func(topology.ShardID) bool) (waitForCommits func()) {
+	pendingCount, deadline, failureCount := len(ids), simulator.now+progressDelay, simulator.countFatalErrors()
+	var pollShard func(id topology.ShardID, write *Call)
+	pollShard = func(id topology.ShardID, write *Call) {
+		hasLeader := simulator.hasLeadership(id)
+		switch {
+		case !isExpected(id) || simulator.countFatalErrors() > failureCount:
+			pendingCount--
+		// A new shard executes no request until other shards have registered it.
+		case write != nil && write.IsFinal(), hasLeader && !simulator.isRegistered(id):
+			simulator.statistics["check: commit because "+reason]++
+			pendingCount--
+		case simulator.now >= deadline:
+			simulator.reportViolation("shard %s has committed nothing for timeout=%v, although %s%s", formatID(id), progressDelay, reason, simulator.describeReplicas(id))
+		default:
+			if leader := simulator.GetLeader(id); hasLeader && (write == nil || write.End != 0 || write.node != leader) {
+				write = simulator.Submit(leader, protocol.Request{Operation: protocol.OperationCancel, ID: simulator.MakeHomedID(id)}, nil)
+			}
+			simulator.Schedule(pollInterval, func() { pollShard(id, write) })
+		}
 	}
+	for _, id := range ids {
+		pollShard(id, nil)
+	}
+	return func() { simulator.runUntil(progressDelay, func() bool { return pendingCount == 0 }) }
+}
+
+// countFatalErrors lets a check of progress notice that a node has read a corrupt record, which is a new fault.
+func (simulator *Simulator) countFatalErrors() uint64 {
+	return simulator.statistics["fault: "+fatalErrorFault]
+}
+
+// describeReplicas returns one line for each node of a shard's site.
+func (simulator *Simulator) describeReplicas(id topology.ShardID) string {
+	var lines strings.Builder
+	for _, nodeID := range simulator.ListSiteNodes(id.GetSiteIndex()) {
+		node, entry := simulator.nodes[nodeID], simulator.cluster.GetNode(nodeID)
+		fmt.Fprintf(&lines, "\n%s host=%s isDrained=%v isAvailable=%v isIntact=%v isProven=%v",
+			entry.Name, entry.Host, entry.Drained, node.isAvailable(), node.isIntact(id), node.isProven(id))
+		if status, found := node.findReplica(id); found {
+			fmt.Fprintf(&lines, " %+v", status)
+		}
+	}
+	return lines.String()
 }
 
 func (simulator *Simulator) requestReachableUnits() {
 	for _, pool := range simulator.listLivePools() {
-		serving, failureCount := simulator.listServingShards(), simulator.statistics["fault: "+fatalErrorFault]
+		serving, failureCount := simulator.listServingShards(), simulator.countFatalErrors()
 		var reachableUnits int64
 		for _, id := range serving {
 			reachableUnits += simulator.GetFreeUnits(id, pool)
@@ -77,8 +143,7 @@ func (simulator *Simulator) requestReachableUnits() {
 		call := simulator.Submit(simulator.GetLeader(home), request, nil)
 		simulator.runUntil(maxResponseTime, func() bool { return call.End != 0 })
 		simulator.statistics["check: progress during an outage"]++
-		// Reading a corrupt record is a new fault.
-		if call.Response.Code != protocol.CodeOK && simulator.statistics["fault: "+fatalErrorFault] == failureCount {
+		if call.Response.Code != protocol.CodeOK && simulator.countFatalErrors() == failureCount {
 			simulator.reportViolation("no progress during an outage: %v, although shards=%v hold the units", call, formatIDs(serving))
 		}
 	}
@@ -86,39 +151,17 @@ func (simulator *Simulator) requestReachableUnits() {
 
 func (simulator *Simulator) listServingShards() []topology.ShardID {
 	return slices.DeleteFunc(simulator.cluster.ListShards(), func(id topology.ShardID) bool {
-		return !simulator.hasLeadership(id) || !simulator.committed.getShard(id).ledger.GetIdentity().IsRegistered
+		return !simulator.hasLeadership(id) || !simulator.isRegistered(id) ||
+			!simulator.hasMajority(id, func(*node, topology.ShardID) bool { return true })
 	})
+}
+
+func (simulator *Simulator) isRegistered(id topology.ShardID) bool {
+	return simulator.committed.getShard(id).ledger.GetIdentity().IsRegistered
 }
 
 func (simulator *Simulator) hasLeadership(id topology.ShardID) bool {
 	process := simulator.nodes[simulator.GetLeader(id)].process
 	return process != nil &&
 		slices.ContainsFunc(process.engine.GetHost().GetLeaderships(), func(led *shard.Leadership) bool { return led.GetShard() == id })
-}
-
-// hasQuorum reports whether the running nodes suffice for a shard, by the rules of docs/replication.md.
-func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
-	var newest shard.ReplicaStatus
-	var recovered, pendingVoters []topology.NodeID
-	needsWitnesses := false
-	for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
-		status, found := simulator.nodes[node].findReplica(id)
-		if found && (status.AppliedIndex > newest.AppliedIndex || status.AppliedIndex == newest.AppliedIndex && newest.Role != shard.RoleLeader) {
-			newest = status
-		}
-		if status.CanVouch && slices.ContainsFunc(simulator.cluster.ListNodes(), func(id topology.NodeID) bool { return simulator.nodes[id].process == nil }) {
-			needsWitnesses = true
-		}
-		if found && status.Problem == "" {
-			recovered = append(recovered, node)
-		}
-		pendingVoters = append(pendingVoters, status.PendingVoters...)
-	}
-	isDown := func(node topology.NodeID) bool { return simulator.nodes[node].process == nil }
-	if !needsWitnesses && !slices.ContainsFunc(slices.Concat(newest.Voters, newest.OutgoingVoters, pendingVoters), isDown) {
-		return len(newest.Voters) > 0
-	}
-	// A restarted replica waits for a silent voter, so only the recovered ones count.
-	recovered = slices.DeleteFunc(recovered, func(node topology.NodeID) bool { return !slices.Contains(newest.Voters, node) })
-	return len(recovered) > len(newest.Voters)/2
 }

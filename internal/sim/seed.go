@@ -27,6 +27,7 @@ type runPlan struct {
 
 	drawFaults       func(*faultInjector) []choice
 	startExtraFaults func(*faultInjector)
+	runOutage        func(*faultInjector)
 	startExtraLoad   func(*workload)
 }
 
@@ -58,6 +59,7 @@ func drawPlan(random *rand.Rand, config Config) runPlan {
 		maxLimits:        []int64{3, 12, 12, 60, 60, 400, 5000, protocol.MaxUnits},
 		drawFaults:       (*faultInjector).drawGeneralFaults,
 		startExtraFaults: func(*faultInjector) {},
+		runOutage:        (*faultInjector).checkOutage,
 		startExtraLoad:   (*workload).scheduleRush,
 	}
 	if drawBool(random, 0.25) {
@@ -79,8 +81,7 @@ func (simulator *Simulator) runRandomized(plan *runPlan) {
 	injector := startFaultInjector(simulator, plan)
 	simulator.RunFor(plan.faultDuration)
 	if plan.hasOutage {
-		injector.crashGroup() // It is too late for the restarts to be scheduled.
-		simulator.checkProgressDuringOutage()
+		plan.runOutage(injector)
 	}
 	simulator.Heal()
 	simulator.RunFor(workloadDuration - plan.faultDuration)

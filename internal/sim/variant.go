@@ -22,12 +22,12 @@ var Variants = []Variant{
 	{"raft", planRaftRun},
 	{"hosts", planSharedHostRun},
 	{"migration", planMigrationRun},
+	{"restore", planRestoreRun},
 }
 
 // SelectVariant returns the variant of a seed. Consecutive seeds cover all variants.
 func SelectVariant(seed uint64) Variant {
-	const passingCount = 5 // The others find faults in recovery that are not fixed yet.
-	return Variants[seed%passingCount]
+	return Variants[seed%uint64(len(Variants))]
 }
 
 // planLeaseRun deposes the leaders that grant and hold leases on small pools.
@@ -94,4 +94,12 @@ func planMigrationRun(random *rand.Rand, plan *runPlan) {
 	plan.faultDuration = drawUniform(random, 15*time.Second, 40*time.Second)
 	plan.faultInterval = drawLogUniform(random, 300*time.Millisecond, 10*time.Second)
 	plan.startExtraFaults = (*faultInjector).startMigration
+}
+
+// planRestoreRun ends the faults with a whole site on old or empty disks.
+func planRestoreRun(_ *rand.Rand, plan *runPlan) {
+	plan.config.ShardCounts = plan.config.ShardCounts[:min(3, len(plan.config.ShardCounts))]
+	plan.arrivalInterval *= 4
+	plan.startExtraFaults = (*faultInjector).scheduleSiteBackup
+	plan.hasOutage, plan.runOutage = true, (*faultInjector).checkSiteRestore
 }

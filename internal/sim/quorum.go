@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/topology"
+)
+
+// The functions of this file say when docs/replication.md promises that a shard serves. They use the faults that were
+// injected, and not the reasons that replicas give for waiting.
+
+func (node *node) isAvailable() bool { return node.process != nil && !node.isDiskHung }
+
+// isIntact reports whether the node's replica of a shard has lost no synced write, or has recovered since.
+func (node *node) isIntact(id topology.ShardID) bool {
+	record := node.replicas[id]
+	return !node.isCorrupted && (!node.hasReplacedDisk || record != nil && record.hasRecovered)
+}
+
+// isProven reports whether the node's replica of a shard is intact, and has recovered since the last reboot.
+func (node *node) isProven(id topology.ShardID) bool {
+	record := node.replicas[id]
+	return !node.isCorrupted && record != nil && record.hasRecovered && record.bootCount == node.bootCount
+}
+
+// listVoterSets returns each set of voters of which a shard may need a majority.
+func (simulator *Simulator) listVoterSets(id topology.ShardID) [][]topology.NodeID {
+	committed := simulator.getGroup(id).status
+	sets := [][]topology.NodeID{committed.Voters, committed.OutgoingVoters}
+	for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
+		status, _ := simulator.nodes[node].findReplica(id)
+		sets = append(sets, status.PendingVoters)
+	}
+	return slices.DeleteFunc(sets, func(voters []topology.NodeID) bool { return len(voters) == 0 })
+}
+
+func (simulator *Simulator) countNodes(ids []topology.NodeID, isCounted func(*node) bool) (count int) {
+	for _, id := range ids {
+		if isCounted(simulator.nodes[id]) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasMajority reports whether a majority of each voter set is available and satisfies isCounted.
+func (simulator *Simulator) hasMajority(id topology.ShardID, isCounted func(*node, topology.ShardID) bool) bool {
+	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
+		return 2*simulator.countNodes(voters, func(node *node) bool { return node.isAvailable() && isCounted(node, id) }) <= len(voters)
+	})
+}
+
+// hasQuorum reports whether a shard must serve without an operator.
+func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
+	lacksLog := func(node *node) bool {
+		status, _ := node.findReplica(id)
+		return !node.isAvailable() || status.LastIndex == 0
+	}
+	return simulator.hasMajority(id, (*node).isProven) ||
+		simulator.countNodes(slices.Concat(simulator.listVoterSets(id)...), lacksLog) == 0 && simulator.hasWitnessQuorum(id.GetSiteIndex())
+}
+
+// hasWitnessQuorum reports whether a site's shards can reach enough witnesses, whichever nodes those are.
+func (simulator *Simulator) hasWitnessQuorum(siteIndex int) bool {
+	impairedSiteCount := 0
+	for index := range simulator.cluster.Sites {
+		unavailableCount := simulator.countNodes(simulator.ListSiteNodes(index), func(node *node) bool { return !node.isAvailable() })
+		if index == siteIndex && unavailableCount > 1 {
+			return false
+		}
+		if index != siteIndex && unavailableCount > 0 {
+			impairedSiteCount++
+		}
+	}
+	return 2*impairedSiteCount < len(simulator.cluster.Sites)
+}
