@@ -91,10 +91,10 @@ func (h *Host) routeEnvelope(from topology.NodeID, received *envelope) {
 	case received.Witness != nil:
 		h.receiveWitnessMessage(from, received.Shard, received.Witness)
 	case from.GetSiteIndex() != h.config.Node.GetSiteIndex():
+	case h.isDiskStalled() && (received.IsPing || received.Raft != nil):
+		// Responses would keep this node a member, and keep a leader in its role that can commit nothing.
 	case received.IsPing:
-		if !h.isDiskStalled() {
-			h.sendEnvelope(from, &envelope{IsPong: true})
-		}
+		h.sendEnvelope(from, &envelope{IsPong: true})
 	case received.IsPong:
 		h.pongTimes[from] = h.clock
 	case received.From.getNode() == from && h.canHostMember(received.Shard, received.To):

@@ -185,6 +185,10 @@ func (s *supervisor) getRetainedIndex() uint64 {
 
 func (s *supervisor) handleTick() {
 	r := s.replica
+	if r.host.isDiskStalled() {
+		r.restartRaft() // While it leads, no follower campaigns, and other shards choose no fallback broker.
+		return
+	}
 	s.measureProgress()
 	s.expireUpload()
 	r.compactLog()

@@ -147,7 +147,9 @@ func (process *process) runTurn() {
 	err := process.engine.Advance(now)
 	if !simulator.config.SkipsStateChecks {
 		simulator.observeHost(node.id, process.engine.GetHost())
-		node.checkGroups(process.engine.GetHost())
+		if err == nil { // A fatal error may leave a batch partly applied.
+			node.checkGroups(process.engine.GetHost())
+		}
 	}
 	if err != nil {
 		node.handleFailure(err)

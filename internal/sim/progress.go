@@ -12,8 +12,12 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// outageSettlingTime lets earlier calls time out and holds expire, so that nothing competes for the units.
-const outageSettlingTime = 8 * time.Second
+const (
+	// outageSettlingTime lets earlier calls time out and holds expire, so that nothing competes for the units.
+	outageSettlingTime = 8 * time.Second
+	// hungDiskDetectionTime is the time from a write after which a node with a hung disk counts as failed.
+	hungDiskDetectionTime = 3 * time.Second
+)
 
 // Heal ends every fault and starts every node. From progressDelay later, it is a violation if a call
 // gets a retryable answer (guarantee 5), so no fault may follow.
@@ -46,8 +50,16 @@ func (simulator *Simulator) healRunningNodes() {
 // commit, and one request must get all the units that they hold.
 func (simulator *Simulator) checkProgressDuringOutage() {
 	simulator.healRunningNodes()
+	var detectionTime time.Duration
+	if simulator.countNodes(simulator.cluster.ListNodes(), func(node *node) bool { return node.isDiskHung }) > 0 {
+		detectionTime = hungDiskDetectionTime
+		for _, id := range simulator.cluster.ListShards() {
+			simulator.submitWrite(id)
+		}
+	}
+	simulator.RunFor(detectionTime)
 	simulator.expectCommits(simulator.cluster.ListShards(), "it has a quorum", simulator.hasQuorum)
-	simulator.RunFor(outageSettlingTime)
+	simulator.RunFor(outageSettlingTime - detectionTime)
 	// This check runs alongside the requests, so that it does not give those more time.
 	waitForCommits := simulator.expectCommits(simulator.cluster.ListShards(), "it has long had a quorum", simulator.hasQuorum)
 	simulator.requestReachableUnits()
@@ -97,8 +109,8 @@ func (simulator *Simulator) expectCommits(ids []topology.ShardID, reason string,
 		case simulator.now >= deadline:
 			simulator.reportViolation("shard %s has committed nothing for timeout=%v, although %s%s", formatID(id), progressDelay, reason, simulator.describeReplicas(id))
 		default:
-			if leader := simulator.GetLeader(id); hasLeader && (write == nil || write.End != 0 || write.node != leader) {
-				write = simulator.Submit(leader, protocol.Request{Operation: protocol.OperationCancel, ID: simulator.MakeHomedID(id)}, nil)
+			if hasLeader && (write == nil || write.End != 0 || write.node != simulator.GetLeader(id)) {
+				write = simulator.submitWrite(id)
 			}
 			simulator.Schedule(pollInterval, func() { pollShard(id, write) })
 		}
@@ -107,6 +119,11 @@ func (simulator *Simulator) expectCommits(ids []topology.ShardID, reason string,
 		pollShard(id, nil)
 	}
 	return func() { simulator.runUntil(progressDelay, func() bool { return pendingCount == 0 }) }
+}
+
+// submitWrite sends a shard's leader a request that needs a commit, and no other shard.
+func (simulator *Simulator) submitWrite(id topology.ShardID) *Call {
+	return simulator.Submit(simulator.GetLeader(id), protocol.Request{Operation: protocol.OperationCancel, ID: simulator.MakeHomedID(id)}, nil)
 }
 
 // countFatalErrors lets a check of progress notice that a node has read a corrupt record, which is a new fault.

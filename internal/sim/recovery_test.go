@@ -71,6 +71,24 @@ func TestVoterWithHungDiskIsReplaced(t *testing.T) {
 	}
 }
 
+// A broker that responds but cannot commit would keep the other shards from choosing a fallback broker.
+func TestBrokerThatCannotCommitStepsDown(t *testing.T) {
+	t.Parallel()
+	const shardCount, limit = 7, 1400
+	for _, replicaCount := range []int{1, 3} {
+		scenario := newScenario(t, Config{ShardCounts: []int{shardCount}, ReplicaCount: replicaCount}, limit)
+		scenario.waitForQuiescence()
+		broker := scenario.GetCluster().GetBroker(showPool, 0)
+		for _, id := range scenario.GetCluster().GetFoundingReplicas(broker)[replicaCount/2:] {
+			scenario.HangDisk(id)
+		}
+		scenario.checkProgressDuringOutage()
+		allocated := scenario.GetTotals(showPool).Allocated
+		scenario.require(allocated > limit/shardCount, "allocated=%d, expected the units of several shards", allocated)
+		scenario.finish()
+	}
+}
+
 func (scenario *scenario) startNodes(ids []topology.NodeID) {
 	for _, id := range ids {
 		scenario.Start(id)
