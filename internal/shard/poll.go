@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/topology"
@@ -21,6 +22,7 @@ type pollResult struct {
 	*pollAnswer
 	// provenRunID is the sender's run id, or 0 if it has no proof.
 	provenRunID uint64
+	receivedAt  time.Duration // A Host.clock value.
 }
 
 func (r *replica) beginPollRound() {
@@ -93,7 +95,7 @@ func (r *replica) receivePollAnswer(received *envelope) {
 	if answer.Nonce != r.recovery.nonce && !failpoint.IsEnabled("poll_without_nonce") {
 		return
 	}
-	result := pollResult{pollAnswer: answer}
+	result := pollResult{pollAnswer: answer, receivedAt: r.host.clock}
 	if received.IsProven {
 		result.provenRunID = received.Runs.getID(received.From)
 	}

@@ -3,9 +3,15 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/topology"
 )
+
+// maxAnswerAge is the age of a voter's last answer at which a vouch no longer counts on it. Polls repeat several
+// times in that period.
+const maxAnswerAge = time.Second
 
 // Vouch ends a recovering replica's wait for unresponsive voters or witnesses, on the operator's word that they know
 // of nothing which the responding voters lack. If they do, those batches are lost. It returns an error, and changes
@@ -30,11 +36,17 @@ func (r *replica) checkVouch() error {
 	if r.state.membership.hasVoter(r.id) && longest.isBefore(r.log.getLast()) {
 		longest = r.log.getLast()
 	}
+	isResponding := func(id memberID) bool {
+		return id == r.id || (r.hasAnswered(id) && r.host.clock-r.recovery.answers[id].receivedAt < maxAnswerAge)
+	}
 	switch {
 	case r.phase > phaseCatchingUp || r.leader != 0:
 		return errors.New("the replica is not waiting for a vouch")
-	case !r.newest.hasMember(r.id) || !r.newest.hasQuorum(func(id memberID) bool { return id == r.id || r.hasAnswered(id) }):
-		return fmt.Errorf("the responding voters are no quorum; start one of voters=%v", r.host.listNames(listNodes(r.listSilentVoters())))
+	case r.host.isDiskStalled():
+		return fmt.Errorf("the disk has completed no write for timeout=%v", stallTimeout)
+	case !r.newest.hasMember(r.id) || !r.newest.hasQuorum(isResponding):
+		unresponsive := slices.DeleteFunc(r.listPolledVoters(), isResponding)
+		return fmt.Errorf("the responding voters are no quorum; start one of voters=%v", r.host.listNames(listNodes(unresponsive)))
 	case longest.Index == 0:
 		return errors.New("every responding voter has an empty disk")
 	case !longest.reaches(r.getEvidence().Committed):

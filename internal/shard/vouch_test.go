@@ -85,3 +85,13 @@ func TestReplicaThatContradictsAVouchedDiskKeepsItsFiles(t *testing.T) {
 	node.restartWith(disk.NewMemoryFS())
 	s.requireSteadyState(5 * time.Second)
 }
+
+func TestVouchCountsNoVoterThatHasFailedSinceItAnswered(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.nodes[0].crash()
+	s.nodes[1].restartWith(s.nodes[1].fs)
+	s.runFor(time.Second)
+	s.nodes[2].crash()
+	s.runFor(2 * time.Second)
+	s.nodes[1].requireVouchError("no quorum")
+}
