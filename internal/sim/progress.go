@@ -67,20 +67,23 @@ func (simulator *Simulator) checkProgressDuringOutage() {
 	simulator.checkVouching()
 }
 
-// checkVouching vouches for every intact replica. A shard must then commit if a majority of its voters is intact,
-// or if all its running replicas are and one has accepted the vouch.
+// checkVouching vouches for each shard whose running replicas are all intact. It must then commit if a majority of
+// its voters is available. So it must if any replica has accepted the vouch, unless a disk hangs unnoticed.
 func (simulator *Simulator) checkVouching() {
 	var expected []topology.ShardID
 	for _, id := range simulator.cluster.ListShards() {
-		isAccepted, areAllIntact := false, true
-		for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
-			if simulator.nodes[node].isIntact(id) {
-				isAccepted = simulator.Vouch(node, id) == nil || isAccepted
-			} else if _, found := simulator.nodes[node].findReplica(id); found {
-				areAllIntact = false
-			}
+		running := slices.DeleteFunc(simulator.ListSiteNodes(id.GetSiteIndex()), func(node topology.NodeID) bool {
+			_, found := simulator.nodes[node].findReplica(id)
+			return !found
+		})
+		if simulator.countNodes(running, func(node *node) bool { return node.isIntact(id) }) < len(running) {
+			continue
 		}
-		if isAccepted && areAllIntact || simulator.hasMajority(id, (*node).isIntact) {
+		isAccepted := false
+		for _, node := range running {
+			isAccepted = simulator.Vouch(node, id) == nil || isAccepted
+		}
+		if simulator.hasMajority(id, (*node).isIntact) || isAccepted && simulator.countNodes(running, (*node).isAvailable) == len(running) {
 			expected = append(expected, id)
 		}
 	}
