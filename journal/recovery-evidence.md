@@ -55,6 +55,10 @@ Wrong first versions, found by a model-labelled review of the design before any 
 | Drained nodes are no witnesses | Move a shard to three spares, wipe the founders, then undrain them and drain the spares: nobody is left to ask. Always requiring them would stall every reboot of a site whose old machines are switched off, so they are required only beside an empty voter |
 | Witness responses last for the whole recovery | A replica pauses between two rounds while everyone is replaced |
 
+Spin then found two more. A poll that tolerated one unresponsive witness, to spare a four-node site a vouch, let a former voter and
+a paused one sell again after a single replacement. And a poll that omits former voters must teach its membership to those that it
+asks, or they elect a former voter with the poller's forgotten vote.
+
 Witnesses are not "the non-founders", since spares become former members too when founders return. They are eight nodes fixed by the
 configuration, of which those outside the polled voters count. Spares come first, because replicas move there.
 

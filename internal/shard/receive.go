@@ -123,7 +123,9 @@ func (r *replica) admitHeartbeat(message *raftMessage) bool {
 		// A leader never lowers a follower's match index, but a new term resets it.
 		failpoint.Count("acknowledged_entries_missing")
 		r.logger.Warn("acknowledged entries are missing from this disk", "acknowledged", committed.Index, "last", r.log.getLast().Index)
-		r.adoptTerm(hardState{Term: message.Term + 1})
+		if !failpoint.IsEnabled("lost_entries_keep_term") {
+			r.adoptTerm(hardState{Term: message.Term + 1})
+		}
 		message.Commit = 0
 	}
 	return true

@@ -48,8 +48,10 @@ func (reporter *reporter) recordResponse(from topology.NodeID, savedIndex uint64
 	}
 }
 
+// haveWitnessesSavedMembership needs a majority, or all but one. The latter is fewer only among one or two witnesses,
+// of which a poll needs all, the incoming voter included.
 func (s *supervisor) haveWitnessesSavedMembership() bool {
-	return s.getWitnesses().excludeLocal(s.replica.host.isDrained).hasLocalQuorum(func(node topology.NodeID) bool {
-		return s.reporter.savedIndexes[node] >= s.replica.state.membership.Position.Index
-	})
+	witnesses := s.getWitnesses().excludeLocal(s.replica.host.isDrained)
+	hasSaved := func(node topology.NodeID) bool { return s.reporter.savedIndexes[node] >= s.replica.state.membership.Position.Index }
+	return witnesses.hasLocalQuorum(hasSaved) || countMatches(witnesses.local, hasSaved) == len(witnesses.local)-1
 }

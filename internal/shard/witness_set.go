@@ -57,10 +57,8 @@ func (set witnessSet) excludeLocal(isExcluded func(topology.NodeID) bool) witnes
 
 func (set witnessSet) listAll() []topology.NodeID { return slices.Concat(set.local, set.remote) }
 
-// hasLocalQuorum requires a majority, or all but one: a single node outside the voters cannot have replaced them.
 func (set witnessSet) hasLocalQuorum(isCounted func(topology.NodeID) bool) bool {
-	count := countMatches(set.local, isCounted)
-	return 2*count > len(set.local) || count >= len(set.local)-1
+	return len(set.local) == 0 || 2*countMatches(set.local, isCounted) > len(set.local)
 }
 
 func (set witnessSet) hasRemoteQuorum(isCounted func(topology.NodeID) bool) bool {

@@ -75,6 +75,22 @@ func TestFormerFoundersFormNoSecondGroup(t *testing.T) {
 	}
 }
 
+// Node 1 is a former voter and node 0 the one current voter that has lost writes. Node 2 has missed everything.
+func TestOnlyWitnessOfAFourNodeSiteIsRequired(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[2].kill()
+	oldDisks := []*disk.MemoryFS{s.nodes[0].fs.Clone(), s.nodes[1].fs.Clone()}
+	s.setDrained(1, true)
+	s.waitForVoters(5*time.Second, 0, 2, 3)
+	s.waitForCommit(time.Second, 0)
+	s.nodes[3].kill()
+	for index, fs := range oldDisks {
+		s.nodes[index].restartWith(fs)
+	}
+	s.nodes[2].start()
+	s.requireNoLeader(3 * time.Second)
+}
+
 func TestWipedFoundersWaitForDrainedWitnesses(t *testing.T) {
 	s := startTestSite(t, 3, 3)
 	s.replaceFounders()

@@ -85,6 +85,7 @@ var failpoints = []entry{
 	{"poll_answered_before_fsync", "shard", "TestVoteRequestsAndPollAnswersWaitForTheFsync"},
 	{"pending_voters_not_polled", "shard", "TestPollWaitsForThePendingVoters"},
 	{"answerer_ignores_pollers_membership", "shard", "TestPolledVoterIgnoresTheVotersThatThePollOmits"},
+	{"lost_entries_keep_term", "shard", "TestLostDiskCatchesUp"},
 	{"vote_not_spent", "shard", "TestVoteOfTheAdoptedTermIsSpent"},
 	{"vote_ignores_target", "shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},
 	{"campaign_while_behind", "shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},
