@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/broker"
 	"github.com/escrowd/escrowd/internal/deadline"
+	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -79,6 +80,9 @@ func (allocator *Allocator) checkIncarnation(envelope *protocol.Envelope) bool {
 		return allocator.IsServing()
 	}
 	pinned := allocator.ledger.PinIncarnation(envelope.From, envelope.Incarnation)
+	if failpoint.IsEnabled("recreated_shard_registered") {
+		pinned = envelope.Incarnation
+	}
 	// A shard that does not serve may itself be on the wrong disks, so its pin must not halt another.
 	isMatch := pinned == envelope.Incarnation
 	if (isMatch && envelope.RequestsPin) || (!isMatch && allocator.IsServing()) {

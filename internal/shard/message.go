@@ -125,7 +125,9 @@ type pollAnswer struct {
 	Term  uint64
 	Last  position
 	// IsVoter is set if the sender is a voter of the membership that it has applied.
-	IsVoter  bool
+	IsVoter bool
+	// IsProven is as of Last and Pending, unlike the envelope's.
+	IsProven bool
 	Evidence evidence
 	// Pending lists the results of the unapplied changes in the sender's log.
 	Pending []membership

@@ -80,6 +80,7 @@ func (r *replica) answerPoll(from memberID, request *pollRequest) {
 		Term:     r.hardState.Term,
 		Last:     r.log.getLast(),
 		IsVoter:  r.state.membership.hasVoter(r.id),
+		IsProven: r.isProven,
 		Evidence: r.getEvidence(),
 		Pending:  r.listPendingMemberships(),
 	}}
@@ -96,7 +97,7 @@ func (r *replica) receivePollAnswer(received *envelope) {
 		return
 	}
 	result := pollResult{pollAnswer: answer, receivedAt: r.host.clock}
-	if received.IsProven {
+	if answer.IsProven {
 		result.provenRunID = received.Runs.getID(received.From)
 	}
 	if r.phase != phaseActive {

@@ -192,3 +192,14 @@ func TestPollWaitsForThePendingVoters(t *testing.T) {
 		t.Errorf("problem=%q, expected a wait for the pending voter", problem)
 	}
 }
+
+// The leader has the missing entries in memory, so it offers no snapshot, but it counts them as acknowledged.
+func TestRestoredFollowerOfAnIdleShardCatchesUp(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	oldDisk := s.nodes[1].fs.Clone()
+	s.waitForCommit(time.Second, 0)
+	s.writeInterval = 0
+	s.runFor(time.Second)
+	s.nodes[1].restartWith(oldDisk)
+	s.waitUntil(2*time.Second, "node 1 has caught up", func() bool { return s.nodes[1].host.GetStatus()[0].Problem == "" })
+}

@@ -51,7 +51,9 @@ func TestFollowerWithHungDiskIsReportedAndReplaced(t *testing.T) {
 func TestLeaderThatCommitsNothingIsReported(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	// Heartbeats still pass, and keep node 0 in its role.
-	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool { return sent.Raft != nil && sent.Raft.Type == raftpb.MsgApp }
+	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
+		return sent.Raft != nil && sent.Raft.Type == raftpb.MsgApp
+	}
 	s.runFor(stallTimeout + time.Second)
 	if status := s.nodes[0].host.GetStatus()[0]; status.Role != RoleLeader || !status.IsStalled || status.Problem == "" {
 		t.Errorf("status=%+v, expected a stalled leader", status)

@@ -52,6 +52,8 @@ func (reporter *reporter) recordResponse(from topology.NodeID, savedIndex uint64
 // of which a poll needs all, the incoming voter included.
 func (s *supervisor) haveWitnessesSavedMembership() bool {
 	witnesses := s.getWitnesses().excludeLocal(s.replica.host.isDrained)
-	hasSaved := func(node topology.NodeID) bool { return s.reporter.savedIndexes[node] >= s.replica.state.membership.Position.Index }
+	hasSaved := func(node topology.NodeID) bool {
+		return s.reporter.savedIndexes[node] >= s.replica.state.membership.Position.Index
+	}
 	return witnesses.hasLocalQuorum(hasSaved) || countMatches(witnesses.local, hasSaved) == len(witnesses.local)-1
 }
