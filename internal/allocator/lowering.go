@@ -154,8 +154,9 @@ func (allocator *Allocator) advanceLowerings(pool *pool) time.Duration {
 		if !isPostponed {
 			lowering.postponedSince = now
 		}
-		mayWait := now-lowering.postponedSince < maxPublicationDelay && lowering.withdrawalCount < maxWithdrawals
-		if lowering.stage == stagePublished && mayWait && pool.leases.WithdrawStalledPublication(now, lowering.publication) {
+		mayWait := now-lowering.postponedSince < maxPublicationDelay
+		mayWithdraw := lowering.stage == stagePublished && mayWait && lowering.withdrawalCount < maxWithdrawals
+		if mayWithdraw && pool.leases.WithdrawStalledPublication(now, lowering.publication) {
 			lowering.stage, lowering.publication = stageUnmatched, nil
 			lowering.withdrawalCount++
 		}

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/failpoint"
@@ -64,7 +65,7 @@ func (pool *Pool) FinishPublication(now time.Duration, publication *Publication)
 // WithdrawStalledPublication ends a publication that is probably waiting for a failed holder to lapse,
 // so that the other holders can refuse again. It adds no slack, and reports whether it did so.
 func (pool *Pool) WithdrawStalledPublication(now time.Duration, publication *Publication) bool {
-	if startedAt := publication.barrier.deadline - Duration; now-startedAt < publicationStallTime || !pool.ShouldPostponePublications(now) {
+	if !pool.isStalled(now, publication.barrier) {
 		return false
 	}
 	pool.publishingUnits -= publication.units
@@ -74,6 +75,16 @@ func (pool *Pool) WithdrawStalledPublication(now time.Duration, publication *Pub
 	failpoint.Count("stalled_invalidation_withdrawn")
 	pool.isDirty = true
 	return true
+}
+
+func (pool *Pool) isStalled(now time.Duration, barrier barrier) bool {
+	if startedAt := barrier.deadline - Duration; now-startedAt >= publicationStallTime {
+		return pool.ShouldPostponePublications(now)
+	}
+	// A deposed broker sends no acknowledgement.
+	return slices.ContainsFunc(pool.grantors[protocol.LeaseLevelShard].holders, func(holder holder) bool {
+		return holder.isSuperseded && holder.isBlocking(now, barrier)
+	})
 }
 
 func (pool *Pool) getOwnFloor() protocol.Floor {

@@ -137,21 +137,22 @@ func TestDrainedSitesTakeBackTheirShare(t *testing.T) {
 // After a failover, a publication cannot finish until the old term's leases have expired. Starting
 // one earlier would keep every buyer who could fit waiting until then.
 func TestFailoverDoesNotLetAPublicationStallRefusals(t *testing.T) {
-	t.Parallel()
-	for failedIndex := range 3 {
-		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 3)
-		grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 3))
-		failed, gateway := topology.MakeNodeID(0, failedIndex), topology.MakeNodeID(0, (failedIndex+1)%3)
-		scenario.Schedule(time.Second, func() { scenario.Crash(failed) })
-		// Too few buyers for a search, and none that matches.
-		scenario.Schedule(1450*time.Millisecond, func() { scenario.Submit(gateway, makeRelease(grant.Request.ID, "", 0), nil) })
-		electedAt := scenario.GetTime() + 1450*time.Millisecond
-		buyers := scenario.runArrivals(40*time.Millisecond, 4*time.Second, func() *Call {
-			return scenario.Submit(gateway, makeGrant(scenario.MakeID(0), 2), nil)
-		})
-		buyers = slices.DeleteFunc(buyers, func(call *Call) bool { return call.Start < electedAt })
-		scenario.require(getWaitQuantile(buyers, 1) <= 300*time.Millisecond, "failedIndex=%d: a buyer waited %v", failedIndex, getWaitQuantile(buyers, 1))
-		scenario.expectUnits(2, 0)
-		scenario.finish()
-	}
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		for failedIndex := range 3 {
+			scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3}}, 3)
+			grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 3))
+			failed, gateway := topology.MakeNodeID(0, failedIndex), topology.MakeNodeID(0, (failedIndex+1)%3)
+			scenario.Schedule(time.Second, func() { scenario.Crash(failed) })
+			// Too few buyers for a search, and none that matches.
+			scenario.Schedule(1450*time.Millisecond, func() { scenario.Submit(gateway, makeRelease(grant.Request.ID, "", 0), nil) })
+			electedAt := scenario.GetTime() + 1450*time.Millisecond
+			buyers := scenario.runArrivals(40*time.Millisecond, 4*time.Second, func() *Call {
+				return scenario.Submit(gateway, makeGrant(scenario.MakeID(0), 2), nil)
+			})
+			buyers = slices.DeleteFunc(buyers, func(call *Call) bool { return call.Start < electedAt })
+			scenario.require(getWaitQuantile(buyers, 1) <= 300*time.Millisecond, "failedIndex=%d: a buyer waited %v", failedIndex, getWaitQuantile(buyers, 1))
+			scenario.expectUnits(2, 0)
+			scenario.finish()
+		}
+	})
 }

@@ -99,8 +99,8 @@ func TestFailoverBelowABusyBrokerBlocksNoRelease(t *testing.T) {
 }
 
 // newSoldOutSites returns three sites with one grant of the whole pool, and two brokers that are not its home.
-func newSoldOutSites(t *testing.T) (scenario *scenario, grantID string, brokers [2]topology.NodeID) {
-	scenario = newScenario(t, makeThreeSiteConfig(0, 80*time.Millisecond), 3)
+func newSoldOutSites(t *testing.T, seed uint64) (scenario *scenario, grantID string, brokers [2]topology.NodeID) {
+	scenario = newScenario(t, makeThreeSiteConfig(seed, 80*time.Millisecond), 3)
 	grantID = scenario.expectCode(protocol.CodeOK, 2, makeGrant(scenario.MakeID(2), 3)).Request.ID
 	for siteIndex := range brokers {
 		brokers[siteIndex] = scenario.GetLeader(scenario.GetCluster().GetBroker(showPool, siteIndex))
@@ -121,23 +121,25 @@ func (scenario *scenario) releaseAmongBuyers(grantID string, delay time.Duration
 }
 
 func TestReleasePassesBetweenABrokersFailoverAndItsReturn(t *testing.T) {
-	t.Parallel()
-	scenario, grantID, brokers := newSoldOutSites(t)
-	scenario.Schedule(3*time.Second, func() { scenario.StopGracefully(brokers[1], func() { scenario.Start(brokers[1]) }) })
-	releaseWait, _ := scenario.releaseAmongBuyers(grantID, 3*time.Second)
-	scenario.require(releaseWait <= 2*time.Second, "releaseWait=%v, expected at most 2s", releaseWait)
-	scenario.require(scenario.GetLeader(scenario.GetCluster().GetBroker(showPool, 1)) == brokers[1], "the shard did not return")
-	scenario.finish()
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		scenario, grantID, brokers := newSoldOutSites(t, seed)
+		scenario.Schedule(3*time.Second, func() { scenario.StopGracefully(brokers[1], func() { scenario.Start(brokers[1]) }) })
+		releaseWait, _ := scenario.releaseAmongBuyers(grantID, 3*time.Second)
+		scenario.require(releaseWait <= 2*time.Second, "releaseWait=%v, expected at most 2s", releaseWait)
+		scenario.require(scenario.GetLeader(scenario.GetCluster().GetBroker(showPool, 1)) == brokers[1], "the shard did not return")
+		scenario.finish()
+	})
 }
 
 func TestOverlappingBrokerFailuresDoNotBlockBuyers(t *testing.T) {
-	t.Parallel()
-	scenario, grantID, brokers := newSoldOutSites(t)
-	scenario.Schedule(3*time.Second, func() { scenario.StopGracefully(brokers[0], func() {}) })
-	scenario.Schedule(4250*time.Millisecond, func() { scenario.StopGracefully(brokers[1], func() {}) })
-	_, buyerWait := scenario.releaseAmongBuyers(grantID, 3*time.Second)
-	scenario.require(buyerWait <= 700*time.Millisecond, "buyerWait=%v, expected at most 700ms", buyerWait)
-	scenario.finish()
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		scenario, grantID, brokers := newSoldOutSites(t, seed)
+		scenario.Schedule(3*time.Second, func() { scenario.StopGracefully(brokers[0], func() {}) })
+		scenario.Schedule(4250*time.Millisecond, func() { scenario.StopGracefully(brokers[1], func() {}) })
+		_, buyerWait := scenario.releaseAmongBuyers(grantID, 3*time.Second)
+		scenario.require(buyerWait <= 700*time.Millisecond, "buyerWait=%v, expected at most 700ms", buyerWait)
+		scenario.finish()
+	})
 }
 
 func TestReleasesFinishOnVerySlowLinks(t *testing.T) {

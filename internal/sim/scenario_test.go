@@ -35,6 +35,17 @@ func newScenario(t *testing.T, config Config, limit int64) *scenario {
 	return scenario
 }
 
+// runSeeds runs a parallel subtest for each seed below seedCount.
+func runSeeds(t *testing.T, seedCount uint64, runSeed func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for seed := range seedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runSeed(t, seed)
+		})
+	}
+}
+
 func makeGrant(id string, quantity int64) protocol.Request {
 	return protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: showPool, Quantity: quantity}
 }
