@@ -11,7 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// maxBrokerCandidates is how many of a site's shards must be unreachable for the site to count as such.
+// maxBrokerCandidates bounds the probes that one pool sends to a silent site.
 const maxBrokerCandidates = 8
 
 // Tree is one shard leader's position in every pool's two-level tree.
@@ -54,13 +54,16 @@ func (tree *Tree) SelectBroker(pool string, siteIndex int) topology.ShardID {
 // listBrokerCandidates returns a primary broker and its stand-ins, in order of preference.
 func (tree *Tree) listBrokerCandidates(primary topology.ShardID) []topology.ShardID {
 	shardCount := tree.Cluster.Sites[primary.GetSiteIndex()].ShardCount
-	candidates := make([]topology.ShardID, 0, maxBrokerCandidates)
+	candidates := make([]topology.ShardID, 0, maxBrokerCandidates+1)
 	// Neighbours on the ring share replicas and fail together, so the first pass skips them.
 	stride := tree.Cluster.ReplicaCount
 	for firstOffset := range stride {
 		for offset := firstOffset; offset < shardCount && len(candidates) < maxBrokerCandidates; offset += stride {
 			candidates = append(candidates, topology.MakeShardID(primary.GetSiteIndex(), (primary.GetIndex()+offset)%shardCount))
 		}
+	}
+	if serving, found := tree.Peers.FindServingShard(primary.GetSiteIndex()); found {
+		candidates = append(candidates, serving)
 	}
 	return candidates
 }

@@ -47,6 +47,8 @@ type Engine struct {
 	directory *directory
 	router    *router
 	packets   packetSet
+	// servingShards holds one shard of each other site, by site index.
+	servingShards map[int]topology.ShardID
 	// localEnvelopes are addressed to shards led by this node.
 	localEnvelopes []*protocol.Envelope
 	hasNewLeader   bool
@@ -61,7 +63,7 @@ type leader struct {
 
 // New opens a node's state.
 func New(config Config) (*Engine, error) {
-	engine := &Engine{config: config}
+	engine := &Engine{config: config, servingShards: map[int]topology.ShardID{}}
 	engine.directory = newDirectory(engine)
 	engine.router = newRouter(engine)
 	var err error
@@ -105,9 +107,13 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 	}
 	for _, notice := range packet.LeaderNotices {
 		engine.directory.handleNotice(notice)
+		engine.recordServingShard(notice)
 	}
 	for _, shard := range packet.LeaderQueries {
 		engine.directory.sendNotice(from, shard)
+	}
+	if len(packet.LeaderQueries) > 0 {
+		engine.advertiseServingShard(from)
 	}
 	for index := range packet.Envelopes {
 		envelope := &packet.Envelopes[index]

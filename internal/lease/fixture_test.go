@@ -52,6 +52,8 @@ func (f *fixture) IsReachable(shard topology.ShardID) bool { return !f.isDown[sh
 func (f *fixture) IsSuspected(shard topology.ShardID) bool { return f.isDown[shard] }
 func (*fixture) ProbeShard(topology.ShardID)               {}
 
+func (*fixture) FindServingShard(int) (topology.ShardID, bool) { return 0, false }
+
 // requestBound makes the leader subscribe to its broker.
 func (f *fixture) requestBound(now time.Duration) {
 	f.RequestBound(now, 1)

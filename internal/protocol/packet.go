@@ -302,4 +302,6 @@ type FailureDetector interface {
 	IsSuspected(shard topology.ShardID) bool
 	// ProbeShard makes IsReachable meaningful for a shard that has not been sent anything.
 	ProbeShard(shard topology.ShardID)
+	// FindServingShard returns a shard of another site that has reported that it is serving. It may have failed since.
+	FindServingShard(siteIndex int) (shard topology.ShardID, found bool)
 }

@@ -92,6 +92,26 @@ func TestStandInMovesRightsForBrokerWithoutQuorum(t *testing.T) {
 	scenario.finish()
 }
 
+func TestLastRunningShardOfASiteTransfersItsRights(t *testing.T) {
+	runSeeds(t, 11, func(t *testing.T, seed uint64) {
+		const shardCount = 12
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{1, shardCount}, ReplicaCount: 1}, 2000)
+		scenario.waitForQuiescence()
+		home, brokerIndex := topology.MakeShardID(0, 0), scenario.GetCluster().GetBroker(showPool, 1).GetIndex()
+		running := topology.MakeShardID(1, (brokerIndex+1+int(seed))%shardCount)
+		for _, id := range scenario.ListSiteNodes(1) {
+			if id != running.GetPreferredNode() {
+				scenario.Crash(id)
+			}
+		}
+		remoteUnits := scenario.GetFreeUnits(running, showPool)
+		scenario.require(remoteUnits > 0, "shard %s has no free units", formatID(running))
+		call := scenario.submitOnce(home.GetPreferredNode(), makeGrant(scenario.MakeHomedID(home), scenario.GetFreeUnits(home, showPool)+remoteUnits))
+		scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected ok", call)
+		scenario.finish()
+	})
+}
+
 func TestCutOffSitesSellTheirShares(t *testing.T) {
 	t.Parallel()
 	const siteCount, share = 5, 40
