@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -130,7 +131,10 @@ func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func())
 			return
 		}
 		h.config.Executor.Submit(func() error {
-			saved.Image.Rows = rows.encode()
+			if saved.Image.Rows = rows.encode(); uint64(len(saved.Image.Rows)) > math.MaxUint32 {
+				// The encoder would truncate the length, and replace a valid checkpoint with an unreadable one.
+				return fmt.Errorf("rows have size=%d, limit=%d", len(saved.Image.Rows), uint32(math.MaxUint32))
+			}
 			return storage.WriteAtomicFile(fs, getCheckpointName(saved.Shard), encodeForDisk(nil, saved))
 		}, func(err error) {
 			if !hasFailed(err) {
