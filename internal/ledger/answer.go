@@ -7,7 +7,7 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// maxSavedAnswers bounds the rows. Copies of one call arrive within seconds of each other.
+// maxSavedAnswers bounds the rows. Older answers move to records.
 const maxSavedAnswers = 4096
 
 // CallKey names one client call. Routers and the network may deliver several copies of it.
@@ -22,11 +22,13 @@ type answerTable struct {
 	codes        map[CallKey]protocol.Code
 	keysBySlot   map[uint16]CallKey
 	nextSequence uint64
+	ranges       map[topology.NodeID]callRange
 }
 
 func (table *answerTable) addRow(row *AnswerRow) (slot uint16) {
 	if table.codes == nil {
 		table.codes, table.keysBySlot = map[CallKey]protocol.Code{}, map[uint16]CallKey{}
+		table.ranges = map[topology.NodeID]callRange{}
 	}
 	slot, key := uint16(row.Sequence%maxSavedAnswers), CallKey{topology.NodeID(row.Node), row.CallID}
 	if evicted, found := table.keysBySlot[slot]; found {
@@ -38,14 +40,22 @@ func (table *answerTable) addRow(row *AnswerRow) (slot uint16) {
 }
 
 // GetAnswer returns the code that was saved for a call, or 0.
-func (ledger *Ledger) GetAnswer(key CallKey) protocol.Code { return ledger.answers.codes[key] }
+func (ledger *Ledger) GetAnswer(key CallKey) protocol.Code {
+	if code, found := ledger.answers.codes[key]; found {
+		return code
+	}
+	return ledger.getArchivedAnswer(key)
+}
 
-// SaveAnswer saves the code for a call that has none yet, and forgets the oldest.
+// SaveAnswer saves the code for a call that has none yet.
 func (ledger *Ledger) SaveAnswer(key CallKey, code protocol.Code) {
 	if ledger.GetAnswer(key) != 0 {
 		return
 	}
 	row := AnswerRow{Sequence: ledger.answers.nextSequence, Node: uint32(key.Node), CallID: key.CallID, Code: uint8(code)}
+	if evicted, found := ledger.answers.keysBySlot[uint16(row.Sequence%maxSavedAnswers)]; found {
+		ledger.archiveAnswer(evicted, ledger.answers.codes[evicted])
+	}
 	slot := ledger.answers.addRow(&row)
 	ledger.store.PutRow(string(binary.BigEndian.AppendUint16([]byte(answerRowPrefix), slot)), ledger.encode(&row))
 }

@@ -29,6 +29,8 @@ const (
 	handoffRecordPrefix = "\x03" // + big-endian home shard and handoff id: whether it was applied
 	mintRecordPrefix    = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if minted
 	unclaimRecordPrefix = "\x0e" // + id: the number of its rejected claims
+	answerRecordPrefix  = "\x11" // + big-endian node and call id: the code of an overwritten AnswerRow
+	rangeRecordPrefix   = "\x12" // + big-endian node and index of a callRange that has such records: no value
 	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
 )
 
