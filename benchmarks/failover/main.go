@@ -5,7 +5,7 @@
 //	go run ./benchmarks/failover -pools 500000
 //	go run ./benchmarks/failover -holds 5000000
 //
-// It fails if a call fails or waits over 1 s, or if a phase has more elections than leaders that must move.
+// It fails if a call fails or waits over 1 s, or if a phase starts more terms than it does on an empty site.
 package main
 
 import (

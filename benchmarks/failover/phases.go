@@ -26,9 +26,9 @@ type site struct {
 }
 
 type phase struct {
-	name                  string
-	expectedElectionCount uint64
-	run                   func(context.Context) error
+	name              string
+	expectedTermCount uint64
+	run               func(context.Context) error
 }
 
 func (site *site) runPhases(ctx context.Context) (err error) {
@@ -39,13 +39,14 @@ func (site *site) runPhases(ctx context.Context) (err error) {
 	restartNode := func(ctx context.Context) error {
 		return errors.Join(site.cluster.StartNode(name), site.waitUntilRecovered(ctx), sleepFor(ctx, steadyDuration))
 	}
-	fmt.Printf("%-8s %9s %8s %7s %9s %9s %10s\n", "phase", "seconds", "calls", "failed", "p99 ms", "max ms", "elections")
+	fmt.Printf("%-8s %9s %8s %7s %9s %9s %10s\n", "phase", "seconds", "calls", "failed", "p99 ms", "max ms", "new terms")
 	for _, phase := range []phase{
 		{"steady", 0, func(ctx context.Context) error { return sleepFor(ctx, steadyDuration) }},
 		{"kill", 1, killNode},
 		{"restart", 1, restartNode},
 		{"kill", 1, killNode},
-		{"rebuild", 1, func(ctx context.Context) error { return errors.Join(site.cluster.WipeNode(name), restartNode(ctx)) }},
+		// A follower that has lost its log raises the term of each other shard, whose leader is then elected again.
+		{"rebuild", 1 + 2*(nodeCount-1), func(ctx context.Context) error { return errors.Join(site.cluster.WipeNode(name), restartNode(ctx)) }},
 	} {
 		if phaseErr := site.measurePhase(ctx, phase); phaseErr != nil {
 			err = errors.Join(err, fmt.Errorf("phase=%s: %w", phase.name, phaseErr))
@@ -71,13 +72,13 @@ func (site *site) measurePhase(ctx context.Context, phase phase) error {
 		return errors.Join(runErr, err)
 	}
 	slices.Sort(result.waits)
-	callCount, electionCount := len(result.waits), termSumAfter-termSumBefore
+	callCount, termCount := len(result.waits), termSumAfter-termSumBefore
 	p99, longest := result.waits[callCount*99/100], result.waits[callCount-1]
 	fmt.Printf("%-8s %9.1f %8d %7d %9d %9d %10d\n", phase.name, time.Since(startedAt).Seconds(),
-		callCount, result.failureCount, p99.Milliseconds(), longest.Milliseconds(), electionCount)
-	if result.failureCount > 0 || longest > maxWait || electionCount > phase.expectedElectionCount {
-		return errors.Join(runErr, fmt.Errorf("failureCount=%d, longest wait=%v and electionCount=%d, expected 0, at most %v and %d",
-			result.failureCount, longest, electionCount, maxWait, phase.expectedElectionCount))
+		callCount, result.failureCount, p99.Milliseconds(), longest.Milliseconds(), termCount)
+	if result.failureCount > 0 || longest > maxWait || termCount > phase.expectedTermCount {
+		return errors.Join(runErr, fmt.Errorf("failureCount=%d, longest wait=%v and termCount=%d, expected 0, at most %v and %d",
+			result.failureCount, longest, termCount, maxWait, phase.expectedTermCount))
 	}
 	return runErr
 }
