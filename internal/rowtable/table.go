@@ -51,6 +51,15 @@ func (table *Table) Clone() *Table {
 // Get returns the value of key.
 func (table *Table) Get(key string) (value string, found bool) { return table.rows.Get(key) }
 
+// CountRows returns the number of rows.
+func (table *Table) CountRows() int { return table.rows.Len() }
+
+// GetKeyAt returns the key that rowOffset other keys precede.
+func (table *Table) GetKeyAt(rowOffset int) (key string, found bool) {
+	key, _, found = table.rows.GetAt(rowOffset)
+	return key, found
+}
+
 // Put copies a row into the table.
 func (table *Table) Put(key, value []byte) {
 	row := string(key) + string(value) // One allocation, and one object for the garbage collector to mark.

@@ -3,13 +3,11 @@ package shard
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/escrowd/escrowd/internal/failpoint"
-	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -114,7 +112,7 @@ func (r *replica) writePeriodicCheckpoint() {
 }
 
 // writeCheckpoint makes the records that saved covers durable, replaces the file and calls done. It encodes
-// rows into saved off the event loop, so they must not change until then.
+// rows off the event loop, so they must not change until then.
 func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func()) {
 	h := r.host
 	r.checkpointer.isWriting = true
@@ -130,16 +128,14 @@ func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func())
 		if hasFailed(err) {
 			return
 		}
-		h.config.Executor.Submit(func() error {
-			if saved.Image.Rows = rows.encode(); uint64(len(saved.Image.Rows)) > math.MaxUint32 {
-				// The encoder would truncate the length, and replace a valid checkpoint with an unreadable one.
-				return fmt.Errorf("rows have size=%d, limit=%d", len(saved.Image.Rows), uint32(math.MaxUint32))
-			}
-			return storage.WriteAtomicFile(fs, getCheckpointName(saved.Shard), encodeForDisk(nil, saved))
+		var rowBytes int
+		h.config.Executor.Submit(func() (err error) {
+			rowBytes, err = writeCheckpointFile(fs, saved, rows)
+			return err
 		}, func(err error) {
 			if !hasFailed(err) {
 				r.checkpointer.isWriting = false
-				r.checkpointer.segment, r.checkpointer.rowBytes = segment, len(saved.Image.Rows)
+				r.checkpointer.segment, r.checkpointer.rowBytes = segment, rowBytes
 				done()
 			}
 		})

@@ -145,7 +145,7 @@ type chunkRequest struct {
 	IsSmall bool
 }
 
-// chunk answers a chunkRequest.
+// chunk answers a chunkRequest. Offsets and sizes count bytes in the record log, and rows in an image.
 type chunk struct {
 	// ImageIndex is 0 for a chunk of the record log.
 	ImageIndex uint64

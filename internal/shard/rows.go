@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/topology"
@@ -11,17 +13,40 @@ type rowTable struct{ *rowtable.Table }
 
 func newRowTable() rowTable { return rowTable{rowtable.New(ledger.RankRow)} }
 
-// encode returns a batch that puts every row. It must not run on the event loop.
-func (t rowTable) encode() []byte {
-	size := 0
+// encodePart overwrites buffer with a batch that puts the rows from rowOffset on. It ends with the row that reaches
+// targetSize.
+func (t rowTable) encodePart(buffer []byte, rowOffset, targetSize int) (data []byte, rowCount int) {
+	firstKey, found := t.GetKeyAt(rowOffset)
+	if !found {
+		return nil, 0
+	}
+	data = buffer[:0]
+	for key, value := range t.RangeRows(firstKey) {
+		data = appendOperation(data, operationPutRow, key, []byte(value))
+		if rowCount++; len(data) >= targetSize {
+			break
+		}
+	}
+	return data, rowCount
+}
+
+// getEncodedSize returns the total size of the parts. It must not run on the event loop.
+func (t rowTable) getEncodedSize() (size int) {
 	for key, value := range t.RangeRows("") {
 		size += getOperationSize(len(key), len(value))
 	}
-	data := make([]byte, 0, size)
-	for key, value := range t.RangeRows("") {
-		data = appendOperation(data, operationPutRow, key, []byte(value))
-	}
-	return data
+	return size
+}
+
+// putEncodedRows adds the rows of a batch that has no other operations.
+func (t rowTable) putEncodedRows(data []byte) error {
+	return rangeOperations(data, func(kind operationKind, key, value []byte) error {
+		if kind != operationPutRow {
+			return fmt.Errorf("image has an operation of kind=%d", kind)
+		}
+		t.Put(key, value)
+		return nil
+	})
 }
 
 func (t rowTable) rangeSorted(visit func(key string, value []byte)) {

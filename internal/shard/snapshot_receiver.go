@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -46,9 +45,9 @@ type download struct {
 
 	isNearEnd  bool
 	imageIndex uint64
-	// imageChunks has imageSize bytes in all. They are joined and decoded off the event loop.
-	imageChunks [][]byte
-	imageSize   int64
+	// imageParts has rowCount rows in all. The table is built from them off the event loop.
+	imageParts []*image
+	rowCount   int64
 	isDecoding  bool
 	image       *decodedImage
 
@@ -84,7 +83,7 @@ func (r *replica) advanceDownload() {
 		r.requestChunk(&chunkRequest{Offset: math.MaxInt64})
 	case records.IsBacklogged() || d.unsyncedChunks >= maxUnsyncedChunks:
 	case d.isNearEnd && d.image == nil:
-		r.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.imageSize})
+		r.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.rowCount})
 	default:
 		checksum, err := records.GetChecksum(records.GetLength())
 		r.host.setError(r.host.wrapShardError(r.shard, err))
@@ -167,46 +166,66 @@ func (r *replica) syncDownload(d *download) {
 func (r *replica) receiveImageChunk(received *chunk) {
 	d := r.download
 	if received.ImageIndex > d.imageIndex && received.Offset == 0 {
-		d.imageIndex, d.imageChunks, d.imageSize = received.ImageIndex, nil, 0
+		d.imageIndex, d.imageParts, d.rowCount = received.ImageIndex, nil, 0
 	}
-	if received.ImageIndex != d.imageIndex || received.Offset != d.imageSize {
+	if received.ImageIndex != d.imageIndex || received.Offset != d.rowCount {
 		return
 	}
-	d.imageChunks = append(d.imageChunks, slices.Clone(received.Data))
-	if d.imageSize += int64(len(received.Data)); d.imageSize < received.TotalSize {
+	part, rowCount, err := decodeImagePart(received.Data, d.leaderTerm)
+	if err != nil {
+		r.dropMalformedImage(err)
+		return
+	}
+	d.imageParts = append(d.imageParts, part)
+	if d.rowCount += rowCount; d.rowCount < received.TotalSize {
 		d.nextRequestAt = 0
 		return
 	}
-	chunks, leaderTerm := d.imageChunks, d.leaderTerm
-	d.imageChunks, d.isDecoding = nil, true
+	parts := d.imageParts
+	d.imageParts, d.isDecoding = nil, true
 	var decoded *decodedImage
 	r.host.config.Executor.Submit(func() (err error) {
-		decoded, err = decodeImage(slices.Concat(chunks...), leaderTerm)
+		decoded, err = joinImageParts(parts)
 		return err
 	}, func(err error) {
 		switch {
 		case r.download != d:
 		case err != nil:
-			r.logger.Warn("dropped a malformed snapshot image", "error", err)
-			r.download = nil // The leader repeats its offer.
+			r.dropMalformedImage(err)
 		default:
 			d.image, d.isDecoding, d.nextRequestAt = decoded, false, 0
 		}
 	})
 }
 
-func decodeImage(data []byte, leaderTerm uint64) (*decodedImage, error) {
-	var source image
-	if _, err := source.UnmarshalMsg(data); err != nil {
-		return nil, err
+func (r *replica) dropMalformedImage(err error) {
+	r.logger.Warn("dropped a malformed snapshot image", "error", err)
+	r.download = nil // The leader repeats its offer.
+}
+
+func decodeImagePart(data []byte, leaderTerm uint64) (part *image, rowCount int64, err error) {
+	part = &image{}
+	if _, err := part.UnmarshalMsg(data); err != nil {
+		return nil, 0, err
 	}
-	if !source.Membership.isValid() || source.RecordLength < 0 ||
-		source.Applied.Term == 0 || source.Applied.Term > leaderTerm || source.Applied.Index > maxCounter {
-		return nil, fmt.Errorf("applied=%+v, recordLength=%d or membership=%+v is invalid in leaderTerm=%d",
-			source.Applied, source.RecordLength, source.Membership, leaderTerm)
+	if !part.Membership.isValid() || part.RecordLength < 0 ||
+		part.Applied.Term == 0 || part.Applied.Term > leaderTerm || part.Applied.Index > maxCounter {
+		return nil, 0, fmt.Errorf("applied=%+v, recordLength=%d or membership=%+v is invalid in leaderTerm=%d",
+			part.Applied, part.RecordLength, part.Membership, leaderTerm)
 	}
-	restored, err := restoreState(&source)
-	return &decodedImage{restored, source.RecordChecksum}, err
+	err = rangeOperations(part.Rows, func(operationKind, []byte, []byte) error {
+		rowCount++
+		return nil
+	})
+	return part, rowCount, err
+}
+
+func joinImageParts(parts []*image) (*decodedImage, error) {
+	restored, err := restoreState(parts[0])
+	for _, part := range parts[1:] {
+		err = errors.Join(err, restored.rows.putEncodedRows(part.Rows))
+	}
+	return &decodedImage{restored, parts[0].RecordChecksum}, err
 }
 
 // installImage replaces the state and the log, first on disk and then in memory. The log lacks the image's

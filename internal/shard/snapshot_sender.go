@@ -7,10 +7,11 @@ import (
 // uploadTimeout is the time after the last chunk request at which a leader drops its image.
 const uploadTimeout = 2 * time.Second
 
-// upload is an encoded image that followers are fetching. The log after it is retained meanwhile.
+// upload is an image that followers are fetching. The log after it is retained meanwhile.
 type upload struct {
 	index    uint64
-	data     []byte // Nil until the image is encoded.
+	image    image
+	rows     rowTable
 	deadline time.Duration
 }
 
@@ -26,7 +27,7 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) (err error) 
 	}
 	var response *chunk
 	if request.IsImage {
-		response, err = s.readImageChunk(to, request)
+		response, err = s.readImageChunk(request)
 	} else {
 		response, err = s.readRecordChunk(request)
 	}
@@ -36,9 +37,7 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) (err error) 
 	if s.upload != nil {
 		s.upload.deadline = s.replica.host.clock + uploadTimeout
 	}
-	if response != nil {
-		s.replica.sendEnvelope(&envelope{To: to, Chunk: response})
-	}
+	s.replica.sendEnvelope(&envelope{To: to, Chunk: response})
 	return nil
 }
 
@@ -61,44 +60,25 @@ func (s *supervisor) readRecordChunk(request *chunkRequest) (*chunk, error) {
 	return response, err
 }
 
-// readImageChunk returns nil while the image is being encoded.
-func (s *supervisor) readImageChunk(to memberID, request *chunkRequest) (*chunk, error) {
+// readImageChunk returns a copy of the image that has only some of its rows. Offset and TotalSize count rows, so
+// a chunk costs the same however large the image is.
+func (s *supervisor) readImageChunk(request *chunkRequest) (*chunk, error) {
 	r := s.replica
 	// An image that the log no longer continues is finished only for a follower that has begun it.
 	if s.upload == nil || (s.upload.index < r.log.compacted.Index && s.upload.index != request.ImageIndex) {
-		return nil, s.startUpload(to)
+		captured, rows, err := r.state.captureImage()
+		if err != nil {
+			return nil, err
+		}
+		s.upload = &upload{index: captured.Applied.Index, image: captured, rows: rows}
 	}
-	if s.upload.data == nil {
-		return nil, nil
-	}
-	response := &chunk{ImageIndex: s.upload.index, TotalSize: int64(len(s.upload.data))}
+	response := &chunk{ImageIndex: s.upload.index, TotalSize: int64(s.upload.rows.CountRows())}
 	if request.ImageIndex == s.upload.index {
 		response.Offset = min(request.Offset, response.TotalSize)
 	}
-	remainder := s.upload.data[response.Offset:]
-	response.Data = remainder[:min(len(remainder), r.host.config.Tuning.ChunkBytes)]
+	part := s.upload.image
+	// Rows cost more to encode than records do to read.
+	part.Rows, _ = s.upload.rows.encodePart(nil, int(response.Offset), r.host.config.Tuning.ChunkBytes/smallChunkDivisor)
+	response.Data = appendEncoding(nil, &part)
 	return response, nil
-}
-
-// startUpload captures an image, encodes it off the event loop, and then sends its first chunk to requester.
-func (s *supervisor) startUpload(requester memberID) error {
-	r := s.replica
-	captured, rows, err := r.state.captureImage()
-	if err != nil {
-		return err
-	}
-	started := &upload{index: captured.Applied.Index}
-	s.upload = started
-	var data []byte
-	r.host.config.Executor.Submit(func() error {
-		captured.Rows = rows.encode()
-		data = appendEncoding(nil, &captured)
-		return nil
-	}, func(error) {
-		if started.data = data; r.supervisor == s && s.upload == started {
-			err := s.serveChunk(requester, &chunkRequest{IsImage: true, ImageIndex: started.index})
-			r.host.setError(r.host.wrapShardError(r.shard, err))
-		}
-	})
-	return nil
 }

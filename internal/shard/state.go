@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"fmt"
-
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
@@ -49,12 +47,5 @@ func (s *state) captureImage() (image, rowTable, error) {
 // event loop must not call it for an image that has any.
 func restoreState(source *image) (state, error) {
 	restored := state{applied: source.Applied, membership: source.Membership, rows: newRowTable(), recordLength: source.RecordLength}
-	err := rangeOperations(source.Rows, func(kind operationKind, key, value []byte) error {
-		if kind != operationPutRow {
-			return fmt.Errorf("image has an operation of kind=%d", kind)
-		}
-		restored.rows.Put(key, value)
-		return nil
-	})
-	return restored, err
+	return restored, restored.rows.putEncodedRows(source.Rows)
 }
