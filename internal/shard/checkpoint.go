@@ -71,7 +71,7 @@ func (h *Host) advanceCheckpoints() {
 		}
 	}
 	if h.log.checkpointSegment == 0 {
-		if !h.isCheckpointDue(rowBytes) {
+		if !h.isCheckpointDue(rowBytes) || !h.log.wal.PrepareRotation() {
 			return
 		}
 		h.log.wal.Rotate()

@@ -147,7 +147,7 @@ func (h *Host) createMissingReplica(shard topology.ShardID, names []string) erro
 		if !h.isReplicated() {
 			return fmt.Errorf("%w: file=%q is missing", storage.ErrCorrupt, getCheckpointName(shard))
 		}
-		if err := h.config.FS.Remove(getRecordsName(shard)); err != nil {
+		if err := storage.RemoveRecordStore(h.config.FS, getRecordsName(shard)); err != nil {
 			return err
 		}
 	}
@@ -179,9 +179,7 @@ func (h *Host) startOpeningReplica(saved *checkpoint) (finish func() (*replica, 
 	r.log.compacted, r.checkpointer.rowBytes = saved.Image.Applied, len(saved.Image.Rows)
 	if r.newest.hasRemoved(r.id) {
 		r.phase = phaseRemoved
-		if err = h.config.FS.Remove(getRecordsName(r.shard)); errors.Is(err, os.ErrNotExist) {
-			err = nil
-		}
+		err = storage.RemoveRecordStore(h.config.FS, getRecordsName(r.shard))
 		return func() (*replica, error) { return r, err }
 	}
 	waitForRecords := storage.StartOpeningRecordStore(h.config.FS, h.config.Executor, getRecordsName(r.shard), storage.RecordStoreOptions{
@@ -197,7 +195,10 @@ func (h *Host) startOpeningReplica(saved *checkpoint) (finish func() (*replica, 
 }
 
 func (h *Host) replayLog() error {
-	options := storage.WALOptions{SegmentSize: h.config.Tuning.CheckpointBytes / segmentsPerCheckpoint, KeepValidPrefix: h.isReplicated()}
+	options := storage.WALOptions{
+		SegmentSize: h.config.Tuning.CheckpointBytes / segmentsPerCheckpoint, KeepValidPrefix: h.isReplicated(),
+		MustExist: !h.isReplicated() && len(h.replicas) > 0, // The WAL is created before the first checkpoint.
+	}
 	wal, report, err := storage.OpenWAL(h.config.FS, h.config.Executor, options, func(_ uint64, data []byte) error {
 		h.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.
 		var record logRecord

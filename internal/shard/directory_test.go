@@ -168,3 +168,25 @@ func TestSingleReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestSingleReplicaRefusesADirectoryWithoutItsWAL(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(1, 0, 1))
+	s.startAll()
+	s.waitForCommit(time.Second, topology.ShardID(0))
+	node := s.nodes[0]
+	node.crash()
+	names, err := node.fs.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, "wal-") {
+			err = errors.Join(err, node.fs.Remove(name))
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 2 { // A refusal creates no segment.
+		if _, err := NewHost(node.getConfig()); !errors.Is(err, storage.ErrCorrupt) {
+			t.Fatalf("err=%v, expected ErrCorrupt", err)
+		}
+	}
+}

@@ -25,6 +25,8 @@ type WALOptions struct {
 	// idle log ends with a seal: an empty frame, which lets OpenWAL tell damage to
 	// the last flush from a torn write.
 	KeepValidPrefix bool
+	// MustExist makes a directory without segments ErrCorrupt.
+	MustExist bool
 }
 
 // WAL is a segmented write-ahead log with group commit. The records of one
@@ -41,6 +43,9 @@ type WAL struct {
 	durableSegment uint64     // holds the last durable frame
 	removalLimit   uint64
 	isMaintaining  bool
+
+	filling          segmentFill
+	requestedSegment uint64 // the one that PrepareRotation is waiting for, or 0
 
 	batches      []*batch // unwritten, oldest first; only the last accepts records
 	spareBatches []*batch
@@ -70,6 +75,9 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 	if err != nil {
 		return nil, WALRecovery{}, err
 	}
+	if options.MustExist && len(numbers) == 0 {
+		return nil, WALRecovery{}, fmt.Errorf("%w: every write-ahead log segment is missing", ErrCorrupt)
+	}
 	scanner := walScanner{replay: replay}
 	w := &WAL{
 		fs:            fs,
@@ -89,7 +97,7 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 	}
 	// Creating the new segment before removing any keeps numbers from being reused.
 	current := &segment{number: w.appendSegment, size: min(w.segmentSize, initialSegmentSize)}
-	if err := current.create(fs); err != nil {
+	if err := current.fillRange(fs, 0, current.size); err != nil {
 		return nil, WALRecovery{}, err
 	}
 	if err := scanner.truncateLog(fs, numbers); err != nil {
@@ -124,6 +132,19 @@ func (w *WAL) Flush(done func(error)) {
 // number increases when a segment is full, on Rotate and on OpenWAL. Once a
 // record in segment n is durable, the number never falls below n again.
 func (w *WAL) GetSegment() uint64 { return w.appendSegment }
+
+// PrepareRotation reports whether the next segment is ready, so that no flush would
+// wait for it after Rotate. If not, it completes that segment in the background.
+func (w *WAL) PrepareRotation() bool {
+	// The number is kept, so that a log that fills each segment at once cannot starve the caller.
+	w.requestedSegment = cmp.Or(w.requestedSegment, w.appendSegment+1)
+	if w.segments[len(w.segments)-1].number < w.requestedSegment {
+		w.maintainSegments()
+		return false
+	}
+	w.requestedSegment = 0
+	return true
+}
 
 // Rotate ensures that GetSegment holds no record appended so far.
 func (w *WAL) Rotate() {
@@ -226,6 +247,8 @@ func (w *WAL) finishWrite(written *batch, err error) {
 				w.recordError(earlier.closeFile())
 			}
 		}
+		w.maintainSegments()
+	} else if w.getFillTarget() > w.filling.filledSize {
 		w.maintainSegments()
 	}
 	// isWriting is still set, so flushes made by the callbacks share one write.

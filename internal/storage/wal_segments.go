@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,20 +43,23 @@ func listSegments(fs disk.FS) ([]uint64, error) {
 	return numbers, err
 }
 
-// create zero-fills the file under a temporary name, so that a segment never
-// exists without a valid header.
-func (s *segment) create(fs disk.FS) error {
+// fillRange zero-fills the range [start, end) of the file, and opens it once it has its
+// size. Until then it has a temporary name, so that a segment never exists without
+// a valid header.
+func (s *segment) fillRange(fs disk.FS, start, end int64) error {
 	file, err := fs.OpenDirectFile(temporarySegmentName)
 	if err != nil {
 		return err
 	}
-	blocks := disk.AllocateBlocks(int(min(s.size, maxBulkWriteSize)))
-	copy(blocks, encodeFileHeader(walMagic, formatVersion))
-	for offset := int64(0); err == nil && offset < s.size; offset += int64(len(blocks)) {
-		err = disk.WriteAndSync(file, blocks[:min(int64(len(blocks)), s.size-offset)], offset)
+	blocks := disk.AllocateBlocks(int(min(end-start, maxBulkWriteSize)))
+	if start == 0 {
+		copy(blocks, encodeFileHeader(walMagic, formatVersion))
+	}
+	for offset := start; err == nil && offset < end; offset += int64(len(blocks)) {
+		err = disk.WriteAndSync(file, blocks[:min(int64(len(blocks)), end-offset)], offset)
 		clear(blocks[:fileHeaderSize])
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err = errors.Join(err, file.Close()); err != nil || end < s.size {
 		return err
 	}
 	return s.openFrom(fs, temporarySegmentName)
@@ -107,13 +111,44 @@ func (w *WAL) maintainSegments() {
 	case isObsolete && oldest.size >= w.segmentSize && next.number <= w.appendSegment+maxSpareSegmentCount:
 		next.size = w.segmentSize
 		w.startMaintenance(oldest, next, func() error { return next.openFrom(w.fs, oldestName) })
-	case next.number <= w.appendSegment+1:
-		// Sizes follow the bytes written, which keeps an idle node small.
-		next.size = int64(disk.RoundUpToBlock(int(min(w.segmentSize, max(initialSegmentSize, 2*w.writtenSize)))))
-		w.startMaintenance(nil, next, func() error { return next.create(w.fs) })
+	case w.getFillTarget() > w.filling.filledSize:
+		w.startFill(next)
 	case isObsolete:
 		w.startMaintenance(oldest, nil, func() error { return removeDurably(w.fs, oldestName) })
 	}
+}
+
+// segmentFill is the progress of the next new segment's file.
+type segmentFill struct{ size, filledSize int64 }
+
+// getFillTarget returns how much of the next segment should be zero-filled by now. It
+// is complete once the current one is three quarters full. Filling it at once would
+// saturate the disk, and delay flushes.
+func (w *WAL) getFillTarget() int64 {
+	last := w.segments[len(w.segments)-1]
+	if last.number > w.appendSegment {
+		return 0
+	}
+	size := w.getNextSegmentSize()
+	if last.number < max(w.appendSegment, w.requestedSegment) {
+		return size
+	}
+	proportionalSize := int64(float64(size) * float64(last.length) / float64(last.size) * 4 / 3)
+	return min(size, (proportionalSize/maxBulkWriteSize+1)*maxBulkWriteSize)
+}
+
+// getNextSegmentSize follows the bytes written, which keeps an idle node small.
+func (w *WAL) getNextSegmentSize() int64 {
+	return cmp.Or(w.filling.size, min(w.segmentSize, max(initialSegmentSize, w.writtenSize)))
+}
+
+func (w *WAL) startFill(next *segment) {
+	next.size = w.getNextSegmentSize()
+	start, end, added := w.filling.filledSize, w.getFillTarget(), next
+	if w.filling = (segmentFill{}); end < next.size {
+		w.filling, added = segmentFill{size: next.size, filledSize: end}, nil
+	}
+	w.startMaintenance(nil, added, func() error { return next.fillRange(w.fs, start, end) })
 }
 
 // startMaintenance runs work, which removes the file of retired and opens the

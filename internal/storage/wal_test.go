@@ -208,6 +208,43 @@ func TestWALRecyclesSegments(t *testing.T) {
 	}
 }
 
+func getTotalSize(t testing.TB, fs disk.FS) (totalSize int64) {
+	names, err := fs.List()
+	requireNoError(t, err)
+	for _, name := range names {
+		requireNoError(t, useFile(fs, name, func(file disk.File) error {
+			size, err := file.GetSize()
+			totalSize += size
+			return err
+		}))
+	}
+	return totalSize
+}
+
+func TestWALFillsSegmentsGraduallyUnlessARotationIsRequested(t *testing.T) {
+	fs, options := disk.NewMemoryFS(), WALOptions{KeepValidPrefix: true}
+	log := requireWAL(t, fs, options, nil)
+	var records []walRecord
+	for len(records) < 1000 || log.filling.filledSize != maxBulkWriteSize {
+		previousSize := getTotalSize(t, fs)
+		records = append(records, log.appendRecord([]byte("record")))
+		requireNoError(t, log.flushAndWait())
+		current, growth := log.findSegment(log.durableSegment), getTotalSize(t, fs)-previousSize
+		if growth > maxBulkWriteSize || current.length > current.size {
+			t.Fatalf("flushCount=%d: growth=%d, segment=%+v, expected one bulk write at most and no extension", len(records), growth, current)
+		}
+	}
+	requireWAL(t, fs.Clone(), options, records)
+	wasReady := log.PrepareRotation()
+	if log.executor.Drain(); wasReady || !log.PrepareRotation() {
+		t.Fatalf("PrepareRotation=%t before the background work and %t after it", wasReady, log.PrepareRotation())
+	}
+	log.Rotate()
+	if log.findSegment(log.GetSegment()) == nil {
+		t.Fatalf("segment=%d is not ready", log.GetSegment())
+	}
+}
+
 func TestWALOnTheOperatingSystem(t *testing.T) {
 	directory, random := openTemporaryDirectory(t), newRandom(0)
 	var records []walRecord
