@@ -12,9 +12,10 @@ import (
 // are ready again. The sequence depends only on the seed.
 type randomRun struct {
 	*run
-	random    *rand.Rand
-	isDrained map[string]bool
-	hasBackup map[string]bool
+	random       *rand.Rand
+	isDrained    map[string]bool
+	hasBackup    map[string]bool
+	removedCount int
 	// site is the target of the current round, so that its actions overlap on the same shards.
 	site        string
 	hasLostDisk bool
@@ -149,7 +150,9 @@ func (run *randomRun) loseDisk() {
 
 // unmountSite runs the whole site on empty directories for a moment, and leaves it stopped with its own.
 func (run *randomRun) unmountSite() {
-	if run.hasLostDisk {
+	// After a reboot, only another site can tell this from a new cluster.
+	hasOtherSite := slices.ContainsFunc(run.cluster.ListNodes(), func(node cluster.Node) bool { return node.Site != run.site })
+	if run.hasLostDisk || !hasOtherSite {
 		return
 	}
 	run.hasLostDisk = true
@@ -185,11 +188,16 @@ func (run *randomRun) undrainNode() {
 // replaceNode adds a spare, and removes a drained node that may still hold replicas. It overlaps no other fault,
 // because a rebooted voter would need a vouch while the removed one is not replaced.
 func (run *randomRun) replaceNode() {
+	const maxRemovedCount = 2 // The load's HTTP drivers know only the initial nodes.
+	if run.removedCount == maxRemovedCount {
+		return
+	}
 	for _, name := range run.drawAtMostOne(run.listNodesByDrain(true)) {
 		run.expectRecovery()
 		run.addNode(run.site)
 		run.interruptNodes(name)
 		run.editNodes("remove", name)
+		run.removedCount++
 		run.expectRecovery()
 		run.waitUntilReplaced(name)
 	}

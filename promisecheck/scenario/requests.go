@@ -64,7 +64,7 @@ func (run *run) attemptGrants(nodeNames []string, pool string, quantity int64, d
 // expectProgress records that the cluster must be available from now on. It returns when the load's open requests
 // have been decided, and every running node has served new ids of every site.
 func (run *run) expectProgress() {
-	// With two ids for each pair of nodes, a shard gets none with a probability below 1e-5.
+	// Ids hash to shards, so it takes several for each pair of nodes to reach every shard.
 	const probesPerPair = 2
 	defer run.recorder.AddEvent(record.Available, record.GetTime(), run.lastAction)
 	ctx, cancel := context.WithTimeout(run.ctx, run.getRequestTimeout())

@@ -27,6 +27,7 @@ var (
 // Catalog lists every scenario.
 var Catalog = []Scenario{
 	{Name: "random-operations", IsShort: true, sites: twoSitesSpares, script: applyRandomActions},
+	{Name: "random-single-site", sites: []cluster.Site{{Name: "fra", ShardCount: 4, SpareCount: 1}}, script: applyRandomActions},
 	{Name: "random-cuts", script: applyRandomActions},
 	{Name: "kills-and-pauses", IsShort: true, script: killAndPauseNodes},
 	{Name: "long-pause", script: pauseNodeForOneMinute},
