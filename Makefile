@@ -2,7 +2,7 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './build/*' -not -path './node_modules/*'))
 
-.PHONY: build test test-failpoints test-race test-browser test-alerts model lint lint-js generate
+.PHONY: build test promise-check test-failpoints test-race test-browser test-alerts model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
@@ -13,6 +13,10 @@ test:
 # Checks that each failpoint fails its test, and that each rare path is reached.
 test-failpoints:
 	go run ./internal/failpoint/check
+
+# Checks the guarantees from outside, on real processes. ARGS=--all runs every scenario.
+promise-check: build
+	go run ./promisecheck run $(ARGS)
 
 # The packages that have goroutines.
 test-race:
