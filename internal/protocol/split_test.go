@@ -17,7 +17,7 @@ import (
 func collectItems(items map[string][]string, container reflect.Value, header string) (itemCount int) {
 	for field, value := range container.Fields() {
 		for index := 0; value.Kind() == reflect.Slice && index < value.Len(); index++ {
-			if envelope, isEnvelope := value.Index(index).Interface().(Envelope); isEnvelope {
+			if envelope, isEnvelope := reflect.TypeAssert[Envelope](value.Index(index)); isEnvelope {
 				itemCount += collectItems(items, value.Index(index), fmt.Sprint(envelope.From, envelope.To, envelope.Term))
 			} else {
 				items[field.Name] = append(items[field.Name], fmt.Sprint(header, value.Index(index)))
