@@ -91,8 +91,9 @@ func (h *Host) routeEnvelope(from topology.NodeID, received *envelope) {
 	case received.Witness != nil:
 		h.receiveWitnessMessage(from, received.Shard, received.Witness)
 	case from.GetSiteIndex() != h.config.Node.GetSiteIndex():
-	case h.isDiskStalled() && (received.IsPing || received.Raft != nil):
-		// Responses would keep this node a member, and keep a leader in its role that can commit nothing.
+	case h.isDiskStalled():
+		// The node must look failed. Its responses would keep it a member, keep a leader that can commit nothing in its
+		// role, and make recovering voters wait for a log that it cannot supply.
 	case received.IsPing:
 		h.sendEnvelope(from, &envelope{IsPong: true})
 	case received.IsPong:

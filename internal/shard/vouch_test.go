@@ -95,3 +95,17 @@ func TestVouchCountsNoVoterThatHasFailedSinceItAnswered(t *testing.T) {
 	s.runFor(2 * time.Second)
 	s.nodes[1].requireVouchError("no quorum")
 }
+
+func TestVouchCountsNoVoterWithAHungDisk(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	s.nodes[0].crash()
+	s.nodes[1].restartWith(s.nodes[1].fs)
+	s.runFor(time.Second)
+	// The write that hangs is another shard's, so the log of shard 0 is durable.
+	hung := s.nodes[2]
+	hung.maxDiskDelay = time.Hour
+	hung.runOnLoop(hung.host, func() { hung.host.findReplica(1).writeLogRecord(nil) })
+	s.runFor(stallTimeout + 2*maxAnswerAge)
+	s.nodes[1].requireVouchError("no quorum")
+}
