@@ -31,6 +31,21 @@ func changeMembership(run *run) {
 	run.killNodes("fra-2")
 }
 
+// restartTwiceAfterDrain checks that intact disks stay proven when their logs hold a membership change and a reboot.
+func restartTwiceAfterDrain(run *run) {
+	run.startLoad()
+	run.editNodes("drain", "fra-0")
+	run.waitUntilDrained("fra-0")
+	run.powerOffNodes("fra-1")
+	run.expectRecovery()
+	run.killNodes(run.listNodes(running)...)
+	run.expectRecovery()
+	run.killNodes("fra-2")
+	names := run.listNodes(running)
+	run.killNodes(names...)
+	run.startNodes(names...)
+}
+
 // replaceDeadNodes lets spares replace all initial voters, which then return with their stale disks.
 func replaceDeadNodes(run *run) {
 	run.startLoad()
