@@ -75,7 +75,7 @@ func (aggregator *Aggregator) listPage(query *protocol.Query) *protocol.Report {
 		aggregator.list.invalidate()
 	}
 	now := time.Now()
-	list := aggregator.list.getList()
+	list := aggregator.list.getListForPage(query.Cursor == "")
 	start, _ := slices.BinarySearchFunc(list.pools, query.Cursor, func(counters protocol.PoolCounters, cursor string) int {
 		return strings.Compare(counters.Pool, cursor)
 	})

@@ -34,6 +34,9 @@ type listCache struct {
 	lastStarted   *poolList
 	lastFinished  *poolList
 	invalidatedAt time.Time
+	// paged is the newest list of which a page was served, most recently at pagedAt.
+	paged   *poolList
+	pagedAt time.Time
 }
 
 // getList returns a list that is at most maxAge stale, or a recent incomplete one.
@@ -51,6 +54,23 @@ func (cache *listCache) getList() *poolList {
 	}
 	<-started.done
 	return started
+}
+
+// getListForPage is getList, except that later pages continue a list that is being read. A scan that takes
+// longer than maxAge would otherwise be repeated for each page.
+func (cache *listCache) getListForPage(isFirstPage bool) *poolList {
+	cache.mutex.Lock()
+	list, isContinued := cache.paged, !isFirstPage && time.Since(cache.pagedAt) <= remoteTimeout
+	cache.mutex.Unlock()
+	if !isContinued {
+		list = cache.getList()
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.paged == nil || !list.startedAt.Before(cache.paged.startedAt) {
+		cache.paged, cache.pagedAt = list, time.Now()
+	}
+	return list
 }
 
 func (cache *listCache) runScan(list *poolList, force bool) {
