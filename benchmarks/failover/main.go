@@ -74,5 +74,8 @@ func runBenchmark(ctx context.Context, options options) (err error) {
 	if err := site.createState(ctx); err != nil {
 		return err
 	}
+	if err := site.waitUntilRecovered(ctx); err != nil {
+		return err
+	}
 	return site.runPhases(ctx)
 }
