@@ -23,7 +23,7 @@ The common cause is that agreement among disks was taken for proof. [recovery-mo
 | --- | --- |
 | A clean-shutdown mark on the disk | A backup of a stopped node has it too, and a crash has none |
 | Trust one live leader | Needs a lease, so "no oversell" would depend on clocks |
-| A watermark on tmpfs (chosen) | Two stores of 96 bytes per fsync and per commit, and no system call |
+| A watermark on tmpfs (chosen) | Two stores of 64 bytes per fsync and per commit, and no system call |
 
 - **It compares WAL sequence numbers, not log positions.** A follower's last position can go down when a leader overwrites its
   suffix, so a kill between that fsync and the store would have looked like an old disk. A sequence number also covers terms,
@@ -45,7 +45,7 @@ The common cause is that agreement among disks was taken for proof. [recovery-mo
 | Witness nodes that hear reports in the background (chosen) | The group never elects anyone. The last second before a double reboot and restore is not covered |
 
 Watermarks, poll answers and witnesses all yield one type, `evidence`, and one rule uses it: no log that lacks a committed
-position is elected. A restored shard therefore needs no saved halt and no command to undo one.
+position is elected. A restored shard therefore needs no halt flag and no command to undo one.
 
 Wrong first versions, found by a model-labelled review of the design before any code ran:
 
@@ -75,6 +75,25 @@ a pending change.
 
 **The price falls on a site of three hosts.** With one node down for good, a reboot of another used to recover alone, thanks to the
 demotion. It now needs a vouch. Process restarts, which are far more common, went the other way.
+
+## What an independent search found
+
+A model that had written none of the code tried new operator sequences: about 290 directed and 4,600 random ones in the simulator,
+and eight on real processes. The random ones oversold nothing. The directed ones did.
+
+| Sequence | Result | Change |
+| --- | --- | --- |
+| A paused node is replaced on another machine, and resumes while the others are down | 916 of 900 sold. Run ids were checked only at a start | Every message of an earlier run is dropped |
+| A site is restored after its one remote witness was drained or wiped | Oversold in 10 of 10 runs with two sites | At least three remote witnesses, and one without a record counts only with all the others |
+| A halted one-site cluster reboots | It sold again, since the evidence was only in watermarks | A halting replica saves it as a witness record |
+| A vouch after a damaged WAL was truncated | 908 of 900 | Refused in that process, and named in the risk |
+| Spares are added but never started | The joint membership never ended, and status showed three healthy voters | Remote witnesses can end it, and status shows it |
+| An empty replica meets a watermark of another incarnation | Never ready | Only rows fix the incarnation |
+
+The black-box check found that replay could save an older run table, which voided the proof at the second restart. The simulator
+found a stall in a rule that was then deleted: the watermark's last position was a lower bound of the target, so a restored leader
+waited for an uncommitted entry that no disk held. The leader's committed position, stored before any response, already covers
+every acknowledged write.
 
 ## Vouching
 

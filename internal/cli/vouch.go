@@ -20,7 +20,7 @@ const (
 did not respond. With --site it vouches on every node for every such shard; otherwise only for NODE's replica of SHARD
 (such as fra/0). It succeeds only if it has vouched and those shards then serve.
 
-Risk: if a responding node's data directory was wiped or restored from a copy, acknowledged grants can be lost and
+Risk: if a responding node's data directory was wiped, restored or damaged, acknowledged grants can be lost and
 a pool can be oversold. Bringing the other nodes back is always safe; prefer that.`
 
 	nodeViewTimeout   = 2 * time.Second
@@ -67,7 +67,7 @@ func addVouchCommand(group *cobra.Command, flags *remoteFlags) {
 		return nil
 	}
 	command.Flags().StringVar(&site, "site", "", "`name` of the site whose stalled shards to resume")
-	command.Flags().BoolVar(&acceptsRisk, "accept-risk", false, "state that no disk was wiped or restored")
+	command.Flags().BoolVar(&acceptsRisk, "accept-risk", false, "state that no disk was wiped, restored or damaged")
 }
 
 type vouchOperation struct {

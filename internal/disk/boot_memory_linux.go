@@ -34,10 +34,9 @@ func OpenBootMemory(directory, key string, size int) (*BootMemory, error) {
 	return memory, nil
 }
 
-func (memory *BootMemory) mapFile(size int) (err error) {
+func (memory *BootMemory) mapFile(size int) error {
 	var status unix.Stat_t
-	descriptor := int(memory.file.Fd())
-	if err := unix.Fstat(descriptor, &status); err != nil {
+	if err := unix.Fstat(int(memory.file.Fd()), &status); err != nil {
 		return err
 	}
 	if int(status.Uid) != os.Geteuid() { // Any user can create files in /dev/shm.
@@ -50,7 +49,13 @@ func (memory *BootMemory) mapFile(size int) (err error) {
 	if _, err := memory.file.WriteAt(make([]byte, max(0, int64(size)-status.Size)), status.Size); err != nil {
 		return err
 	}
-	memory.Bytes, err = unix.Mmap(descriptor, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	// A mapping of the locked descriptor would keep the lock until a killed process's memory is freed.
+	mapped, err := os.OpenFile(memory.file.Name(), os.O_RDWR|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	defer mapped.Close()
+	memory.Bytes, err = unix.Mmap(int(mapped.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return err
 }
 

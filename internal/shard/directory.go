@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -140,8 +141,8 @@ func (h *Host) startLoadingReplica(shard topology.ShardID) (finish func() error)
 	}
 }
 
-// createMissingReplica creates a founding member. If the membership has changed since, its poll tells it
-// so. Any other member is created by the first message for it.
+// createMissingReplica creates the watermark's member, or else a founding one. If the membership has changed since,
+// its poll tells it so. Any other member is created by the first message for it.
 func (h *Host) createMissingReplica(shard topology.ShardID, names []string) error {
 	if slices.Contains(names, getRecordsName(shard)) {
 		if !h.isReplicated() {
@@ -151,10 +152,11 @@ func (h *Host) createMissingReplica(shard topology.ShardID, names []string) erro
 			return err
 		}
 	}
-	if !slices.Contains(h.config.Cluster.GetFoundingReplicas(shard), h.config.Node) {
+	member := h.loadWatermark(shard).Member
+	if member == 0 && !slices.Contains(h.config.Cluster.GetFoundingReplicas(shard), h.config.Node) {
 		return nil
 	}
-	empty := h.newCheckpoint(shard, makeMemberID(0, h.config.Node))
+	empty := h.newCheckpoint(shard, cmp.Or(member, makeMemberID(0, h.config.Node)))
 	if err := storage.WriteAtomicFile(h.config.FS, getCheckpointName(shard), encodeForDisk(nil, empty)); err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func (r *replica) setElectionTimer(delay time.Duration) {
 
 // getRank counts the voters, other than the last leader, that should lead in preference to this one.
 func (r *replica) getRank() (rank int) {
-	for _, voter := range r.state.membership.Voters {
+	for _, voter := range r.state.membership.listVoters() {
 		if voter != r.election.lastLeader && r.getPreference(voter) < r.getPreference(r.id) {
 			rank++
 		}
@@ -112,7 +112,8 @@ func (r *replica) canCampaign() bool {
 	if failpoint.IsEnabled("campaign_while_behind") {
 		hasRecovered = r.raft != nil
 	}
-	return hasRecovered && !r.host.isShuttingDown && r.newest.hasVoter(r.id)
+	// Raft would count the votes of the applied membership.
+	return hasRecovered && !r.host.isShuttingDown && r.newest.hasVoter(r.id) && r.state.membership.Version == r.newest.Version
 }
 
 // handleElectionTimeout polls the other members, which is also how a replica that was removed while it

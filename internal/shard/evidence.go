@@ -30,12 +30,26 @@ func (e evidence) merge(other evidence) evidence {
 	return e
 }
 
+func (e evidence) omitMembership() evidence {
+	return evidence{Incarnation: e.Incarnation, Committed: e.Committed}
+}
+
 func (r *replica) getEvidence() evidence {
 	return evidence{Incarnation: r.incarnation, Membership: r.newest, Committed: r.committed.extendTo(r.newest.Position).extendTo(r.state.applied)}
 }
 
 func (r *replica) readIncarnation() {
-	r.incarnation = cmp.Or(r.host.config.ReadIncarnation(r.state.rows.Get), r.incarnation)
+	r.rowIncarnation = r.host.config.ReadIncarnation(r.state.rows.Get)
+	r.adoptIncarnation(r.rowIncarnation)
+}
+
+// adoptIncarnation drops the evidence of any other incarnation, which a watermark or a witness can outlast.
+func (r *replica) adoptIncarnation(incarnation uint64) {
+	if areDifferentIncarnations(incarnation, r.incarnation) {
+		r.newest, r.committed = r.state.membership, position{}
+		r.beginPollRound()
+	}
+	r.incarnation = cmp.Or(incarnation, r.incarnation)
 }
 
 // reachesEvidence reports whether a log that ends at last can hold every entry that is known to be committed. Raft
@@ -75,7 +89,7 @@ func (r *replica) learnMembership(committed membership) (isNewer bool) {
 	if committed.Version <= r.newest.Version {
 		return false
 	}
-	r.newest, r.unsavedNewest = committed, &committed
+	r.newest, r.hasUnsavedMembers = committed, true
 	r.mergeRuns(committed.Runs...)
 	r.beginPollRound() // Earlier answerers may still follow a voter that this membership drops.
 	return true

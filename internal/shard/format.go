@@ -55,7 +55,7 @@ type watermark struct {
 	Incarnation     uint64
 	Member          memberID
 	RunID, Sequence uint64
-	Last, Committed position
+	Committed       position
 }
 
 // image is a replica's applied state, apart from the contents of the record log.

@@ -460,17 +460,12 @@ func (z *logRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *watermark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, uint64(z.Member))
 	o = msgp.AppendUint64(o, z.RunID)
 	o = msgp.AppendUint64(o, z.Sequence)
-	o, err = z.Last.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
@@ -487,8 +482,8 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
@@ -515,11 +510,6 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Sequence")
 		return
 	}
-	bts, err = z.Last.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
 	bts, err = z.Committed.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
@@ -531,7 +521,7 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *watermark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Committed.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Committed.Msgsize()
 	return
 }
 

@@ -41,7 +41,13 @@ func (m membership) listVoterSets() [][]memberID {
 	return [][]memberID{m.Voters}
 }
 
-func (m membership) listVoters() []memberID  { return uniteMembers(m.Voters, m.Outgoing) }
+func (m membership) listVoters() []memberID {
+	if m.isJoint() {
+		return uniteMembers(m.Voters, m.Outgoing)
+	}
+	return m.Voters
+}
+
 func (m membership) listMembers() []memberID { return uniteMembers(m.Voters, m.Outgoing, m.Learners) }
 
 func (m membership) hasVoter(id memberID) bool {

@@ -37,10 +37,10 @@ type envelope struct {
 	From, To memberID
 	// MembershipVersion is the version that the sender has applied.
 	MembershipVersion uint32
-	// Incarnation, IsProven and Runs are the sender's.
-	Incarnation uint64
-	IsProven    bool
-	Runs        runTable
+	// These four are the sender's. Incarnation is 0 while its rows have none.
+	Incarnation, RunID uint64
+	IsProven           bool
+	Runs               runTable
 
 	Raft         *raftMessage
 	PollRequest  *pollRequest

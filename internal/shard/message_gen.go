@@ -210,8 +210,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendBool(o, z.IsPing)
 	o = msgp.AppendBool(o, z.IsPong)
 	if z.Witness == nil {
@@ -232,6 +232,7 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.To))
 	o = msgp.AppendUint32(o, z.MembershipVersion)
 	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendUint64(o, z.RunID)
 	o = msgp.AppendBool(o, z.IsProven)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0001 := range z.Runs {
@@ -308,8 +309,8 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	z.IsPing, bts, err = msgp.ReadBoolBytes(bts)
@@ -393,6 +394,11 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.RunID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RunID")
 		return
 	}
 	z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
@@ -564,7 +570,7 @@ func (z *envelope) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.BoolSize + msgp.Uint64Size + z.Witness.Evidence.Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	if z.Raft == nil {
 		s += msgp.NilSize
 	} else {

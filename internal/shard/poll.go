@@ -71,7 +71,7 @@ func (r *replica) answerPoll(from memberID, request *pollRequest) {
 		if r.learnEvidence(evidence{Membership: request.Newest}); r.phase == phaseRetiring {
 			return
 		}
-		if r.unsavedNewest != nil {
+		if r.hasUnsavedMembers {
 			r.writeLogRecord(nil)
 		}
 	}
@@ -98,7 +98,7 @@ func (r *replica) receivePollAnswer(received *envelope) {
 	}
 	result := pollResult{pollAnswer: answer, receivedAt: r.host.clock}
 	if answer.IsProven {
-		result.provenRunID = received.Runs.getID(received.From)
+		result.provenRunID = received.RunID
 	}
 	if r.phase != phaseActive {
 		r.recovery.answers[received.From] = result
@@ -177,11 +177,11 @@ func (r *replica) hasPolledQuorum(isCounted func(memberID) bool) bool {
 	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool { return !polled.hasQuorum(isCounted) })
 }
 
-// findLongestLog returns the last position of the most recent log among the voters that have answered.
-func (r *replica) findLongestLog() (longest position) {
+// findLongestLog returns the last position of the most recent log among the answering voters that isCounted selects.
+func (r *replica) findLongestLog(isCounted func(memberID) bool) (longest position) {
 	for member, answer := range r.recovery.answers { // Computes a maximum, so the order is irrelevant.
 		// A non-voter's log can be the longest one, yet it cannot campaign to supply it.
-		if answer.IsVoter && r.newest.hasVoter(member) && longest.isBefore(answer.Last) {
+		if answer.IsVoter && isCounted(member) && r.newest.hasVoter(member) && longest.isBefore(answer.Last) {
 			longest = answer.Last
 		}
 	}

@@ -15,13 +15,16 @@ func (r *replica) receiveEnvelope(received *envelope) {
 	if r.phase == phaseDiverged || r.phase == phaseRetiring {
 		return
 	}
-	if areDifferentIncarnations(received.Incarnation, r.incarnation) {
+	if areDifferentIncarnations(received.Incarnation, r.rowIncarnation) {
 		r.recovery.foreignSender = received.From
 		return
 	}
 	r.recovery.lastSender = received.From
+	r.adoptIncarnation(received.Incarnation)
 	r.learnRuns(received.Runs)
 	switch {
+	case r.isSuperseded(received) && received.PollRequest == nil:
+		// The sender may be a paused process whose node has since recovered elsewhere. Its next poll tells it so.
 	case received.Raft != nil:
 		if r.raft != nil && received.To == r.id && r.assembleAppend(received.From, received.Raft) {
 			r.receiveRaftMessage(received)

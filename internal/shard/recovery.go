@@ -15,10 +15,13 @@ type recovery struct {
 	// runID is the run that this process has continued or begun.
 	runID uint64
 
-	// target is the log position that ends phaseCatchingUp. minTarget is the watermark's, if the disk lacks that.
-	target, minTarget position
+	// target is the log position that ends phaseCatchingUp.
+	target position
 	// isLogLost means that in the last round no voter's log reached the evidence.
 	isLogLost bool
+
+	// isUnwitnessed is set for a disk of format 1, whose shard has not reported to any witness.
+	isUnwitnessed bool
 
 	// lastSender is polled as well. It may be the only member that an empty or a removed replica knows of.
 	lastSender memberID
@@ -33,11 +36,13 @@ func (r *replica) beginRecovery() {
 		return
 	}
 	r.readIncarnation()
-	loaded := r.loadWatermark()
+	loaded := r.host.loadWatermark(r.shard)
 	if areDifferentIncarnations(loaded.Incarnation, r.incarnation) {
 		loaded = watermark{}
 	}
 	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, Committed: loaded.Committed})
+	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
+	r.recovery.isUnwitnessed = len(r.runs) == 0
 	if r.matchesWatermark(loaded) {
 		failpoint.Count("watermark_matched")
 		r.isProven, r.watermark, r.recovery.runID = true, loaded, loaded.RunID
@@ -46,8 +51,7 @@ func (r *replica) beginRecovery() {
 	}
 	if loaded.Member == r.id {
 		failpoint.Count("disk_behind_watermark")
-		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "previous_last", loaded.Last.Index)
-		r.recovery.minTarget = loaded.Last
+		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "committed", loaded.Committed.Index)
 	}
 	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))
 }
@@ -57,7 +61,7 @@ func (r *replica) beginRecovery() {
 func (r *replica) completePollRound() {
 	r.restartSupersededRun()
 	if r.phase <= phaseCatchingUp && !r.recovery.isComplete && r.newest.hasMember(r.id) && r.isPollComplete() {
-		r.adoptAnswers()
+		r.adoptAnswers(r.findLongestLog(r.hasAnswered))
 	}
 }
 
@@ -75,9 +79,9 @@ func (r *replica) isPollComplete() bool {
 	return haveAllAnswered && (r.haveWitnessesResponded() || failpoint.IsEnabled("recovery_without_witnesses"))
 }
 
-// haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. An empty
-// voter raises the bar: drained witnesses are needed too, and one without a record, which may also have been wiped,
-// counts only if every witness has responded. Creating a shard always takes them all.
+// haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. One without a
+// record may be new or wiped, so it counts only if all the local, or all the remote ones have responded. Beside an
+// empty voter, drained witnesses are needed too, and creating a shard takes them all.
 func (r *replica) haveWitnessesResponded() bool {
 	lasts := []position{r.log.getLast()}
 	for _, voter := range r.listPolledVoters() {
@@ -85,23 +89,28 @@ func (r *replica) haveWitnessesResponded() bool {
 			lasts = append(lasts, r.recovery.answers[voter].Last)
 		}
 	}
-	emptyCount := countMatches(lasts, func(last position) bool { return last.Index == 0 && !failpoint.IsEnabled("empty_witness_counted") })
+	emptyCount := countMatches(lasts, func(last position) bool { return last.Index == 0 })
 	isCounted := func(id topology.NodeID) bool {
-		return r.recovery.witnessHasRecord[id] || (emptyCount == 0 && r.hasWitnessResponded(id))
+		if (r.recovery.isUnwitnessed && emptyCount == 0) || failpoint.IsEnabled("empty_witness_counted") {
+			return r.hasWitnessResponded(id)
+		}
+		return r.recovery.witnessHasRecord[id] && emptyCount < len(lasts)
+	}
+	haveAllResponded := func(nodes []topology.NodeID) bool { return countMatches(nodes, r.hasWitnessResponded) == len(nodes) }
+	if 2*countMatches(r.witnesses.remote, isCounted) < len(r.witnesses.remote) && !haveAllResponded(r.witnesses.remote) {
+		return false
 	}
 	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool {
 		witnesses := r.witnesses.excludeVoters(polled.Voters)
 		if emptyCount == 0 {
 			witnesses = witnesses.excludeLocal(r.host.isDrained)
 		}
-		hasQuorum := emptyCount < len(lasts) && witnesses.hasLocalQuorum(isCounted) && witnesses.hasRemoteQuorum(isCounted)
-		return !hasQuorum && len(slices.DeleteFunc(witnesses.listAll(), r.hasWitnessResponded)) > 0
+		return !witnesses.hasLocalQuorum(isCounted) && !haveAllResponded(witnesses.local)
 	})
 }
 
-func (r *replica) adoptAnswers() {
-	longest := r.findLongestLog()
-	r.recovery.target = slices.MaxFunc([]position{longest, r.newest.Position, r.recovery.minTarget}, position.compare)
+func (r *replica) adoptAnswers(longest position) {
+	r.recovery.target = slices.MaxFunc([]position{longest, r.newest.Position}, position.compare)
 	highestTerm := max(r.hardState.Term, r.committed.Term, r.recovery.target.Term)
 	for _, answer := range r.recovery.answers { // Computes a maximum, so the order is irrelevant.
 		highestTerm = max(highestTerm, answer.Term)
@@ -129,6 +138,7 @@ func (r *replica) setLogLost(isLogLost bool) {
 	wasLogLost := r.recovery.isLogLost
 	if r.recovery.isLogLost = isLogLost; r.isHalted() && !wasLogLost {
 		failpoint.Count("committed_entries_lost")
+		r.host.saveEvidence(r.shard, r.getEvidence()) // A reboot would erase the watermark that it may have come from.
 		r.logger.Error("shard is halted because it has lost committed state", "reason", r.describeProblem())
 	}
 }

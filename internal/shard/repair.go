@@ -19,6 +19,9 @@ func (s *supervisor) repairMembership() {
 		s.leaveJointMembership()
 		return
 	}
+	if slices.ContainsFunc(current.Voters, func(id memberID) bool { return r.host.config.Cluster.GetNode(id.getNode()) == nil }) {
+		return // This node's configuration is out of date, so it cannot tell which hosts are in use.
+	}
 	founding := r.host.config.Cluster.GetFoundingReplicas(r.shard)
 	placement := s.selectPlacement(founding)
 	isPlaced := len(placement) == len(founding)

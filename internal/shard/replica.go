@@ -55,17 +55,18 @@ type replica struct {
 	log       entryLog
 	hardState hardState
 	// newest is the newest committed membership heard of. It may be ahead of state.membership.
-	newest        membership
-	unsavedNewest *membership
+	newest membership
 	// committed is the highest position that others, or the watermark, know to be committed.
 	committed position
-	// incarnation is that of the rows, or else of the first evidence. It is 0 while it is unknown.
-	incarnation uint64
+	// incarnation is rowIncarnation, or else that of the evidence. Each is 0 while it is unknown.
+	incarnation, rowIncarnation uint64
 
 	// isProven means that the disk is known to hold all that the member has promised. See recovery.go.
-	isProven          bool
-	watermark         watermark // The last one stored in this run, or zero.
-	runs, unsavedRuns runTable
+	isProven  bool
+	watermark watermark // The last one stored in this run, or zero.
+	runs      runTable
+	// hasUnsavedMembers is set while the WAL lacks a change to runs or newest.
+	hasUnsavedMembers bool
 	witnesses         witnessSet
 
 	epoch, sequence uint64 // Of the last logRecord.
@@ -226,7 +227,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 
 func (r *replica) sendEnvelope(message *envelope) {
 	message.Shard, message.From, message.MembershipVersion = r.shard, r.id, r.state.membership.Version
-	message.Incarnation, message.IsProven, message.Runs = r.incarnation, r.isProven, r.runs
+	message.Incarnation, message.RunID, message.IsProven, message.Runs = r.rowIncarnation, r.recovery.runID, r.isProven, r.runs
 	r.host.sendEnvelope(message.To.getNode(), message)
 }
 
@@ -296,7 +297,7 @@ func (r *replica) applyEntry(logEntry *raftpb.Entry) error {
 	if err := r.state.applyBatch(logEntry.Data); err != nil {
 		return err
 	}
-	if r.incarnation == 0 {
+	if r.rowIncarnation == 0 {
 		r.readIncarnation()
 	}
 	if r.leadership != nil {

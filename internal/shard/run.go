@@ -7,8 +7,8 @@ import (
 )
 
 // A run is the life of a member from one start without proof to the next. A node that has run on a second machine
-// can return to the first one's disk, which still matches that machine's watermark. Its peers then know a later
-// run id than the watermark's.
+// can return to the first one's disk, which still matches that machine's watermark, or resume there from a pause.
+// Its peers then know a later run id than its own.
 //
 // A run id has a counter in its high 32 bits. The low bits are random, since a lost disk can repeat a counter.
 
@@ -35,7 +35,7 @@ func (r *replica) mergeRuns(runs ...run) (hasChanged bool) {
 		if reported.ID > r.runs.getID(reported.Member) && !r.newest.hasRemoved(reported.Member) {
 			isObsolete := func(known run) bool { return known.Member == reported.Member || r.newest.hasRemoved(known.Member) }
 			r.runs = append(slices.DeleteFunc(slices.Clone(r.runs), isObsolete), reported)
-			r.unsavedRuns, hasChanged = r.runs, true
+			r.hasUnsavedMembers, hasChanged = true, true
 		}
 	}
 	return hasChanged
@@ -49,10 +49,17 @@ func (r *replica) learnRuns(runs runTable) {
 	}
 }
 
-// restartSupersededRun starts again if a polling replica has heard of a later run of its member than its own.
+// isSuperseded reports whether the sender's member has a later run. A tombstone has no run id.
+func (r *replica) isSuperseded(received *envelope) bool {
+	return received.RunID != 0 && received.RunID < r.runs.getID(received.From) && !failpoint.IsEnabled("superseded_run_admitted")
+}
+
+// restartSupersededRun recovers again if the replica has heard of a later run of its member than its own.
 func (r *replica) restartSupersededRun() {
-	if latestID := r.runs.getID(r.id); r.phase == phasePolling && latestID > r.recovery.runID && !failpoint.IsEnabled("later_run_ignored") {
+	if latestID := r.runs.getID(r.id); r.phase <= phaseActive && latestID > r.recovery.runID && !failpoint.IsEnabled("later_run_ignored") {
 		failpoint.Count("run_superseded")
+		r.stopRaft()
+		r.phase, r.deferred = phasePolling, nil
 		r.beginRun(latestID)
 		r.sendPolls()
 	}

@@ -75,11 +75,11 @@ func (l *sharedLog) appendRecord(record *logRecord) int {
 // writeLogRecord appends the replica's hard state and entries to the WAL.
 func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
 	r.sequence++
-	r.writtenOffset = r.host.log.appendRecord(&logRecord{
-		Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries),
-		Runs: r.unsavedRuns, Newest: r.unsavedNewest,
-	})
-	r.unsavedRuns, r.unsavedNewest = nil, nil
+	record := logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries)}
+	if r.hasUnsavedMembers {
+		record.Runs, record.Newest, r.hasUnsavedMembers = r.runs, &r.newest, false
+	}
+	r.writtenOffset = r.host.log.appendRecord(&record)
 	r.deferWatermark()
 }
 

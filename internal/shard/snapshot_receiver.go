@@ -48,8 +48,8 @@ type download struct {
 	// imageParts has rowCount rows in all. The table is built from them off the event loop.
 	imageParts []*image
 	rowCount   int64
-	isDecoding  bool
-	image       *decodedImage
+	isDecoding bool
+	image      *decodedImage
 
 	unsyncedChunks int
 	isSyncing      bool
@@ -260,6 +260,9 @@ func (r *replica) installImage() error {
 		r.learnMembership(restored.membership)
 		r.readIncarnation()
 		r.writeLogRecord(nil) // A disk from before the install must not match the next watermark.
+		if r.phase == phasePolling {
+			return
+		}
 		r.restartRaft()
 		r.checkCaughtUp()
 		// Acknowledges the image without waiting for the next offer.

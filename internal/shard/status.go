@@ -80,7 +80,7 @@ func (h *Host) IsHalted(shard topology.ShardID) bool {
 // GetStatus describes every replica, ordered by shard.
 func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 	for _, r := range h.replicas {
-		if r.phase > phaseDiverged {
+		if r.phase == phaseRemoved || (r.phase == phaseRetiring && r.newest.hasRemoved(r.checkpointer.successor)) {
 			continue
 		}
 		status := ReplicaStatus{
@@ -102,7 +102,7 @@ func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 			status.PendingVoters = listNodes(pending[len(pending)-1].Voters)
 		}
 		if r.supervisor != nil {
-			status.HealthyVoterCount = countMatches(r.newest.Voters, func(id memberID) bool { return r.supervisor.getTimeWithoutProgress(id) < stallTimeout })
+			status.HealthyVoterCount = r.supervisor.countHealthyVoters()
 		}
 		status.Leader, _, status.HasLeader = h.GetLeader(r.shard)
 		statuses = append(statuses, status)
@@ -144,6 +144,15 @@ func (r *replica) describeRole() string {
 	return RoleLearner
 }
 
+// countHealthyVoters returns the lower count of a joint membership.
+func (s *supervisor) countHealthyVoters() int {
+	healthyCount := len(s.replica.newest.Voters)
+	for _, voters := range s.replica.newest.listVoterSets() {
+		healthyCount = min(healthyCount, countMatches(voters, func(id memberID) bool { return s.getTimeWithoutProgress(id) < stallTimeout }))
+	}
+	return healthyCount
+}
+
 func (r *replica) isCommitStalled() bool {
 	return r.supervisor != nil && r.supervisor.stalledTicks >= int(stallTimeout/tickInterval)
 }
@@ -155,6 +164,8 @@ func (r *replica) describeProblem() string {
 		return "diverged: " + r.recovery.divergence + "; keep a copy of the data directory, then start this node with an empty one"
 	case r.host.isDiskStalled():
 		return fmt.Sprintf("stalled: the disk has completed no write for timeout=%v", stallTimeout)
+	case r.phase == phaseRetiring:
+		return "creating an empty replica"
 	case r.isCommitStalled():
 		return fmt.Sprintf("stalled: this leader has committed nothing for timeout=%v; check its followers", stallTimeout)
 	case r.isHalted():
@@ -172,6 +183,9 @@ func (r *replica) describeProblem() string {
 		return "syncing the recovered log"
 	case !r.state.membership.hasVoter(r.id):
 		return "waiting to be promoted to a voter"
+	case r.newest.isJoint() && !slices.Contains(r.newest.Outgoing, r.id) && r.role != raft.StateLeader:
+		return fmt.Sprintf("waiting for most of witnesses=%v to save this promotion; until then the shard also needs two of voters=%v",
+			r.host.listNames(r.witnesses.excludeVoters(r.newest.Outgoing).excludeLocal(r.host.isDrained).local), r.host.listNames(listNodes(r.newest.Outgoing)))
 	}
 	return ""
 }
@@ -191,7 +205,7 @@ func (r *replica) describeWait() string {
 		description = fmt.Sprintf("waiting for a voter whose log reaches index=%d; start the nodes on their latest data directories", r.recovery.target.Index)
 	}
 	if r.checkVouch() == nil {
-		description += fmt.Sprintf(", or run `escrowd cluster vouch --site %s`, which can oversell if a disk was wiped or restored",
+		description += fmt.Sprintf(", or run `escrowd cluster vouch --site %s`, which can oversell if a disk was wiped, restored or damaged",
 			h.config.Cluster.Sites[r.shard.GetSiteIndex()].Name)
 	}
 	return description

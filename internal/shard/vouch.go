@@ -25,27 +25,25 @@ func (h *Host) Vouch(shard topology.ShardID) error {
 		return h.wrapShardError(shard, err)
 	}
 	r.logger.Warn("an operator vouched for this disk", "problem", r.describeProblem())
-	r.recovery.minTarget = position{}
-	r.adoptAnswers()
+	r.adoptAnswers(r.findLongestLog(r.isResponding))
 	return nil
 }
 
 // checkVouch says why vouching would have no effect, or returns nil.
 func (r *replica) checkVouch() error {
-	longest := r.findLongestLog()
+	longest := r.findLongestLog(r.isResponding)
 	if r.state.membership.hasVoter(r.id) && longest.isBefore(r.log.getLast()) {
 		longest = r.log.getLast()
-	}
-	isResponding := func(id memberID) bool {
-		return id == r.id || (r.hasAnswered(id) && r.host.clock-r.recovery.answers[id].receivedAt < maxAnswerAge)
 	}
 	switch {
 	case r.phase > phaseCatchingUp || r.leader != 0:
 		return errors.New("the replica is not waiting for a vouch")
+	case r.host.counters.Rebuilds > 0 && !r.isProven:
+		return errors.New("this node dropped damaged data when it started")
 	case r.host.isDiskStalled():
 		return fmt.Errorf("the disk has completed no write for timeout=%v", stallTimeout)
-	case !r.newest.hasMember(r.id) || !r.newest.hasQuorum(isResponding):
-		unresponsive := slices.DeleteFunc(r.listPolledVoters(), isResponding)
+	case !r.newest.hasMember(r.id) || !r.hasPolledQuorum(r.isResponding):
+		unresponsive := slices.DeleteFunc(r.listPolledVoters(), r.isResponding)
 		return fmt.Errorf("the responding voters are no quorum; start one of voters=%v", r.host.listNames(listNodes(unresponsive)))
 	case longest.Index == 0:
 		return errors.New("every responding voter has an empty disk")
@@ -53,4 +51,8 @@ func (r *replica) checkVouch() error {
 		return fmt.Errorf("the longest log of the responding voters ends at index=%d, but index=%d was committed", longest.Index, r.getEvidence().Committed.Index)
 	}
 	return nil
+}
+
+func (r *replica) isResponding(id memberID) bool {
+	return id == r.id || (r.hasAnswered(id) && r.host.clock-r.recovery.answers[id].receivedAt < maxAnswerAge)
 }

@@ -109,3 +109,13 @@ func TestVouchCountsNoVoterWithAHungDisk(t *testing.T) {
 	s.runFor(stallTimeout + 2*maxAnswerAge)
 	s.nodes[1].requireVouchError("no quorum")
 }
+
+func TestDamagedDiskIsNotVouchedFor(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.nodes[0].crash()
+	s.nodes[1].crash()
+	corruptFile(t, s.nodes[1].fs, "shard-0.checkpoint")
+	s.nodes[1].start()
+	s.runFor(time.Second)
+	s.nodes[1].requireVouchError("damaged")
+}

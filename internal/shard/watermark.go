@@ -13,8 +13,8 @@ import (
 // Config.Watermarks has a slot for each shard of the site. A slot holds two copies of a watermark, so that a process
 // which is killed during a store leaves one of them intact. A copy is a checksum and a MessagePack tuple.
 const (
-	watermarkChecksumSize = 8
-	watermarkCopySize     = 96
+	watermarkChecksumSize = 4
+	watermarkCopySize     = 64
 	watermarkSlotSize     = 2 * watermarkCopySize
 )
 
@@ -23,16 +23,16 @@ func GetWatermarkSize(cluster *topology.Cluster, node topology.NodeID) int {
 	return cluster.Sites[node.GetSiteIndex()].ShardCount * watermarkSlotSize
 }
 
-func (r *replica) getWatermarkSlot() []byte {
-	return r.host.config.Watermarks[r.shard.GetIndex()*watermarkSlotSize:][:watermarkSlotSize]
+func (h *Host) getWatermarkSlot(shard topology.ShardID) []byte {
+	return h.config.Watermarks[shard.GetIndex()*watermarkSlotSize:][:watermarkSlotSize]
 }
 
 // loadWatermark returns the zero watermark if the slot holds none.
-func (r *replica) loadWatermark() watermark {
-	for stored := range slices.Chunk(r.getWatermarkSlot(), watermarkCopySize) {
+func (h *Host) loadWatermark(shard topology.ShardID) watermark {
+	for stored := range slices.Chunk(h.getWatermarkSlot(shard), watermarkCopySize) {
 		var loaded watermark
 		payload := stored[watermarkChecksumSize:]
-		if _, err := loaded.UnmarshalMsg(payload); err == nil && binary.LittleEndian.Uint64(stored) == xxhash.Sum64(payload) {
+		if _, err := loaded.UnmarshalMsg(payload); err == nil && binary.LittleEndian.Uint32(stored) == uint32(xxhash.Sum64(payload)) {
 			return loaded
 		}
 	}
@@ -48,7 +48,7 @@ func (r *replica) matchesWatermark(loaded watermark) bool {
 // deferWatermark stores a watermark of the writes so far once they are durable, and before any later output leaves.
 func (r *replica) deferWatermark() {
 	if r.isProven || failpoint.IsEnabled("watermark_before_catch_up") {
-		r.deferOutput(deferredOutput{watermark: watermark{Member: r.id, RunID: r.runs.getID(r.id), Sequence: r.sequence, Last: r.log.getLast()}})
+		r.deferOutput(deferredOutput{watermark: watermark{Member: r.id, RunID: r.recovery.runID, Sequence: r.sequence}})
 	}
 }
 
@@ -60,15 +60,12 @@ func (r *replica) storeCommittedPosition() {
 }
 
 func (r *replica) storeWatermark(next watermark) {
-	if next.RunID < r.recovery.runID {
-		return // The proof was discarded while the write was in progress.
-	}
 	next.Incarnation, next.Committed = r.incarnation, r.watermark.Committed.extendTo(r.state.applied)
 	r.watermark = next
-	slot := r.getWatermarkSlot()
+	slot := r.host.getWatermarkSlot(r.shard)
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
 	r.host.log.buffer = appendEncoding(r.host.log.buffer[:0], &r.watermark)
 	copy(payload, r.host.log.buffer)
-	binary.LittleEndian.PutUint64(slot, xxhash.Sum64(payload))
+	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
 	copy(slot[watermarkCopySize:], slot)
 }

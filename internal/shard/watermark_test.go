@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/escrowd/escrowd/internal/disk"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -96,6 +98,80 @@ func TestWatermarkOfAFormerMachineIsNoProof(t *testing.T) {
 	s.requireSteadyState(5 * time.Second)
 }
 
+// The WAL holds a membership with an older run table than a later record's.
+func TestProofSurvivesRestartsAfterAMembershipChange(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(3, 1, 3))
+	s.tuning = Tuning{}
+	s.startAll()
+	s.runFor(time.Second)
+	s.setDrained(2, true)
+	s.waitForVoters(5*time.Second, 0, 1, 3)
+	s.runFor(time.Second)
+	s.nodes[3].moveToAnotherMachine()
+	for restartIndex := range 3 {
+		s.runFor(time.Second)
+		for _, index := range []int{0, 1, 3} {
+			s.nodes[index].kill()
+			s.nodes[index].start()
+			if !s.nodes[index].host.findReplica(0).isProven {
+				t.Fatalf("node=%d has no proof at restartIndex=%d", index, restartIndex)
+			}
+		}
+	}
+}
+
+func TestPausedProcessOfAReplacedMachineIsIgnored(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	paused := s.nodes[1]
+	paused.isPaused = true
+	replacement := s.addNode(paused.id)
+	s.nodes = []*testNode{s.nodes[0], replacement, s.nodes[2]}
+	replacement.start()
+	s.requireSteadyState(5 * time.Second)
+	s.commitWithoutNode2()
+	s.nodes[1] = paused
+	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == 1 }
+	paused.resume()
+	term := s.nodes[2].host.GetStatus()[0].Term
+	paused.runOnLoop(paused.host, func() {
+		paused.host.findReplica(0).sendEnvelope(&envelope{To: makeMemberID(0, 2), Raft: &raftMessage{Type: raftpb.MsgHeartbeat, Term: term + 1}})
+	})
+	s.runFor(tickInterval)
+	if status := s.nodes[2].host.GetStatus()[0]; status.Term != term {
+		t.Errorf("node 2 has followed the superseded process: status=%+v", status)
+	}
+	s.isDropped = nil
+	s.requireNoLeader(3 * time.Second)
+	s.startAll()
+	s.requireSteadyState(5 * time.Second)
+}
+
+func TestHaltOutlivesTheWatermarks(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	for _, node := range s.nodes {
+		node.kill()
+		node.fs = disk.NewMemoryFS()
+	}
+	s.startAll()
+	s.runFor(time.Second)
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	s.startAll()
+	s.requireNoLeader(3 * time.Second)
+}
+
+func TestWipedSparesReportAHalt(t *testing.T) {
+	s := startTestSite(t, 3, 3)
+	s.replaceFounders()
+	for _, node := range s.nodes[3:] {
+		node.kill()
+		node.fs = disk.NewMemoryFS()
+	}
+	s.startAll()
+	s.waitUntil(2*time.Second, "node 3 reports the halt", func() bool { return s.nodes[3].host.IsHalted(0) })
+}
+
 func TestMembershipNamesTheRunsOfItsMembers(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.setDrained(2, true)
@@ -137,16 +213,15 @@ func TestWatermarksHaltASiteOnTheWrongDisks(t *testing.T) {
 
 func TestInterruptedStoreLeavesAWatermark(t *testing.T) {
 	r := startTestSite(t, 3, 0).nodes[0].host.findReplica(0)
-	slot, previous := r.getWatermarkSlot(), r.watermark
+	slot, previous := r.host.getWatermarkSlot(r.shard), r.watermark
 	before := slices.Clone(slot)
-	largest := position{Term: math.MaxUint64, Index: math.MaxUint64}
-	r.state.applied = largest
-	r.storeWatermark(watermark{Member: math.MaxUint64, RunID: math.MaxUint64, Sequence: math.MaxUint64, Last: largest})
+	r.state.applied = position{Term: math.MaxUint64, Index: math.MaxUint64}
+	r.storeWatermark(watermark{Member: math.MaxUint64, RunID: math.MaxUint64, Sequence: math.MaxUint64})
 	after := slices.Clone(slot)
 	for storedCount := range len(slot) + 1 {
 		copy(slot, before)
 		copy(slot, after[:storedCount])
-		if loaded := r.loadWatermark(); loaded != r.watermark && (loaded != previous || storedCount >= watermarkCopySize) {
+		if loaded := r.host.loadWatermark(r.shard); loaded != r.watermark && (loaded != previous || storedCount >= watermarkCopySize) {
 			t.Fatalf("storedCount=%d: watermark=%+v", storedCount, loaded)
 		}
 	}

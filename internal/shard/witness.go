@@ -52,14 +52,20 @@ func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardI
 	}
 }
 
-func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {
+// saveEvidence adds reported to this node's record of shard, and returns the result.
+func (h *Host) saveEvidence(shard topology.ShardID, reported evidence) evidence {
 	saved := h.witness.getEvidence(shard)
-	known := saved.merge(request.Evidence)
+	known := saved.merge(reported)
 	if known.Committed != saved.Committed {
 		changed := []witnessRecord{{Shard: shard, Evidence: known}}
 		h.witness.restoreRecords(changed)
 		h.saveWitnessRecords(changed)
 	}
+	return known
+}
+
+func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {
+	known := h.saveEvidence(shard, request.Evidence)
 	if r := h.findReplica(shard); r != nil && r.phase != phaseDiverged {
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
 	}

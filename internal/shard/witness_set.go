@@ -7,13 +7,17 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// maxLocalWitnesses leaves five witnesses outside any three voters.
-const maxLocalWitnesses = 8
+const (
+	// maxLocalWitnesses leaves five witnesses outside any three voters.
+	maxLocalWitnesses = 8
+	// minRemoteWitnesses tolerates one that is down or has lost its record.
+	minRemoteWitnesses = 3
+)
 
 // witnessSet holds the witnesses of a shard, other than this node. It depends only on the configuration, so that
 // former members ask the nodes that the current leader reports to.
 type witnessSet struct {
-	// remote has one node of each other site.
+	// remote has equally many nodes of each other site.
 	local, remote []topology.NodeID
 }
 
@@ -34,10 +38,13 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 	selected.local = slices.DeleteFunc(local[:min(len(local), maxLocalWitnesses)], func(id topology.NodeID) bool { return id == self })
 
 	for siteIndex, site := range cluster.Sites {
-		for offset := 0; offset < len(site.Nodes) && siteIndex != shard.GetSiteIndex(); offset++ {
+		if siteIndex == shard.GetSiteIndex() {
+			continue
+		}
+		for offset, count := 0, 0; offset < len(site.Nodes) && count*(len(cluster.Sites)-1) < minRemoteWitnesses; offset++ {
 			if index := (shard.GetIndex()%site.ShardCount + offset) % len(site.Nodes); !site.Nodes[index].Drained {
 				selected.remote = append(selected.remote, topology.MakeNodeID(siteIndex, index))
-				break
+				count++
 			}
 		}
 	}
@@ -59,8 +66,4 @@ func (set witnessSet) listAll() []topology.NodeID { return slices.Concat(set.loc
 
 func (set witnessSet) hasLocalQuorum(isCounted func(topology.NodeID) bool) bool {
 	return len(set.local) == 0 || 2*countMatches(set.local, isCounted) > len(set.local)
-}
-
-func (set witnessSet) hasRemoteQuorum(isCounted func(topology.NodeID) bool) bool {
-	return 2*countMatches(set.remote, isCounted) >= len(set.remote)
 }

@@ -161,6 +161,9 @@ func TestJointMembershipWaitsForWitnesses(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.waitForVoters(0, 0, 1, 2, 3)
 	s.waitForCommit(tickInterval, 0)
+	if problem := s.nodes[3].host.GetStatus()[0].Problem; !strings.Contains(problem, "witnesses=[fra-4 fra-5]") {
+		t.Errorf("problem=%q does not name the witnesses", problem)
+	}
 	s.nodes[4].maxDiskDelay = time.Millisecond
 	s.nodes[4].restartWith(s.nodes[4].fs)
 	s.waitForVoters(time.Second, 0, 1, 3)
@@ -179,7 +182,7 @@ func TestMessageForAHigherMemberIDDeletesNothing(t *testing.T) {
 // Without witnesses, a site that boots on empty disks cannot be told from a new one.
 func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 	s := startTestSite(t, 3, 0)
-	node, originalDisk := s.nodes[1], s.nodes[1].fs
+	node, originalDisk, secondDisk := s.nodes[1], s.nodes[1].fs, s.nodes[0].fs
 	s.model = newModel(t)
 	for _, wiped := range s.nodes {
 		wiped.restartWith(disk.NewMemoryFS())
@@ -192,6 +195,14 @@ func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 	if status := node.host.GetStatus()[0]; status.LastIndex != expected || !strings.Contains(status.Problem, "another incarnation") {
 		t.Errorf("status=%+v, expected lastIndex=%d and a report", status, expected)
 	}
+
+	// With two original disks back, an empty third node must not keep the incarnation of its watermark.
+	s.model = newModel(t)
+	s.nodes[0].restartWith(secondDisk)
+	s.nodes[2].kill()
+	s.nodes[2].fs = disk.NewMemoryFS()
+	s.nodes[2].start()
+	s.requireSteadyState(5 * time.Second)
 }
 
 func TestWitnessSelection(t *testing.T) {
@@ -202,7 +213,7 @@ func TestWitnessSelection(t *testing.T) {
 	nodes[10].Drained = true
 	nodes[5].Host = nodes[4].Host
 	cluster.Sites[1].Nodes[1].Drained = true
-	expected := witnessSet{local: []topology.NodeID{11, 6, 7, 8, 0, 1, 2}, remote: []topology.NodeID{topology.MakeNodeID(1, 2)}}
+	expected := witnessSet{local: []topology.NodeID{11, 6, 7, 8, 0, 1, 2}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0)}}
 	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
 		t.Errorf("witnesses=%v, expected %v", selected, expected)
 	}

@@ -93,7 +93,7 @@ func TestGroupCheckReportsDeletedVoter(t *testing.T) {
 	scenario.AddSpare(0)
 	scenario.Drain(2)
 	scenario.waitForRepair()
-	scenario.Kill(spare)
+	scenario.Crash(spare)
 	scenario.nodes[spare].fs = disk.NewMemoryFS() // Unlike WipeDisk, this looks like the node's own deletion.
 	scenario.Start(spare)
 	scenario.RunFor(progressDelay)

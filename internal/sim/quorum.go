@@ -65,7 +65,9 @@ func (simulator *Simulator) hasWitnessQuorum(siteIndex int) bool {
 	impairedSiteCount := 0
 	for index := range simulator.cluster.Sites {
 		unavailableCount := simulator.countNodes(simulator.ListSiteNodes(index), func(node *node) bool { return !node.isAvailable() })
-		if index == siteIndex && unavailableCount > 1 {
+		// Below six undrained nodes, a majority of the witnesses outside three voters is all of them.
+		isSmall := simulator.countNodes(simulator.ListSiteNodes(index), func(node *node) bool { return !simulator.cluster.GetNode(node.id).Drained }) < 6
+		if index == siteIndex && (unavailableCount > 1 || unavailableCount == 1 && isSmall) {
 			return false
 		}
 		if index != siteIndex && unavailableCount > 0 {

@@ -88,6 +88,7 @@ var failpoints = []entry{
 	{"lost_entries_keep_term", "shard", "TestRestoredFollowerOfAnIdleShardCatchesUp"},
 	{"recreated_shard_registered", "sim", "TestPinsHaltARecreatedSiteUntilItsDisksReturn"},
 	{"route_keeps_highest_term", "sim", "TestPinsHaltARecreatedSiteUntilItsDisksReturn"},
+	{"superseded_run_admitted", "shard", "TestPausedProcessOfAReplacedMachineIsIgnored"},
 	{"vote_not_spent", "shard", "TestVoteOfTheAdoptedTermIsSpent"},
 	{"vote_ignores_target", "shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},
 	{"campaign_while_behind", "shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},

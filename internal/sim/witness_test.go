@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/topology"
+)
+
+func TestRestoredSiteHaltsDespiteAWitnessWithoutARecord(t *testing.T) {
+	t.Parallel()
+	for _, shardCounts := range [][]int{{3, 3}, {3, 3, 3}} {
+		for _, action := range []string{"drain", "wipe"} {
+			t.Run(fmt.Sprint(shardCounts, action), func(t *testing.T) {
+				scenario := newScenario(t, Config{ShardCounts: shardCounts, SkipsStateChecks: true}, 900)
+				nodes, witness := scenario.ListSiteNodes(0), topology.MakeNodeID(1, 0)
+				scenario.AddSpare(1)
+				restore := scenario.BackUpDisks(nodes)
+				scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 900))
+				scenario.RunFor(2 * time.Second)
+				for _, node := range nodes {
+					scenario.Crash(node)
+				}
+				if action == "drain" {
+					scenario.Drain(witness)
+				} else {
+					scenario.WipeDisk(witness)
+					scenario.Start(witness)
+				}
+				scenario.RunFor(5 * time.Second)
+				restore()
+				scenario.startNodes(nodes)
+				scenario.RunFor(3 * time.Second)
+				status, _ := scenario.nodes[nodes[0]].findReplica(0)
+				scenario.require(status.IsHalted, "status=%+v, expected a halted shard", status)
+			})
+		}
+	}
+}
+
+func TestRebootedSiteServesWhileARemoteNodeIsDown(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	scenario.RunFor(time.Second)
+	scenario.Kill(topology.MakeNodeID(1, 0))
+	for _, node := range scenario.ListSiteNodes(0) {
+		scenario.Crash(node)
+	}
+	scenario.startNodes(scenario.ListSiteNodes(0))
+	scenario.WaitForCommits("two of three remote witnesses run", 0)
+}
+
+func TestRemoteWitnessesEndASwapWhileSparesAreDown(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	for range 3 {
+		scenario.AddSpare(0)
+	}
+	nodes := scenario.ListSiteNodes(0)
+	for _, index := range []int{2, 4, 5} {
+		scenario.Kill(nodes[index])
+	}
+	scenario.RunFor(20 * time.Second)
+	scenario.Kill(nodes[1])
+	scenario.WaitForCommits("two of the three new voters run", 0)
+}
