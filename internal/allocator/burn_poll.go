@@ -44,7 +44,7 @@ func (allocator *Allocator) advanceBurnPoll(pool *pool) time.Duration {
 	if poll == nil || poll.owner == nil {
 		return deadline.Never
 	}
-	allocator.timeOutFollowers(poll.owner)
+	allocator.timeOutFollowers(poll.owner, callTimeout, protocol.CodeRightsUnreachable)
 	if poll.isFinished() || len(poll.owner.followers) == 0 || poll.limitVersion != account.GetRow().LimitVersion || account.IsDeleted() {
 		allocator.finishWithCode(poll.owner, protocol.CodeOK)
 		poll.owner = nil

@@ -166,12 +166,21 @@ func (allocator *Allocator) advanceLowerings(pool *pool) time.Duration {
 		if lowering.stage == stageHandedOff {
 			allocator.repeatHandoff(pool, lowering)
 		}
-		if lowering.call.isParked {
-			allocator.timeOutFollowers(lowering.call)
+		switch {
+		case !lowering.call.isParked:
+		case allocator.needsOtherShard(pool, lowering):
+			allocator.timeOutFollowers(lowering.call, callTimeout, protocol.CodeRightsUnreachable)
+		default:
+			allocator.timeOutFollowers(lowering.call, maxPublicationDelay+lease.Duration, protocol.CodeTimeout)
 		}
 	}
 	pool.dropFinishedCalls()
 	return deadline.AlignUp(now+1, broker.TimerResolution)
+}
+
+// needsOtherShard reports whether a lowering depends on a handoff, which can wait for as long as a cut lasts.
+func (allocator *Allocator) needsOtherShard(pool *pool, lowering *lowering) bool {
+	return lowering.stage == stageHandedOff || lowering.stage < stagePublished && lowering.units > allocator.getCountReserve(pool)
 }
 
 func (allocator *Allocator) searchForMatch(pool *pool, lowering *lowering, hasBuyers, isSurplus bool) {

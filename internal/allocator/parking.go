@@ -119,13 +119,13 @@ func (allocator *Allocator) addFollower(owner, current *call) {
 	owner.followers = append(owner.followers, allocator.takeSlot(owner.slotOwner, current))
 }
 
-// timeOutFollowers answers the followers of a lowering, which can wait for as long as a cut lasts.
-func (allocator *Allocator) timeOutFollowers(owner *call) {
+// timeOutFollowers answers the followers of a call that has no timeout of its own.
+func (allocator *Allocator) timeOutFollowers(owner *call, timeout time.Duration, code protocol.Code) {
 	owner.followers = slices.DeleteFunc(owner.followers, func(follower *call) bool {
-		isStale := !follower.isInternal && allocator.now.Monotonic-follower.arrivedAt >= callTimeout
+		isStale := !follower.isInternal && allocator.now.Monotonic-follower.arrivedAt >= timeout
 		if isStale {
 			allocator.releaseSlot(follower)
-			allocator.finishWithCode(follower, protocol.CodeRightsUnreachable)
+			allocator.finishWithCode(follower, code)
 		}
 		return isStale
 	})

@@ -142,6 +142,23 @@ func TestOverlappingBrokerFailuresDoNotBlockBuyers(t *testing.T) {
 	})
 }
 
+func TestQueuedReleaseOutlastsTwoConsecutiveBrokerFailures(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		scenario, grantID, brokers := newSoldOutSites(t, seed)
+		scenario.Schedule(3*time.Second, func() { scenario.StopGracefully(brokers[0], func() {}) })
+		scenario.Schedule(4400*time.Millisecond+time.Duration(seed)*5*time.Millisecond, func() { scenario.StopGracefully(brokers[1], func() {}) })
+		var releases []*Call
+		scenario.Schedule(2990*time.Millisecond, func() {
+			for index := range 4 { // The last one is a duplicate.
+				releases = append(releases, scenario.Submit(scenario.GetLeader(scenario.getHome(grantID)), makeRelease(grantID, fmt.Sprint(index%3), 1), nil))
+			}
+		})
+		scenario.releaseAmongBuyers(grantID, 3*time.Second)
+		scenario.require(len(selectCalls(releases, protocol.CodeOK)) == len(releases), "releases=%v, expected ok for each", releases)
+		scenario.finish()
+	})
+}
+
 func TestReleasesFinishOnVerySlowLinks(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, makeThreeSiteConfig(0, 900*time.Millisecond), 100)
