@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/history"
+	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/protocol"
 	"github.com/escrowd/escrowd/internal/shard"
 	"github.com/escrowd/escrowd/internal/topology"
@@ -28,7 +29,7 @@ func (simulator *Simulator) Finish() error {
 	for _, check := range []func(){
 		simulator.waitForProgress, simulator.decideRequests, simulator.waitForQuiescence, simulator.gatherPools,
 		simulator.readGrants, simulator.waitForRepair, simulator.waitForQuiescence, simulator.auditPools,
-		simulator.compareReplicas, simulator.CheckHistory,
+		simulator.compareReplicas, simulator.checkSettledRows, simulator.WaitUntilReady, simulator.CheckHistory,
 	} {
 		if simulator.err == nil {
 			check()
@@ -186,6 +187,22 @@ func (simulator *Simulator) compareReplicas() {
 			})
 			if expectedRows = cmp.Or(expectedRows, string(rows)); string(rows) != expectedRows {
 				simulator.reportViolation("shard %s has rows=%s on node %s, but rows=%s on another", formatID(id), rows, formatID(voter), expectedRows)
+			}
+		}
+	}
+}
+
+// checkSettledRows checks that the idle cluster has finished every handoff, deletion, lease and transfer.
+func (simulator *Simulator) checkSettledRows() {
+	for _, id := range simulator.cluster.ListShards() {
+		committed := simulator.committed.getShard(id).ledger
+		if handoffs := committed.GetLoadedHandoffs(); len(handoffs) > 0 {
+			simulator.reportViolation("idle shard %s has handoffs=%+v", formatID(id), handoffs)
+		}
+		for pool := range committed.RangePools("") {
+			hasUnsettledLink := slices.ContainsFunc(pool.GetLinks(), func(link *ledger.Link) bool { return !link.IsSettled() })
+			if row := pool.GetRow(); row.IsDeleting || row.IsLeased || hasUnsettledLink {
+				simulator.reportViolation("idle shard %s has pool=%q with row=%+v and hasUnsettledLink=%v", formatID(id), pool.Name, *row, hasUnsettledLink)
 			}
 		}
 	}
