@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/shard"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -23,14 +24,18 @@ func (node *node) isProven(id topology.ShardID) bool {
 	return !node.isCorrupted && record != nil && record.hasRecovered && record.bootCount == node.bootCount
 }
 
-// listVoterSets returns each set of voters of which a shard may need a majority.
-func (simulator *Simulator) listVoterSets(id topology.ShardID) [][]topology.NodeID {
-	committed := simulator.getGroup(id).status
-	sets := [][]topology.NodeID{committed.Voters, committed.OutgoingVoters}
+// listVoterSets returns each set of voters of which a shard may need a majority. The running replicas may not
+// know that the last change has committed.
+func (simulator *Simulator) listVoterSets(id topology.ShardID) (sets [][]topology.NodeID) {
+	var newest shard.ReplicaStatus
 	for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
 		status, _ := simulator.nodes[node].findReplica(id)
-		sets = append(sets, status.PendingVoters)
+		if sets = append(sets, status.PendingVoters); simulator.nodes[node].isAvailable() && status.AppliedIndex > newest.AppliedIndex {
+			newest = status
+		}
 	}
+	committed := simulator.getGroup(id).status
+	sets = append(sets, committed.Voters, committed.OutgoingVoters, newest.Voters, newest.OutgoingVoters)
 	return slices.DeleteFunc(sets, func(voters []topology.NodeID) bool { return len(voters) == 0 })
 }
 

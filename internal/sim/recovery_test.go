@@ -234,3 +234,24 @@ func TestReturnToAnOldMachineLosesNoSale(t *testing.T) {
 	scenario.require(!retry.IsFinal(), "%v, expected a retryable response", retry)
 	scenario.finish()
 }
+
+// The restored log is the longest, so the other voters wait for it. The watermark names a later entry that never
+// committed, and that no voter holds.
+func TestLossOfAnUncommittedEntryCausesNoStall(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutReboots(t, "followers", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1000)
+		scenario.waitForQuiescence()
+		stopNode(scenario.Simulator, 1)
+		stopNode(scenario.Simulator, 2)
+		scenario.submitWrite(0)
+		scenario.RunFor(50 * time.Millisecond)
+		restore := scenario.BackUpDisk(0)
+		scenario.submitWrite(0)
+		scenario.RunFor(50 * time.Millisecond)
+		restore()
+		scenario.startNodes(founders)
+		scenario.WaitForCommits("all voters run, and only one disk has lost writes", 0)
+		scenario.finish()
+	})
+}
