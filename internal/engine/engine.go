@@ -70,7 +70,7 @@ func New(config Config) (*Engine, error) {
 	engine.host, err = shard.NewHost(shard.Config{
 		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
-		Watermarks: config.Watermarks, ReadIncarnation: ledger.ReadIncarnation,
+		Watermarks: config.Watermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
 	})
 	if err != nil {
 		return nil, err

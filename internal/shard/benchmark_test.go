@@ -101,7 +101,7 @@ func startBenchmarkSite(b *testing.B, replicaCount, rate int) *benchmarkSite {
 		b.Cleanup(func() { _ = directory.Close() })
 		id, node := topology.NodeID(index), &benchmarkNode{site: s, events: make(chan func(), 1<<16)}
 		node.host, err = NewHost(Config{
-			Cluster: newTestCluster(3, 0, replicaCount), Node: id, FS: directory, Executor: node, ReadIncarnation: readTestIncarnation,
+			Cluster: newTestCluster(3, 0, replicaCount), Node: id, FS: directory, Executor: node, ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
 			Random: rand.New(rand.NewPCG(uint64(index), 0)), Logger: slog.New(slog.DiscardHandler),
 			Send: func(to topology.NodeID, message []byte) {
 				receiver, copied := s.nodes[to], slices.Clone(message)

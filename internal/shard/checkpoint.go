@@ -164,7 +164,7 @@ func (r *replica) writeSuccessor() {
 	h := r.host
 	empty := h.newCheckpoint(r.shard, r.checkpointer.successor)
 	empty.Newest = r.newest
-	r.writeCheckpoint(empty, newRowTable(), func() {
+	r.writeCheckpoint(empty, newRowTable(h.config.RankRow), func() {
 		var closeErr error
 		if r.state.records != nil {
 			closeErr = r.state.records.Remove()

@@ -7,8 +7,11 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/storage"
 )
+
+func rankTestRow(_, _ string) rowtable.Ranks { return rowtable.Ranks{} }
 
 func (t rowTable) encode() []byte {
 	data, _ := t.encodePart(nil, 0, math.MaxInt)
@@ -18,7 +21,7 @@ func (t rowTable) encode() []byte {
 func TestStreamedCheckpointMatchesItsEncoding(t *testing.T) {
 	// The sizes need each of MessagePack's three headers, and several parts and writes.
 	for _, rowCount := range []int{0, 1, 100, 5000} {
-		fs, rows := disk.NewMemoryFS(), newRowTable()
+		fs, rows := disk.NewMemoryFS(), newRowTable(rankTestRow)
 		for index := range rowCount {
 			rows.Put(fmt.Append(nil, "key-", index), make([]byte, index%300))
 		}

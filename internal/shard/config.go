@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -20,6 +21,8 @@ type Config struct {
 	// zeroed whenever it may have missed one. It is no part of FS, and no copy of it is ever restored.
 	// If it is nil, every start counts as one after a reboot.
 	Watermarks []byte
+	// RankRow defines the indexes of the rows. Followers keep them too, so that any of them can lead at once.
+	RankRow rowtable.RankFunc
 	// ReadIncarnation returns the random number that a shard's rows have held since its creation, or 0.
 	ReadIncarnation func(getRow func(key string) (string, bool)) uint64
 	// Random must not repeat its sequence after a restart: it supplies the recovery nonces.

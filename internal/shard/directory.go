@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/storage"
@@ -171,17 +172,25 @@ func (h *Host) openReplica(saved *checkpoint) (*replica, error) {
 	return h.startOpeningReplica(saved)()
 }
 
-// startOpeningReplica lets the record stores of several replicas load in parallel.
+// startOpeningReplica lets the rows and the record stores of several replicas load in parallel.
 func (h *Host) startOpeningReplica(saved *checkpoint) (finish func() (*replica, error)) {
 	r := newReplica(h, saved)
-	var err error
-	if r.state, err = restoreState(&saved.Image); err != nil {
-		return func() (*replica, error) { return nil, fmt.Errorf("%w: %w", storage.ErrCorrupt, err) }
-	}
+	rankRow := h.config.RankRow
+	waitForState := sync.OnceValues(func() (state, error) {
+		restored, err := restoreState(&saved.Image, rankRow)
+		if err != nil {
+			err = fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+		}
+		return restored, err
+	})
+	go func() { _, _ = waitForState() }() // A pure function, so the result is deterministic.
 	r.log.compacted, r.checkpointer.rowBytes = saved.Image.Applied, len(saved.Image.Rows)
 	if r.newest.hasRemoved(r.id) {
 		r.phase = phaseRemoved
-		err = storage.RemoveRecordStore(h.config.FS, getRecordsName(r.shard))
+		var err error
+		if r.state, err = waitForState(); err == nil {
+			err = storage.RemoveRecordStore(h.config.FS, getRecordsName(r.shard))
+		}
 		return func() (*replica, error) { return r, err }
 	}
 	waitForRecords := storage.StartOpeningRecordStore(h.config.FS, h.config.Executor, getRecordsName(r.shard), storage.RecordStoreOptions{
@@ -189,9 +198,14 @@ func (h *Host) startOpeningReplica(saved *checkpoint) (finish func() (*replica, 
 		HashKey:       [2]uint64{h.config.Random.Uint64(), h.config.Random.Uint64()},
 	})
 	return func() (*replica, error) {
-		if r.state.records, err = waitForRecords(); err != nil {
+		records, err := waitForRecords()
+		if err != nil {
 			return nil, err
 		}
+		if r.state, err = waitForState(); err != nil {
+			return nil, errors.Join(err, records.Close())
+		}
+		r.state.records = records
 		return r, r.replayRecord(&saved.Log)
 	}
 }

@@ -100,7 +100,7 @@ func (silentTB) Fatalf(string, ...any) {}
 func FuzzRestoreState(f *testing.F) {
 	f.Add(appendOperation(appendOperation(nil, operationPutRow, "key", []byte("value")), operationPutRecord, "id", nil))
 	f.Fuzz(func(t *testing.T, rows []byte) {
-		if restored, err := restoreState(&image{Rows: rows}); err == nil && len(restored.rows.encode()) > len(rows) {
+		if restored, err := restoreState(&image{Rows: rows}, rankTestRow); err == nil && len(restored.rows.encode()) > len(rows) {
 			t.Errorf("rows=%x grew when they were restored", rows)
 		}
 	})
@@ -108,7 +108,7 @@ func FuzzRestoreState(f *testing.F) {
 
 func TestRowTableMatchesMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		table := newRowTable()
+		table := newRowTable(rankTestRow)
 		expected := map[string]string{}
 		keys := rapid.StringMatching("[a-c]{0,2}")
 		t.Repeat(map[string]func(*rapid.T){
@@ -123,7 +123,7 @@ func TestRowTableMatchesMap(t *testing.T) {
 				delete(expected, key)
 			},
 			"": func(t *rapid.T) {
-				restored, err := restoreState(&image{Rows: table.encode()})
+				restored, err := restoreState(&image{Rows: table.encode()}, rankTestRow)
 				actual, order := map[string]string{}, []string{}
 				restored.rows.rangeSorted(func(key string, value []byte) { actual[key], order = string(value), append(order, key) })
 				if err != nil || !maps.Equal(actual, expected) || !slices.IsSorted(order) {

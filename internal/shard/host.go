@@ -1,11 +1,11 @@
 // Package shard replicates each shard's state with Raft among the nodes of one site.
 //
-// The state has two tables. Rows are few and live in memory. Records are many, live on disk and are
-// never deleted. A leader writes batches of changes through a Leadership; followers apply the bytes
-// without interpreting them. docs/replication.md describes the protocols.
+// The state has two tables. Rows live in memory. Records are many more, live on disk and are never
+// deleted. A leader writes batches of changes through a Leadership; followers only store and index the
+// bytes. docs/replication.md describes the protocols.
 //
-// The package is deterministic: it has no goroutines, and takes time, randomness and I/O from its
-// caller. All methods and Executor callbacks must run on one event loop.
+// The package is deterministic: it uses goroutines only to open replicas, and takes time, randomness and
+// I/O from its caller. All methods and Executor callbacks must run on one event loop.
 package shard
 
 import (

@@ -3,15 +3,14 @@ package shard
 import (
 	"fmt"
 
-	"github.com/escrowd/escrowd/internal/ledger"
 	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// rowTable is a replica's applied rows. A follower keeps the ledger's indexes too, so it can lead at once.
+// rowTable is a replica's applied rows.
 type rowTable struct{ *rowtable.Table }
 
-func newRowTable() rowTable { return rowTable{rowtable.New(ledger.RankRow)} }
+func newRowTable(rankRow rowtable.RankFunc) rowTable { return rowTable{rowtable.New(rankRow)} }
 
 // encodePart overwrites buffer with a batch that puts the rows from rowOffset on. It ends with the row that reaches
 // targetSize.

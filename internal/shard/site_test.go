@@ -225,7 +225,7 @@ func (n *testNode) getConfig() Config {
 	}
 	return Config{
 		Cluster: s.cluster, Node: n.id, FS: n.fs, Executor: n, Random: s.random, Tuning: s.tuning,
-		Watermarks: n.watermarks, ReadIncarnation: readTestIncarnation,
+		Watermarks: n.watermarks, ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
 		Logger: slog.New(handler).With("node", n.id),
 		Send:   func(to topology.NodeID, message []byte) { s.send(n.id, to, message) },
 	}

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
@@ -181,11 +182,11 @@ func (r *replica) receiveImageChunk(received *chunk) {
 		d.nextRequestAt = 0
 		return
 	}
-	parts := d.imageParts
+	parts, rankRow := d.imageParts, r.host.config.RankRow
 	d.imageParts, d.isDecoding = nil, true
 	var decoded *decodedImage
 	r.host.config.Executor.Submit(func() (err error) {
-		decoded, err = joinImageParts(parts)
+		decoded, err = joinImageParts(parts, rankRow)
 		return err
 	}, func(err error) {
 		switch {
@@ -220,8 +221,8 @@ func decodeImagePart(data []byte, leaderTerm uint64) (part *image, rowCount int6
 	return part, rowCount, err
 }
 
-func joinImageParts(parts []*image) (*decodedImage, error) {
-	restored, err := restoreState(parts[0])
+func joinImageParts(parts []*image, rankRow rowtable.RankFunc) (*decodedImage, error) {
+	restored, err := restoreState(parts[0], rankRow)
 	for _, part := range parts[1:] {
 		err = errors.Join(err, restored.rows.putEncodedRows(part.Rows))
 	}

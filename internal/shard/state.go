@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/escrowd/escrowd/internal/rowtable"
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
@@ -45,7 +46,7 @@ func (s *state) captureImage() (image, rowTable, error) {
 
 // restoreState returns the state that source describes, without its record store. It reads every row, so the
 // event loop must not call it for an image that has any.
-func restoreState(source *image) (state, error) {
-	restored := state{applied: source.Applied, membership: source.Membership, rows: newRowTable(), recordLength: source.RecordLength}
+func restoreState(source *image, rankRow rowtable.RankFunc) (state, error) {
+	restored := state{applied: source.Applied, membership: source.Membership, rows: newRowTable(rankRow), recordLength: source.RecordLength}
 	return restored, restored.rows.putEncodedRows(source.Rows)
 }
