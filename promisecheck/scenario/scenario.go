@@ -36,7 +36,7 @@ var Catalog = []Scenario{
 	{Name: "restarts", IsShort: true, sites: twoSites, script: restartAndRebootNodes},
 	{Name: "credentials", sites: twoSites, script: renewCertificates},
 	{Name: "membership", IsShort: true, sites: twoSites, script: changeMembership},
-	{Name: "restarts-after-drain", sites: twoSitesSpares, script: restartTwiceAfterDrain},
+	{Name: "restarts-after-drain", IsShort: true, sites: twoSitesSpares, script: restartTwiceAfterDrain},
 	{Name: "dead-node-replaced", sites: twoSitesSpares, script: replaceDeadNodes},
 	{Name: "former-voters-stale", IsShort: true, sites: sixNodes, script: startStaleFormerVoters},
 	{Name: "former-voters-restored", sites: sixNodes, script: startRestoredFormerVoters},

@@ -66,13 +66,17 @@ func (run *run) waitUntilReplaced(name string) {
 	run.waitForReplicas(run.listNodes(running), "no voter "+name, func(replicas []traffic.Replica) bool {
 		return countVotes(replicas, name) == 0
 	})
+	// While the membership is joint, the shard still needs its outgoing voters, and the new one reports that.
+	run.waitForReplicas(run.listNodes(running), "no problem", func(replicas []traffic.Replica) bool {
+		return !slices.ContainsFunc(replicas, func(replica traffic.Replica) bool { return replica.Problem != "" })
+	})
 }
 
 // countVotes counts the replicas whose voters include the node.
 func countVotes(replicas []traffic.Replica, nodeName string) int {
 	voteCount := 0
 	for _, replica := range replicas {
-		if slices.Contains(replica.Voters, nodeName) || slices.Contains(replica.OutgoingVoters, nodeName) {
+		if slices.Contains(replica.Voters, nodeName) {
 			voteCount++
 		}
 	}

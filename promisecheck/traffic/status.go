@@ -16,12 +16,11 @@ type NodeStatus struct {
 
 // Replica is the responding node's copy of a shard.
 type Replica struct {
-	Shard          string   `json:"shard"`
-	Role           string   `json:"role"`
-	Voters         []string `json:"voters"`
-	OutgoingVoters []string `json:"outgoing_voters"`
-	Problem        string   `json:"problem"`
-	CanVouch       bool     `json:"can_vouch"`
+	Shard    string   `json:"shard"`
+	Role     string   `json:"role"`
+	Voters   []string `json:"voters"`
+	Problem  string   `json:"problem"`
+	CanVouch bool     `json:"can_vouch"`
 }
 
 // GetNodeStatus reads one node's view of the cluster.
