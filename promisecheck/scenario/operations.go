@@ -68,8 +68,13 @@ func vouchForRebootedSite(run *run) {
 	run.waitUntilStalled(false, "fra-0")
 	run.expectVouchFailure("fra-0")
 	run.startNodes("fra-1")
-	run.waitUntilStalled(true, "fra-0", "fra-1")
-	run.requireSuccess(run.vouchForSite("fra-0"))
+	run.expectRecoveryByVouch("fra-0", "fra-1")
+}
+
+// expectRecoveryByVouch expects that the nodes ask for a vouch, and that one command then makes their site serve.
+func (run *run) expectRecoveryByVouch(names ...string) {
+	run.waitUntilStalled(true, names...)
+	run.requireSuccess(run.vouchForSite(names[0]))
 	run.expectProgress()
 	run.expectRecovery()
 }
@@ -112,6 +117,7 @@ func upgradeWithMovedReplicas(run *run) {
 	run.waitUntilDrained(initialVoters...)
 	run.expectProgress()
 	run.upgradeRunningNodes()
+	run.expectProgress()
 	run.editNodes("undrain", "fra-0")
 	run.waitUntilVoter("fra-0")
 }
@@ -121,7 +127,8 @@ func upgradeWithDeadVoter(run *run) {
 	run.killNodes("fra-2")
 	run.sleepFor(8 * time.Second)
 	run.upgradeRunningNodes()
-	run.expectRecovery()
+	// The old binary left no watermark, so this start counts as a reboot while a node is down.
+	run.expectRecoveryByVouch("fra-0", "fra-1")
 	run.waitUntilVoter("fra-2")
 }
 
@@ -132,5 +139,4 @@ func (run *run) upgradeRunningNodes() {
 	run.recorder.AddEvent(record.Upgrade, record.GetTime(), "")
 	run.requireSuccess(run.deployment.SetBinary(run.options.Binary))
 	run.startNodes(names...)
-	run.expectProgress()
 }
