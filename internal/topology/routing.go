@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,20 +11,28 @@ import (
 // The hash function and the way its bits are used are part of the disk format: a change would move
 // ids away from their stored outcomes.
 
-// GetHomeShard returns the one shard that decides id. An id of the form "@site:rest" is homed in
-// that site; any other id is homed in the site that its hash selects.
+// GetHomeShard returns the one shard that decides id. An id of the form "@site/17:rest" names it. An id
+// of the form "@site:rest" is homed in that site; any other id is homed in the site that its hash selects.
 func (cluster *Cluster) GetHomeShard(id string) (ShardID, error) {
 	hash := xxhash.Sum64String(id)
-	siteIndex := cluster.selectSite(hash)
-	if strings.HasPrefix(id, "@") {
-		if siteName, _, hasPrefix := strings.Cut(id[1:], ":"); hasPrefix {
-			var found bool
-			if siteIndex, found = cluster.FindSite(siteName); !found {
-				return 0, fmt.Errorf("id=%q names site=%q, which is not in the cluster", id, siteName)
-			}
-		}
+	prefix, _, hasColon := strings.Cut(id, ":")
+	if !hasColon || !strings.HasPrefix(prefix, "@") {
+		return cluster.selectShard(hash, cluster.selectSite(hash)), nil
 	}
-	return cluster.selectShard(hash, siteIndex), nil
+	siteName, number, namesShard := strings.Cut(prefix[1:], "/")
+	siteIndex, found := cluster.FindSite(siteName)
+	if !found {
+		return 0, fmt.Errorf("id=%q names site=%q, which is not in the cluster", id, siteName)
+	}
+	if !namesShard {
+		return cluster.selectShard(hash, siteIndex), nil
+	}
+	shardCount := cluster.Sites[siteIndex].ShardCount
+	index, err := strconv.ParseUint(number, 10, indexBits)
+	if err != nil || int(index) >= shardCount || number[0] == '0' && number != "0" {
+		return 0, fmt.Errorf("id=%q names shard=%q: expected a number from 0 to %d without leading zeros", id, number, shardCount-1)
+	}
+	return MakeShardID(siteIndex, int(index)), nil
 }
 
 // GetBroker returns the shard that gathers and hands out the pool's rights within a site.
