@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -13,25 +15,25 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
 )
 
 const (
-	// minCallTimeout bounds the first attempt of an unbatched call, and doubles up to maxCallTimeout,
+	// minCallTimeout bounds the first attempt of an HTTP call, and doubles up to maxCallTimeout,
 	// which outlasts the server's own timeouts.
 	minCallTimeout = time.Second
 	maxCallTimeout = 16 * time.Second
 )
 
-// call is one HTTP request that is not batched.
+// call is one HTTP request that does not use a stream.
 type call struct {
 	method string
 	path   string
+	header http.Header
 	// input and output are encoded and decoded as JSON, unless they are nil. Without output, success is 204.
 	input  any
 	output any
-	// selectNode returns the node for the next attempt. The default is any node.
-	selectNode func() string
+	// baseURL names the node to call. The default is any node.
+	baseURL string
 	// minTimeout replaces minCallTimeout for a call that waits for every site.
 	minTimeout time.Duration
 }
@@ -45,86 +47,142 @@ func formatTarget(prefix, alias, name, suffix string, parameters ...string) stri
 	return strings.TrimSuffix(prefix+url.PathEscape(name)+suffix+"?"+strings.Join(parameters, "&"), "?")
 }
 
-// answer holds what a response has besides its body.
-type answer struct {
+// callResult holds what a response has besides its body.
+type callResult struct {
+	baseURL  string
 	status   int
+	header   http.Header
 	replayed bool
 }
 
-func (client *Client) executeCall(ctx context.Context, call call) (result answer, err error) {
-	if call.selectNode == nil {
-		call.selectNode = client.selectAnyNode
-	}
-	err = client.retry(ctx, call.method, func(attemptCount int) error {
-		timeout := min(max(call.minTimeout, minCallTimeout)<<min(attemptCount, 4), maxCallTimeout)
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+// retryHTTP retries attempt at baseURL, or at one node after another if that is "".
+func (client *Client) retryHTTP(ctx context.Context, method, baseURL string, attempt func(baseURL string, attemptCount int) error) error {
+	return client.retry(ctx, method == http.MethodGet, &client.httpBudget, func(attemptCount int) error {
+		if baseURL != "" {
+			return attempt(baseURL, attemptCount)
+		}
+		selectedURL, index := client.selectHTTPNode()
+		err := attempt(selectedURL, attemptCount)
+		if ctx.Err() == nil {
+			client.recordHTTPResult(index, err)
+		}
+		return err
+	})
+}
+
+func (client *Client) executeCall(ctx context.Context, call call) (result callResult, err error) {
+	err = client.retryHTTP(ctx, call.method, call.baseURL, func(baseURL string, attemptCount int) (err error) {
+		attemptContext, cancel := context.WithTimeout(ctx, doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
 		defer cancel()
 		defer context.AfterFunc(client.lifetime, cancel)()
-		url := call.selectNode()
-		var err error
-		result, err = client.exchangeJSON(attemptContext, url, call)
-		if ctx.Err() == nil {
-			client.recordResult(url, err)
-		}
+		result, err = client.exchangeJSON(attemptContext, baseURL, call)
 		return err
 	})
 	return result, err
 }
 
-func (client *Client) selectAnyNode() string {
-	siteIndex := 0
-	if client.layout != nil {
-		siteIndex, _ = client.layout.FindSite(client.site)
-	}
-	return client.router.selectAnyNode(topology.MakeShardID(siteIndex, 0))
-}
-
-// recordResult suspects a node that gave no answer, or that may be cut off from its peers.
-func (client *Client) recordResult(url string, err error) {
-	problem, isAnswer := errors.AsType[*Error](err)
-	if err != nil && (!isAnswer || problem.Is(ErrUnexpectedResponse) || problem.Reason == "home_unreachable" || problem.Reason == "timeout") {
-		client.router.addSuspect(url)
-	}
-}
-
-func (client *Client) exchangeJSON(ctx context.Context, url string, call call) (answer, error) {
+func (client *Client) exchangeJSON(ctx context.Context, baseURL string, call call) (callResult, error) {
 	var body []byte
 	if call.input != nil {
 		var err error
 		if body, err = json.Marshal(call.input); err != nil {
-			return answer{}, makeInvalidRequestError("%v", err)
+			return callResult{}, makeInvalidRequestError("%v", err)
 		}
 	}
 	contentType := ""
 	if call.output != nil {
 		contentType = contentTypeJSON
 	}
-	response, err := client.sendRequest(ctx, call.method, url+call.path, contentType, body)
+	response, err := client.sendChecked(ctx, call.method, baseURL+call.path, contentType, call.header, body)
 	if err != nil {
-		return answer{}, err
+		return callResult{}, err
 	}
 	defer response.Body.Close()
 	if call.output != nil {
 		if err := decodeDocument(response, call.output); err != nil {
-			return answer{}, err
+			return callResult{}, err
 		}
 	}
-	return answer{response.StatusCode, isReplayed(response)}, nil
+	return callResult{baseURL, response.StatusCode, response.Header, isReplayed(response)}, nil
 }
 
-// sendRequest returns a response that passes checkResponse, whose body the caller closes, or an error.
-func (client *Client) sendRequest(ctx context.Context, method, url, contentType string, body []byte) (*http.Response, error) {
+// SendRequest sends any call of the HTTP API to a node, with the client's token. target is the path and query.
+// It is for relays: it moves to another node only while none responds, and returns a response of any status.
+// The caller closes its body.
+func (client *Client) SendRequest(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
+	if !strings.HasPrefix(target, "/") {
+		return nil, makeInvalidRequestError("target=%.80q must begin with a slash", target)
+	}
+	return client.openResponse(ctx, method, clusterWideTimeout+minCallTimeout, func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
+		request, err := client.makeRequest(ctx, method, baseURL+target, header, body)
+		if err != nil {
+			return nil, err
+		}
+		response, err := client.http.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		// These are a load balancer's error page, and a refusal that says nothing about the earlier attempts.
+		if response.StatusCode >= http.StatusInternalServerError && !hasContentType(response, contentTypeProblem) ||
+			isTokenRefusal(response.StatusCode) && attemptCount > 0 && method != http.MethodGet {
+			return nil, errors.Join(checkResponse(response, ""), response.Body.Close())
+		}
+		return response, nil
+	})
+}
+
+// openResponse retries send, and times out only the wait for the header, because a body may take minutes.
+func (client *Client) openResponse(ctx context.Context, method string, minTimeout time.Duration,
+	send func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error),
+) (response *http.Response, err error) {
+	err = client.retryHTTP(ctx, method, "", func(baseURL string, attemptCount int) (err error) {
+		attemptContext, cancel := context.WithCancel(ctx)
+		stopWatching := context.AfterFunc(client.lifetime, cancel)
+		release := func() { stopWatching(); cancel() }
+		defer time.AfterFunc(doubleUpTo(minTimeout, maxCallTimeout, attemptCount), cancel).Stop()
+		if response, err = send(attemptContext, baseURL, attemptCount); err != nil { //nolint:bodyclose // The caller closes it.
+			release()
+			return err
+		}
+		response.Body = releasingBody{response.Body, release}
+		return nil
+	})
+	return response, err
+}
+
+// releasingBody releases its request's context at Close.
+type releasingBody struct {
+	io.ReadCloser
+	release func()
+}
+
+func (body releasingBody) Close() error {
+	defer body.release()
+	return body.ReadCloser.Close()
+}
+
+func (client *Client) makeRequest(ctx context.Context, method, url string, header http.Header, body []byte) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, makeInvalidRequestError("%v", err)
 	}
-	request.Header.Set("Accept", cmp.Or(contentType, contentTypeJSON))
 	if body != nil {
 		request.Header.Set("Content-Type", contentTypeJSON)
 	}
+	maps.Copy(request.Header, header)
 	if client.token != "" {
 		request.Header.Set("Authorization", "Bearer "+client.token)
 	}
+	return request, nil
+}
+
+// sendChecked returns a response that passes checkResponse, whose body the caller closes, or an error.
+func (client *Client) sendChecked(ctx context.Context, method, url, contentType string, header http.Header, body []byte) (*http.Response, error) {
+	request, err := client.makeRequest(ctx, method, url, header, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Accept", cmp.Or(contentType, contentTypeJSON))
 	response, err := client.http.Do(request)
 	if err != nil {
 		return nil, err

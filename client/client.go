@@ -1,7 +1,7 @@
 // Package client is the Go client for escrowd.
 //
-// A Client sends each request of its own site straight to the node that decides its id, and batches
-// concurrent calls without delaying a lone one.
+// A Client sends each request of its own site straight to the node that decides its id, on one
+// multiplexed stream per node. NewID places a new id at the shard that is responding fastest.
 //
 // It repeats a request with the same id until the request is decided or the context ends, so every
 // call should have a deadline. After a context error or ErrRightsUnreachable the outcome is unknown:
@@ -9,24 +9,33 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
-	"errors"
-	"fmt"
+	"math/rand/v2"
+	"net"
 	"net/http"
-	"net/url"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/linestream"
+)
+
+const (
+	// maxHTTPConnections is per node, for the calls that do not use a stream.
+	maxHTTPConnections = 96
+	httpIdleTimeout    = 50 * time.Second
+	// layoutInterval is the longest time between two reads of the nodes. Results name new leaders sooner.
+	layoutInterval = 10 * time.Second
 )
 
 // Config holds the parameters of a Client.
 type Config struct {
 	// Endpoints lists the URLs of one or more nodes, such as "https://fra-0.example.com:7400", all with
-	// one scheme. The client learns the other nodes from the first one that answers.
+	// one scheme. The client learns the other nodes from the first one that responds. If no endpoint is
+	// a node's own address, they count as load balancers, and the client connects to nothing else.
 	Endpoints []string
 	// Site is the caller's own site, which MakeID and NewID use. The default is the site of the
 	// node that answered first.
@@ -35,20 +44,24 @@ type Config struct {
 	Token string
 	// TLS configures https connections. The default trusts the system's authorities.
 	TLS *tls.Config
+	// ReturnOverload makes a call return ErrOverloaded at once, so that the caller can shed the load. By
+	// default it is retried, within the retry budget, until its context ends.
+	ReturnOverload bool
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use, and batches best when the
 // whole process shares one.
 type Client struct {
-	http      *http.Client
-	transport *transport
-	token     string
-	site      string
-	router    *router
-	// layout is only what routes an id to its shard, which never changes.
-	layout *topology.Cluster
-	// queues is indexed by site, then by shard.
-	queues [][]*batchQueue
+	endpoints       []string
+	token           string
+	site            string
+	tlsConfig       *tls.Config
+	returnsOverload bool
+	router          *router
+
+	http          *http.Client
+	httpNodeIndex atomic.Uint32
+	httpBudget    retryBudget
 
 	// lifetime ends at Close.
 	lifetime    context.Context
@@ -62,80 +75,85 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{token: config.Token, router: newRouter(endpoints), transport: newTransport(config.TLS)}
-	// Following a redirect would turn a write into a GET, whose success says nothing about the write.
-	client.http = &http.Client{Transport: client.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
-	cluster, err := client.GetCluster(ctx)
-	if err == nil {
-		err = client.setLayout(cluster, config.Site)
+	client := &Client{endpoints: endpoints, token: strings.TrimSpace(config.Token), site: config.Site, tlsConfig: cloneTLSConfig(config.TLS), returnsOverload: config.ReturnOverload}
+	client.http = &http.Client{
+		Transport: &http.Transport{
+			DialContext: (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext, TLSClientConfig: client.tlsConfig, TLSHandshakeTimeout: nodeConnectionTimeout,
+			MaxConnsPerHost: maxHTTPConnections, MaxIdleConnsPerHost: maxHTTPConnections, IdleConnTimeout: httpIdleTimeout, DisableCompression: true,
+		},
+		// Following a redirect would turn a write into a GET, whose success says nothing about the write.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	if err != nil {
+	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
+	if err := client.readFirstLayout(ctx); err != nil {
 		client.Close()
 		return nil, err
 	}
-	client.background.Go(client.maintainRoutes)
+	client.background.Go(client.runTicker)
+	client.background.Go(client.refreshLayout)
 	return client, nil
 }
 
-func parseEndpoints(endpoints []string) ([]string, error) {
-	if len(endpoints) == 0 {
-		return nil, errors.New("escrowd: Config.Endpoints is empty")
+func (client *Client) readFirstLayout(ctx context.Context) error {
+	var cluster Cluster
+	result, err := client.executeCall(ctx, call{method: http.MethodGet, path: "/v1/cluster", header: http.Header{linestream.SubsetHeader: {"new"}}, output: &cluster})
+	if err != nil {
+		return err
 	}
-	var baseURLs []string
-	firstScheme := ""
-	for _, endpoint := range endpoints {
-		parsed, err := url.Parse(endpoint)
-		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-			return nil, fmt.Errorf("escrowd: endpoint=%q must be an http or https URL", endpoint)
-		}
-		// A failover would otherwise send the token in plaintext.
-		if firstScheme = cmp.Or(firstScheme, parsed.Scheme); parsed.Scheme != firstScheme {
-			return nil, fmt.Errorf("escrowd: endpoint=%q must have the same scheme as endpoint=%q", endpoint, endpoints[0])
-		}
-		baseURLs = append(baseURLs, strings.TrimSuffix(endpoint, "/"))
-	}
-	return baseURLs, nil
-}
-
-func (client *Client) setLayout(cluster Cluster, site string) error {
-	client.site, client.layout = site, &topology.Cluster{}
 	for _, node := range cluster.Nodes {
-		if site == "" && node.Name == cluster.Node {
+		if client.site == "" && node.Name == cluster.Node {
 			client.site = node.Site
 		}
 	}
-	for siteIndex, site := range cluster.Sites {
-		if site.ShardCount < 1 {
-			return fmt.Errorf("escrowd: site=%q has shard_count=%d", site.Name, site.ShardCount)
-		}
-		client.layout.Sites = append(client.layout.Sites, topology.Site{Name: site.Name, ShardCount: site.ShardCount})
-		queues := make([]*batchQueue, site.ShardCount)
-		for index := range queues {
-			queues[index] = newBatchQueue(client, topology.MakeShardID(siteIndex, index), site.Name == client.site)
-		}
-		client.queues = append(client.queues, queues)
+	subsetOffset, err := strconv.ParseUint(result.header.Get(linestream.SubsetHeader), 10, 16)
+	if err != nil { // A proxy has removed the header.
+		subsetOffset = rand.Uint64N(1 << 16)
 	}
-	if _, found := client.layout.FindSite(client.site); !found {
-		return fmt.Errorf("escrowd: site=%q is not in the cluster", client.site)
+	client.router, err = newRouter(client, cluster, !hasNodeEndpoint(ctx, client.endpoints, result.baseURL, cluster), int(subsetOffset))
+	return err
+}
+
+// sleepUnlessClosed reports false if the client was closed first.
+func (client *Client) sleepUnlessClosed(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-client.lifetime.Done():
+		return false
 	}
-	client.router.update(cluster, client.site)
-	return nil
+}
+
+func (client *Client) runTicker() {
+	for client.sleepUnlessClosed(tickInterval) {
+		for _, link := range client.router.table.Load().links {
+			link.handleTick()
+		}
+		client.router.selector.handleTick()
+	}
+}
+
+// refreshLayout also returns the HTTP calls to the first endpoint once that is ready again.
+func (client *Client) refreshLayout() {
+	for client.sleepUnlessClosed(drawBackoff(layoutInterval, layoutInterval, 0)) {
+		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
+		if cluster, err := client.GetCluster(ctx); err == nil {
+			client.router.updateNodes(cluster)
+		}
+		if client.httpNodeIndex.Load() != 0 {
+			if _, err := client.exchangeJSON(ctx, client.endpoints[0], call{method: http.MethodGet, path: "/readyz", output: &struct{}{}}); err == nil {
+				client.httpNodeIndex.Store(0)
+			}
+		}
+		cancel()
+	}
 }
 
 // Close makes calls in progress and later calls return ErrClosed, and closes all connections.
 func (client *Client) Close() {
 	client.endLifetime()
 	client.background.Wait()
-	client.transport.close()
+	client.http.CloseIdleConnections()
 }
 
 // GetSite returns the site that MakeID and NewID use.
 func (client *Client) GetSite() string { return client.site }
-
-// MakeID returns the id for key in the client's site, such as "@fra:order-123". The same key gives a
-// different id in another site, so store the id, not the key, if a retry may come from there.
-func (client *Client) MakeID(key string) string { return "@" + client.site + ":" + key }
-
-// NewID returns a new random id in the client's site.
-func (client *Client) NewID() string { return client.MakeID(rand.Text()) }

@@ -99,10 +99,10 @@ func (client *Client) GetNodeView(ctx context.Context, node Node) (Cluster, erro
 }
 
 func (client *Client) callNode(ctx context.Context, node Node, call call) error {
-	if !client.router.hasEndpointScheme(node.URL) {
+	if !client.hasEndpointScheme(node.URL) {
 		return makeInvalidRequestError("node=%q has url=%q, whose scheme differs from the endpoints'", node.Name, node.URL)
 	}
-	call.selectNode = func() string { return node.URL }
+	call.baseURL = node.URL
 	_, err := client.executeCall(ctx, call)
 	return err
 }

@@ -15,6 +15,8 @@ type Error struct {
 	Detail string `json:"detail"`
 	// Replayed is set if an earlier request saved this answer.
 	Replayed bool `json:"-"`
+	// document is the body of an HTTP response.
+	document string
 }
 
 // Final answers.
@@ -58,6 +60,8 @@ var (
 	// ErrRightsUnreachable means that the reachable shards have too few units, and the others may
 	// have more. That lasts as long as a split does, so the caller decides whether to wait.
 	ErrRightsUnreachable = &Error{Code: "unavailable", Reason: "rights_unreachable"}
+	// ErrOverloaded means that a node refused the last attempt for lack of capacity. See Config.ReturnOverload.
+	ErrOverloaded = &Error{Code: "unavailable", Reason: "overloaded"}
 	// ErrUnexpectedResponse means that a response did not come from escrowd, such as a proxy's redirect,
 	// sign-in page or error page. Redirects are never followed.
 	ErrUnexpectedResponse = &Error{Code: "http_error"}
@@ -80,6 +84,10 @@ func (err *Error) Error() string {
 func (err *Error) Is(target error) bool {
 	other, ok := target.(*Error)
 	return ok && err.Code == other.Code && (other.Reason == "" || err.Reason == other.Reason)
+}
+
+func makeUnavailableError(reason, format string, arguments ...any) error {
+	return &Error{Status: http.StatusServiceUnavailable, Code: ErrUnavailable.Code, Reason: reason, Detail: fmt.Sprintf(format, arguments...)}
 }
 
 func makeInvalidRequestError(format string, arguments ...any) error {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net"
 	"testing"
@@ -65,7 +66,7 @@ func makeContext(t *testing.T) context.Context {
 // makeID returns a new id whose home is the shard at index in fra.
 func (fixture *fixture) makeID(index int) string {
 	for {
-		id := fixture.client.NewID()
+		id := fixture.client.MakeID(rand.Text())
 		if shard, _ := fixture.cluster.GetHomeShard(id); shard == topology.MakeShardID(0, index) {
 			return id
 		}

@@ -6,10 +6,11 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// maxNameLength is the server's limit on ids and pool names. It also bounds the size of a batch.
+// maxNameLength is the server's limit on ids and pool names. It also bounds the size of a line.
 const maxNameLength = 255
 
 // Outcome is the permanent decision for an id.
@@ -89,7 +90,7 @@ func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, e
 	if request.TTL != 0 {
 		item.addInteger("ttl_ms", (request.TTL + time.Millisecond - 1).Milliseconds())
 	}
-	grant, err := client.executeGrantItem(ctx, request.ID, &item)
+	grant, err := client.executeGrantItem(ctx, request.ID, item)
 	if err != nil {
 		return Grant{}, err
 	}
@@ -104,7 +105,7 @@ func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, e
 func (client *Client) Confirm(ctx context.Context, id string) (Grant, error) {
 	item := startItem("confirm")
 	item.addName("grant_id", id)
-	return client.executeGrantItem(ctx, id, &item)
+	return client.executeGrantItem(ctx, id, item)
 }
 
 // Cancel ensures that the id holds nothing and never will, whether or not its grant request has
@@ -112,7 +113,7 @@ func (client *Client) Confirm(ctx context.Context, id string) (Grant, error) {
 func (client *Client) Cancel(ctx context.Context, id string) (Grant, error) {
 	item := startItem("cancel")
 	item.addName("grant_id", id)
-	return client.executeGrantItem(ctx, id, &item)
+	return client.executeGrantItem(ctx, id, item)
 }
 
 // Release returns some or all of a grant's units to its pool.
@@ -131,70 +132,61 @@ func (client *Client) Release(ctx context.Context, request ReleaseRequest) (Rele
 	if request.Quantity != 0 {
 		item.addInteger("quantity", request.Quantity)
 	}
-	result, err := client.executeItem(ctx, request.GrantID, &item)
-	if err != nil {
-		return Release{}, err
-	}
-	return Release{Released: result.Body.Released, Remaining: result.Body.Remaining, Replayed: result.Replayed}, nil
+	var release Release
+	var err error
+	release.Replayed, err = client.executeAndDecode(ctx, request.GrantID, item, &release)
+	return release, err
 }
 
 // GetGrant reads an id's outcome and current state, or returns ErrGrantNotFound.
 func (client *Client) GetGrant(ctx context.Context, id string) (Grant, error) {
-	shard, err := client.layout.GetHomeShard(id)
-	if err != nil {
-		return Grant{}, makeInvalidRequestError("%v", err)
-	}
-	var grant Grant
-	_, err = client.executeCall(ctx, call{
-		method: http.MethodGet, path: formatTarget("/v1/grants/", "grant_id", id, ""), output: &grant,
-		selectNode: func() string {
-			url, _ := client.router.selectShardNode(shard)
-			return url
-		},
-	})
+	item := startItem("get")
+	item.addName("grant_id", id)
+	return client.executeGrantItem(ctx, id, item)
+}
+
+func (client *Client) executeGrantItem(ctx context.Context, id string, item *itemCall) (grant Grant, err error) {
+	grant.Replayed, err = client.executeAndDecode(ctx, id, item, &grant)
 	return grant, err
 }
 
-func (client *Client) executeGrantItem(ctx context.Context, id string, item *itemEncoder) (Grant, error) {
-	result, err := client.executeItem(ctx, id, item)
-	if err != nil {
-		return Grant{}, err
-	}
-	body := &result.Body
-	return Grant{
-		ID: body.ID, Pool: body.Pool, Quantity: body.Quantity, Outcome: body.Outcome, State: body.State,
-		Remaining: body.Remaining, ExpiresAt: body.ExpiresAt, Replayed: result.Replayed,
-	}, nil
+// executeAndDecode decodes the body of a success into output.
+func (client *Client) executeAndDecode(ctx context.Context, id string, item *itemCall, output any) (replayed bool, err error) {
+	err = client.executeItem(ctx, id, item, func(response Response) error {
+		if response.Status >= http.StatusMultipleChoices {
+			return nil
+		}
+		if json.Unmarshal(response.Body, output) != nil {
+			return makeUnexpectedBodyError(response)
+		}
+		replayed = response.Replayed
+		return nil
+	})
+	return replayed, err
 }
 
-// itemEncoder builds one batch item without reflection, and keeps the first error.
-type itemEncoder struct {
-	encoded []byte
-	err     error
+// startItem begins to encode a call without reflection.
+func startItem(operation string) *itemCall {
+	item := takeItemCall(operation)
+	item.line = append(append(append(item.line, `{"op":"`...), operation...), '"')
+	return item
 }
 
-func startItem(operation string) itemEncoder {
-	encoded := append(make([]byte, 0, 128), `{"op":"`...)
-	return itemEncoder{encoded: append(append(encoded, operation...), '"')}
+func (call *itemCall) addKey(key string) {
+	call.line = append(append(append(call.line, `,"`...), key...), `":`...)
 }
 
-func (item *itemEncoder) addKey(key string) {
-	item.encoded = append(append(append(item.encoded, `,"`...), key...), `":`...)
-}
-
-func (item *itemEncoder) addInteger(key string, value int64) {
-	item.addKey(key)
-	item.encoded = strconv.AppendInt(item.encoded, value, 10)
+func (call *itemCall) addInteger(key string, value int64) {
+	call.addKey(key)
+	call.line = strconv.AppendInt(call.line, value, 10)
 }
 
 // addName rejects invalid UTF-8, because replacing it would make distinct ids equal.
-func (item *itemEncoder) addName(key, value string) {
-	item.addKey(key)
+func (call *itemCall) addName(key, value string) {
+	call.addKey(key)
 	var err error
-	item.encoded, err = jsontext.AppendQuote(item.encoded, value)
-	if item.err == nil && (err != nil || len(value) > maxNameLength) {
-		item.err = makeInvalidRequestError("%s=%.80q must be 1 to %d bytes of valid UTF-8", key, value, maxNameLength)
+	call.line, err = jsontext.AppendQuote(call.line, value)
+	if call.err == nil && (err != nil || len(value) > maxNameLength) {
+		call.err = makeInvalidRequestError("%s=%.80q must be 1 to %d bytes of valid UTF-8", key, value, maxNameLength)
 	}
 }
-
-func (item *itemEncoder) finish() ([]byte, error) { return append(item.encoded, '}'), item.err }

@@ -168,13 +168,8 @@ func (client *Client) ExportReachableGrants(ctx context.Context, name string) it
 func (client *Client) exportGrants(ctx context.Context, name string, allowPartial bool) iter.Seq2[Grant, error] {
 	path := formatPoolTarget(name, "/grants", fmt.Sprintf("partial=%t", allowPartial))
 	return func(yield func(Grant, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(client.lifetime, cancel)()
-		var response *http.Response
-		err := client.retry(ctx, http.MethodGet, func(int) (err error) {
-			response, err = client.openExport(ctx, path) //nolint:bodyclose // It is closed below.
-			return err
+		response, err := client.openResponse(ctx, http.MethodGet, maxCallTimeout, func(ctx context.Context, baseURL string, _ int) (*http.Response, error) {
+			return client.sendChecked(ctx, http.MethodGet, baseURL+path, contentTypeJSONLines, nil, nil)
 		})
 		if err == nil {
 			defer response.Body.Close()
@@ -184,18 +179,6 @@ func (client *Client) exportGrants(ctx context.Context, name string, allowPartia
 			yield(Grant{}, err)
 		}
 	}
-}
-
-// openExport times out only the wait for the response header, because the body may take minutes.
-func (client *Client) openExport(ctx context.Context, path string) (*http.Response, error) {
-	attemptContext, cancel := context.WithCancel(ctx)
-	defer time.AfterFunc(maxCallTimeout, cancel).Stop()
-	nodeURL := client.selectAnyNode()
-	response, err := client.sendRequest(attemptContext, http.MethodGet, nodeURL+path, contentTypeJSONLines, nil)
-	if ctx.Err() == nil {
-		client.recordResult(nodeURL, err)
-	}
-	return response, err
 }
 
 func readExport(body io.Reader, yield func(Grant, error) bool) error {

@@ -43,12 +43,26 @@ func checkResponse(response *http.Response, contentType string) error {
 		contentType != "" && (status == http.StatusOK || status == http.StatusCreated) && hasContentType(response, contentType):
 		return nil
 	case status >= http.StatusBadRequest && hasContentType(response, contentTypeProblem):
-		problem := &Error{Replayed: isReplayed(response)}
-		if json.UnmarshalRead(io.LimitReader(response.Body, maxProblemSize), problem) == nil && problem.Code != "" && problem.Status == status {
+		document, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemSize)) // A truncated document does not decode.
+		problem := &Error{Replayed: isReplayed(response), document: strings.TrimSpace(string(document))}
+		if json.Unmarshal(document, problem) == nil && problem.Code != "" && problem.Status == status {
 			return problem
 		}
 	}
 	return makeUnexpectedResponseError(response)
+}
+
+// decodeProblem returns the error that an item's response with a failure status stands for.
+func decodeProblem(response Response) error {
+	problem := &Error{Replayed: response.Replayed}
+	if json.Unmarshal(response.Body, problem) != nil || problem.Code == "" {
+		return makeUnexpectedBodyError(response)
+	}
+	return problem
+}
+
+func makeUnexpectedBodyError(response Response) error {
+	return &Error{Status: response.Status, Code: ErrUnexpectedResponse.Code, Detail: fmt.Sprintf("body=%.200q is not escrowd's response to this call", response.Body)}
 }
 
 // decodeDocument reads the body of a successful response into output.

@@ -13,10 +13,13 @@ import (
 const (
 	minBackoff = 5 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
+	// freeRetryCount retries of a call need no budget, so that a failover moves all of a node's calls at once.
+	freeRetryCount = 2
 )
 
-// retry calls attempt, with the number of earlier attempts, until it gives an answer for the caller.
-func (client *Client) retry(ctx context.Context, method string, attempt func(attemptCount int) error) error {
+// retry calls attempt, with the number of earlier attempts, until it gives a result for the caller. Nothing
+// else in the client repeats a call.
+func (client *Client) retry(ctx context.Context, isRead bool, budget *retryBudget, attempt func(attemptCount int) error) error {
 	var lastErr error
 	for attemptCount := 0; ; attemptCount++ {
 		if client.lifetime.Err() != nil {
@@ -30,28 +33,59 @@ func (client *Client) retry(ctx context.Context, method string, attempt func(att
 		}
 		err := attempt(attemptCount)
 		problem, isProblem := errors.AsType[*Error](err)
-		isRefused := isProblem && isTokenRefusal(problem.Status)
-		if isRefused && attemptCount > 0 && method != http.MethodGet {
-			return &Error{
-				Status: http.StatusServiceUnavailable, Code: ErrUnavailable.Code,
-				Detail: fmt.Sprintf("an earlier attempt may have taken effect, and its retry got code=%s: %s", problem.Code, problem.Detail),
-			}
+		isRefused, isOverloaded := isProblem && isTokenRefusal(problem.Status), isProblem && problem.Is(ErrOverloaded)
+		if isRefused && attemptCount > 0 && !isRead {
+			return makeUnavailableError("", "an earlier attempt may have taken effect, and its retry got code=%s: %s", problem.Code, problem.Detail)
+		}
+		if isOverloaded && client.returnsOverload {
+			return err
 		}
 		// Another node may work, but a misconfigured proxy must not block the caller until its deadline.
-		shouldFailOver := errors.Is(err, ErrUnexpectedResponse) && !isRefused && attemptCount < len(client.router.endpoints)+siteCandidateCount
+		shouldFailOver := errors.Is(err, ErrUnexpectedResponse) && !isRefused && attemptCount < len(client.endpoints)+siteCandidateCount
 		if !isRetryable(err) && !shouldFailOver {
+			budget.recordDecision(attemptCount)
 			return err
 		}
 		if ctx.Err() == nil {
 			lastErr = err
 		}
-		backoff := min(minBackoff<<min(attemptCount, 16), maxBackoff)
+		client.waitForRetry(ctx, budget, attemptCount, isOverloaded)
+	}
+}
+
+// waitForRetry returns after the backoff, once the budget allows a retry, or when the call has ended.
+func (client *Client) waitForRetry(ctx context.Context, budget *retryBudget, attemptCount int, isOverloaded bool) {
+	decisionCount := budget.decisionCount.Load()
+	for waitCount := attemptCount; ; waitCount++ {
 		select {
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-time.After(drawBackoff(minBackoff, maxBackoff, waitCount)):
 		case <-ctx.Done():
+			return
 		case <-client.lifetime.Done():
+			return
+		}
+		// Another call's decision shows that an outage is over, but not that an overload is.
+		isFree := !isOverloaded && (attemptCount < freeRetryCount || budget.decisionCount.Load() > decisionCount)
+		if isFree || budget.takeRetry(readClock()) {
+			return
 		}
 	}
+}
+
+func doubleUpTo(minimum, maximum time.Duration, doublingCount int) time.Duration {
+	return min(minimum<<min(doublingCount, 16), maximum)
+}
+
+// drawBackoff returns a random duration between half of the exponential backoff and all of it.
+func drawBackoff(minimum, maximum time.Duration, failureCount int) time.Duration {
+	backoff := doubleUpTo(minimum, maximum, failureCount)
+	return backoff/2 + rand.N(backoff/2)
+}
+
+// hasEnded is true from the deadline of ctx on, even if its timer has not fired yet.
+func hasEnded(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0
 }
 
 // isTokenRefusal identifies the answers that say nothing about earlier attempts, because a node's tokens can

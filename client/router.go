@@ -1,183 +1,224 @@
 package client
 
 import (
-	"context"
+	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
-	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-const (
-	// siteCandidateCount is how many nodes of the home site are tried before the endpoints.
-	siteCandidateCount = 3
-	probeInterval      = 500 * time.Millisecond
-	probeTimeout       = 2 * time.Second
-	layoutInterval     = 5 * time.Second
-)
+// siteCandidateCount is how many nodes of a site are dialled for one shard.
+const siteCandidateCount = 3
 
-// router chooses the node for each request. Any node gives the right answer, because nodes forward;
-// the choice saves a hop and avoids nodes that do not answer.
+// router chooses the link for each call. Any node gives the right response, because nodes forward;
+// the choice saves a hop and avoids nodes that do not respond.
 type router struct {
-	endpoints []string
-
-	mutex sync.Mutex
-	// candidates lists each shard's nodes by preference.
-	candidates map[topology.ShardID][]string
-	// forwarders lists, for each shard of another site, the nodes of the client's site that get its batches.
-	forwarders map[topology.ShardID][]string
-	// suspects is the set of nodes that failed a request and have not passed a probe since.
-	suspects map[string]bool
-	// rotation spreads attempts over candidates that are all suspected.
-	rotation int
-	// endpointIndex is the endpoint that was last preferred for a shard without a usable candidate.
-	endpointIndex int
+	client *Client
+	// layout is only what routes an id to its shard, which never changes.
+	layout    *topology.Cluster
+	siteIndex int
+	// shards is indexed by site, then by shard.
+	shards   [][]*shardRoute
+	selector shardSelector
+	// balancerLinks is empty unless the endpoints are load balancers. There are no other links then.
+	balancerLinks []*link
+	table         atomic.Pointer[nodeTable]
+	// rotation spreads attempts over links that are all failing.
+	rotation atomic.Uint32
 }
 
-func newRouter(endpoints []string) *router {
-	return &router{endpoints: endpoints, suspects: map[string]bool{}}
+// nodeTable is immutable.
+type nodeTable struct {
+	nodesByName map[string]*nodeRoute
+	linksByURL  map[string]*link
+	// links also has those of removed nodes, which may still hold calls.
+	links         []*link
+	endpointLinks []*link
+	// siteLinks lists the links of each site's nodes.
+	siteLinks [][]*link
+}
+
+// nodeRoute is immutable.
+type nodeRoute struct {
+	name, host string
+	siteIndex  int
+	// link is nil if the client must not connect to the node itself.
+	link *link
+}
+
+type shardRoute struct {
+	siteIndex, index int
+	idPrefix         string
+	leader           atomic.Pointer[nodeRoute]
+	// term is the highest in any layout so far. Only updateNodes uses it.
+	term    uint64
+	latency latencyTracker
+	budget  retryBudget
+}
+
+func (shard *shardRoute) setLeader(leader *nodeRoute) {
+	if leader != nil {
+		shard.leader.Store(leader)
+	}
+}
+
+func newRouter(client *Client, cluster Cluster, isBehindBalancer bool, subsetOffset int) (*router, error) {
+	router := &router{client: client, layout: &topology.Cluster{}}
+	for siteIndex, site := range cluster.Sites {
+		if site.ShardCount < 1 {
+			return nil, fmt.Errorf("escrowd: site=%q has shard_count=%d", site.Name, site.ShardCount)
+		}
+		router.layout.Sites = append(router.layout.Sites, topology.Site{Name: site.Name, ShardCount: site.ShardCount})
+		shards := make([]*shardRoute, site.ShardCount)
+		for index := range shards {
+			shards[index] = &shardRoute{siteIndex: siteIndex, index: index, idPrefix: fmt.Sprintf("@%s/%d:", site.Name, index)}
+		}
+		router.shards = append(router.shards, shards)
+	}
+	var found bool
+	if router.siteIndex, found = router.layout.FindSite(client.site); !found {
+		return nil, fmt.Errorf("escrowd: site=%q is not in the cluster", client.site)
+	}
+	for index := 0; isBehindBalancer && index < max(minSubsetSize, len(client.endpoints)); index++ {
+		router.balancerLinks = append(router.balancerLinks, newLink(client, client.endpoints[index%len(client.endpoints)], true))
+	}
+	router.table.Store(&nodeTable{links: router.balancerLinks, linksByURL: map[string]*link{}})
+	router.updateNodes(cluster)
+
+	ownShards := router.shards[router.siteIndex]
+	hosts := make([]string, len(ownShards))
+	for index, shard := range ownShards {
+		if leader := shard.leader.Load(); leader != nil {
+			hosts[index] = leader.host
+		}
+	}
+	router.selector.router = router
+	for _, index := range orderShards(hosts, subsetOffset) {
+		router.selector.order = append(router.selector.order, ownShards[index])
+	}
+	return router, nil
+}
+
+// updateNodes adopts a layout's nodes and leaders. Calls must not overlap.
+func (router *router) updateNodes(cluster Cluster) {
+	previous, client := router.table.Load(), router.client
+	table := &nodeTable{
+		nodesByName: map[string]*nodeRoute{}, linksByURL: maps.Clone(previous.linksByURL), links: slices.Clone(previous.links),
+		endpointLinks: router.balancerLinks, siteLinks: make([][]*link, len(router.shards)),
+	}
+	isDirect := len(router.balancerLinks) == 0
+	for index := 0; isDirect && index < len(client.endpoints); index++ {
+		table.endpointLinks = append(table.endpointLinks, table.ensureLink(client, client.endpoints[index]))
+	}
+	for _, node := range cluster.Nodes {
+		siteIndex, _ := router.layout.FindSite(node.Site)
+		route := &nodeRoute{name: node.Name, host: node.Host, siteIndex: siteIndex}
+		if isDirect && client.hasEndpointScheme(node.URL) {
+			route.link = table.ensureLink(client, node.URL)
+			table.siteLinks[siteIndex] = append(table.siteLinks[siteIndex], route.link)
+		}
+		table.nodesByName[node.Name] = route
+	}
+	router.table.Store(table)
+	for _, status := range cluster.Shards {
+		if siteIndex, found := router.layout.FindSite(status.Site); found && status.Index >= 0 && status.Index < len(router.shards[siteIndex]) {
+			// Unless the term is new, a result may have named a later leader.
+			shard, name := router.shards[siteIndex][status.Index], status.Leader
+			if known := shard.leader.Load(); known != nil && status.Term <= shard.term {
+				name = known.name
+			}
+			shard.term = max(shard.term, status.Term)
+			shard.setLeader(table.nodesByName[name])
+		}
+	}
+}
+
+func (table *nodeTable) ensureLink(client *Client, url string) *link {
+	if table.linksByURL[url] == nil {
+		table.linksByURL[url] = newLink(client, url, false)
+		table.links = append(table.links, table.linksByURL[url])
+	}
+	return table.linksByURL[url]
 }
 
 // hasEndpointScheme is false for a node behind a TLS proxy, whose own URL would get the token in plaintext.
-func (router *router) hasEndpointScheme(url string) bool {
-	scheme, _, _ := strings.Cut(router.endpoints[0], "//")
+func (client *Client) hasEndpointScheme(url string) bool {
+	scheme, _, _ := strings.Cut(client.endpoints[0], "//")
 	return strings.HasPrefix(url, scheme)
 }
 
-func (router *router) update(cluster Cluster, ownSite string) {
-	urlsByName, urlsBySite := map[string]string{}, map[string][]string{}
-	for _, node := range cluster.Nodes {
-		if router.hasEndpointScheme(node.URL) {
-			urlsByName[node.Name] = node.URL
-			urlsBySite[node.Site] = append(urlsBySite[node.Site], node.URL)
-		}
+func (router *router) findNode(name string) *nodeRoute { return router.table.Load().nodesByName[name] }
+
+func (router *router) findShard(id string) (*shardRoute, error) {
+	shard, err := router.layout.GetHomeShard(id)
+	if err != nil {
+		return nil, err
 	}
-	candidates, forwarders := map[topology.ShardID][]string{}, map[topology.ShardID][]string{}
-	for _, shard := range cluster.Shards {
-		var urls []string
-		if leaderURL, found := urlsByName[shard.Leader]; found {
-			urls = append(urls, leaderURL)
-		}
-		siteIndex := slices.IndexFunc(cluster.Sites, func(site Site) bool { return site.Name == shard.Site })
-		id := topology.MakeShardID(siteIndex, shard.Index)
-		candidates[id] = append(urls, listRingNodes(urlsBySite[shard.Site], shard.Index)...)
-		if shard.Site != ownSite {
-			forwarders[id] = listRingNodes(urlsBySite[ownSite], shard.Index)
-		}
-	}
-	router.mutex.Lock()
-	defer router.mutex.Unlock()
-	router.candidates, router.forwarders = candidates, forwarders
-	maps.DeleteFunc(router.suspects, func(url string, _ bool) bool {
-		return !slices.Contains(router.endpoints, url) && !slices.ContainsFunc(cluster.Nodes, func(node Node) bool { return node.URL == url })
-	})
+	return router.shards[shard.GetSiteIndex()][shard.GetIndex()], nil
 }
 
-// listRingNodes returns the nodes of a site from index on. A shard's replicas start on those, and
-// they have connections to the nodes at that index in the other sites.
-func listRingNodes(siteURLs []string, index int) (urls []string) {
-	for offset := range min(siteCandidateCount, len(siteURLs)) {
-		urls = append(urls, siteURLs[(index+offset)%len(siteURLs)])
+// findLeaderLink returns a link that ends at the shard's leader, or nil.
+func (router *router) findLeaderLink(shard *shardRoute) *link {
+	leader := shard.leader.Load()
+	if leader == nil {
+		return nil
 	}
-	return urls
+	for _, link := range router.balancerLinks {
+		if node := link.node.Load(); node != nil && node.name == leader.name && link.isReady() {
+			return link
+		}
+	}
+	return leader.link
 }
 
-// selectForwarder returns a node of the client's site for a shard of another site. Such a node has a
-// connection ready and follows a failover within its site's silence timeout. The client would need
+// selectLink prefers the shard's leader. A write for another site prefers the local node with the shard's
+// index instead. That node has a connection there and follows failovers, whereas the client would need
 // three inter-site round trips to connect, to each of hundreds of nodes.
-func (router *router) selectForwarder(shard topology.ShardID) (url string, found bool) {
-	router.mutex.Lock()
-	defer router.mutex.Unlock()
-	return router.findUnsuspected(router.forwarders[shard])
-}
-
-// findUnsuspected requires the mutex.
-func (router *router) findUnsuspected(urls []string) (url string, found bool) {
-	if index := slices.IndexFunc(urls, func(url string) bool { return !router.suspects[url] }); index >= 0 {
-		return urls[index], true
+func (router *router) selectLink(shard *shardRoute, isRead bool) *link {
+	table, preferred := router.table.Load(), router.findLeaderLink(shard)
+	if local := table.siteLinks[router.siteIndex]; shard.siteIndex != router.siteIndex && !isRead && len(local) > 0 {
+		preferred = local[shard.index%len(local)]
 	}
-	return "", false
-}
-
-// selectShardNode also reports whether the node is one of the shard's own candidates. If not, it is the
-// next endpoint in turn, so that no single node gets all the calls for a site that is cut off.
-func (router *router) selectShardNode(shard topology.ShardID) (url string, isCandidate bool) {
-	router.mutex.Lock()
-	defer router.mutex.Unlock()
-	candidates := router.candidates[shard]
-	if url, found := router.findUnsuspected(candidates); found {
-		return url, true
-	}
-	router.endpointIndex = (router.endpointIndex + 1) % len(router.endpoints)
-	url = router.selectCandidate(slices.Concat(router.endpoints[router.endpointIndex:], router.endpoints[:router.endpointIndex], candidates))
-	return url, slices.Contains(candidates, url)
-}
-
-// selectAnyNode prefers the endpoints, and then the nodes that fallbackShard would use.
-func (router *router) selectAnyNode(fallbackShard topology.ShardID) string {
-	router.mutex.Lock()
-	defer router.mutex.Unlock()
-	return router.selectCandidate(slices.Concat(router.endpoints, router.candidates[fallbackShard]))
-}
-
-func (router *router) selectCandidate(candidates []string) string {
-	if url, found := router.findUnsuspected(candidates); found {
-		return url
-	}
-	router.rotation++
-	return candidates[router.rotation%len(candidates)]
-}
-
-func (router *router) addSuspect(url string) {
-	router.mutex.Lock()
-	defer router.mutex.Unlock()
-	router.suspects[url] = true
-}
-
-func (router *router) removeSuspect(url string) {
-	router.mutex.Lock()
-	defer router.mutex.Unlock()
-	delete(router.suspects, url)
-}
-
-func (router *router) listSuspects() []string {
-	router.mutex.Lock()
-	defer router.mutex.Unlock()
-	return slices.Collect(maps.Keys(router.suspects))
-}
-
-// maintainRoutes probes suspected nodes and rereads the leaders until Close. Probing in the
-// background means that no caller's request is spent on a node that is still paused.
-func (client *Client) maintainRoutes() {
-	ticker := time.NewTicker(probeInterval)
-	defer ticker.Stop()
-	for layoutReadAt := time.Now(); ; {
-		select {
-		case <-client.lifetime.Done():
-			return
-		case <-ticker.C:
+	if preferred != nil {
+		if preferred.isUsable() {
+			return preferred
 		}
-		client.transport.closeIdleConnections()
-		ctx, cancel := context.WithTimeout(client.lifetime, probeTimeout)
-		var probes sync.WaitGroup
-		for _, url := range client.router.listSuspects() {
-			probes.Go(func() {
-				if _, err := client.exchangeJSON(ctx, url, call{method: http.MethodGet, path: "/readyz", output: &struct{}{}}); err == nil {
-					client.router.removeSuspect(url)
-				}
-			})
-		}
-		if time.Since(layoutReadAt) >= layoutInterval {
-			layoutReadAt = time.Now()
-			if cluster, err := client.GetCluster(ctx); err == nil {
-				client.router.update(cluster, client.site)
+		preferred.ensureDialled()
+	}
+	return router.selectForwarder(table, shard)
+}
+
+// selectForwarder opens a connection only if no open one is usable.
+func (router *router) selectForwarder(table *nodeTable, shard *shardRoute) *link {
+	local, home := table.siteLinks[router.siteIndex], table.siteLinks[shard.siteIndex]
+	for _, links := range [][]*link{local, router.balancerLinks} {
+		for offset := range links {
+			if link := links[(shard.index+offset)%len(links)]; link.isReady() {
+				return link
 			}
 		}
-		probes.Wait()
-		cancel()
 	}
+	candidates := slices.Concat(listRingLinks(local, shard.index), listRingLinks(home, shard.index), table.endpointLinks)
+	if index := slices.IndexFunc(candidates, (*link).isUsable); index >= 0 {
+		return candidates[index]
+	}
+	// A suspected node at least responds.
+	if responsive := slices.DeleteFunc(slices.Clone(candidates), func(link *link) bool { return link.isFailing.Load() }); len(responsive) > 0 {
+		for _, link := range candidates {
+			link.ensureDialled()
+		}
+		candidates = responsive
+	}
+	return candidates[router.rotation.Add(1)%uint32(len(candidates))]
+}
+
+// listRingLinks returns the links of a site from index on. A shard's replicas start on those nodes.
+func listRingLinks(siteLinks []*link, index int) (links []*link) {
+	for offset := range min(siteCandidateCount, len(siteLinks)) {
+		links = append(links, siteLinks[(index+offset)%len(siteLinks)])
+	}
+	return links
 }

@@ -21,8 +21,10 @@ type Backend struct {
 	Node    topology.NodeID
 	// Answer is called concurrently. It may block to imitate a slow or unreachable shard.
 	Answer func(protocol.Request) protocol.Response
-	// IsOverloaded makes AdmitRequest refuse.
-	IsOverloaded atomic.Bool
+	// Observe, unless it is nil, precedes Answer for a request from a stream.
+	Observe func(submission *protocol.Submission, index int)
+	// IsFull makes the backend overloaded.
+	IsFull atomic.Bool
 }
 
 // NewCluster returns a layout with shardCount shards and nodes in each site. Nodes have no addresses.
@@ -87,14 +89,35 @@ func (backend *Backend) Submit(requests []protocol.Request, responses []protocol
 	}
 }
 
+// SubmitObserved responds to the requests concurrently.
+func (backend *Backend) SubmitObserved(submission *protocol.Submission) {
+	observer, wakeup := submission.Observer, submission.Wakeup
+	for index, request := range submission.Requests {
+		go func() {
+			if backend.Observe != nil {
+				backend.Observe(submission, index)
+			}
+			submission.Responses[index] = backend.Answer(request)
+			observer.ObserveResponse(index)
+			wakeup.Signal()
+		}()
+	}
+}
+
 // GetCluster returns backend.Cluster.
 func (backend *Backend) GetCluster() *topology.Cluster { return backend.Cluster }
 
 // IsReady returns true.
 func (*Backend) IsReady() bool { return true }
 
-// AdmitRequest returns true unless IsOverloaded is set.
-func (backend *Backend) AdmitRequest() bool { return !backend.IsOverloaded.Load() }
+// AdmitRequest returns true unless IsFull is set.
+func (backend *Backend) AdmitRequest() bool { return !backend.IsOverloaded() }
+
+// IsOverloaded returns IsFull.
+func (backend *Backend) IsOverloaded() bool { return backend.IsFull.Load() }
+
+// GetNodeID returns backend.Node.
+func (backend *Backend) GetNodeID() topology.NodeID { return backend.Node }
 
 // GetStatus reports every shard at its preferred node, one link and one replica.
 func (backend *Backend) GetStatus() protocol.NodeStatus {

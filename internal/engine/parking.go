@@ -11,6 +11,7 @@ func (router *router) markParked(id uint64, pool string) {
 		router.releaseSlot(current)
 		router.parkedSlots.TakeSlot(pool)
 		current.parkedPool = pool
+		current.reportParked()
 	default:
 		// Not CodeOverloaded, because the leader may still decide the call.
 		router.respondUnmeasured(current, &protocol.Response{Code: protocol.CodeTimeout})

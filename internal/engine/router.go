@@ -48,6 +48,7 @@ type call struct {
 	// rejection is the origin's response to a raise, while the id is being unclaimed.
 	rejection protocol.Code
 	request   protocol.Request
+	options   callOptions
 	route     *route
 	// The call holds an active slot of home, its first route, until it takes a slot of parkedPool.
 	home       *route
@@ -101,6 +102,10 @@ func selectShard(cluster *topology.Cluster, request *protocol.Request) (shard to
 }
 
 func (router *router) startCall(token uint64, request *protocol.Request) {
+	router.startCallWithOptions(token, request, callOptions{})
+}
+
+func (router *router) startCallWithOptions(token uint64, request *protocol.Request, options callOptions) {
 	engine := router.engine
 	shard, isValid := selectShard(engine.config.Cluster, request)
 	if !isValid {
@@ -123,7 +128,7 @@ func (router *router) startCall(token uint64, request *protocol.Request) {
 	} else {
 		router.calls = append(router.calls, call{})
 	}
-	router.calls[slot] = call{id: router.takeCallID(slot), token: token, request: *request, route: home, home: home, isMeasured: isMeasured, startedAt: now}
+	router.calls[slot] = call{id: router.takeCallID(slot), token: token, request: *request, options: options, route: home, home: home, isMeasured: isMeasured, startedAt: now}
 	router.activeSlots.TakeSlot(home)
 	if isMeasured {
 		home.pendingCount++
@@ -173,6 +178,7 @@ func (router *router) handleResponse(from topology.NodeID, forwarded *protocol.F
 		router.markParked(current.id, forwarded.ParkedPool)
 	case !forwarded.Redirected:
 		current.route.resetProbing()
+		router.reportForwarded(current)
 		router.finishCall(current.id, &forwarded.Response)
 	case current.state == callForwarded && current.route.node == from:
 		router.finishCall(current.id, nil)
@@ -248,7 +254,7 @@ func (router *router) scanCalls() {
 	for index := range router.calls {
 		switch current := &router.calls[index]; {
 		case current.state == callFree:
-		case now-current.startedAt >= callTimeout:
+		case current.hasTimedOut(now):
 			router.respond(current, &protocol.Response{Code: protocol.CodeTimeout})
 		case current.state == callUnsent:
 			router.markReady(current)

@@ -11,7 +11,7 @@ import (
 
 // admitCaller reports whether the caller may use the route. If not, it rejects the request.
 func (server *Server) admitCaller(exchange *exchange, route *route) bool {
-	if exchange.http.ConnRequestNum() == 1 && int(server.http.GetOpenConnectionsCount()) > server.connectionLimit {
+	if exchange.http.ConnRequestNum() == 1 && int(server.http.GetOpenConnectionsCount())+int(server.streams.count.Load()) > server.connectionLimit {
 		exchange.http.SetConnectionClose()
 		server.reject(exchange, problemOverloaded, fmt.Sprintf("the node has more than %d connections", server.connectionLimit))
 		return false
@@ -64,16 +64,29 @@ func (server *Server) isTrustedHost(host []byte) bool {
 	return false
 }
 
-func (server *Server) authorize(exchange *exchange, requiredRole credentials.Role) bool {
-	scheme, token, _ := bytes.Cut(exchange.http.Request.Header.Peek("Authorization"), []byte(" "))
+// authenticate returns the role that an Authorization header proves.
+func (server *Server) authenticate(authorization []byte) (role credentials.Role, isAuthenticated bool) {
+	if server.credentials == nil {
+		return credentials.RoleAdmin, true
+	}
+	scheme, token, _ := bytes.Cut(authorization, []byte(" "))
 	role, found := server.credentials.Authenticate(bytes.TrimLeft(token, " "))
-	if !found || !bytes.EqualFold(scheme, []byte("Bearer")) {
+	return role, found && bytes.EqualFold(scheme, []byte("Bearer"))
+}
+
+func formatForbiddenDetail(role, requiredRole credentials.Role) string {
+	return fmt.Sprintf("the token has role=%s: expected role=%s or higher", role, requiredRole)
+}
+
+func (server *Server) authorize(exchange *exchange, requiredRole credentials.Role) bool {
+	role, isAuthenticated := server.authenticate(exchange.http.Request.Header.Peek("Authorization"))
+	if !isAuthenticated {
 		exchange.http.Response.Header.Set("WWW-Authenticate", `Bearer realm="escrowd"`)
-		server.reject(exchange, problemUnauthorized, "header Authorization must hold a valid bearer token")
+		server.reject(exchange, problemUnauthorized, unauthorizedDetail)
 		return false
 	}
 	if role < requiredRole {
-		server.reject(exchange, problemForbidden, fmt.Sprintf("the token has role=%s: expected role=%s or higher", role, requiredRole))
+		server.reject(exchange, problemForbidden, formatForbiddenDetail(role, requiredRole))
 		return false
 	}
 	return true

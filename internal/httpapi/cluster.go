@@ -3,10 +3,13 @@ package httpapi
 import (
 	_ "embed" // For the file below.
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/linestream"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -53,7 +56,18 @@ func (server *Server) handleGetCluster(exchange *exchange) {
 			AppliedIndex: replica.AppliedIndex, Voters: voters, Problem: replica.Problem, CanVouch: replica.CanVouch,
 		})
 	}
+	if len(exchange.http.Request.Header.Peek(linestream.SubsetHeader)) > 0 {
+		offset := computeSubsetOffset(status.Node.GetIndex(), cluster.Sites[status.Node.GetSiteIndex()].ShardCount, server.subsetCount.Add(1)-1)
+		exchange.http.Response.Header.Set(linestream.SubsetHeader, strconv.Itoa(offset))
+	}
 	exchange.writeDocument(document)
+}
+
+// computeSubsetOffset spreads clients over a site's shards, whether they share an endpoint or each have their
+// own. Multiples of the golden ratio divide a circle almost evenly, however many there are.
+func computeSubsetOffset(nodeIndex, shardCount int, clientIndex uint32) int {
+	_, fraction := math.Modf(float64(clientIndex) * math.Phi)
+	return (nodeIndex + int(fraction*float64(shardCount))) % shardCount
 }
 
 // formatNodeName also names a node that its peers know but this node's configuration does not yet.

@@ -16,6 +16,7 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"github.com/escrowd/escrowd/internal/credentials"
+	"github.com/escrowd/escrowd/internal/linestream"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
 
@@ -40,7 +41,9 @@ type metrics struct {
 	rejections *prometheus.CounterVec
 	// saleDurations are the durations of the routes that grant.
 	saleDurations []func() prometheus.Observer
-	startedAt     time.Time
+	// streamDuration has one sample for each group of calls that a stream read together.
+	streamDuration func() prometheus.Observer
+	startedAt      time.Time
 }
 
 func newMetrics(collector nodeCollector) *metrics {
@@ -74,7 +77,10 @@ func newMetrics(collector nodeCollector) *metrics {
 		metrics.durations = append(metrics.durations, sync.OnceValue(func() prometheus.Observer {
 			return durations.WithLabelValues(route.method, route.pattern)
 		}))
-		if route.pattern == "/v1/grants" || route.pattern == "/v1/batch" {
+		if route.pattern == linestream.Path {
+			metrics.streamDuration = metrics.durations[route.index]
+		}
+		if route.pattern == "/v1/grants" || route.pattern == "/v1/batch" || route.pattern == linestream.Path {
 			metrics.saleDurations = append(metrics.saleDurations, metrics.durations[route.index])
 		}
 	}

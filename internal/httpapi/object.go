@@ -34,10 +34,11 @@ const (
 	fieldDelta
 	fieldLimit
 	fieldSiteWeights
+	fieldTimeout
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights"}
+var fieldNames = [fieldCount]string{"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "timeout_ms"}
 
 // bodyDecoder reads one request body.
 type bodyDecoder struct {

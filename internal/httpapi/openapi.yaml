@@ -124,6 +124,18 @@ paths:
             application/x-ndjson: {}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/stream:
+    get:
+      operationId: openStream
+      summary: Open a WebSocket that carries many calls at once (role read)
+      description: |
+        Each line that the client sends is a batch item, or `{"op": "get", "grant_id"}`, with an optional `timeout_ms`.
+        Calls are numbered from 0. The node sends one line per result in order of completion, with the call's `index`.
+        Every call but `get` needs role sell. docs/api.md has the details.
+      responses:
+        "101": {description: The stream is open.}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /v1/pools:
     get:
       operationId: listPools
@@ -437,7 +449,7 @@ components:
           type: string
           enum: [sold_out, cancelled, expired, released, id_conflict, release_exceeds_grant, grant_not_found,
             pool_not_found, pool_exists, pool_deleted, pool_in_use, vouch_refused, unavailable, not_ready,
-            invalid_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout, too_large]
+            invalid_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout, too_large, upgrade_required]
         reason: {type: string, enum: [rights_unreachable, home_unreachable, overloaded, timeout]}
         pending_sites:
           type: array

@@ -43,10 +43,16 @@ var (
 	problemMethodNotAllowed = newProblem(http.StatusMethodNotAllowed, "method_not_allowed", "")
 	problemRequestTimeout   = newProblem(http.StatusRequestTimeout, "request_timeout", "")
 	problemVouchRefused     = newProblem(http.StatusConflict, "vouch_refused", "")
+	problemUpgradeRequired  = newProblem(http.StatusUpgradeRequired, "upgrade_required", "")
 	problemTooLarge         = newProblem(http.StatusRequestEntityTooLarge, "too_large", "")
 	problemHeaderTooLarge   = newProblem(http.StatusRequestHeaderFieldsTooLarge, "too_large", "")
 	problemNotReady         = newProblem(http.StatusServiceUnavailable, "not_ready", "")
 	problemOverloaded       = newUnavailableProblem("overloaded")
+)
+
+const (
+	overloadedDetail   = "the node has too many requests in progress"
+	unauthorizedDetail = "header Authorization must hold a valid bearer token"
 )
 
 // refusal describes a protocol.Code other than CodeOK. Its detail is "id=ID" or "pool=POOL"

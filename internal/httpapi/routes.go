@@ -9,6 +9,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/credentials"
 	"github.com/escrowd/escrowd/internal/dashboard"
+	"github.com/escrowd/escrowd/internal/linestream"
 	"github.com/escrowd/escrowd/internal/protocol"
 )
 
@@ -47,6 +48,7 @@ var routes = compileRoutes([]route{
 	{method: http.MethodPost, pattern: "/v1/pools/{pool}/adjustments", role: credentials.RoleAdmin, handle: (*Server).handleAdjustment, hasBody: true},
 	{method: http.MethodGet, pattern: "/v1/pools/{pool}/audit", role: credentials.RoleRead, handle: (*Server).handleAudit},
 	{method: http.MethodGet, pattern: "/v1/pools/{pool}/grants", role: credentials.RoleRead, handle: (*Server).handleExport, queryNames: []string{"partial"}},
+	{method: http.MethodGet, pattern: linestream.Path, role: credentials.RoleRead, handle: (*Server).handleStream},
 	{method: http.MethodGet, pattern: "/v1/cluster", role: credentials.RoleRead, handle: (*Server).handleGetCluster},
 	{method: http.MethodPost, pattern: "/v1/shards/{shard}/vouch", role: credentials.RoleAdmin, handle: (*Server).handleVouch},
 	{method: http.MethodGet, pattern: "/metrics", role: credentials.RoleRead, handle: (*Server).handleMetrics},

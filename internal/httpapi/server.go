@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -42,7 +43,11 @@ type Backend interface {
 	// Execute blocks until responses[i] answers requests[i] for every i. It may keep the requests'
 	// strings and Query, but neither slice.
 	Execute(requests []protocol.Request, responses []protocol.Response)
+	// SubmitObserved returns at once. It uses submission until its last ObserveResponse.
+	SubmitObserved(submission *protocol.Submission)
+	GetNodeID() topology.NodeID
 	IsReady() bool
+	IsOverloaded() bool
 	// AdmitRequest reports false, possibly after a delay, if the node is overloaded.
 	AdmitRequest() bool
 	GetStatus() protocol.NodeStatus
@@ -73,6 +78,9 @@ type Server struct {
 	connectionLimit int
 	// bufferedBytes is the memory reserved by the large request bodies in progress.
 	bufferedBytes atomic.Int64
+	streams       streamSet
+	// subsetCount is the number of clients that have asked for a subset offset.
+	subsetCount atomic.Uint32
 }
 
 // NewServer returns a server that is not yet listening.
@@ -138,7 +146,8 @@ func (server *Server) Serve(listener net.Listener) error {
 
 // Shutdown closes the listener and waits until every request in progress is answered or ctx ends.
 func (server *Server) Shutdown(ctx context.Context) error {
-	return server.http.ShutdownWithContext(ctx)
+	server.streams.isDraining.Store(true)
+	return cmp.Or(server.http.ShutdownWithContext(ctx), server.streams.waitUntilDrained(ctx))
 }
 
 func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
@@ -171,7 +180,7 @@ func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
 // makes a refused batch far cheaper than a served one. Reads and administration still pass.
 func (server *Server) admitLoad(exchange *exchange, route *route) bool {
 	if route.role == credentials.RoleSell && !server.backend.AdmitRequest() {
-		server.reject(exchange, problemOverloaded, "the node has too many requests in progress")
+		server.reject(exchange, problemOverloaded, overloadedDetail)
 		return false
 	}
 	return true

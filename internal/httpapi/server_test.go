@@ -76,7 +76,7 @@ func TestLargeBodiesAreShedWhileSmallOnesPass(t *testing.T) {
 
 func TestOverloadedNodeRefusesSalesButNotReads(t *testing.T) {
 	fixture := startFixture(t, answerSuccess)
-	fixture.server.backend.(*apitest.Backend).IsOverloaded.Store(true)
+	fixture.server.backend.(*apitest.Backend).IsFull.Store(true)
 	fixture.sendCall("POST /v1/batch", makeGrantBatch(1000)).assertContains(t, 503, `"reason":"overloaded"`)
 	fixture.sendCall("POST /v1/grants", validGrant).assertContains(t, 503, `"reason":"overloaded"`)
 	if requests := fixture.takeRequests(); len(requests) != 0 {

@@ -11,17 +11,21 @@ import (
 // rate of refusals.
 const maxRefusalDelay = 2 * time.Second
 
+// IsOverloaded reports whether new requests must be refused.
+func (node *Node) IsOverloaded() bool {
+	return node.pendingRequestCount.Load() >= node.admissionLimit.Load()
+}
+
 // AdmitRequest reports whether the node has room for a client's request.
 //
 // Refusing a single request costs a third as much as serving it, so unpaced refusals would take all
 // the CPU and starve the peer connections. Beyond half the rate of answers they are therefore
 // delayed, which leaves their connections unread. See journal/admission-control.md.
 func (node *Node) AdmitRequest() bool {
-	limit := node.admissionLimit.Load()
-	if node.pendingRequestCount.Load() < limit {
+	if !node.IsOverloaded() {
 		return true
 	}
-	answerInterval := engine.NodeTargetLatency / time.Duration(limit)
+	answerInterval := engine.NodeTargetLatency / time.Duration(node.admissionLimit.Load())
 	time.Sleep(node.refusals.reserveDelay(time.Since(node.startedAt), 2*answerInterval))
 	return false
 }

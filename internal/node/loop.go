@@ -25,7 +25,9 @@ func (node *Node) openEngine() (err error) {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
 		Send:     node.sendPacket,
 		ReadSite: node.startSiteRead,
-		Respond:  func(token uint64, response *protocol.Response) { node.complete(node.pending.remove(token), response) },
+		Respond: func(token uint64, response *protocol.Response) {
+			node.completeOnLoop(node.pending.remove(token), response)
+		},
 	})
 	return err
 }
@@ -92,6 +94,7 @@ func (node *Node) addAndRun(enqueue func(*events)) bool {
 
 // runTurn handles the queued events, and reports false if the engine has failed.
 func (node *Node) runTurn() bool {
+	defer node.signalWakeups()
 	node.inbox.swap(&node.turnEvents)
 	// Leases depend on this order: the clock is read after the events have arrived.
 	now, err := node.clock.readTime()
@@ -129,7 +132,11 @@ func (node *Node) handleEvents(now engine.Time, group *events) {
 		// The last answer returns the submission to its caller, so the slice is read first.
 		requests := submitted.requests
 		for index := range requests {
-			node.engine.Submit(now, node.pending.add(pendingRequest{submitted, index}), &requests[index])
+			if token := node.pending.add(pendingRequest{submitted, index}); submitted.observed != nil {
+				node.engine.SubmitObserved(now, token, submitted.observed, index)
+			} else {
+				node.engine.Submit(now, token, &requests[index])
+			}
 		}
 	}
 }

@@ -61,6 +61,7 @@ type Node struct {
 	engine        *engine.Engine
 	executor      *executor
 	pending       pendingTable
+	wakeups       []protocol.Wakeup
 	sendBuffer    []byte
 	turnEvents    events
 	turnErr       error
@@ -141,6 +142,9 @@ func (node *Node) HandOver(ctx context.Context) {
 
 // GetCluster returns the current layout.
 func (node *Node) GetCluster() *topology.Cluster { return node.cluster.Load() }
+
+// GetNodeID returns this node's id.
+func (node *Node) GetNodeID() topology.NodeID { return node.config.Node }
 
 // SetCluster adopts a legal successor of the current layout. Calls must not overlap.
 func (node *Node) SetCluster(cluster *topology.Cluster) {

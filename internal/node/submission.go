@@ -10,7 +10,7 @@ import (
 // maxPendingRequests bounds the requests that clients have in progress at one node.
 const maxPendingRequests = engine.MaxCalls
 
-// submission is one call of Execute or Submit.
+// submission is one call of Execute, Submit or SubmitObserved.
 type submission struct {
 	requests  []protocol.Request
 	responses []protocol.Response
@@ -18,6 +18,9 @@ type submission struct {
 	completed      chan<- int
 	done           chan struct{}
 	remainingCount int
+	// observed replaces both channels. Its owner reuses it after the last response, so wakeup is a copy.
+	observed *protocol.Submission
+	wakeup   protocol.Wakeup
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{done: make(chan struct{}, 1)} }}
@@ -41,6 +44,11 @@ func (node *Node) Submit(requests []protocol.Request, responses []protocol.Respo
 	node.enqueue(&submission{requests: requests, responses: responses, completed: completed})
 }
 
+// SubmitObserved waits for no response, and reports each to the submission's observer.
+func (node *Node) SubmitObserved(observed *protocol.Submission) {
+	node.enqueue(&submission{requests: observed.Requests, responses: observed.Responses, observed: observed, wakeup: observed.Wakeup})
+}
+
 func (node *Node) enqueue(added *submission) {
 	added.remainingCount = len(added.requests)
 	if node.pendingRequestCount.Add(int64(len(added.requests))) > maxPendingRequests {
@@ -54,6 +62,22 @@ func (node *Node) rejectAll(rejected *submission, code protocol.Code) {
 	for index := range len(rejected.requests) {
 		node.complete(pendingRequest{rejected, index}, &protocol.Response{Code: code})
 	}
+	rejected.wakeup.Signal()
+}
+
+// completeOnLoop leaves the wakeup of a stream's writer to signalWakeups.
+func (node *Node) completeOnLoop(pending pendingRequest, response *protocol.Response) {
+	if wakeup, count := pending.submission.wakeup, len(node.wakeups); wakeup != nil && (count == 0 || node.wakeups[count-1] != wakeup) {
+		node.wakeups = append(node.wakeups, wakeup)
+	}
+	node.complete(pending, response)
+}
+
+func (node *Node) signalWakeups() {
+	for _, wakeup := range node.wakeups {
+		wakeup.Signal()
+	}
+	node.wakeups = node.wakeups[:0]
 }
 
 // pendingRequest is one request of a submission.
@@ -66,7 +90,9 @@ func (node *Node) complete(pending pendingRequest, response *protocol.Response) 
 	owner := pending.submission
 	owner.responses[pending.index] = *response
 	node.pendingRequestCount.Add(-1)
-	if owner.completed != nil {
+	if owner.observed != nil {
+		owner.observed.Observer.ObserveResponse(pending.index)
+	} else if owner.completed != nil {
 		owner.completed <- pending.index
 	} else if owner.remainingCount--; owner.remainingCount == 0 {
 		owner.done <- struct{}{}
@@ -100,8 +126,9 @@ func (table *pendingTable) remove(token uint64) pendingRequest {
 func (node *Node) failPendingRequests() {
 	for _, pending := range node.pending.slots {
 		if pending.submission != nil {
-			node.complete(pending, &protocol.Response{Code: protocol.CodeTimeout})
+			node.completeOnLoop(pending, &protocol.Response{Code: protocol.CodeTimeout})
 		}
 	}
 	node.pending = pendingTable{}
+	node.signalWakeups()
 }

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/escrowd/escrowd/internal/linestream"
+)
+
+// maxItemSize leaves room in a line for timeout_ms. A valid item is far smaller.
+const maxItemSize = linestream.MaxLineSize / 2
+
+// Response is a node's response to one item.
+type Response struct {
+	Status int
+	// Replayed is set if an earlier request saved this response.
+	Replayed bool
+	// Body is a JSON document, exactly as the node sent it.
+	Body []byte
+}
+
+// SendItem sends one call of the stream API, such as {"op":"confirm","grant_id":"a"}, to the home of
+// id, and retries it like any other. It is for relays, which need the response's bytes. A Response
+// whose Status is not 0 is the last one from a node, also if there is an error.
+func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Response, error) {
+	line := jsontext.Value(item).Clone()
+	if err := line.Compact(); err != nil || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
+		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes", item, maxItemSize)
+	}
+	var header struct {
+		Operation string `json:"op"`
+	}
+	_ = json.Unmarshal(line, &header) // The node rejects an invalid item.
+	call := takeItemCall(header.Operation)
+	call.line = append(call.line, line[:len(line)-1]...)
+	var response Response
+	err := client.executeItem(ctx, id, call, func(received Response) error {
+		response = Response{received.Status, received.Replayed, append(response.Body[:0], received.Body...)}
+		return nil
+	})
+	if errors.Is(err, ErrUnavailable) && isTokenRefusal(response.Status) {
+		return Response{}, err // The refusal says nothing about the earlier attempts.
+	}
+	return response, err
+}
+
+// itemCall is a call on a grant. A link owns it from addCall until it sends on done.
+type itemCall struct {
+	ctx context.Context
+	// line is the JSON object without its closing brace.
+	line   []byte
+	isRead bool
+	shard  *shardRoute
+
+	attemptCount int
+	ticket       latencyTicket
+	isParked     bool
+	response     Response
+	// err is the first encoding error, and later the reason why an attempt has no response.
+	err  error
+	done chan struct{}
+}
+
+var itemCallPool = sync.Pool{New: func() any { return &itemCall{done: make(chan struct{}, 1)} }}
+
+func takeItemCall(operation string) *itemCall {
+	call := itemCallPool.Get().(*itemCall)
+	call.line, call.isRead, call.err = call.line[:0], operation == "get", nil
+	return call
+}
+
+// executeItem sends call to the home of id until it is decided. It passes each response to
+// handleResponse, which must not keep the body.
+func (client *Client) executeItem(ctx context.Context, id string, call *itemCall, handleResponse func(Response) error) error {
+	if call.err != nil {
+		return call.err
+	}
+	shard, err := client.router.findShard(id)
+	if err != nil {
+		return makeInvalidRequestError("%v", err)
+	}
+	call.ctx, call.shard = ctx, shard
+	isAbandoned := false
+	err = client.retry(ctx, call.isRead, &shard.budget, func(attemptCount int) error {
+		call.attemptCount, call.isParked, call.ticket = attemptCount, false, shard.latency.startRequest(readClock())
+		client.router.selectLink(shard, call.isRead).addCall(call)
+		select {
+		case <-call.done:
+		case <-ctx.Done():
+			isAbandoned = true
+			return ctx.Err()
+		}
+		if call.err != nil {
+			return call.err
+		}
+		if err := handleResponse(call.response); err != nil || call.response.Status < http.StatusMultipleChoices {
+			return err
+		}
+		return decodeProblem(call.response)
+	})
+	if !isAbandoned {
+		call.ctx, call.shard = nil, nil
+		itemCallPool.Put(call)
+	}
+	if errors.Is(err, errNoStream) {
+		return client.readGrantOverHTTP(ctx, id, handleResponse)
+	}
+	return err
+}
+
+// readGrantOverHTTP replaces the get operation, which a batch does not have.
+func (client *Client) readGrantOverHTTP(ctx context.Context, id string, handleResponse func(Response) error) error {
+	var body grantBody
+	result, err := client.executeCall(ctx, call{method: http.MethodGet, path: formatTarget("/v1/grants/", "grant_id", id, ""), output: &body})
+	if err == nil {
+		return handleResponse(Response{Status: result.status, Body: body.Value})
+	}
+	if problem, isProblem := errors.AsType[*Error](err); isProblem && problem.document != "" {
+		_ = handleResponse(Response{Status: problem.Status, Body: []byte(problem.document)}) // err is the result.
+	}
+	return err
+}
+
+// grantBody is an undecoded Grant.
+type grantBody struct{ jsontext.Value }
+
+func (body *grantBody) isRecognized() bool {
+	var grant Grant
+	return json.Unmarshal(body.Value, &grant) == nil && grant.isRecognized()
+}
+
+// failAttempt ends an attempt that got no response.
+func (call *itemCall) failAttempt(err error) {
+	if call.ctx.Err() == nil && !errors.Is(err, errNoStream) {
+		call.shard.latency.recordFailure(call.ticket, readClock())
+	} else {
+		call.shard.latency.forgetRequest(call.ticket)
+	}
+	call.err = err
+	call.done <- struct{}{}
+}
+
+// completeAttempt ends an attempt with a copy of its result.
+func (call *itemCall) completeAttempt(result *result, now time.Duration) {
+	switch {
+	case call.isParked:
+	case result.isFailure:
+		call.shard.latency.recordFailure(call.ticket, now)
+	default:
+		call.shard.latency.recordResponse(call.ticket, now)
+	}
+	call.response, call.err = Response{result.Status, result.Replayed, append(call.response.Body[:0], result.Body...)}, nil
+	call.done <- struct{}{}
+}
+
+var clockOrigin = time.Now()
+
+// readClock returns a monotonic time that fits in an atomic integer.
+func readClock() time.Duration { return time.Since(clockOrigin) }

@@ -1,0 +1,203 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/linestream"
+	"github.com/escrowd/escrowd/internal/protocol"
+)
+
+const (
+	// Timeouts are counted in ticks, so that a client that was itself paused does not blame the nodes.
+	tickInterval = 50 * time.Millisecond
+	// A node that owes a response writes at least every 100 ms. After the response timeout its calls go to
+	// another node, where they arrive before the election ends. The stream stays open. The timeout doubles
+	// at each expiry, and falls to twice the latency of a response.
+	minResponseTimeout = 250 * time.Millisecond
+	maxResponseTimeout = 4 * time.Second
+	// A dial or a stream is given up after this much more time. Behind a load balancer that is short,
+	// because a new connection is the only way to another node.
+	nodeConnectionTimeout     = 10 * time.Second
+	balancerConnectionTimeout = 2 * time.Second
+
+	minRedialBackoff = 50 * time.Millisecond
+	maxRedialBackoff = time.Second
+	// suspicionPeriod is how long a node is avoided after it reported a shard of its own site as unreachable.
+	suspicionPeriod = time.Second
+	// keepaliveInterval is below the idle timeouts of load balancers.
+	keepaliveInterval = 20 * time.Second
+	// maxQueuedCalls bounds the unsent calls of a link, including those whose callers have left.
+	maxQueuedCalls = 1 << 16
+)
+
+// link is the client's one stream to a node, or to whichever node a load balancer selects. It connects
+// on demand. It has two goroutines while it is connected, however many calls wait.
+type link struct {
+	client     *Client
+	url        string
+	isBalancer bool
+	wakeup     protocol.Wakeup
+
+	// The router reads these without the mutex. isFailing lasts from a timeout or a failed connection to
+	// the next message or handshake.
+	isOpen, isFailing atomic.Bool
+	suspectedUntil    atomic.Int64
+	// node is nil until a handshake has named it.
+	node atomic.Pointer[nodeRoute]
+
+	mutex sync.Mutex
+	// queued holds the unsent calls, and pending the sent ones by index.
+	queued  []*itemCall
+	pending map[int64]*itemCall
+	// conn is nil unless a stream is open.
+	conn *linestream.Conn
+	// isRunning is set from the start of a dial to the end of its stream.
+	isRunning bool
+	// usesBatches is set while the endpoint refuses to upgrade; see link_batches.go.
+	usesBatches bool
+	batchCount  int
+	// failureCount is the number of connections that have failed since the last message. The last did so with lastErr.
+	failureCount int
+	lastErr      error
+	redialAt     time.Duration
+
+	responseTimeout time.Duration
+	// silentTime runs from the last message while one is owed, waitingTime also restarts at each timeout,
+	// and idleTime runs from the last write.
+	silentTime, waitingTime, idleTime time.Duration
+}
+
+func newLink(client *Client, url string, isBalancer bool) *link {
+	return &link{
+		client: client, url: url, isBalancer: isBalancer, wakeup: make(protocol.Wakeup, 1),
+		pending: map[int64]*itemCall{}, responseTimeout: minResponseTimeout,
+	}
+}
+
+// isUsable is also true for a link that has never been dialled.
+func (link *link) isUsable() bool {
+	suspectedUntil := time.Duration(link.suspectedUntil.Load())
+	return !link.isFailing.Load() && (suspectedUntil == 0 || readClock() >= suspectedUntil)
+}
+
+func (link *link) isReady() bool { return link.isOpen.Load() && link.isUsable() }
+
+func (link *link) suspectNode() { link.suspectedUntil.Store(int64(readClock() + suspicionPeriod)) }
+
+// addCall starts an attempt, which ends with exactly one send on call.done.
+func (link *link) addCall(call *itemCall) {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.startDial()
+	switch {
+	case link.client.lifetime.Err() != nil:
+		call.failAttempt(ErrClosed)
+	case !link.isRunning && !link.usesBatches:
+		call.failAttempt(link.lastErr)
+	case len(link.queued) >= maxQueuedCalls:
+		call.failAttempt(makeUnavailableError(ErrOverloaded.Reason, "url=%s has %d unsent calls", link.url, maxQueuedCalls))
+	default:
+		if link.queued = append(link.queued, call); link.usesBatches {
+			link.startBatch()
+		} else if len(link.queued) == 1 {
+			link.wakeup.Signal()
+		}
+	}
+}
+
+// ensureDialled connects in the background, so that no call is spent on a node that is still down.
+func (link *link) ensureDialled() {
+	if !link.isOpen.Load() {
+		link.mutex.Lock()
+		defer link.mutex.Unlock()
+		link.startDial()
+	}
+}
+
+// startDial requires the mutex.
+func (link *link) startDial() {
+	if !link.isRunning && readClock() >= link.redialAt && link.client.lifetime.Err() == nil {
+		link.isRunning = true
+		go link.runConnection(link.getConnectionTimeout())
+	}
+}
+
+// getConnectionTimeout requires the mutex.
+func (link *link) getConnectionTimeout() time.Duration {
+	if link.isBalancer {
+		return link.responseTimeout + balancerConnectionTimeout
+	}
+	return link.responseTimeout + nodeConnectionTimeout
+}
+
+func (link *link) runConnection(dialTimeout time.Duration) {
+	conn, nodeName, err := link.client.dialStream(link.url, dialTimeout)
+	if err == nil {
+		link.node.Store(link.client.router.findNode(nodeName))
+		err = link.runStream(conn)
+	}
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.isRunning, link.conn, link.usesBatches = false, nil, errors.Is(err, errNoStream)
+	link.lastErr = fmt.Errorf("escrowd: stream to url=%s: %w", link.url, err)
+	link.isOpen.Store(link.usesBatches)
+	link.isFailing.Store(!link.usesBatches)
+	maxBackoff := maxRedialBackoff
+	if link.usesBatches {
+		maxBackoff = maxUpgradeBackoff
+		link.startBatch()
+	} else {
+		link.failCalls(link.lastErr)
+	}
+	link.redialAt = readClock() + drawBackoff(minRedialBackoff, maxBackoff, link.failureCount)
+	link.failureCount++
+}
+
+// failCalls requires the mutex.
+func (link *link) failCalls(err error) {
+	for _, call := range link.pending {
+		call.failAttempt(err)
+	}
+	for _, call := range link.queued {
+		call.failAttempt(err)
+	}
+	link.queued, link.pending, link.waitingTime = nil, map[int64]*itemCall{}, 0
+}
+
+// markResponsive requires the mutex.
+func (link *link) markResponsive() {
+	link.silentTime, link.waitingTime = 0, 0
+	if link.isFailing.Load() {
+		link.isFailing.Store(false)
+		link.wakeup.Signal()
+	}
+}
+
+func (link *link) handleTick() {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if !link.isRunning || link.usesBatches {
+		return
+	}
+	if link.idleTime += tickInterval; link.idleTime >= keepaliveInterval {
+		link.wakeup.Signal()
+	}
+	if link.conn != nil && len(link.pending) == 0 && !link.isFailing.Load() {
+		return
+	}
+	link.silentTime += tickInterval
+	if link.conn != nil && link.silentTime >= link.getConnectionTimeout() {
+		link.conn.Close()
+	}
+	if link.waitingTime += tickInterval; link.waitingTime >= link.responseTimeout {
+		err := fmt.Errorf("escrowd: url=%s was unresponsive for timeout=%s", link.url, link.responseTimeout)
+		if !link.isFailing.Swap(true) {
+			link.responseTimeout = min(2*link.responseTimeout, maxResponseTimeout)
+		}
+		link.failCalls(err)
+	}
+}

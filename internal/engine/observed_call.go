@@ -1,0 +1,39 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/protocol"
+)
+
+// callOptions are zero except for a request from a client's stream.
+type callOptions struct {
+	timeout  time.Duration
+	observer protocol.Observer
+	index    int
+}
+
+// SubmitObserved is Submit for the request at index in submission, with its timeout. It reports the request's
+// progress to the observer, and leaves ObserveResponse to Config.Respond.
+func (engine *Engine) SubmitObserved(now Time, token uint64, submission *protocol.Submission, index int) {
+	engine.now = now
+	engine.router.startCallWithOptions(token, &submission.Requests[index], callOptions{submission.Timeouts[index], submission.Observer, index})
+}
+
+func (current *call) hasTimedOut(now time.Duration) bool {
+	elapsed := now - current.startedAt
+	return elapsed >= callTimeout || current.options.timeout > 0 && elapsed >= current.options.timeout
+}
+
+func (current *call) reportParked() {
+	if options := current.options; options.observer != nil {
+		options.observer.ObserveParked(options.index)
+	}
+}
+
+func (router *router) reportForwarded(current *call) {
+	options, ownNode := current.options, router.engine.config.Node
+	if leader := current.route.node; options.observer != nil && leader != ownNode && leader.GetSiteIndex() == ownNode.GetSiteIndex() {
+		options.observer.ObserveForwarded(options.index, leader)
+	}
+}
