@@ -22,7 +22,7 @@ build_verifier() {
   cd "$model.$bounds"
   spin -d "-D$bounds" "../$model.pml" >symbols
   spin -a "-D$bounds" "../$model.pml"
-  cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=1024 '-DREAD_VARIANT=atoi(getenv("VARIANT_NUMBER"))' \
+  cc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=2048 '-DREAD_VARIANT=atoi(getenv("VARIANT_NUMBER"))' \
     -o pan pan.c
 }
 
@@ -48,7 +48,7 @@ check_variant() {
   cd "$model.$bounds"
   variant_number=$(awk -v name="$variant" '$1 == "mtype" && $2 == name { print $3 }' symbols)
   # -E: a model ends when its bounds disable every step, which is not a deadlock.
-  VARIANT_NUMBER=${variant_number:?} ./pan -E -n -m100000 -w22 >"$variant.log" 2>&1 || true
+  VARIANT_NUMBER=${variant_number:?} ./pan -E -n -m2000000 -w22 >"$variant.log" 2>&1 || true
   result=$(classify_search "$variant.log")
   state_count=$(awk '/states, stored/ { print $1 }' "$variant.log")
   if [[ $result != "$expected" ]]; then

@@ -1,9 +1,10 @@
 /*
- * The restart rule (recovery.md) on a Raft group of three fixed voters.
+ * The poll and the watermark (recovery.md) on a Raft group of three fixed voters.
  *
  * Properties: a term has at most one leader, and every later leader holds every committed entry.
  * Vote requests, votes, appends and acknowledgements stay deliverable forever, also after their
  * sender has restarted. By symmetry, replica 0 is the one whose disk is wiped or rolled back.
+ * Witnesses only add conditions, so they are left out.
  */
 mtype = {
   correct_old_disk,                    /* OLD_DISK */
@@ -16,10 +17,16 @@ mtype = {
   bug_campaign_while_behind,           /* OLD_DISK */
   bug_leader_answers_fsynced_position, /* OLD_DISK */
   bug_vote_request_before_fsync,       /* OLD_DISK */
+  bug_watermark_matches_old_disk,      /* OLD_DISK */
+  bug_watermark_covers_only_log,       /* OLD_DISK */
+  bug_output_before_watermark,         /* OLD_DISK */
+  bug_commit_before_leader_watermark,  /* OLD_DISK */
   correct_with_crash,                  /* WITH_CRASH */
   bug_commit_before_leader_fsync,      /* WITH_CRASH */
+  bug_watermark_before_catch_up,       /* WITH_CRASH */
   correct_site_restart,                /* SITE_RESTART */
-  reach_commit_after_site_restart      /* SITE_RESTART */
+  reach_commit_after_site_restart,     /* SITE_RESTART */
+  reach_two_of_three_serve             /* SITE_RESTART */
 };
 #include "variant.h"
 
@@ -48,8 +55,11 @@ typedef Log { byte first, second };
 typedef Replica {
   byte term; bool has_voted; Log log;            /* on disk */
   byte role, phase, target;                      /* in memory */
+  bool is_proven = true;                         /* in memory, and as a watermark until a reboot */
   byte unanswered, polled_term, polled_position  /* the current poll; a bit per silent voter */
 };
+/* The disk contents that a watermark's sequence number stands for. */
+typedef Watermark { byte term; bool has_voted; byte position };
 typedef Term {
   bool has_leader;
   Log log;                      /* the leader's log in memory; any prefix may be delivered */
@@ -60,6 +70,7 @@ typedef Term {
 
 Replica replicas[REPLICAS];
 Term terms[MAX_TERM + 1];
+Watermark watermark; /* replica 0's; the others' always match their disks */
 Log committed;
 byte commit_term, entry_count;
 bool has_rolled_back, has_crashed, has_second_campaigned;
@@ -72,6 +83,22 @@ hidden byte i;
 #define get_position(log) (log.second > 0 -> log.second * 4 + 2 : log.first * 4 + (log.first > 0))
 #define get_own_position (self.role == LEADER -> get_position(own_term.log) : get_position(self.log))
 #define get_peer_mask(index) (7 - (1 << (index)))
+
+#define is_running(index) (index > 0 || !has_rolled_back || !is(reach_two_of_three_serve))
+#define matches_watermark \
+  (is(bug_watermark_matches_old_disk) || get_position(self.log) >= watermark.position && \
+   (is(bug_watermark_covers_only_log) || \
+    2 * self.term + self.has_voted >= 2 * watermark.term + watermark.has_voted))
+
+/* After the one rollback, the contents no longer matter. */
+inline store_watermark() {
+  if
+  :: _pid == 0 && !has_rolled_back ->
+     watermark.term = self.term; watermark.has_voted = self.has_voted;
+     watermark.position = get_position(self.log)
+  :: else
+  fi
+}
 
 inline check_leaders() {
   for (i : 1 .. MAX_TERM) {
@@ -98,13 +125,14 @@ inline adopt_term(new_term) {
 inline update_phase() {
   if
   :: self.phase == BEHIND && get_position(self.log) >= self.target ->
-     self.phase = CAUGHT_UP; self.target = 0;
+     self.phase = CAUGHT_UP; self.target = 0; self.is_proven = true;
      self.unanswered = 0; self.polled_term = 0; self.polled_position = 0
   :: else
   fi
 }
 
-inline restart(index) {
+inline restart_replica(index, has_proof) {
+  replicas[index].is_proven = replicas[index].is_proven && has_proof;
   replicas[index].role = FOLLOWER;
   replicas[index].phase = (is(bug_no_poll) -> CAUGHT_UP : POLLING);
   replicas[index].target = 0;
@@ -113,8 +141,16 @@ inline restart(index) {
   replicas[index].polled_position = 0
 }
 
+inline restart_or_reboot(index) {
+  if
+  :: restart_replica(index, true)
+  :: restart_replica(index, false)
+  fi
+}
+
 inline record_answer(peer, answered_term, answered_position) {
-  self.unanswered = (is(bug_poll_one_voter) -> 0 : self.unanswered - (1 << peer));
+  self.unanswered = (self.is_proven && replicas[peer].is_proven || is(bug_poll_one_voter) -> 0 :
+                     self.unanswered - (1 << peer));
   if
   :: answered_term > self.polled_term -> self.polled_term = answered_term
   :: else
@@ -132,6 +168,7 @@ inline record_answer(peer, answered_term, answered_position) {
      :: else
      fi;
      self.phase = BEHIND; self.target = self.polled_position;
+     self.is_proven = self.is_proven || is(bug_watermark_before_catch_up);
      self.polled_term = 0; self.polled_position = 0;
      update_phase()
   :: else
@@ -141,7 +178,7 @@ inline record_answer(peer, answered_term, answered_position) {
 inline poll_voter(peer) {
   if
   :: d_step { /* The voter answers in every phase. */
-       self.unanswered & (1 << peer);
+       self.unanswered & (1 << peer) && is_running(peer);
        if
        :: replicas[peer].role == LEADER && !is(bug_leader_answers_fsynced_position) ->
           i = get_position(terms[replicas[peer].term].log)
@@ -170,6 +207,7 @@ inline grant_vote(number, candidate) {
     (terms[number].request[candidate] >= self.target || is(bug_vote_ignores_target));
     adopt_term(number);
     self.has_voted = true;
+    store_watermark();
     terms[number].has_vote[candidate] = true
   }
 }
@@ -188,6 +226,11 @@ inline append_entries(number, length) {
     fi;
     self.log.first = terms[number].log.first;
     if
+    :: self.role == LEADER && is(bug_commit_before_leader_watermark)
+    :: self.role != LEADER && is(bug_output_before_watermark)
+    :: else -> store_watermark()
+    fi;
+    if
     :: length > terms[number].acknowledged[_pid] -> terms[number].acknowledged[_pid] = length
     :: else
     fi;
@@ -197,15 +240,17 @@ inline append_entries(number, length) {
 
 /* Replica 0 restarts from a copy taken when it had acknowledged length entries in term number. */
 inline roll_back(number, length) {
-  d_step {
+  atomic {
     _pid == 0 && !has_rolled_back && terms[number].acknowledged[0] >= length && number <= self.term;
     has_rolled_back = true;
-    self.term = number; self.has_voted = false;
+    self.term = number; self.has_voted = terms[number].request[0] != NO_REQUEST;
     self.log.first = (length > 0 -> terms[number].log.first : 0);
     self.log.second = (length > 1 -> terms[number].log.second : 0);
-    restart(0);
+    self.is_proven = self.is_proven && matches_watermark;
+    watermark.term = 0; watermark.has_voted = false; watermark.position = 0;
+    restart_or_reboot(0);
 #ifdef SITE_RESTART
-    restart(1); restart(2)
+    restart_or_reboot(1); restart_or_reboot(2)
 #endif
   }
 }
@@ -233,11 +278,12 @@ inline commit_entries(length, entry) {
     committed.second = (length == 2 -> own_term.log.second : 0);
     commit_term = self.term;
     check_leaders();
-    assert(!is(reach_commit_after_site_restart) || !has_rolled_back || self.term < 2)
+    assert(!is(reach_commit_after_site_restart) && !is(reach_two_of_three_serve) ||
+           !has_rolled_back || self.term < 2)
   }
 }
 
-active [REPLICAS] proctype run_replica() {
+active [REPLICAS] proctype run_replica() provided (is_running(_pid)) {
   do
   :: d_step { /* campaign */
        (self.phase == CAUGHT_UP || self.phase == BEHIND && is(bug_campaign_while_behind)) &&
@@ -245,6 +291,7 @@ active [REPLICAS] proctype run_replica() {
        (_pid < 2 || has_second_campaigned); /* replicas 1 and 2 are symmetric */
        has_second_campaigned = has_second_campaigned || _pid == 1;
        self.term++; self.has_voted = true; self.role = CANDIDATE;
+       store_watermark();
        /* An earlier request for this term, from before a rollback, may still be delivered. */
        if
        :: own_term.request[_pid] == NO_REQUEST || own_term.request[_pid] < get_position(self.log) ->
@@ -279,7 +326,7 @@ active [REPLICAS] proctype run_replica() {
   :: poll_voter((_pid + 2) % REPLICAS)
   :: d_step { self.phase == BEHIND && self.unanswered == 0; self.unanswered = get_peer_mask(_pid) }
 #ifdef WITH_CRASH
-  :: d_step { !has_crashed; has_crashed = true; restart(_pid) }
+  :: atomic { !has_crashed; has_crashed = true; restart_or_reboot(_pid) }
 #endif
   od
 }
