@@ -90,6 +90,17 @@ and eight on real processes. The random ones oversold nothing. The directed ones
 | Spares are added but never started | The joint membership never ended, and status showed three healthy voters | Remote witnesses can end it, and status shows it |
 | An empty replica meets a watermark of another incarnation | Never ready | Only rows fix the incarnation |
 
+A second search, of the fixed code, found three more.
+
+| Sequence | Result | Change |
+| --- | --- | --- |
+| A site is restored after a nearer site was cut off from it | The stale witnesses responded first: 7 of 10 seeds oversold | A poll waits 1 s for all of them |
+| The latest disks return after that | Halted for good, on a position that joined one history's term to the other's index | Positions are never combined, and a fork that has committed less is ignored |
+| A site starts on the directories of an incarnation that was once created by mistake | It served, since evidence of another incarnation was ignored | A longer incarnation makes the poll wait for a vouch |
+
+It also proposed to omit a term's empty entry from the evidence, so that reverting an idle site would not halt it. That was not
+done: the entry is what detects a restore when the only sale came within a second of the start.
+
 The black-box check found that replay could save an older run table, which voided the proof at the second restart. The simulator
 found a stall in a rule that was then deleted: the watermark's last position was a lower bound of the target, so a restored leader
 waited for an uncommitted entry that no disk held. The leader's committed position, stored before any response, already covers

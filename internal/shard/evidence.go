@@ -61,9 +61,14 @@ func (r *replica) reachesEvidence(last position) bool {
 // learnEvidence acts on what a member, a witness or the watermark knows. It may retire the replica.
 func (r *replica) learnEvidence(learned evidence) {
 	if areDifferentIncarnations(learned.Incarnation, r.incarnation) {
+		r.recovery.hasRival = r.recovery.hasRival || (r.rowIncarnation != 0 && learned.Committed.Index > r.log.getLast().Index)
 		return
 	}
-	r.incarnation, r.committed = cmp.Or(r.incarnation, learned.Incarnation), r.committed.extendTo(learned.Committed)
+	r.incarnation = cmp.Or(r.incarnation, learned.Incarnation)
+	// A position that the applied entries have passed is among them, or is of a fork that has committed less.
+	if learned.Committed.Index > r.state.applied.Index {
+		r.committed = r.committed.extendTo(learned.Committed)
+	}
 	// A change that the applied entries should include, but do not, belongs to another history.
 	isNewer := learned.Membership.Position.reaches(r.state.applied) && r.learnMembership(learned.Membership)
 	changed := r.newest.Position

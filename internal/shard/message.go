@@ -250,9 +250,12 @@ func (p position) isBefore(other position) bool { return p.compare(other) < 0 }
 // reaches reports whether a log that ends at p can hold the committed entry at other.
 func (p position) reaches(other position) bool { return p.Term >= other.Term && p.Index >= other.Index }
 
-// extendTo returns the lowest position that reaches both p and other.
+// extendTo returns the later of two committed positions.
 func (p position) extendTo(other position) position {
-	return position{Term: max(p.Term, other.Term), Index: max(p.Index, other.Index)}
+	if other.Index > p.Index {
+		return other
+	}
+	return p
 }
 
 func getPosition(logEntry *raftpb.Entry) position {

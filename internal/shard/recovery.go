@@ -2,10 +2,15 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/failpoint"
 	"github.com/escrowd/escrowd/internal/topology"
 )
+
+// witnessTimeout is the time for which a poll waits for every witness, before a quorum suffices. The nearest ones may
+// have been cut off from the shard.
+const witnessTimeout = time.Second
 
 // recovery is the state of the rules by which a started replica rejoins its group. A disk may be old or empty, so the
 // replica needs positive evidence: its watermark, the other voters, or witnesses. spec/recovery.md has the rules
@@ -13,13 +18,16 @@ import (
 type recovery struct {
 	pollRound
 	// runID is the run that this process has continued or begun.
-	runID uint64
+	runID     uint64
+	startedAt time.Duration // A Host.clock value.
 
 	// target is the log position that ends phaseCatchingUp.
 	target position
 	// isLogLost means that in the last round no voter's log reached the evidence.
 	isLogLost bool
 
+	// hasRival means that the watermark or a witness knows another incarnation with a longer log.
+	hasRival bool
 	// isUnwitnessed is set for a disk of format 1, whose shard has not reported to any witness.
 	isUnwitnessed bool
 
@@ -35,11 +43,9 @@ func (r *replica) beginRecovery() {
 	if r.phase == phaseRemoved {
 		return
 	}
+	r.recovery.startedAt = r.host.clock
 	r.readIncarnation()
 	loaded := r.host.loadWatermark(r.shard)
-	if areDifferentIncarnations(loaded.Incarnation, r.incarnation) {
-		loaded = watermark{}
-	}
 	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, Committed: loaded.Committed})
 	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
 	r.recovery.isUnwitnessed = len(r.runs) == 0
@@ -76,13 +82,16 @@ func (r *replica) isPollComplete() bool {
 		isVoter := slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool { return polled.hasVoter(r.id) })
 		return haveAllAnswered || r.isProven || !isVoter
 	}
-	return haveAllAnswered && (r.haveWitnessesResponded() || failpoint.IsEnabled("recovery_without_witnesses"))
+	return haveAllAnswered && !r.recovery.hasRival && (r.haveWitnessesResponded() || failpoint.IsEnabled("recovery_without_witnesses"))
 }
 
 // haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. One without a
 // record may be new or wiped, so it counts only if all the local, or all the remote ones have responded. Beside an
 // empty voter, drained witnesses are needed too, and creating a shard takes them all.
 func (r *replica) haveWitnessesResponded() bool {
+	if r.host.clock-r.recovery.startedAt < witnessTimeout && len(r.listSilentWitnesses()) > 0 {
+		return false
+	}
 	lasts := []position{r.log.getLast()}
 	for _, voter := range r.listPolledVoters() {
 		if r.hasAnswered(voter) {

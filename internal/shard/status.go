@@ -199,6 +199,8 @@ func (r *replica) describeWait() string {
 		return fmt.Sprintf("voter=%s holds another incarnation of this shard; one of the two nodes has the wrong data directory", h.getName(foreign.getNode()))
 	case len(silent) > 0:
 		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
+	case r.recovery.hasRival:
+		description = "another incarnation of this shard has committed more; start the nodes on its data directories"
 	case r.phase == phasePolling:
 		description = fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them", h.listNames(r.listSilentWitnesses()))
 	default:

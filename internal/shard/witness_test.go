@@ -205,6 +205,28 @@ func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 	s.requireSteadyState(5 * time.Second)
 }
 
+func TestShorterIncarnationWaitsWhereALongerOneRan(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	var shorterDisks []*disk.MemoryFS
+	for _, node := range s.nodes {
+		node.crash()
+		shorterDisks, node.fs = append(shorterDisks, node.fs), disk.NewMemoryFS()
+	}
+	s.model = newModel(t)
+	s.startAll()
+	s.runFor(4 * time.Second)
+	s.model.isDivergenceAllowed = true
+	for index, node := range s.nodes {
+		node.kill()
+		node.fs = shorterDisks[index]
+	}
+	s.startAll()
+	s.requireNoLeader(3 * time.Second)
+	if status := s.nodes[0].host.GetStatus()[0]; !status.CanVouch || !strings.Contains(status.Problem, "another incarnation") {
+		t.Errorf("status=%+v, expected it to name the other incarnation", status)
+	}
+}
+
 func TestWitnessSelection(t *testing.T) {
 	cluster := newTestCluster(9, 3, 3)
 	cluster.Sites = append(cluster.Sites, newTestCluster(3, 0, 3).Sites[0])

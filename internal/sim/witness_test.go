@@ -66,3 +66,38 @@ func TestRemoteWitnessesEndASwapWhileSparesAreDown(t *testing.T) {
 	scenario.Kill(nodes[1])
 	scenario.WaitForCommits("two of the three new voters run", 0)
 }
+
+// Site 1 missed the sale. If site 2 is cut off at the restore, the copies elect a leader, whose short fork must not
+// halt the latest disks.
+func TestRestoredSiteWithStaleWitnesses(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		isDetectable := seed > 0
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true}, 900)
+		nodes := scenario.ListSiteNodes(0)
+		scenario.RunFor(2 * time.Second)
+		restoreOld, heal := scenario.BackUpDisks(nodes), scenario.Partition(scenario.ListSiteNodes(1))
+		for range 20 {
+			scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 1))
+		}
+		scenario.RunFor(2 * time.Second)
+		for _, node := range nodes {
+			scenario.Crash(node)
+		}
+		restoreLatest := scenario.BackUpDisks(nodes)
+		if heal(); !isDetectable {
+			heal = scenario.Partition(scenario.ListSiteNodes(2))
+		}
+		restoreOld()
+		scenario.startNodes(nodes)
+		hasLeader := scenario.runUntil(3*time.Second, func() bool { return scenario.hasLeadership(0) })
+		scenario.require(hasLeader != isDetectable, "hasLeader=%t on the old disks", hasLeader)
+		if scenario.RunFor(time.Second); !isDetectable {
+			heal()
+		}
+		scenario.RunFor(3 * time.Second)
+		restoreLatest()
+		scenario.startNodes(nodes)
+		scenario.WaitForCommits("the latest disks are back", 0)
+	}
+}
