@@ -85,8 +85,7 @@ func (r *replica) isPollComplete() bool {
 	return haveAllAnswered && !r.recovery.hasRival && (r.haveWitnessesResponded() || failpoint.IsEnabled("recovery_without_witnesses"))
 }
 
-// haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. One without a
-// record may be new or wiped, so it counts only if all the local, or all the remote ones have responded. Beside an
+// haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. Beside an
 // empty voter, drained witnesses are needed too, and creating a shard takes them all.
 func (r *replica) haveWitnessesResponded() bool {
 	if r.host.clock-r.recovery.startedAt < witnessTimeout && len(r.listSilentWitnesses()) > 0 {
@@ -105,16 +104,12 @@ func (r *replica) haveWitnessesResponded() bool {
 		}
 		return r.recovery.witnessHasRecord[id] && emptyCount < len(lasts)
 	}
-	haveAllResponded := func(nodes []topology.NodeID) bool { return countMatches(nodes, r.hasWitnessResponded) == len(nodes) }
-	if 2*countMatches(r.witnesses.remote, isCounted) < len(r.witnesses.remote) && !haveAllResponded(r.witnesses.remote) {
-		return false
-	}
 	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool {
 		witnesses := r.witnesses.excludeVoters(polled.Voters)
 		if emptyCount == 0 {
 			witnesses = witnesses.excludeLocal(r.host.isDrained)
 		}
-		return !witnesses.hasLocalQuorum(isCounted) && !haveAllResponded(witnesses.local)
+		return !witnesses.hasReadQuorum(isCounted, r.hasWitnessResponded)
 	})
 }
 

@@ -67,11 +67,17 @@ func TestVouchWithoutEffectIsAnError(t *testing.T) {
 }
 
 func TestReplicaThatContradictsAVouchedDiskKeepsItsFiles(t *testing.T) {
+	for _, downtime := range []time.Duration{500 * time.Millisecond, 4 * time.Second} {
+		checkDivergedReplica(t, downtime)
+	}
+}
+
+func checkDivergedReplica(t *testing.T, downtime time.Duration) {
 	s := startSiteWithOneCopy(t)
 	s.model.shards[0] = nil // The operator accepts the loss.
 	s.model.isDivergenceAllowed = true
 	s.nodes[1].requireVouch()
-	s.runFor(4 * time.Second)
+	s.runFor(downtime)
 	node := s.nodes[0]
 	node.start()
 	recordLength := node.host.findReplica(0).state.recordLength

@@ -48,13 +48,8 @@ func (reporter *reporter) recordResponse(from topology.NodeID, savedIndex uint64
 	}
 }
 
-// haveWitnessesSavedMembership reports whether every poll would reach a witness that has. A poll needs a majority of
-// the local ones, which of one or two is all, the incoming voter included; and it needs half of the remote ones.
 func (s *supervisor) haveWitnessesSavedMembership() bool {
-	witnesses := s.getWitnesses().excludeLocal(s.replica.host.isDrained)
-	hasSaved := func(node topology.NodeID) bool {
+	return s.getWitnesses().excludeLocal(s.replica.host.isDrained).hasWriteQuorum(func(node topology.NodeID) bool {
 		return s.reporter.savedIndexes[node] >= s.replica.state.membership.Position.Index
-	}
-	return witnesses.hasLocalQuorum(hasSaved) || countMatches(witnesses.local, hasSaved) == len(witnesses.local)-1 ||
-		2*countMatches(witnesses.remote, hasSaved) > len(witnesses.remote)
+	})
 }

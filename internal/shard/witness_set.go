@@ -64,6 +64,16 @@ func (set witnessSet) excludeLocal(isExcluded func(topology.NodeID) bool) witnes
 
 func (set witnessSet) listAll() []topology.NodeID { return slices.Concat(set.local, set.remote) }
 
-func (set witnessSet) hasLocalQuorum(isCounted func(topology.NodeID) bool) bool {
-	return len(set.local) == 0 || 2*countMatches(set.local, isCounted) > len(set.local)
+// hasReadQuorum needs a majority of the local witnesses, and half of the remote ones. One without a record may be new or
+// wiped, so it counts only if all of its kind have responded.
+func (set witnessSet) hasReadQuorum(hasRecord, hasResponded func(topology.NodeID) bool) bool {
+	return (2*countMatches(set.local, hasRecord) > len(set.local) || countMatches(set.local, hasResponded) == len(set.local)) &&
+		(2*countMatches(set.remote, hasRecord) >= len(set.remote) || countMatches(set.remote, hasResponded) == len(set.remote))
+}
+
+// hasWriteQuorum reports whether every read quorum includes a witness that has saved a joint membership. Of one or two
+// local witnesses a read quorum has all, the incoming voter included, so one may be missing here.
+func (set witnessSet) hasWriteQuorum(hasSaved func(topology.NodeID) bool) bool {
+	localCount := countMatches(set.local, hasSaved)
+	return 2*localCount > len(set.local) || localCount >= len(set.local)-1 || 2*countMatches(set.remote, hasSaved) > len(set.remote)
 }

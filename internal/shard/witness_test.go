@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/escrowd/escrowd/internal/disk"
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -239,4 +241,24 @@ func TestWitnessSelection(t *testing.T) {
 	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
 		t.Errorf("witnesses=%v, expected %v", selected, expected)
 	}
+}
+
+func TestWitnessQuorumsIntersect(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := []topology.NodeID{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}[:rapid.IntRange(2, 10).Draw(t, "count")]
+		localCount := rapid.IntRange(2, len(nodes)).Draw(t, "localCount")
+		set := witnessSet{local: nodes[:localCount], remote: nodes[localCount:]}
+		drawQuorum := func(isQuorum func(func(topology.NodeID) bool) bool) (quorum []topology.NodeID) {
+			order := rapid.Permutation(nodes).Draw(t, "order")
+			for !isQuorum(func(id topology.NodeID) bool { return slices.Contains(quorum, id) }) {
+				quorum = order[:len(quorum)+1]
+			}
+			return quorum
+		}
+		written := drawQuorum(set.hasWriteQuorum)
+		read := drawQuorum(func(isMember func(topology.NodeID) bool) bool { return set.hasReadQuorum(isMember, isMember) })
+		if !slices.ContainsFunc(read, func(id topology.NodeID) bool { return slices.Contains(written, id) }) {
+			t.Fatalf("read=%v and written=%v of set=%v are disjoint", read, written, set)
+		}
+	})
 }
