@@ -30,6 +30,7 @@ const (
 	movedReleaseWait = time.Second
 	// maxMessagesPerAttempt is exceeded if units circulate between a broker and its shards.
 	maxMessagesPerAttempt = 5
+	minReleaseCount       = 500
 )
 
 var onSales = []onSale{
@@ -49,31 +50,44 @@ func TestOnSaleWaits(t *testing.T) {
 	for _, sale := range onSales {
 		t.Run(sale.name, func(t *testing.T) {
 			t.Parallel()
-			config := Config{ShardCounts: slices.Repeat([]int{sale.shardsPerSite}, len(sale.rates)), DiskLatency: 400 * time.Microsecond}
-			scenario := newScenario(t, config, sale.limit)
-			scenario.Heal()
-			scenario.RunFor(progressDelay)
-			before := scenario.GetStatistics()
-			attempts, releases := scenario.runOnSale(sale)
-
-			refusals := selectCalls(attempts, protocol.CodeSoldOut)
-			scenario.require(len(refusals) > 0, "the show did not sell out")
-			soldOutAt := refusals[0].Start
-			withSeats := slices.DeleteFunc(slices.Clone(attempts), func(call *Call) bool { return call.Start >= soldOutAt })
-			refusals = slices.DeleteFunc(refusals, func(call *Call) bool { return call.Start < soldOutAt+time.Second })
-			seatP99, refusalP99, releaseP99 := getWaitQuantile(withSeats, 0.99), getWaitQuantile(refusals, 0.99), getWaitQuantile(releases, 0.99)
-			after := scenario.GetStatistics()
-			countEvents := func(name string) uint64 { return after["event: "+name] - before["event: "+name] }
-			messagesPerAttempt := float64(countEvents("rebalance message")) / float64(len(attempts))
-			t.Logf("p99: withSeats=%v refusals=%v releases=%v; releases=%d handedOff=%d published=%d; messagesPerAttempt=%.2f",
-				seatP99.Round(100*time.Microsecond), refusalP99.Round(100*time.Microsecond), releaseP99.Round(time.Millisecond),
-				len(releases), countEvents("handed-off release"), countEvents("published release"), messagesPerAttempt)
-			scenario.require(messagesPerAttempt <= maxMessagesPerAttempt, "expected at most maxMessagesPerAttempt=%v", maxMessagesPerAttempt)
-			scenario.require(seatP99 <= sale.maxSeatWait && refusalP99 <= sale.maxRefusalWait && releaseP99 <= sale.maxReleaseWait,
-				"expected at most withSeats=%v refusals=%v releases=%v", sale.maxSeatWait, sale.maxRefusalWait, sale.maxReleaseWait)
-			scenario.finish()
+			var total onSaleResult
+			// The p99 of a few releases is their maximum, so a small pool takes many seeds.
+			for seed := uint64(0); len(total.releases) < minReleaseCount; seed++ {
+				result := measureOnSale(t, seed, sale)
+				total = onSaleResult{append(total.withSeats, result.withSeats...), append(total.refusals, result.refusals...), append(total.releases, result.releases...)}
+			}
+			seatP99, refusalP99, releaseP99 := getWaitQuantile(total.withSeats, 0.99), getWaitQuantile(total.refusals, 0.99), getWaitQuantile(total.releases, 0.99)
+			t.Logf("p99: withSeats=%v refusals=%v releases=%v", seatP99.Round(100*time.Microsecond), refusalP99.Round(100*time.Microsecond), releaseP99.Round(time.Millisecond))
+			if seatP99 > sale.maxSeatWait || refusalP99 > sale.maxRefusalWait || releaseP99 > sale.maxReleaseWait {
+				t.Errorf("expected at most withSeats=%v refusals=%v releases=%v", sale.maxSeatWait, sale.maxRefusalWait, sale.maxReleaseWait)
+			}
 		})
 	}
+}
+
+type onSaleResult struct{ withSeats, refusals, releases []*Call }
+
+func measureOnSale(t *testing.T, seed uint64, sale onSale) onSaleResult {
+	config := Config{Seed: seed, ShardCounts: slices.Repeat([]int{sale.shardsPerSite}, len(sale.rates)), DiskLatency: 400 * time.Microsecond}
+	scenario := newScenario(t, config, sale.limit)
+	scenario.Heal()
+	scenario.RunFor(progressDelay)
+	before := scenario.GetStatistics()
+	attempts, releases := scenario.runOnSale(sale)
+
+	refusals := selectCalls(attempts, protocol.CodeSoldOut)
+	scenario.require(len(refusals) > 0, "the show did not sell out")
+	soldOutAt := refusals[0].Start
+	withSeats := slices.DeleteFunc(slices.Clone(attempts), func(call *Call) bool { return call.Start >= soldOutAt })
+	refusals = slices.DeleteFunc(refusals, func(call *Call) bool { return call.Start < soldOutAt+time.Second })
+	after := scenario.GetStatistics()
+	countEvents := func(name string) uint64 { return after["event: "+name] - before["event: "+name] }
+	messagesPerAttempt := float64(countEvents("rebalance message")) / float64(len(attempts))
+	t.Logf("seed=%d: releases=%d handedOff=%d published=%d messagesPerAttempt=%.2f",
+		seed, len(releases), countEvents("handed-off release"), countEvents("published release"), messagesPerAttempt)
+	scenario.require(messagesPerAttempt <= maxMessagesPerAttempt, "expected at most maxMessagesPerAttempt=%v", maxMessagesPerAttempt)
+	scenario.finish()
+	return onSaleResult{withSeats, refusals, releases}
 }
 
 // runOnSale sends Poisson attempts in mixed quantities, and releases a tenth of the grants.
