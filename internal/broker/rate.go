@@ -42,6 +42,12 @@ func (estimator *rateEstimator) addEvent(now time.Duration, units int64) {
 	estimator.lastEventAt = now
 }
 
+// removeUnits discounts units of earlier events.
+func (estimator *rateEstimator) removeUnits(now time.Duration, units int64) {
+	estimator.decay(now)
+	estimator.units = max(0, estimator.units-float64(units))
+}
+
 // getEventRate returns events per second. It is noisy at low rates, but sums well over many shards.
 func (estimator *rateEstimator) getEventRate(now time.Duration) float64 {
 	estimator.decay(now)
