@@ -45,7 +45,7 @@ func (pool *Pool) hasAmpleStock(now time.Duration) bool {
 		return true
 	}
 	if pool.tree.IsPrimary(pool.name, pool.tree.Shard) {
-		return pool.getSitePrefetch(now, pool.getSiteRate(now)) == 0
+		return pool.getSitePrefetch(now, pool.getSiteRate(now, &pool.outflow)) == 0
 	}
 	return pool.getMemberPrefetch(now) == 0
 }
@@ -77,7 +77,7 @@ func (pool *Pool) getSitePrefetch(now time.Duration, siteRate float64) int64 {
 
 // getSiteRate extrapolates from the shards that have reported, since ids spread demand evenly over
 // a site. The first report of a sudden on-sale thus reveals its full size.
-func (pool *Pool) getSiteRate(now time.Duration) float64 {
+func (pool *Pool) getSiteRate(now time.Duration, outflow *rateEstimator) float64 {
 	rateSum, reportCount := pool.attempts.getRate(now), 1
 	if pool.attempts.events >= minPreciseEvents {
 		return rateSum * float64(pool.tree.getSiteShardCount()) // Fresher than any report.
@@ -88,7 +88,7 @@ func (pool *Pool) getSiteRate(now time.Duration) float64 {
 			reportCount++
 		}
 	}
-	return max(rateSum/float64(reportCount)*float64(pool.tree.getSiteShardCount()), pool.outflow.getRate(now))
+	return max(rateSum/float64(reportCount)*float64(pool.tree.getSiteShardCount()), outflow.getRate(now))
 }
 
 func (pool *Pool) rebalanceAsMember(now time.Duration, need Need, broker topology.ShardID) {
@@ -122,7 +122,7 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, leases Lea
 			}
 		}
 	}
-	siteRate := pool.getSiteRate(now)
+	siteRate := pool.getSiteRate(now, &pool.outflow)
 	recall := protocol.Demand{Direction: protocol.DirectionDown}
 	if siteNeed.Units == 0 {
 		recall = pool.servePrefetch(now, siteRate)
@@ -130,7 +130,7 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, leases Lea
 
 	free, donorCount := pool.Account.GetFree(), int64(max(1, len(pool.tree.Cluster.Sites)-1))
 	request := protocol.Demand{
-		Direction: protocol.DirectionAcross, Minimum: siteNeed.Minimum, Stock: free, Rate: siteRate,
+		Direction: protocol.DirectionAcross, Minimum: siteNeed.Minimum, Stock: free, Rate: pool.getSiteRate(now, &pool.netOutflow),
 		// Equal parts drain the other sites evenly, so each has stock left if the demand moves there.
 		Prefetch: (pool.getSitePrefetch(now, siteRate) + donorCount - 1) / donorCount,
 	}
@@ -228,7 +228,7 @@ func (pool *Pool) serve(now time.Duration, demand *inboundDemand, units int64) {
 	}
 	pool.give(now, demand.peer, units)
 	if demand.Direction == protocol.DirectionUp {
-		pool.outflow.addEvent(now, units)
+		pool.recordOutflow(now, units)
 	} else if demand.Direction == protocol.DirectionAcross && demand.Rate > 0 {
 		pool.restoreAt = GetRetryTime(now, restoreDelay)
 	}

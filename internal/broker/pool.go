@@ -52,6 +52,9 @@ type Pool struct {
 	attempts rateEstimator
 	// outflow measures a whole site at its broker, when each shard alone sees too few attempts.
 	outflow rateEstimator
+	// netOutflow discounts recalled units. Other sites are told this one, because the refills that follow a
+	// recall would look like demand, and cause recalls there.
+	netOutflow rateEstimator
 	// restoreAt is when a broker that gave units to another site asks whether it still needs them.
 	restoreAt time.Duration
 
@@ -70,7 +73,8 @@ func NewPool(tree *Tree, name string, account *ledger.Pool) Pool {
 	}
 	return Pool{
 		name: name, tree: tree, Account: account,
-		attempts: newRateEstimator(attemptTimeConstant), outflow: newRateEstimator(outflowTimeConstant), restoreAt: deadline.Never,
+		attempts: newRateEstimator(attemptTimeConstant), outflow: newRateEstimator(outflowTimeConstant),
+		netOutflow: newRateEstimator(outflowTimeConstant), restoreAt: deadline.Never,
 	}
 }
 
@@ -79,7 +83,12 @@ func (pool *Pool) RecordAttempt(now time.Duration, quantity int64) {
 	// One huge request says nothing about the next second.
 	quantity = min(quantity, max(smallQuantity, pool.Account.GetCreatedLimit()/256))
 	pool.attempts.addEvent(now, quantity)
-	pool.outflow.addEvent(now, quantity)
+	pool.recordOutflow(now, quantity)
+}
+
+func (pool *Pool) recordOutflow(now time.Duration, units int64) {
+	pool.outflow.addEvent(now, units)
+	pool.netOutflow.addEvent(now, units)
 }
 
 // GetLastAttemptTime returns the time of the latest RecordAttempt.

@@ -30,8 +30,7 @@ func (pool *Pool) HandleTransfer(now time.Duration, from topology.ShardID, trans
 	if credited > 0 {
 		pool.endPrefetchRecall(from)
 		if from.GetSiteIndex() == pool.tree.GetSiteIndex() {
-			// Otherwise the refill that follows a recall counts as demand, and causes recalls at the other sites.
-			pool.outflow.removeUnits(now, credited)
+			pool.netOutflow.removeUnits(now, credited)
 		}
 	}
 	if owed := link.GetRow().Owed; owed > 0 {
