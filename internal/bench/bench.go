@@ -36,9 +36,7 @@ type Run struct {
 	Workload *workload.Workload
 	Part     workload.Part
 	Observer Observer
-	Driver   string
-	// TryTimeout is the time after which the HTTP driver also tries the next node.
-	TryTimeout time.Duration
+	loadgen.Options
 	// DrainTimeout bounds the wait for answers after the last arrival and the last fault, and the
 	// wait for each later call.
 	DrainTimeout time.Duration
@@ -84,14 +82,14 @@ func (run *Run) SendPart(ctx context.Context) (*Record, error) {
 	if err := errors.Join(run.checkCluster(), run.checkFaults()); err != nil {
 		return nil, err
 	}
+	run.EnsureDefaults(run.Part)
 	plan := run.Cluster.MakePlan(run.Workload, run.Part)
 	record := run.newRecord()
 	record.Parts, record.Ideal, record.Driver = []workload.Part{run.Part}, plan.Pools, run.Driver
+	record.IDKind = run.IDKind
 	record.Floor = run.Cluster.measurePartFloor(ctx, run.Part)
 	var err error
-	run.generator, err = loadgen.NewGenerator(ctx, loadgen.Config{
-		Target: &run.Cluster.Target, Workload: run.Workload, Plan: plan, Driver: run.Driver, TryTimeout: run.TryTimeout,
-	})
+	run.generator, err = loadgen.NewGenerator(ctx, loadgen.Config{Target: &run.Cluster.Target, Workload: run.Workload, Plan: plan, Options: run.Options})
 	if err != nil {
 		return nil, err
 	}

@@ -32,14 +32,14 @@ type Record struct {
 	Problems []string
 
 	// Audits is set only in the audit's record, and the other fields only in a part's.
-	Audits       []history.Audit
-	Parts        []workload.Part
-	Driver       string
-	Ideal        []workload.IdealPool
-	Measurements loadgen.Measurements
-	Usage        []Usage
-	Floor        Floor
-	Summary      *history.Summary
+	Audits         []history.Audit
+	Parts          []workload.Part
+	Driver, IDKind string
+	Ideal          []workload.IdealPool
+	Measurements   loadgen.Measurements
+	Usage          []Usage
+	Floor          Floor
+	Summary        *history.Summary
 }
 
 // Header is the same in all records of a run.

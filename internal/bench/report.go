@@ -21,6 +21,7 @@ type Report struct {
 	Workload  string `json:"workload"`
 	RunID     string `json:"run"`
 	Driver    string `json:"driver"`
+	IDKind    string `json:"ids"`
 	NodeCount int    `json:"nodes"`
 	PartCount int    `json:"parts"`
 	Passed    bool   `json:"passed"`
@@ -29,20 +30,21 @@ type Report struct {
 	History   *history.Verdict `json:"history"`
 	ClockSkew Milliseconds     `json:"clock_skew_ms"`
 	// Ordinary and Hot describe the site-prefixed attempts that arrive while their show has seats.
-	Ordinary       Waits            `json:"ordinary_shows"`
-	Hot            Waits            `json:"hot_shows"`
-	Streams        []StreamReport   `json:"streams"`
-	Sites          []SiteReport     `json:"sites"`
-	AnswerCount    int64            `json:"answers"`
-	Failures       map[string]int64 `json:"failed_tries"`
-	Seats          SeatReport       `json:"seats"`
-	Audit          AuditReport      `json:"audit"`
-	Cost           CostReport       `json:"cost"`
-	GeneratorLag   Waits            `json:"generator_lag"`
-	FloorRoundTrip Waits            `json:"floor_round_trip"`
-	FloorFsync     Waits            `json:"floor_fsync"`
-	Faults         []FaultReport    `json:"faults"`
-	Seconds        []SecondReport   `json:"seconds"`
+	Ordinary       Waits              `json:"ordinary_shows"`
+	Hot            Waits              `json:"hot_shows"`
+	WorstSeconds   WorstSecondsReport `json:"worst_seconds"`
+	Streams        []StreamReport     `json:"streams"`
+	Sites          []SiteReport       `json:"sites"`
+	AnswerCount    int64              `json:"answers"`
+	Failures       map[string]int64   `json:"failed_tries"`
+	Seats          SeatReport         `json:"seats"`
+	Audit          AuditReport        `json:"audit"`
+	Cost           CostReport         `json:"cost"`
+	GeneratorLag   Waits              `json:"generator_lag"`
+	FloorRoundTrip Waits              `json:"floor_round_trip"`
+	FloorFsync     Waits              `json:"floor_fsync"`
+	Faults         []FaultReport      `json:"faults"`
+	Seconds        []SecondReport     `json:"seconds"`
 }
 
 // Milliseconds is a wait. That of an unanswered request is infinite, which JSON shows as null.
@@ -105,6 +107,7 @@ type SiteReport struct {
 	Name             string `json:"name"`
 	Waits            Waits  `json:"ordinary_shows"`
 	UnavailableCount int64  `json:"attempts_with_503"`
+	ClientCount      int    `json:"clients"`
 }
 
 // SeatReport compares the seats that are sold at the end with an ideal central counter.
@@ -154,6 +157,7 @@ type SecondReport struct {
 	Ordinary     Waits            `json:"ordinary_shows"`
 	Hot          Waits            `json:"hot_shows"`
 	Refusals     Waits            `json:"refusals"`
+	RequestCount int64            `json:"requests"`
 	AnswerCount  int64            `json:"answers"`
 	GrantCount   int64            `json:"granted"`
 	RefusalCount int64            `json:"refused"`
@@ -182,7 +186,7 @@ func divideOrZero(dividend, divisor float64) float64 {
 func newReport(record *Record) *Report {
 	header, measurements := &record.Header, &record.Measurements
 	report := &Report{
-		Workload: header.WorkloadName, RunID: header.RunID, Driver: record.Driver, NodeCount: header.NodeCount,
+		Workload: header.WorkloadName, RunID: header.RunID, Driver: record.Driver, IDKind: record.IDKind, NodeCount: header.NodeCount,
 		PartCount: len(record.Parts), Problems: record.Problems, Faults: header.Faults, Failures: map[string]int64{},
 		History: record.Summary.Check(record.Audits), ClockSkew: convertWait(record.Summary.Options.ClockSkew),
 		Ordinary: SummarizeWaits(&measurements.Ordinary), Hot: SummarizeWaits(&measurements.Hot),
@@ -190,10 +194,11 @@ func newReport(record *Record) *Report {
 		FloorRoundTrip: SummarizeWaits(&record.Floor.RoundTrip), FloorFsync: SummarizeWaits(&record.Floor.Fsync),
 	}
 	for index, site := range measurements.Sites {
-		report.Sites = append(report.Sites, SiteReport{header.SiteNames[index], SummarizeWaits(&site.Waits), site.UnavailableCount})
+		report.Sites = append(report.Sites, SiteReport{header.SiteNames[index], SummarizeWaits(&site.Waits), site.UnavailableCount, site.ClientCount})
 	}
 	report.addStreams(record)
 	report.addSeconds(record)
+	report.WorstSeconds = findWorstSeconds(report.Seconds, header.Streams)
 	report.addCost(record.Usage)
 	report.addSeats(record)
 	report.addAudits(record.Audits)
@@ -236,7 +241,7 @@ func (report *Report) addSeconds(record *Record) {
 	for index, second := range record.Measurements.Seconds {
 		added := SecondReport{
 			Ordinary: SummarizeWaits(&second.Ordinary), Hot: SummarizeWaits(&second.Hot), Refusals: SummarizeWaits(&second.Refusals),
-			AnswerCount: second.AnswerCount, GrantCount: second.GrantCount, RefusalCount: second.RefusalCount, Failures: second.Failures,
+			RequestCount: second.RequestCount, AnswerCount: second.AnswerCount, GrantCount: second.GrantCount, RefusalCount: second.RefusalCount, Failures: second.Failures,
 		}
 		if index < len(record.Usage) {
 			usage := &record.Usage[index]

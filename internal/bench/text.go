@@ -45,10 +45,17 @@ func (table WaitTable) AddRow(label string, waits Waits) {
 
 // WriteText prints the whole report.
 func (report *Report) WriteText(output io.Writer) error {
-	fmt.Fprintf(output, "\nWorkload %q: run=%s nodes=%d driver=%s parts=%d answers=%d\n\n",
-		report.Workload, report.RunID, report.NodeCount, report.Driver, report.PartCount, report.AnswerCount)
+	fmt.Fprintf(output, "\nWorkload %q: run=%s nodes=%d driver=%s ids=%s parts=%d answers=%d\n\n",
+		report.Workload, report.RunID, report.NodeCount, report.Driver, report.IDKind, report.PartCount, report.AnswerCount)
 	table := NewWaitTable(output)
 	table.AddRow("ordinary shows, while they have seats", report.Ordinary)
+	for _, site := range report.Sites {
+		label := "  in " + site.Name
+		if site.ClientCount > 0 {
+			label += fmt.Sprintf(", clients=%d", site.ClientCount)
+		}
+		table.AddRow(label, site.Waits)
+	}
 	table.AddRow("hot shows, while they have seats", report.Hot)
 	for index, stream := range report.Streams {
 		for _, class := range classNames {
@@ -61,13 +68,13 @@ func (report *Report) WriteText(output io.Writer) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	report.WorstSeconds.writeText(output)
 	report.writeFailures(output)
 	report.writeCost(output)
 	return report.WriteVerdict(output)
 }
 
 func (report *Report) writeFailures(output io.Writer) {
-	fmt.Fprintln(output)
 	if len(report.Failures) == 0 {
 		fmt.Fprintln(output, "Failed tries: none")
 	}

@@ -134,6 +134,9 @@ func (values *benchFlags) addRunFlags(command *cobra.Command) {
 func (values *benchFlags) addLoadFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&values.run.Driver, "driver", loadgen.DriverHTTP, "http for one plain request per call, or client for the Go client")
+	flags.StringVar(&values.run.IDKind, "ids", "", "adaptive for ids that name the fastest shard, or hashed (default: hashed with --driver http or --by-shard, else adaptive)")
+	flags.IntVar(&values.run.ClientCount, "clients", 0,
+		fmt.Sprintf("independent clients per site in this process (default: %d divided by the number of parts; 1 with --by-shard)", loadgen.DefaultSiteClientCount))
 	flags.DurationVar(&values.run.TryTimeout, "try-timeout", defaultTryTimeout, "time after which the http driver also tries the next node")
 	flags.BoolVar(&values.run.HasExternalFaults, "external-faults", false, "another tool injects faults: skip those of the workload, and allow late expiries")
 	flags.StringVar(&values.historyPath, "history", "", "write every call to this file as gzipped JSON Lines (default: a temporary file, if the run fails)")
@@ -170,13 +173,10 @@ func (values *benchFlags) loadRun(command *cobra.Command, workloadPath string) (
 	run = &values.run
 	run.Part, run.Observer = workload.Whole, &bench.ProgressPrinter{Output: command.ErrOrStderr()}
 	runID := cmp.Or(values.runID, "bench-"+strconv.FormatInt(time.Now().UnixMicro(), 36))
-	switch {
-	case run.Driver != loadgen.DriverHTTP && run.Driver != loadgen.DriverClient:
-		return nil, fmt.Errorf("--driver=%q must be %s or %s", run.Driver, loadgen.DriverHTTP, loadgen.DriverClient)
-	case run.TryTimeout < time.Millisecond || run.DrainTimeout < time.Millisecond:
+	if run.TryTimeout < time.Millisecond || run.DrainTimeout < time.Millisecond {
 		return nil, fmt.Errorf("--try-timeout=%v and --drain-timeout=%v must be at least 1ms", run.TryTimeout, run.DrainTimeout)
 	}
-	if err := config.ValidateName("--run", runID); err != nil {
+	if err := errors.Join(run.Validate(), config.ValidateName("--run", runID)); err != nil {
 		return nil, err
 	}
 	if run.Workload, err = workload.Load(workloadPath); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/escrowd/escrowd/internal/bench"
+	"github.com/escrowd/escrowd/internal/loadgen"
 )
 
 const defaultClockSkew = 10 * time.Millisecond
@@ -63,7 +64,9 @@ func newBenchPartCommand() *cobra.Command {
 		if err := selectPart(run, part, site); err != nil {
 			return err
 		}
-		run.Part.IsByShard = isByShard
+		if run.Part.IsByShard = isByShard; isByShard && run.IDKind == loadgen.IDsAdaptive {
+			return fmt.Errorf("--by-shard requires --ids=%s, not --ids=%s", loadgen.IDsHashed, run.IDKind)
+		}
 		if run.Start = time.Unix(startSeconds, 0); run.ClockSkew < 0 {
 			return fmt.Errorf("--clock-skew=%v must not be negative", run.ClockSkew)
 		}

@@ -69,7 +69,7 @@ func newDemoCommand() *cobra.Command {
 		output := command.OutOrStdout()
 		run := &bench.Run{
 			Part: workload.Whole, Observer: &demoNarrator{bench.ProgressPrinter{Output: output}},
-			Driver: loadgen.DriverHTTP, TryTimeout: defaultTryTimeout, DrainTimeout: defaultDrainTimeout,
+			Options: loadgen.Options{Driver: loadgen.DriverHTTP, TryTimeout: defaultTryTimeout}, DrainTimeout: defaultDrainTimeout,
 		}
 		if run.Workload, err = workload.Parse(demoWorkload); err != nil {
 			return err

@@ -2,10 +2,10 @@ package loadgen
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,12 +14,6 @@ import (
 	"github.com/escrowd/escrowd/internal/deadline"
 	"github.com/escrowd/escrowd/internal/history"
 	"github.com/escrowd/escrowd/internal/workload"
-)
-
-// Drivers.
-const (
-	DriverHTTP   = "http"
-	DriverClient = "client"
 )
 
 const (
@@ -41,9 +35,7 @@ type Config struct {
 	Target   *Target
 	Workload *workload.Workload
 	Plan     *workload.Plan
-	Driver   string
-	// TryTimeout is how long the HTTP driver waits for a node before it also tries the next one.
-	TryTimeout time.Duration
+	Options
 }
 
 // Generator sends the attempts of one plan.
@@ -55,6 +47,8 @@ type Generator struct {
 	cancel      context.CancelFunc
 	start       time.Time
 	retryBudget *rate.Limiter
+	// ids is indexed like Plan.Attempts, and holds each adaptive id from its first try on.
+	ids []atomic.Pointer[string]
 	// tries counts the sends in progress.
 	tries   sync.WaitGroup
 	buckets [bucketCount]struct {
@@ -77,12 +71,18 @@ type Generator struct {
 // NewGenerator opens the connections for a run. The end of ctx stops the run and closes them.
 func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 	generator := &Generator{config: config, hasFollowUp: make([]bool, len(config.Plan.Attempts))}
+	generator.ids = make([]atomic.Pointer[string], len(config.Plan.Attempts))
 	retryRate := max(minRetryRate, retryRateFactor*float64(len(config.Plan.Attempts))/float64(config.Workload.Duration))
 	generator.retryBudget = rate.NewLimiter(rate.Limit(retryRate), int(retryRate))
 	generator.backlogs = make([][]*request, config.Workload.Cluster.SiteCount)
 	siteRates := make([]float64, config.Workload.Cluster.SiteCount)
 	for index := range config.Plan.Attempts {
 		siteRates[config.Plan.Attempts[index].Site] += 1 / float64(config.Workload.Duration)
+	}
+	for siteIndex, rate := range siteRates {
+		if rate > 0 && config.Driver != DriverHTTP {
+			getElement(&generator.measurements.Sites, siteIndex).ClientCount = config.ClientCount
+		}
 	}
 	for index := range generator.buckets {
 		generator.buckets[index].calls = make([]history.Call, 0, len(config.Plan.Attempts)*5/2/bucketCount)
@@ -95,9 +95,9 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 		driver.openConnections(generator.ctx, siteRates)
 		generator.driver = driver
 	case DriverClient:
-		generator.driver, err = newClientDriver(generator.ctx, config.Target, siteRates)
+		generator.driver, err = newClientDriver(generator.ctx, config, siteRates)
 	default:
-		err = fmt.Errorf("driver=%q must be %s or %s", config.Driver, DriverHTTP, DriverClient)
+		err = config.Validate()
 	}
 	if err != nil {
 		generator.cancel()

@@ -73,7 +73,7 @@ func startGenerator(t testing.TB, rate, seconds float64, handlers ...fasthttp.Re
 	}
 	generator, err := NewGenerator(t.Context(), Config{
 		Target:   &Target{Cluster: &topology.Cluster{Sites: []topology.Site{site}}, RunID: "test"},
-		Workload: parsed, Plan: parsed.MakePlan(workload.Whole), Driver: DriverHTTP, TryTimeout: 50 * time.Millisecond,
+		Workload: parsed, Plan: parsed.MakePlan(workload.Whole), Options: Options{Driver: DriverHTTP, TryTimeout: 50 * time.Millisecond},
 	})
 	if err != nil {
 		t.Fatal(err)

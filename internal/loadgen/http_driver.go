@@ -31,6 +31,7 @@ const (
 const (
 	reasonRightsUnreachable = "rights_unreachable"
 	reasonNoAnswer          = "no_answer"
+	reasonNoID              = "no_id"
 	// reasonNotSent means that no node of the site could take the request.
 	reasonNotSent = "not_sent"
 )
@@ -94,11 +95,43 @@ func (driver *httpDriver) exchange(ctx context.Context, try try, request *fastht
 	return err
 }
 
+// classifyExchange returns "" if the exchange has a response, or else the reason.
+func classifyExchange(response *fasthttp.Response, err error) (reason string) {
+	switch {
+	case errors.Is(err, errNoConnection):
+		return reasonNotSent
+	case err != nil || response.StatusCode() == http.StatusRequestTimeout:
+		return reasonNoAnswer
+	}
+	return ""
+}
+
+func (driver *httpDriver) obtainID(ctx context.Context, try try) (id, reason string) {
+	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(request)
+	defer fasthttp.ReleaseResponse(response)
+	request.Header.SetMethod(http.MethodPost)
+	request.Header.SetContentType("application/json")
+	request.Header.SetRequestURI("/v1/ids")
+	request.SetBodyString(`{"pool":"` + driver.target.FormatPoolName(try.attempt.Pool) + `"}`)
+	if reason := classifyExchange(response, driver.exchange(ctx, try, request, response)); reason != "" {
+		return "", reason
+	}
+	var body struct {
+		IDs    []string `json:"ids"`
+		Reason string   `json:"reason"`
+	}
+	if json.Unmarshal(response.Body(), &body) != nil || len(body.IDs) != 1 {
+		return "", cmp.Or(body.Reason, reasonNoID)
+	}
+	return body.IDs[0], ""
+}
+
 func (driver *httpDriver) send(ctx context.Context, try try, call *history.Call) (reason string) {
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
-	id := driver.target.formatID(try.attempt)
+	id := try.id
 	request.Header.SetMethod(http.MethodPost)
 	request.Header.SetContentType("application/json")
 	switch call.Operation {
@@ -115,11 +148,8 @@ func (driver *httpDriver) send(ctx context.Context, try try, call *history.Call)
 		request.Header.SetMethod(http.MethodGet)
 		request.Header.SetRequestURI("/v1/grants/" + url.PathEscape(id))
 	}
-	switch err := driver.exchange(ctx, try, request, response); {
-	case errors.Is(err, errNoConnection):
-		return reasonNotSent
-	case err != nil || response.StatusCode() == http.StatusRequestTimeout:
-		return reasonNoAnswer
+	if reason := classifyExchange(response, driver.exchange(ctx, try, request, response)); reason != "" {
+		return reason
 	}
 	call.Replayed = len(response.Header.Peek("Idempotent-Replayed")) > 0
 	return driver.decodeAnswer(call, id, response.StatusCode(), response.Body())

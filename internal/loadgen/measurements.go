@@ -50,6 +50,8 @@ type SiteMeasurements struct {
 	Waits Histogram
 	// UnavailableCount is the number of those attempts that got a 503, or no final answer.
 	UnavailableCount int64
+	// ClientCount is 0 for the HTTP driver.
+	ClientCount int
 }
 
 // SecondMeasurements describes one second. Waits belong to the second of their arrival, counts to
@@ -57,6 +59,8 @@ type SiteMeasurements struct {
 type SecondMeasurements struct {
 	Ordinary, Hot, Refusals               Histogram
 	AnswerCount, GrantCount, RefusalCount int64
+	// RequestCount is the number of requests that were scheduled in this second.
+	RequestCount int64
 	// Failures counts the tries without a final answer, by reason.
 	Failures map[string]int64
 }
@@ -96,6 +100,7 @@ func (pool *PoolMeasurements) addWaiting(units, smallest int64) {
 // addRequest records a finished request. The result of answer is not final if it went unanswered.
 func (measurements *Measurements) addRequest(request *request, answer *history.Call, ideal *workload.IdealPool) {
 	attempt, wait := request.attempt, Unanswered
+	measurements.getSecond(request.scheduledAt).RequestCount++
 	if answer.Result.IsFinal() {
 		wait = answer.End - request.scheduledAt
 		measurements.getSecond(answer.End).AnswerCount++
@@ -186,6 +191,7 @@ func (measurements *Measurements) Merge(other *Measurements) {
 		site := getElement(&measurements.Sites, index)
 		site.Waits.Merge(&added.Waits)
 		site.UnavailableCount += added.UnavailableCount
+		site.ClientCount += added.ClientCount
 	}
 	for index, added := range other.Seconds {
 		getElement(&measurements.Seconds, index).merge(&added)
@@ -201,6 +207,7 @@ func (second *SecondMeasurements) merge(added *SecondMeasurements) {
 	second.Ordinary.Merge(&added.Ordinary)
 	second.Hot.Merge(&added.Hot)
 	second.Refusals.Merge(&added.Refusals)
+	second.RequestCount += added.RequestCount
 	second.AnswerCount += added.AnswerCount
 	second.GrantCount += added.GrantCount
 	second.RefusalCount += added.RefusalCount

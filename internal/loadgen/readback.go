@@ -65,7 +65,7 @@ func (generator *Generator) replayUntilDecided(ctx context.Context, driver *http
 			break
 		}
 		if time.Now().After(giveUpAt) {
-			id := generator.config.Target.formatID(&generator.config.Plan.Attempts[batch[0].attemptIndex])
+			id := generator.getID(batch[0].attemptIndex)
 			return fmt.Errorf("read back: %v of id=%s is undecided after timeout=%v: %s", batch[0].operation, id, timeout, reason)
 		}
 		select {
@@ -79,15 +79,15 @@ func (generator *Generator) replayUntilDecided(ctx context.Context, driver *http
 
 // replayBatch sends one batch. It returns the undecided items, and the reason for one of them.
 func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver, site uint8, batch []replay) (undecided []replay, reason string) {
-	attempts, target := generator.config.Plan.Attempts, generator.config.Target
+	attempts := generator.config.Plan.Attempts
 	body := []byte(`{"requests":[`)
 	for _, item := range batch {
 		attempt := &attempts[item.attemptIndex]
 		body = append(append(append(body, `{"op":"`...), item.operation.String()...), `",`...)
 		if item.operation == history.OperationGrant {
-			body = append(driver.appendGrantMembers(body, target.formatID(attempt), attempt), "},"...)
+			body = append(driver.appendGrantMembers(body, generator.getID(item.attemptIndex), attempt), "},"...)
 		} else {
-			body = append(append(append(body, `"grant_id":"`...), target.formatID(attempt)...), `"},`...)
+			body = append(append(append(body, `"grant_id":"`...), generator.getID(item.attemptIndex)...), `"},`...)
 		}
 	}
 	var request fasthttp.Request
@@ -120,7 +120,7 @@ func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver,
 		if err == nil {
 			result := &answer.Results[index]
 			call.Replayed = result.Replayed
-			if itemReason := driver.decodeAnswer(&call, target.formatID(attempt), result.Status, result.Body); itemReason != "" {
+			if itemReason := driver.decodeAnswer(&call, generator.getID(item.attemptIndex), result.Status, result.Body); itemReason != "" {
 				undecided, reason = append(undecided, item), itemReason
 			}
 		}

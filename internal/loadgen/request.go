@@ -21,15 +21,18 @@ const (
 	ExpiryDelay = 2 * time.Second
 )
 
-// driver sends one try and fills in the call's answer. It returns "" if the request needs no further
-// try, or else the reason.
+// driver sends tries. Each method returns "" if the request needs no further try, or else the reason.
 type driver interface {
+	// obtainID returns a new adaptive id.
+	obtainID(ctx context.Context, try try) (id, reason string)
+	// send sends one try and fills in the call's answer.
 	send(ctx context.Context, try try, call *history.Call) (reason string)
 }
 
 // try names the node that gets one send of a request.
 type try struct {
 	attempt   *workload.Attempt
+	id        string
 	site      uint8
 	nodeIndex int
 	// awaitedNode, unless it is nil, receives the node that the HTTP driver sends to.
@@ -83,11 +86,16 @@ func (generator *Generator) runTry(request *request) {
 	}
 	defer generator.tries.Done()
 	var reason string
-	if call.Start = generator.GetElapsed(); generator.ctx.Err() == nil {
-		next := try{request.attempt, request.site, request.firstNodeIndex + tryIndex, &request.awaitedNode, request.silentNode.Load()}
-		reason = generator.driver.send(generator.ctx, next, &call)
+	startedAt := generator.GetElapsed()
+	if generator.ctx.Err() == nil {
+		next := try{request.attempt, "", request.site, request.firstNodeIndex + tryIndex, &request.awaitedNode, request.silentNode.Load()}
+		if reason = generator.ensureID(request.attemptIndex, next); reason == "" {
+			next.id = generator.getID(request.attemptIndex)
+			call.Start = generator.GetElapsed()
+			reason = generator.driver.send(generator.ctx, next, &call)
+		}
 		call.End = generator.GetElapsed()
-		if reason != reasonNotSent {
+		if next.id != "" && reason != reasonNotSent {
 			generator.recordCall(request.attemptIndex, &call)
 		}
 	}
@@ -97,7 +105,7 @@ func (generator *Generator) runTry(request *request) {
 	generator.mutex.Lock()
 	defer generator.mutex.Unlock()
 	if tryIndex == 0 {
-		generator.measurements.Lag.Record(call.Start - request.scheduledAt)
+		generator.measurements.Lag.Record(startedAt - request.scheduledAt)
 	}
 	request.wasUnavailable = request.wasUnavailable || call.Result == history.ResultUnavailable
 	if reason != "" && !isStopped && (reason != reasonNotSent || !request.wasQueued) {
@@ -113,6 +121,28 @@ func (generator *Generator) runTry(request *request) {
 	if isFinished {
 		generator.finishRequest(request, &call)
 	}
+}
+
+// ensureID obtains the attempt's adaptive id, if it needs one. Concurrent tries all use the first to arrive.
+func (generator *Generator) ensureID(attemptIndex int, try try) (reason string) {
+	stored := &generator.ids[attemptIndex]
+	if generator.config.IDKind != IDsAdaptive || try.attempt.HasBareID || stored.Load() != nil {
+		return ""
+	}
+	try.site = try.attempt.Site // A duplicate may be sent to another site.
+	id, reason := generator.driver.obtainID(generator.ctx, try)
+	if reason == "" {
+		stored.CompareAndSwap(nil, &id)
+	}
+	return reason
+}
+
+// getID returns the adaptive id of an attempt that has obtained one, and the hashed or bare id of any other.
+func (generator *Generator) getID(attemptIndex int) string {
+	if id := generator.ids[attemptIndex].Load(); id != nil {
+		return *id
+	}
+	return generator.config.Target.formatID(&generator.config.Plan.Attempts[attemptIndex])
 }
 
 // resumeBacklog retries the oldest queued requests of a site. The caller holds generator.mutex.
