@@ -84,7 +84,8 @@ func (f *bufferedFile) startWrite() {
 	}
 	lastBlock := f.pending[wholeSize:]
 	if f.err == nil {
-		f.writing, f.pending = f.pending[:wholeSize], append(f.writing, lastBlock...)
+		f.writing, f.pending = f.pending[:wholeSize], f.writing
+		f.pending = append(f.pending, lastBlock...)
 	}
 	data, offset, previousErr, callbacks := f.writing, f.durableSize, f.err, f.callbacks
 	f.isWriting, f.callbacks = true, nil
