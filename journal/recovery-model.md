@@ -26,7 +26,7 @@ Reasoning found these, and Spin confirmed them:
 | Two nodes return to stale watermarks, and confirm each other | None. Waiting for witnesses would also stall two crashed processes | `reach_loss_after_two_stale_watermarks` |
 | Two majorities of three witnesses share one node, and it is wiped | None. Periodic reports make it rare | `reach_loss_after_witness_wipe` |
 
-With every periodic report lost, sites of 4 and 5 nodes tolerate the loss of all witness records, because the poll reaches the
+With every periodic report lost and no remote witnesses, sites of 4 and 5 nodes tolerate the loss of all witness records, because the poll reaches the
 new voter's own replica. A site of 7 nodes tolerates one lost record, and sites of 6 and 8 none.
 
 ## Wrong guesses
@@ -34,6 +34,8 @@ new voter's own replica. A site of 7 nodes tolerates one lost record, and sites 
 - **That a second round must ask the witnesses again.** An early model had a counterexample. It has none since replicas keep their
   newest membership and campaign only in it. The code keeps the rule, since one nonce per round is simpler.
 - **That the target must include the newest membership's entry.** The model now omits that, and every bound verifies.
+- **That a watermark needs the last position**, as a lower bound of the target. That saved only entries which no surviving
+  watermark knew to be committed. It was removed, and `restore` verifies without it.
 - **That the rules about demoted members only save elections.** The first models left them out as a safe approximation.
   Each of the three produced a counterexample.
 - **That a counterexample proves a rule necessary.** The first one for `bug_envelope_omits_run_table` existed only because the

@@ -7,12 +7,11 @@
  */
 mtype = {
   correct,
-  bug_witnesses_not_awaited,
+  bug_local_witnesses_not_awaited,
   bug_remote_witnesses_not_awaited,
   bug_evidence_ignored,
   bug_response_omits_evidence,
-  bug_target_ignores_watermark,
-  bug_creation_without_every_witness,
+  bug_watermark_is_no_evidence,
   bug_missing_record_counted,
   reach_leader_after_restore,
   reach_shard_creation,
@@ -22,15 +21,15 @@ mtype = {
 
 #define REPLICAS 3
 #define LOG_LENGTH 2
-#define WITNESSES 5
+#define WITNESSES 6
 #define LOCAL_WITNESSES 7 /* sets are bit masks */
-#define REMOTE_WITNESSES 24
-#define ALL_WITNESSES 31
+#define REMOTE_WITNESSES 56
+#define ALL_WITNESSES 63
 #define ALL_REPLICAS 7
 
 typedef Replica {
   byte last;
-  byte min_target, evidence; /* start as the watermark's last and committed positions */
+  byte evidence; /* starts as the watermark's committed position */
   bool is_proven, has_polled;
   byte target
 };
@@ -41,7 +40,7 @@ byte committed, watermarked_commit;
 bool has_restarted;
 byte selection, synced_length, responders, witness_responders; /* nondeterministic choices; 0 between steps */
 hidden byte i, proven_responders, empty_count, counted_witnesses, recorded_witnesses, informed_witnesses;
-hidden byte voter_count, watermark_count;
+hidden byte voter_count;
 
 #define self replicas[_pid]
 #define has_bit(mask, index) ((mask) >> (index) & 1)
@@ -50,26 +49,25 @@ hidden byte voter_count, watermark_count;
 #define is_electable(voter, position) \
   (voter.has_polled && position >= voter.target && (position >= voter.evidence || is(bug_evidence_ignored)))
 
-/* Sets counted_witnesses, given empty_count. */
-inline count_witnesses() {
-  counted_witnesses = 0;
-  for (i : 0 .. WITNESSES - 1) {
-    if
-    :: empty_count == REPLICAS && !is(bug_creation_without_every_witness)
-    :: empty_count > 0 && empty_count < REPLICAS && records[i] == 0 && !is(bug_missing_record_counted)
-    :: else -> counted_witnesses = counted_witnesses | witness_responders & 1 << i
-    fi
-  }
+inline find_recorded_witnesses() {
+  recorded_witnesses = 0;
+  for (i : 0 .. WITNESSES - 1) { recorded_witnesses = recorded_witnesses | (records[i] > 0) << i }
 }
 
+/* Of three, a majority and half (rounded up) are the same. */
+#define has_witness_quorum(witnesses) \
+  ((witnesses & ~witness_responders) == 0 || has_two_bits(counted_witnesses & witnesses))
 #define has_witnesses \
-  (witness_responders == ALL_WITNESSES || is(bug_witnesses_not_awaited) || \
-   has_two_bits(counted_witnesses & LOCAL_WITNESSES) && \
-   (counted_witnesses & REMOTE_WITNESSES || is(bug_remote_witnesses_not_awaited)))
+  ((has_witness_quorum(LOCAL_WITNESSES) || is(bug_local_witnesses_not_awaited)) && \
+   (has_witness_quorum(REMOTE_WITNESSES) || is(bug_remote_witnesses_not_awaited)))
+/* A majority has the entry on record, or one has and no other has an older record. */
+#define is_witnessed(witnesses) \
+  (has_two_bits(informed_witnesses & witnesses) || \
+   (informed_witnesses & witnesses) != 0 && (recorded_witnesses & ~informed_witnesses & witnesses) == 0)
 
 inline adopt_responses() {
   self.has_polled = true;
-  self.target = (is(bug_target_ignores_watermark) || self.is_proven -> 0 : self.min_target);
+  self.target = 0;
   for (i : 0 .. REPLICAS - 1) {
     if
     :: has_bit(responders, i) ->
@@ -86,12 +84,13 @@ inline adopt_responses() {
 inline end_round() {
   d_step {
     responders = responders | 1 << _pid;
-    proven_responders = 0; empty_count = 0;
+    proven_responders = 0;
     for (i : 0 .. REPLICAS - 1) {
-      proven_responders = proven_responders | responders & replicas[i].is_proven << i;
-      empty_count = empty_count + (replicas[i].last == 0)
+      proven_responders = proven_responders | responders & replicas[i].is_proven << i
     }
-    count_witnesses();
+    find_recorded_witnesses();
+    counted_witnesses =
+      witness_responders & (is(bug_missing_record_counted) -> ALL_WITNESSES : recorded_witnesses);
     if
     :: has_two_bits(proven_responders) && self.is_proven ||
        responders == ALL_REPLICAS && (has_two_bits(proven_responders) || has_witnesses) -> adopt_responses()
@@ -103,24 +102,14 @@ inline end_round() {
 
 /* This replica can be elected, and would overwrite every entry after self.last. */
 inline check_leader() {
-  recorded_witnesses = 0; informed_witnesses = 0; watermark_count = 0; empty_count = 0;
-  for (i : 0 .. WITNESSES - 1) {
-    recorded_witnesses = recorded_witnesses | (records[i] > 0) << i;
-    informed_witnesses = informed_witnesses | (records[i] > self.last) << i
-  }
-  for (i : 0 .. REPLICAS - 1) {
-    watermark_count = watermark_count + (replicas[i].min_target > self.last);
-    empty_count = empty_count + (replicas[i].last == 0)
-  }
+  find_recorded_witnesses();
+  informed_witnesses = 0; empty_count = 0;
+  for (i : 0 .. WITNESSES - 1) { informed_witnesses = informed_witnesses | (records[i] > self.last) << i }
+  for (i : 0 .. REPLICAS - 1) { empty_count = empty_count + (replicas[i].last == 0) }
   if
   :: self.last < committed ->
-     /* No surviving watermark knows that the lost entry is committed, and no two cover it. */
-     assert(watermarked_commit <= self.last && watermark_count < 2);
-     /* It was reported neither to a majority of the local witnesses nor to both remote ones. */
-     assert(!has_two_bits(informed_witnesses & LOCAL_WITNESSES));
-     assert((informed_witnesses & REMOTE_WITNESSES) != REMOTE_WITNESSES);
-     /* Beside an empty voter, one informed witness is enough unless another has an older record. */
-     assert(empty_count == 0 || informed_witnesses == 0 || informed_witnesses != recorded_witnesses);
+     assert(watermarked_commit <= self.last);
+     assert(!is_witnessed(LOCAL_WITNESSES) && !is_witnessed(REMOTE_WITNESSES));
      assert(!is(reach_loss_of_unreported_entry))
   :: else ->
      assert(!is(reach_leader_after_restore) || committed < LOG_LENGTH || empty_count < 2);
@@ -133,7 +122,10 @@ active [REPLICAS] proctype run_replica() provided (has_restarted) {
   :: atomic { /* one round of the poll */
        !is_electable(self, self.last);
        select(responders : 0 .. ALL_REPLICAS);
-       select(witness_responders : 0 .. ALL_WITNESSES);
+       if
+       :: responders == ALL_REPLICAS -> select(witness_responders : 0 .. ALL_WITNESSES)
+       :: else /* Only a proven quorum can end this round, and witnesses would only add evidence. */
+       fi;
        skip; /* a loop cannot end at the start of a d_step */
        end_round()
      }
@@ -158,11 +150,11 @@ inline restart_replica(index) {
   select(selection : 0 .. synced_length);
   replicas[index].last = selection;
   if
-  :: replicas[index].min_target = synced_length;
-     replicas[index].is_proven = replicas[index].last == synced_length;
+  :: replicas[index].is_proven = replicas[index].last == synced_length;
      select(selection : 0 .. synced_length);
-     replicas[index].evidence = (selection < committed -> selection : committed);
-     watermarked_commit = get_max(watermarked_commit, replicas[index].evidence)
+     selection = (selection < committed -> selection : committed);
+     replicas[index].evidence = (is(bug_watermark_is_no_evidence) -> 0 : selection);
+     watermarked_commit = get_max(watermarked_commit, selection)
   :: true /* a reboot */
   fi
 }
