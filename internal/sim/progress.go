@@ -83,7 +83,8 @@ func (simulator *Simulator) checkVouching() {
 		for _, node := range running {
 			isAccepted = simulator.Vouch(node, id) == nil || isAccepted
 		}
-		if simulator.hasMajority(id, (*node).isIntact) || isAccepted && simulator.countNodes(running, (*node).isAvailable) == len(running) {
+		isFounded := simulator.getGroup(id).status.AppliedIndex > 0 // A vouch never creates a shard.
+		if isFounded && simulator.hasMajority(id, (*node).isIntact) || isAccepted && simulator.countNodes(running, (*node).isAvailable) == len(running) {
 			expected = append(expected, id)
 		}
 	}

@@ -62,22 +62,28 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 		return !node.isAvailable() || status.LastIndex == 0
 	}
 	return simulator.hasMajority(id, (*node).isProven) ||
-		simulator.countNodes(slices.Concat(simulator.listVoterSets(id)...), lacksLog) == 0 && simulator.hasWitnessQuorum(id.GetSiteIndex())
+		simulator.countNodes(slices.Concat(simulator.listVoterSets(id)...), lacksLog) == 0 && simulator.hasWitnessQuorum(id)
 }
 
-// hasWitnessQuorum reports whether a site's shards can reach enough witnesses, whichever nodes those are.
-func (simulator *Simulator) hasWitnessQuorum(siteIndex int) bool {
-	impairedSiteCount := 0
-	for index := range simulator.cluster.Sites {
-		unavailableCount := simulator.countNodes(simulator.ListSiteNodes(index), func(node *node) bool { return !node.isAvailable() })
-		// Below six undrained nodes, a majority of the witnesses outside three voters is all of them.
-		isSmall := simulator.countNodes(simulator.ListSiteNodes(index), func(node *node) bool { return !simulator.cluster.GetNode(node.id).Drained }) < 6
-		if index == siteIndex && (unavailableCount > 1 || unavailableCount == 1 && isSmall) {
+// hasWitnessQuorum reports whether, locally and remotely, a shard's witnesses are all available, or enough of them
+// are and have a record.
+func (simulator *Simulator) hasWitnessQuorum(id topology.ShardID) bool {
+	const maxLocalWitnesses, minRemoteWitnesses = 8, 3
+	isUndrained := func(node *node) bool { return !simulator.cluster.GetNode(node.id).Drained }
+	hasRecord := func(node *node) bool {
+		return node.isAvailable() && isUndrained(node) && node.process.engine.GetHost().HasWitnessRecord(id)
+	}
+	hasEnoughWitnesses := func(nodes []topology.NodeID, requiredCount int) bool {
+		return simulator.countNodes(nodes, func(node *node) bool { return isUndrained(node) && !node.isAvailable() }) == 0 ||
+			simulator.countNodes(nodes, hasRecord) >= requiredCount
+	}
+	site := simulator.ListSiteNodes(id.GetSiteIndex())
+	for _, voters := range simulator.listVoterSets(id) {
+		local := slices.DeleteFunc(slices.Clone(site), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
+		if !hasEnoughWitnesses(local, min(simulator.countNodes(local, isUndrained), maxLocalWitnesses)/2+1) {
 			return false
 		}
-		if index != siteIndex && unavailableCount > 0 {
-			impairedSiteCount++
-		}
 	}
-	return 2*impairedSiteCount < len(simulator.cluster.Sites)
+	otherSiteCount := len(simulator.cluster.Sites) - 1
+	return hasEnoughWitnesses(simulator.listOtherNodes(site), (max(otherSiteCount, minRemoteWitnesses)+1)/2)
 }
