@@ -107,6 +107,11 @@ func (backend *Backend) SubmitObserved(submission *protocol.Submission) {
 // GetCluster returns backend.Cluster.
 func (backend *Backend) GetCluster() *topology.Cluster { return backend.Cluster }
 
+// ListFastShards returns the shard with the node's index.
+func (backend *Backend) ListFastShards() []topology.ShardID {
+	return []topology.ShardID{topology.MakeShardID(backend.Node.GetSiteIndex(), backend.Node.GetIndex())}
+}
+
 // IsReady returns true.
 func (*Backend) IsReady() bool { return true }
 

@@ -11,15 +11,13 @@ import (
 
 // admitCaller reports whether the caller may use the route. If not, it rejects the request.
 func (server *Server) admitCaller(exchange *exchange, route *route) bool {
-	if exchange.http.ConnRequestNum() == 1 && int(server.http.GetOpenConnectionsCount())+int(server.streams.count.Load()) > server.connectionLimit {
-		exchange.http.SetConnectionClose()
-		server.reject(exchange, problemOverloaded, fmt.Sprintf("the node has more than %d connections", server.connectionLimit))
+	if !server.admitConnection(exchange, int(server.streams.count.Load())) {
 		return false
 	}
 	if route.role == rolePublic {
 		return true
 	}
-	if err := server.checkOrigin(exchange); err != nil {
+	if err := exchange.checkOrigin(server.isTrustedHost); err != nil {
 		server.reject(exchange, problemForbidden, err.Error())
 		return false
 	}
@@ -28,7 +26,7 @@ func (server *Server) admitCaller(exchange *exchange, route *route) bool {
 
 // checkOrigin rejects requests that a browser makes on behalf of another site. Checking the content
 // type would not do, because `curl -d` sends the same one as a cross-site form.
-func (server *Server) checkOrigin(exchange *exchange) error {
+func (exchange *exchange) checkOrigin(isTrustedHost func(host []byte) bool) error {
 	header := &exchange.http.Request.Header
 	host := header.Host()
 	if origin := header.Peek("Origin"); len(origin) > 0 {
@@ -39,18 +37,22 @@ func (server *Server) checkOrigin(exchange *exchange) error {
 	if site := header.Peek("Sec-Fetch-Site"); string(site) == "cross-site" || string(site) == "same-site" {
 		return fmt.Errorf("header Sec-Fetch-Site=%s marks a request from another origin", site)
 	}
-	// DNS rebinding makes a foreign page same-origin. With credentials, TLS and tokens defeat it.
-	if server.credentials == nil && !server.isTrustedHost(host) {
+	// DNS rebinding makes a foreign page same-origin.
+	if !isTrustedHost(host) {
 		return fmt.Errorf("header Host=%q must be an IP address, a single-label name or a node's client address", formatExcerpt(host))
 	}
 	return nil
 }
 
-// isTrustedHost reports whether a Host header is one that no outsider can register in public DNS,
-// or one that the configuration lists.
-func (server *Server) isTrustedHost(host []byte) bool {
+// isUnregistrableHost reports whether a Host header is one that no outsider can register in public DNS.
+func isUnregistrableHost(host []byte) bool {
 	isIPv4 := len(bytes.TrimLeft(host, "0123456789.:")) == 0
-	if isIPv4 || bytes.HasPrefix(host, []byte("[")) || bytes.IndexByte(host, '.') < 0 {
+	return isIPv4 || bytes.HasPrefix(host, []byte("[")) || bytes.IndexByte(host, '.') < 0
+}
+
+// isTrustedHost also accepts the hosts that the configuration lists. With credentials, TLS and tokens defeat DNS rebinding.
+func (server *Server) isTrustedHost(host []byte) bool {
+	if server.credentials != nil || isUnregistrableHost(host) {
 		return true
 	}
 	name, _, _ := strings.Cut(string(host), ":")
@@ -69,9 +71,15 @@ func (server *Server) authenticate(authorization []byte) (role credentials.Role,
 	if server.credentials == nil {
 		return credentials.RoleAdmin, true
 	}
-	scheme, token, _ := bytes.Cut(authorization, []byte(" "))
-	role, found := server.credentials.Authenticate(bytes.TrimLeft(token, " "))
-	return role, found && bytes.EqualFold(scheme, []byte("Bearer"))
+	return server.credentials.Authenticate(parseBearerToken(authorization))
+}
+
+// parseBearerToken returns nil for an Authorization header with another scheme.
+func parseBearerToken(authorization []byte) []byte {
+	if scheme, token, _ := bytes.Cut(authorization, []byte(" ")); bytes.EqualFold(scheme, []byte("Bearer")) {
+		return bytes.TrimLeft(token, " ")
+	}
+	return nil
 }
 
 func formatForbiddenDetail(role, requiredRole credentials.Role) string {
@@ -81,7 +89,6 @@ func formatForbiddenDetail(role, requiredRole credentials.Role) string {
 func (server *Server) authorize(exchange *exchange, requiredRole credentials.Role) bool {
 	role, isAuthenticated := server.authenticate(exchange.http.Request.Header.Peek("Authorization"))
 	if !isAuthenticated {
-		exchange.http.Response.Header.Set("WWW-Authenticate", `Bearer realm="escrowd"`)
 		server.reject(exchange, problemUnauthorized, unauthorizedDetail)
 		return false
 	}

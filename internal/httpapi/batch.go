@@ -33,6 +33,8 @@ type batch struct {
 	responses    []protocol.Response
 	itemIndexes  []int
 	invalidItems []invalidItem
+	// appendResult is like Server.appendResult, for a completed request.
+	appendResult func(output []byte, requestIndex int) []byte
 
 	// The remaining fields are used only by streamed batches.
 	completed    chan int
@@ -57,34 +59,53 @@ func (batch *batch) addItem(request protocol.Request, err error) {
 // recycle must not be called while the backend may still write a response.
 func (batch *batch) recycle() {
 	batch.requests, batch.itemIndexes, batch.invalidItems = batch.requests[:0], batch.itemIndexes[:0], nil
+	batch.appendResult = nil
 	batchPool.Put(batch)
 }
 
-func (server *Server) handleBatch(exchange *exchange) {
+// parseBatch returns the request's batch, or rejects the request and returns nil.
+func (front *frontend) parseBatch(exchange *exchange) *batch {
 	batch := batchPool.Get().(*batch)
 	if err := exchange.decoder.parseBatch(exchange.getBody(), batch.addItem); err != nil {
 		problem := problemInvalidRequest
 		if errors.Is(err, errBatchTooLarge) {
 			problem = problemTooLarge
 		}
-		server.reject(exchange, problem, err.Error())
+		front.reject(exchange, problem, err.Error())
 		batch.recycle()
+		return nil
+	}
+	return batch
+}
+
+func (exchange *exchange) acceptsLines() bool {
+	return bytes.Equal(exchange.http.Request.Header.Peek("Accept"), []byte(contentTypeJSONLines))
+}
+
+func (server *Server) handleBatch(exchange *exchange) {
+	batch := server.parseBatch(exchange)
+	if batch == nil {
 		return
 	}
 	batch.responses = slices.Grow(batch.responses[:0], len(batch.requests))[:len(batch.requests)]
-	if bytes.Equal(exchange.http.Request.Header.Peek("Accept"), []byte(contentTypeJSONLines)) {
+	batch.appendResult = func(output []byte, requestIndex int) []byte {
+		return server.appendResult(output, &batch.requests[requestIndex], &batch.responses[requestIndex])
+	}
+	if exchange.acceptsLines() {
+		if len(batch.requests) > 0 {
+			server.backend.Submit(batch.requests, batch.responses, batch.completed)
+		}
 		server.streamBatch(exchange, batch)
 		return
 	}
 	if len(batch.requests) > 0 {
 		server.backend.Execute(batch.requests, batch.responses)
 	}
-	exchange.writeOutput(http.StatusOK, server.appendOrderedResults(exchange.output[:0], batch))
-	batch.recycle()
+	server.writeOrderedResults(exchange, batch)
 }
 
-func (server *Server) appendOrderedResults(output []byte, batch *batch) []byte {
-	output = append(output, `{"results":[`...)
+func (front *frontend) writeOrderedResults(exchange *exchange, batch *batch) {
+	output := append(exchange.output[:0], `{"results":[`...)
 	invalidItems, requestIndex := batch.invalidItems, 0
 	for index := range len(batch.requests) + len(batch.invalidItems) {
 		if index > 0 {
@@ -92,18 +113,22 @@ func (server *Server) appendOrderedResults(output []byte, batch *batch) []byte {
 		}
 		output = append(output, '{')
 		if len(invalidItems) > 0 && invalidItems[0].index == index {
-			output = server.appendInvalidResult(output, invalidItems[0].err)
+			output = front.appendInvalidResult(output, invalidItems[0].err)
 			invalidItems = invalidItems[1:]
 		} else {
-			output = server.appendResult(output, &batch.requests[requestIndex], &batch.responses[requestIndex])
+			output = batch.appendResult(output, requestIndex)
 			requestIndex++
 		}
 	}
-	return append(output, "]}"...)
+	exchange.writeOutput(http.StatusOK, append(output, "]}"...))
+	batch.recycle()
 }
 
 // appendResult appends the last members of a result object, and closes it.
 func (server *Server) appendResult(output []byte, request *protocol.Request, response *protocol.Response) []byte {
+	if err := server.findIDError(request, response); err != nil {
+		return server.appendInvalidResult(output, err)
+	}
 	server.metrics.countAnswer(request.Operation, response)
 	output = appendInteger(output, `"status":`, int64(getStatusCode(request, response)))
 	if response.Replayed {
@@ -112,22 +137,20 @@ func (server *Server) appendResult(output []byte, request *protocol.Request, res
 	return append(appendAnswer(append(output, `,"body":`...), request, response), '}')
 }
 
-func (server *Server) appendInvalidResult(output []byte, err error) []byte {
-	server.metrics.countRejection(problemInvalidRequest)
+func (front *frontend) appendInvalidResult(output []byte, err error) []byte {
+	front.countRejection(problemInvalidRequest)
 	return append(problemInvalidRequest.appendDocument(append(output, `"status":400,"body":`...), err.Error()), '}')
 }
 
 // streamBatch writes one line per item in order of completion, so that a slow item delays no other.
-func (server *Server) streamBatch(exchange *exchange, batch *batch) {
+func (front *frontend) streamBatch(exchange *exchange, batch *batch) {
 	output := exchange.output[:0]
 	for _, item := range batch.invalidItems {
 		output = append(appendInteger(output, `{"index":`, int64(item.index)), ',')
-		output = append(server.appendInvalidResult(output, item.err), '\n')
+		output = append(front.appendInvalidResult(output, item.err), '\n')
 	}
-	if batch.pendingCount = len(batch.requests); batch.pendingCount > 0 {
-		server.backend.Submit(batch.requests, batch.responses, batch.completed)
-	}
-	output, err := server.appendCompletedLines(output, batch)
+	batch.pendingCount = len(batch.requests)
+	output, err := front.appendCompletedLines(output, batch)
 	if err != nil {
 		exchange.http.SetContentType(contentTypeJSONLines)
 		exchange.setBody(output)
@@ -139,13 +162,13 @@ func (server *Server) streamBatch(exchange *exchange, batch *batch) {
 			output, firstLines = firstLines, nil
 			return output, nil
 		}
-		return server.appendCompletedLines(output, batch)
+		return front.appendCompletedLines(output, batch)
 	})
 }
 
 // appendCompletedLines waits for results and appends them, or an empty line if none arrives within
 // heartbeatInterval. After the last result it recycles the batch and returns io.EOF.
-func (server *Server) appendCompletedLines(output []byte, batch *batch) ([]byte, error) {
+func (front *frontend) appendCompletedLines(output []byte, batch *batch) ([]byte, error) {
 	batch.timer.Reset(heartbeatInterval)
 	for isFirst := true; batch.pendingCount > 0; isFirst = false {
 		var requestIndex int
@@ -166,7 +189,7 @@ func (server *Server) appendCompletedLines(output []byte, batch *batch) ([]byte,
 			batch.timer.Reset(streamLinger)
 		}
 		output = append(appendInteger(output, `{"index":`, int64(batch.itemIndexes[requestIndex])), ',')
-		output = append(server.appendResult(output, &batch.requests[requestIndex], &batch.responses[requestIndex]), '\n')
+		output = append(batch.appendResult(output, requestIndex), '\n')
 	}
 	batch.timer.Stop()
 	batch.recycle()

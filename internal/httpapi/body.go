@@ -19,7 +19,7 @@ const (
 )
 
 // readBody reads the request body into exchange.body, or rejects the request and returns false.
-func (server *Server) readBody(exchange *exchange) bool {
+func (front *frontend) readBody(exchange *exchange) bool {
 	exchange.body.Reset()
 	stream := exchange.http.RequestBodyStream()
 	declaredSize := exchange.http.Request.Header.ContentLength() // Negative for a chunked body.
@@ -27,10 +27,10 @@ func (server *Server) readBody(exchange *exchange) bool {
 		return true
 	}
 	if declaredSize > maxBodySize {
-		server.reject(exchange, problemTooLarge, fmt.Sprintf("Content-Length=%d exceeds %d bytes", declaredSize, maxBodySize))
+		front.reject(exchange, problemTooLarge, fmt.Sprintf("Content-Length=%d exceeds %d bytes", declaredSize, maxBodySize))
 		return false
 	}
-	if !server.readUpTo(exchange, stream, smallBodySize+1) {
+	if !front.readUpTo(exchange, stream, smallBodySize+1) {
 		return false
 	}
 	if exchange.body.Len() <= smallBodySize {
@@ -39,34 +39,34 @@ func (server *Server) readBody(exchange *exchange) bool {
 	if exchange.reservedBytes = int64(declaredSize); declaredSize < 0 {
 		exchange.reservedBytes = maxBodySize
 	}
-	if server.bufferedBytes.Add(exchange.reservedBytes) > maxBufferedBytes {
-		server.releaseBody(exchange)
-		server.reject(exchange, problemOverloaded, fmt.Sprintf("the bodies in progress exceed %d bytes", maxBufferedBytes))
+	if front.bufferedBytes.Add(exchange.reservedBytes) > maxBufferedBytes {
+		front.releaseBody(exchange)
+		front.reject(exchange, problemOverloaded, fmt.Sprintf("the bodies in progress exceed %d bytes", maxBufferedBytes))
 		return false
 	}
-	if !server.readUpTo(exchange, stream, maxBodySize+1) {
+	if !front.readUpTo(exchange, stream, maxBodySize+1) {
 		return false
 	}
 	if exchange.body.Len() > maxBodySize {
-		server.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
+		front.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
 		return false
 	}
 	return true
 }
 
 // readUpTo extends exchange.body until the stream ends or the body has size bytes.
-func (server *Server) readUpTo(exchange *exchange, stream io.Reader, size int) bool {
+func (front *frontend) readUpTo(exchange *exchange, stream io.Reader, size int) bool {
 	exchange.bodyReader = io.LimitedReader{R: stream, N: int64(size - exchange.body.Len())}
 	_, err := exchange.body.ReadFrom(&exchange.bodyReader)
 	if err != nil {
-		server.handleReadError(exchange.http, err)
+		front.handleReadError(exchange.http, err)
 	}
 	return err == nil
 }
 
-func (server *Server) releaseBody(exchange *exchange) {
+func (front *frontend) releaseBody(exchange *exchange) {
 	if exchange.reservedBytes > 0 {
-		server.bufferedBytes.Add(-exchange.reservedBytes)
+		front.bufferedBytes.Add(-exchange.reservedBytes)
 		exchange.reservedBytes = 0
 	}
 }

@@ -21,6 +21,8 @@ const (
 	contentTypeJSON      = "application/json"
 	contentTypeProblem   = "application/problem+json"
 	contentTypeJSONLines = "application/x-ndjson"
+
+	replayedHeader = "Idempotent-Replayed"
 )
 
 // exchange is one request, its response and their reusable buffers.
@@ -73,8 +75,11 @@ func (exchange *exchange) writeOutput(status int, output []byte) {
 	} else {
 		response.Header.SetContentType(contentTypeProblem)
 	}
-	if status == http.StatusServiceUnavailable {
+	switch status {
+	case http.StatusServiceUnavailable:
 		response.Header.Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		response.Header.Set("WWW-Authenticate", `Bearer realm="escrowd"`)
 	}
 	exchange.setBody(append(output, '\n'))
 }
@@ -115,7 +120,7 @@ func (exchange *exchange) writeProblem(problem *problem, detail string) {
 
 func (exchange *exchange) writeAnswer(request *protocol.Request, response *protocol.Response) {
 	if response.Replayed {
-		exchange.http.Response.Header.Set("Idempotent-Replayed", "true")
+		exchange.http.Response.Header.Set(replayedHeader, "true")
 	}
 	exchange.writeOutput(getStatusCode(request, response), appendAnswer(exchange.output[:0], request, response))
 }

@@ -6,7 +6,6 @@ import "github.com/escrowd/escrowd/internal/protocol"
 func (server *Server) execute(exchange *exchange, request protocol.Request) *protocol.Response {
 	exchange.request[0] = request
 	server.backend.Execute(exchange.request[:], exchange.response[:])
-	server.metrics.countAnswer(request.Operation, &exchange.response[0])
 	return &exchange.response[0]
 }
 
@@ -18,7 +17,12 @@ func (server *Server) answerRequest(exchange *exchange, request protocol.Request
 		return protocol.CodeInvalidRequest
 	}
 	response := server.execute(exchange, request)
-	exchange.writeAnswer(&request, response)
+	if err := server.findIDError(&request, response); err != nil {
+		server.reject(exchange, problemInvalidRequest, err.Error())
+	} else {
+		server.metrics.countAnswer(request.Operation, response)
+		exchange.writeAnswer(&request, response)
+	}
 	return response.Code
 }
 

@@ -16,7 +16,7 @@ var pathParameterAliases = map[string]string{"id": "grant_id", "pool": "pool_nam
 
 // admitInput rejects an API request with input that its handler would ignore. Without that input the
 // call can do more than was meant: a release without a quantity returns every unit.
-func (server *Server) admitInput(exchange *exchange, route *route) bool {
+func (front *frontend) admitInput(exchange *exchange, route *route) bool {
 	if !route.isAPI {
 		return true
 	}
@@ -28,7 +28,7 @@ func (server *Server) admitInput(exchange *exchange, route *route) bool {
 		err = exchange.parseBody().finish()
 	}
 	if err != nil {
-		server.reject(exchange, problemInvalidRequest, err.Error())
+		front.reject(exchange, problemInvalidRequest, err.Error())
 	}
 	return err == nil
 }

@@ -35,10 +35,11 @@ const (
 	fieldLimit
 	fieldSiteWeights
 	fieldTimeout
+	fieldIDCount
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "timeout_ms"}
+var fieldNames = [fieldCount]string{"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "timeout_ms", "count"}
 
 // bodyDecoder reads one request body.
 type bodyDecoder struct {

@@ -10,6 +10,33 @@ info:
   license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
 security: [{bearer: []}, {}]
 paths:
+  /v1/ids:
+    post:
+      operationId: makeIds
+      summary: Make unused ids that are expected to be decided quickly through this endpoint (role sell)
+      description: It saves nothing. The ids name a shard of this site, never expire, and are valid at any node and for any pool.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                pool: {$ref: "#/components/schemas/Name"}
+                count: {type: integer, minimum: 1, maximum: 1000, default: 1}
+      responses:
+        "200":
+          description: The ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [ids]
+                properties:
+                  ids: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /v1/grants:
     post:
       operationId: grant
@@ -430,7 +457,8 @@ components:
       minLength: 1
       maxLength: 255
       description: |
-        1 to 255 bytes of UTF-8 without control characters. An id of the form @SITE:REST is decided in that site.
+        1 to 255 bytes of UTF-8 without control characters. An id of the form @SITE:REST is decided in that site,
+        and one of the form @SITE/17:REST by its shard 17. An unknown site or shard, or a leading zero or sign, is 400.
         A new pool name, grant id or adjustment id must not begin or end with a slash or a backslash, nor have
         "." or ".." as one of the segments that those characters separate.
     Units: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}

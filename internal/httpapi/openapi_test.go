@@ -18,6 +18,7 @@ import (
 
 var exampleBodies = map[string]string{
 	"grant":      `{"id":"a","pool":"show","quantity":2,"ttl_ms":1000}`,
+	"makeIds":    `{"pool":"show","count":2}`,
 	"release":    `{"id":"r","quantity":1}`,
 	"createPool": `{"limit":10,"site_weights":{"fra":2}}`,
 	"applyFault": `{"action":"cut","sites":["fra","nyc"]}`,

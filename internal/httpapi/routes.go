@@ -36,6 +36,7 @@ type route struct {
 // because an id such as ".." or "a%2Fb" needs the path exactly as it was sent.
 var routes = compileRoutes([]route{
 	{method: http.MethodPost, pattern: "/v1/grants", role: credentials.RoleSell, handle: (*Server).handleGrant, hasBody: true},
+	{method: http.MethodPost, pattern: idsPath, role: credentials.RoleSell, handle: (*Server).handleIDs, hasBody: true},
 	{method: http.MethodPost, pattern: "/v1/batch", role: credentials.RoleSell, handle: (*Server).handleBatch, hasBody: true},
 	{method: http.MethodGet, pattern: "/v1/pools/{pool}", role: credentials.RoleRead, handle: (*Server).handleGetPool},
 	{method: http.MethodPost, pattern: "/v1/grants/{id}/releases", role: credentials.RoleSell, handle: (*Server).handleRelease, hasBody: true},
@@ -88,12 +89,12 @@ func (route *route) matchPath(path []byte) (parameter []byte, matched bool) {
 	if route.parameterName == "" {
 		return nil, len(parameter) == 0
 	}
-	return parameter, bytes.IndexByte(parameter, '/') < 0
+	return parameter, bytes.IndexByte(parameter, '/') < 0 || route.parameterName == "id" && shardIDPattern.Match(parameter)
 }
 
 // findRoute sets exchange.parameter and returns the request's route, or rejects the request and
 // returns nil.
-func (server *Server) findRoute(exchange *exchange) *route {
+func (front *frontend) findRoute(exchange *exchange) *route {
 	path, method := exchange.http.URI().PathOriginal(), exchange.http.Method()
 	isHead := exchange.http.IsHead()
 	for index := range routes {
@@ -103,13 +104,13 @@ func (server *Server) findRoute(exchange *exchange) *route {
 		}
 		if parameter, matched := route.matchPath(path); matched {
 			if err := exchange.setParameter(route.parameterName, parameter); err != nil {
-				server.reject(exchange, problemInvalidRequest, err.Error())
+				front.reject(exchange, problemInvalidRequest, err.Error())
 				return nil
 			}
 			return route
 		}
 	}
-	server.rejectUnrouted(exchange, method, path)
+	front.rejectUnrouted(exchange, method, path)
 	return nil
 }
 
@@ -124,7 +125,7 @@ func (exchange *exchange) setParameter(name string, encoded []byte) (err error) 
 	return validateName(name, exchange.parameter)
 }
 
-func (server *Server) rejectUnrouted(exchange *exchange, method, path []byte) {
+func (front *frontend) rejectUnrouted(exchange *exchange, method, path []byte) {
 	var allowedMethods []string
 	for index := range routes {
 		if _, matched := routes[index].matchPath(path); matched {
@@ -132,10 +133,10 @@ func (server *Server) rejectUnrouted(exchange *exchange, method, path []byte) {
 		}
 	}
 	if len(allowedMethods) == 0 {
-		server.reject(exchange, problemNotFound, fmt.Sprintf("path=%q is not part of the API", formatExcerpt(path)))
+		front.reject(exchange, problemNotFound, fmt.Sprintf("path=%q is not part of the API", formatExcerpt(path)))
 		return
 	}
 	allowed := strings.Join(allowedMethods, ", ")
 	exchange.http.Response.Header.Set("Allow", allowed)
-	server.reject(exchange, problemMethodNotAllowed, fmt.Sprintf("method=%s is not allowed: expected %s", formatExcerpt(method), allowed))
+	front.reject(exchange, problemMethodNotAllowed, fmt.Sprintf("method=%s is not allowed: expected %s", formatExcerpt(method), allowed))
 }

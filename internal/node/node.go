@@ -50,6 +50,7 @@ type Node struct {
 	inbox      inbox
 	stopped    chan struct{}
 	refusals   refusalPacer
+	fastShards fastShardCache
 	timer      *time.Timer
 
 	pendingRequestCount atomic.Int64
