@@ -167,8 +167,49 @@ more than 0.6 s after a fault's end got a `503`. The paused site's backlog took 
 On one machine, the site pause first failed twice through its own client, which shared the nodes' CPUs: it saw 2.9 s where a separate process saw 116 ms. The client
 now has its own CPUs, which the reviewer found justified.
 
+## The harness in the repository
+
+Those harnesses were lost too, and the last ones omitted membership changes and operator mistakes, where the oversell of 0bc6e99 was.
+`promisecheck/` replaces them. A model wrote it from the manual and the recovery design, and read server code only to diagnose failures.
+
+| Decision | Reason |
+| --- | --- |
+| Lower and upper bounds over time, not a linearizability search | A record has up to 50,000 calls, often a third of them undecided. Bounds accept some wrong histories near the limit, so the read-back buys all remaining units and then one more. A limit that is wrong by 1 in either direction then fails |
+| Two kinds of cluster | Only `escrowd dev` cuts links. Only `init` and `serve` give membership changes, reboots, TLS and a second binary |
+| Progress is probed, not slept for | After a heal the script continues once all open requests and new ids through every node are decided. Sleeping 10 s each time would not fit CI |
+| Retries of a probe stay on its node | A client that fails over hides one node's stale route |
+
+### On 0bc6e99
+
+| Scenario | Result |
+| --- | --- |
+| `former-voters-stale`, `former-voters-restored` | 650 and 643 of 600 sold |
+| `site-restored` | 901 of 900 sold |
+| `former-voters-wiped` | The three current replicas were emptied, and the shard stalled |
+| `restart-with-dead-voter`, `partial-site-restart`, `dead-voter-returns`, `site-unmounted` | Still `503` after 10 s |
+
+The ordinary load also found the missing `Idempotent-Replayed` on a refused confirm.
+
+### On the new recovery rules
+
+No run gave a wrong response. These stopped sales:
+
+| Finding | Found by | Cause |
+| --- | --- | --- |
+| Intact disks lost their proof at the second restart after a membership change | `random-single-site`, 1 seed of 12; then `restarts-after-drain`, 3 of 3 | Replay left an old run table marked as unsaved, and the next WAL record stored it |
+| A node exited when started right after a kill | 6 of 42 random runs | The watermark's lock was on the mapped descriptor, which outlived the process |
+| One dead node stalled a shard of another, rebooted site | `upgrade-dead-voter`; then `site-reboot-with-dead-remote-node` | With two sites it was the only remote witness |
+| A kill stalled shards whose status listed three running voters | `dead-node-replaced` | The status hid a joint membership. The new voter now reports it as a problem, and the scenario waits for that to end |
+
+After the fixes, 25 of 26 scenarios passed at 4eee7a9. `upgrade-dead-voter` expected progress without an operator, but that start has no watermark and a
+node is down, for which the changelog prescribes a vouch. **The scenario was changed** to require `can_vouch`, one successful vouch, and then progress.
+At 36eb5fe it passed, as did 15 further random runs with 376,156 calls. The machine's load was about 50 to 70 on 32 cores. Their longest waits, which include the
+client's backoff of up to 0.4 s, were 1.5 to 2.2 s, so they neither confirm nor refute the documented 2 s.
+
+The first run failed progress everywhere, probably through its own fault: six clusters shared a client with four threads, which hedged every 500 ms without
+limit. The delay now doubles with each open attempt, and the default is 60 orders a second instead of 100, with one cluster for each four cores.
+
 ## Not checked
 
-The last check omits some of the earlier scenarios: overload, full disks, a wiped site, membership changes, credential rotation, the Go client, and the client
-with 4,000 connections and unmodified TLS. None covers failed fsyncs on real disks; more than 25 nodes, where only the project's own checker has run; the dashboard,
-systemd and Docker.
+`promisecheck/` omits overload, full disks, pool deletion, replacement of the CA, streamed batches outside the Go client, and the loss of unsynced writes. It has not
+run on separate machines. No check covers failed fsyncs on real disks; more than 25 nodes, where only the project's own checker has run; the dashboard, systemd and Docker.
