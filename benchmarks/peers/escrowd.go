@@ -21,6 +21,8 @@ import (
 
 const (
 	modeClient = "client"
+	modeHashed = "hashed"
+	modeShard  = "shard"
 	modeHome   = "home"
 	modeAny    = "any"
 
@@ -133,28 +135,36 @@ func (escrowd *escrowdSystem) callForEachPool(ctx context.Context, call func(ctx
 
 func (escrowd *escrowdSystem) openSession(ctx context.Context) (decideFunc, error) {
 	switch mode := escrowd.options.escrowdMode; mode {
-	case modeClient:
+	case modeClient, modeHashed:
 		if escrowd.options.batchSize > 1 {
 			return nil, fmt.Errorf("batch=%d must be 1 with escrowd-mode=%s, which batches concurrent callers", escrowd.options.batchSize, mode)
 		}
 		return escrowd.openClientSession(escrowd.clients[0]), nil
 	case modeHome:
 		return escrowd.openHomeSession(ctx)
-	case modeAny:
-		nodes := escrowd.manifest.Sites[0].Nodes
+	case modeAny, modeShard:
+		site := escrowd.manifest.Sites[0]
 		escrowd.sessionCount++
-		return escrowd.openNodeSession(nodes[escrowd.sessionCount%len(nodes)].URL), nil
+		index, idPrefix := escrowd.sessionCount%len(site.Nodes), escrowd.clients[0].MakeID("")
+		if mode == modeShard {
+			idPrefix = fmt.Sprintf("@%s/%d:", site.Name, index)
+		}
+		return escrowd.openNodeSession(site.Nodes[index].URL, idPrefix), nil
 	default:
-		return nil, fmt.Errorf("escrowd-mode=%q must be %s, %s or %s", mode, modeClient, modeHome, modeAny)
+		return nil, fmt.Errorf("escrowd-mode=%q must be one of %v", mode, []string{modeClient, modeHashed, modeShard, modeHome, modeAny})
 	}
 }
 
 // openClientSession returns a function for one request per call that is safe for concurrent use.
 func (escrowd *escrowdSystem) openClientSession(siteClient *client.Client) decideFunc {
 	return func(ctx context.Context, requests []buyRequest, outcomes []bool) error {
-		request := client.GrantRequest{
-			ID: formatGrantID(siteClient, requests[0].id), Pool: escrowd.poolNames[requests[0].poolIndex], Quantity: requests[0].quantity,
+		purchase, pool := &requests[0], escrowd.poolNames[requests[0].poolIndex]
+		if escrowd.options.escrowdMode == modeHashed {
+			purchase.grantID = formatGrantID(siteClient, purchase.id)
+		} else if purchase.grantID == "" {
+			purchase.grantID = siteClient.NewIDForPool(pool)
 		}
+		request := client.GrantRequest{ID: purchase.grantID, Pool: pool, Quantity: purchase.quantity}
 		for {
 			_, err := siteClient.Grant(ctx, request)
 			if outcomes[0] = err == nil; err == nil || errors.Is(err, client.ErrSoldOut) {

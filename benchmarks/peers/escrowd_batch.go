@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,14 +34,14 @@ type batchResponse struct {
 	} `json:"results"`
 }
 
-// openNodeSession sends each call as one POST /v1/batch to nodeURL, which forwards the items.
-func (escrowd *escrowdSystem) openNodeSession(nodeURL string) decideFunc {
+// openNodeSession sends each call as one POST /v1/batch to nodeURL, which forwards the items of other shards.
+func (escrowd *escrowdSystem) openNodeSession(nodeURL, idPrefix string) decideFunc {
 	var input batchRequest
 	var output batchResponse
 	return func(ctx context.Context, requests []buyRequest, outcomes []bool) error {
 		input.Requests = input.Requests[:0]
 		for _, request := range requests {
-			id := formatGrantID(escrowd.clients[0], request.id)
+			id := idPrefix + hex.EncodeToString(request.id[:])
 			input.Requests = append(input.Requests, batchItem{"grant", id, escrowd.poolNames[request.poolIndex], request.quantity})
 		}
 		for {
@@ -96,7 +97,7 @@ func (escrowd *escrowdSystem) openHomeSession(ctx context.Context) (decideFunc, 
 		if nodeIndex < 0 {
 			return nil, fmt.Errorf("shard=%d has no leader", index)
 		}
-		batches[index].decide = escrowd.openNodeSession(cluster.Nodes[nodeIndex].URL)
+		batches[index].decide = escrowd.openNodeSession(cluster.Nodes[nodeIndex].URL, siteClient.MakeID(""))
 	}
 	return func(ctx context.Context, requests []buyRequest, outcomes []bool) error {
 		for index, request := range requests {

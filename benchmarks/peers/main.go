@@ -94,7 +94,7 @@ func parseOptions(command string, arguments []string) *options {
 	flags.StringVar(&options.workloadPath, "workload", "", "regions: workload file with the sites, round trips, pools and arrivals")
 	flags.DurationVar(&options.cutStart, "cut-start", 12*time.Second, "regions: time at which site 0 is cut off from the others")
 	flags.DurationVar(&options.cutDuration, "cut-duration", 5*time.Second, "regions: duration of the cut")
-	flags.StringVar(&options.escrowdMode, "escrowd-mode", modeClient, "client (the Go client), home (POST /v1/batch to each id's leader) or any (to any node)")
+	flags.StringVar(&options.escrowdMode, "escrowd-mode", modeClient, "client (the Go client), hashed (the same with MakeID), shard (POST /v1/batch with ids of the node's shard), home (hashed ids, to each one's leader) or any (to any node)")
 	flags.IntVar(&options.valkeyIOThreadCount, "valkey-io-threads", 1, "io-threads of the Valkey primary")
 	flags.DurationVar(&options.valkeyAckInterval, "valkey-ack-interval", 0, "interval between extra requests for replica acknowledgements; 0 disables")
 	flags.IntVar(&options.tigerBeetleClientCount, "tigerbeetle-clients", 1, "client sessions shared by the callers; each coalesces concurrent calls")

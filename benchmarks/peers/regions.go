@@ -150,7 +150,7 @@ func (deployment *deployment) sendAttempts(ctx context.Context, options *options
 			}
 			attempt := &attempts[index]
 			*attempt = siteAttempt{decidedBatch: newBatch(1), siteIndex: int(planned.Site), arrival: planned.Arrival}
-			attempt.requests[0] = buyRequest{generateID(time.Now()), int(planned.Pool), planned.Quantity}
+			attempt.requests[0] = buyRequest{id: generateID(time.Now()), poolIndex: int(planned.Pool), quantity: planned.Quantity}
 			group.Go(func() error {
 				err := deployment.decideFuncs[attempt.siteIndex](ctx, attempt.requests, attempt.outcomes)
 				attempt.answer = time.Since(startTime)

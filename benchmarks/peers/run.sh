@@ -47,13 +47,14 @@ measure() {
 
 # Unlike the default capacity, this one never sells out, so every decision is a grant.
 large_capacity=(-capacity 1000000000000)
-escrowd_batches=(-escrowd-mode home -callers 16 -batch 768)
+escrowd_batches=(-escrowd-mode shard -callers 16 -batch 768)
 
 measure_group() {
   case $1 in
   single)
     measure throughput single/escrowd escrowd
     measure throughput single/postgres postgres
+    measure throughput single/escrowd-hashed escrowd -escrowd-mode hashed
     measure throughput single/valkey valkey -valkey-io-threads 4
     measure throughput single/tigerb tigerbeetle
     ;;
@@ -61,6 +62,7 @@ measure_group() {
     measure throughput batch/escrowd escrowd "${escrowd_batches[@]}"
     measure throughput batch/postgres postgres -batch 16
     measure throughput batch/escrowd-any escrowd "${escrowd_batches[@]}" -escrowd-mode any
+    measure throughput batch/escrowd-home escrowd "${escrowd_batches[@]}" -escrowd-mode home
     measure throughput batch/valkey valkey -batch 16 -valkey-ack-interval 1ms
     measure throughput batch/escrowd-go escrowd -callers 4096
     measure throughput batch/tigerb tigerbeetle -callers 4 -tigerbeetle-clients 4 -batch 8189

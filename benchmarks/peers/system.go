@@ -15,6 +15,8 @@ type buyRequest struct {
 	id        requestID
 	poolIndex int
 	quantity  int64
+	// grantID is the id that escrowd's Go client made for the first attempt, or "".
+	grantID string
 }
 
 // decideFunc sets outcomes[i] if requests[i] was granted. The outcomes are durable when it returns nil.
