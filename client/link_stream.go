@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -146,6 +147,10 @@ func (link *link) writeCalls(conn *linestream.Conn, ended <-chan struct{}) {
 		if message, isDue = link.takeMessage(message[:0], &nextIndex); !isDue {
 			select {
 			case <-link.wakeup:
+				// The results of one message wake many callers. Yielding lets their next calls share a write.
+				if link.hasPendingCalls() {
+					runtime.Gosched()
+				}
 			case <-ended:
 				return
 			}
@@ -154,6 +159,12 @@ func (link *link) writeCalls(conn *linestream.Conn, ended <-chan struct{}) {
 			return
 		}
 	}
+}
+
+func (link *link) hasPendingCalls() bool {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	return len(link.pending) > 0
 }
 
 // takeMessage moves calls from queued to pending, and drops those whose callers have left. An empty

@@ -24,7 +24,7 @@ const (
 	NodeHeader = "Escrowd-Node"
 	// SubsetHeader asks GET /v1/cluster for an offset among the site's shards, and holds it in the response.
 	SubsetHeader = "Escrowd-Subset"
-	// MaxLineSize includes the newline. It is all that a reader buffers, however long a message is.
+	// MaxLineSize includes the newline. A reader buffers twice this, however long a message is.
 	MaxLineSize = 16 << 10
 
 	writeTimeout = 10 * time.Second
@@ -53,7 +53,7 @@ type Conn struct {
 // NewConn wraps a socket after its handshake. source reads the socket, and state is the local side.
 func NewConn(socket net.Conn, source io.Reader, state ws.State) *Conn {
 	conn := &Conn{socket: socket, state: state, input: make([]byte, 0, MaxLineSize)}
-	conn.messages = wsutil.Reader{Source: bufio.NewReader(source), State: state, OnIntermediate: conn.handleControlFrame}
+	conn.messages = wsutil.Reader{Source: bufio.NewReaderSize(source, MaxLineSize), State: state, OnIntermediate: conn.handleControlFrame}
 	return conn
 }
 
