@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,8 @@ func addAuthorityFlag(command *cobra.Command) func(*config.File) string {
 func newCertIssueCommand() *cobra.Command {
 	command := &cobra.Command{Use: "issue [NODE...]", Short: "Replace the key and certificate of the named nodes, or of all"}
 	validity := command.Flags().Duration("validity", credentials.DefaultValidity, "lifetime of the certificates")
+	var sharedNames []string
+	addSharedNameFlag(command, &sharedNames)
 	getAuthorityPath := addAuthorityFlag(command)
 	return bindConfigAction(command, requireSecurity(func(command *cobra.Command, file *config.File, names []string) error {
 		if *validity <= 0 {
@@ -35,8 +38,28 @@ func newCertIssueCommand() *cobra.Command {
 		if len(names) == 0 {
 			names = listNodeNames(file)
 		}
-		return issueCertificates(command, file, getAuthorityPath(file), names, *validity)
+		previousCount := len(file.Cluster.SharedNames)
+		for _, name := range sharedNames {
+			if !slices.Contains(file.Cluster.SharedNames, name) {
+				file.Cluster.SharedNames = append(file.Cluster.SharedNames, name)
+			}
+		}
+		if err := file.Validate(); err != nil {
+			return err
+		}
+		if err := issueCertificates(command, file, getAuthorityPath(file), names, *validity); err != nil || len(file.Cluster.SharedNames) == previousCount {
+			return err
+		}
+		if err := file.Save(); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Updated %s, so that later certificates keep shared_names=%q.\n", file.Path, file.Cluster.SharedNames)
+		return nil
 	}))
+}
+
+func addSharedNameFlag(command *cobra.Command, names *[]string) {
+	command.Flags().StringSliceVar(names, "shared-name", nil, "DNS `name` or IP address of a load balancer, added to shared_names and to the certificates; repeatable")
 }
 
 func issueCertificates(command *cobra.Command, file *config.File, authorityPath string, names []string, validity time.Duration) error {
@@ -50,7 +73,7 @@ func issueCertificates(command *cobra.Command, file *config.File, authorityPath 
 			return err
 		}
 		node, path := file.Cluster.GetNode(id), credentials.GetCertificatePath(file, name)
-		if err := authority.IssueCertificate(path, node, validity); err != nil {
+		if err := authority.IssueCertificate(path, node, validity, file.Cluster.SharedNames...); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Copy it to host %s.\n", path, node.Host)

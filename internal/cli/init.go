@@ -22,6 +22,7 @@ type initOptions struct {
 	nodesPerHost int
 	replicaCount int
 	basePort     int
+	sharedNames  []string
 }
 
 func newInitCommand() *cobra.Command {
@@ -44,6 +45,7 @@ Each site needs as many hosts as a shard has replicas.`,
 	flags.IntVar(&options.nodesPerHost, "nodes-per-host", 1, "number of nodes on each host")
 	flags.IntVar(&options.replicaCount, "replicas", config.DefaultReplicaCount, "replicas per shard: 3, or 1 for a single copy")
 	flags.IntVar(&options.basePort, "base-port", config.DefaultBasePort, "first port on each host; each node uses two")
+	addSharedNameFlag(command, &options.sharedNames)
 	return command
 }
 
@@ -84,7 +86,7 @@ func (options *initOptions) buildCluster(siteArguments []string) (*topology.Clus
 	if options.nodesPerHost < 1 || options.nodesPerHost > maxNodesPerHost {
 		return nil, fmt.Errorf("--nodes-per-host=%d must be from 1 to %d", options.nodesPerHost, maxNodesPerHost)
 	}
-	cluster := &topology.Cluster{ID: rand.Text(), ReplicaCount: options.replicaCount}
+	cluster := &topology.Cluster{ID: rand.Text(), ReplicaCount: options.replicaCount, SharedNames: options.sharedNames}
 	for siteIndex, argument := range siteArguments {
 		name, hostList, found := strings.Cut(argument, "=")
 		if !found {

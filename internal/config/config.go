@@ -14,6 +14,8 @@ const (
 	FileName = "cluster.toml"
 	// DefaultReplicaCount applies when the file has no replicas key.
 	DefaultReplicaCount = 3
+	// NodeDomain keeps node identities apart from the host names that the same certificate carries.
+	NodeDomain = ".node.escrowd.internal"
 
 	formatVersion = 1
 )
@@ -34,11 +36,12 @@ type Security struct {
 }
 
 type fileDocument struct {
-	Version   int            `toml:"version"`
-	ClusterID string         `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, and shards are fixed once a node has started."`
-	Replicas  int            `toml:"replicas"`
-	Security  *Security      `toml:"security,omitempty"`
-	Sites     []siteDocument `toml:"sites"`
+	Version     int            `toml:"version"`
+	ClusterID   string         `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, and shards are fixed once a node has started."`
+	Replicas    int            `toml:"replicas"`
+	SharedNames []string       `toml:"shared_names,omitempty"`
+	Security    *Security      `toml:"security,omitempty"`
+	Sites       []siteDocument `toml:"sites"`
 }
 
 type siteDocument struct {
@@ -113,7 +116,7 @@ func (file *File) ResolvePath(path string) string {
 }
 
 func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
-	cluster := &topology.Cluster{ID: document.ClusterID, ReplicaCount: document.Replicas}
+	cluster := &topology.Cluster{ID: document.ClusterID, ReplicaCount: document.Replicas, SharedNames: document.SharedNames}
 	for siteIndex, siteEntry := range document.Sites {
 		site := topology.Site{Name: siteEntry.Name, ShardCount: siteEntry.Shards}
 		for index, entry := range siteEntry.Nodes {
@@ -133,10 +136,11 @@ func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
 
 func (file *File) buildDocument() *fileDocument {
 	document := &fileDocument{
-		Version:   formatVersion,
-		ClusterID: file.Cluster.ID,
-		Replicas:  file.Cluster.ReplicaCount,
-		Security:  file.Security,
+		Version:     formatVersion,
+		ClusterID:   file.Cluster.ID,
+		Replicas:    file.Cluster.ReplicaCount,
+		SharedNames: file.Cluster.SharedNames,
+		Security:    file.Security,
 	}
 	for _, site := range file.Cluster.Sites {
 		siteEntry := siteDocument{Name: site.Name, Shards: site.ShardCount}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/topology"
 )
@@ -20,7 +21,7 @@ const maxListLength = math.MaxUint16
 
 // Validate checks every value. The error names the file, the key and the cause.
 func (file *File) Validate() error {
-	if err := cmp.Or(validateCluster(file.Cluster), file.Security.validatePaths()); err != nil {
+	if err := cmp.Or(validateCluster(file.Cluster), validateSharedNames(file.Cluster.SharedNames), file.Security.validatePaths()); err != nil {
 		return fmt.Errorf("%s: %w", file.Path, err)
 	}
 	return nil
@@ -30,6 +31,24 @@ func (file *File) Validate() error {
 func ValidateName(key, name string) error {
 	if !namePattern.MatchString(name) {
 		return fmt.Errorf("%s=%q must be 1 to 63 lower-case letters, digits and inner hyphens", key, name)
+	}
+	return nil
+}
+
+func validateSharedNames(names []string) error {
+	for index, name := range names {
+		if address := net.ParseIP(name); address != nil && !address.IsUnspecified() {
+			continue
+		}
+		lowerCaseName := strings.ToLower(name)
+		if strings.HasSuffix(lowerCaseName, NodeDomain) {
+			return fmt.Errorf("shared_names[%d]=%q must not end in %s, which identifies one node", index, name, NodeDomain)
+		}
+		for label := range strings.SplitSeq(lowerCaseName, ".") {
+			if !namePattern.MatchString(label) || net.ParseIP(name) != nil {
+				return fmt.Errorf("shared_names[%d]=%q must be a DNS name or an IP address, without a port or a wildcard", index, name)
+			}
+		}
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/escrowd/escrowd/internal/config"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
@@ -65,19 +66,21 @@ func LoadAuthority(path string) (*Authority, error) {
 }
 
 // IssueCertificate writes a new certificate and private key for node to path. The certificate names
-// the node, for its peers, and the host of its client address, for clients.
-func (authority *Authority) IssueCertificate(path string, node *topology.Node, validity time.Duration) error {
+// the node, for its peers, and the host of its client address and sharedNames, for clients.
+func (authority *Authority) IssueCertificate(path string, node *topology.Node, validity time.Duration, sharedNames ...string) error {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: node.Name},
-		DNSNames:    []string{node.Name + nodeDomain},
+		DNSNames:    []string{node.Name + config.NodeDomain},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	host, _, _ := net.SplitHostPort(node.ClientAddress)
-	if address := net.ParseIP(host); address != nil {
-		template.IPAddresses = []net.IP{address}
-	} else {
-		template.DNSNames = append(template.DNSNames, host)
+	for _, name := range append([]string{host}, sharedNames...) {
+		if address := net.ParseIP(name); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, name)
+		}
 	}
 	return writeKeyPair(path, template, validity, authority)
 }

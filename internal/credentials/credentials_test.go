@@ -138,7 +138,7 @@ func TestCertificateNeedsBothUsages(t *testing.T) {
 	authority, err := LoadAuthority(file.ResolvePath(DefaultAuthorityPath))
 	requireNoError(t, err)
 	for expected, usage := range map[string]x509.ExtKeyUsage{"usage=clientAuth": x509.ExtKeyUsageServerAuth, "usage=serverAuth": x509.ExtKeyUsageClientAuth} {
-		template := &x509.Certificate{DNSNames: []string{"fra-0" + nodeDomain}, ExtKeyUsage: []x509.ExtKeyUsage{usage}}
+		template := &x509.Certificate{DNSNames: []string{"fra-0" + config.NodeDomain}, ExtKeyUsage: []x509.ExtKeyUsage{usage}}
 		requireNoError(t, writeKeyPair(stores[0].certificatePath, template, time.Hour, authority))
 		requireErrorText(t, stores[0].Reload(), expected)
 		requireNoError(t, runHandshake(t, stores[0].GetPeerConfig("fra-1"), stores[1].GetPeerConfig("")))

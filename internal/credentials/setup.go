@@ -36,7 +36,7 @@ func CreateAll(file *config.File) error {
 	}
 	for _, id := range file.Cluster.ListNodes() {
 		node := file.Cluster.GetNode(id)
-		if err := authority.IssueCertificate(GetCertificatePath(file, node.Name), node, DefaultValidity); err != nil {
+		if err := authority.IssueCertificate(GetCertificatePath(file, node.Name), node, DefaultValidity, file.Cluster.SharedNames...); err != nil {
 			return err
 		}
 	}

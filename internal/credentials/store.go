@@ -19,9 +19,6 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// nodeDomain keeps node identities apart from the host names that the same certificate carries.
-const nodeDomain = ".node.escrowd.internal"
-
 // Store holds one node's current credentials. It is safe for concurrent use.
 type Store struct {
 	nodeName        string
@@ -112,7 +109,7 @@ func (store *Store) reloadIdentity() error {
 
 // verifyNodeCertificate checks certificate for both ends of a peer connection, and returns when it stops being valid.
 func verifyNodeCertificate(certificate *tls.Certificate, nodeName string, authorities *x509.CertPool) (time.Time, error) {
-	options := x509.VerifyOptions{DNSName: nodeName + nodeDomain, Roots: authorities, Intermediates: x509.NewCertPool()}
+	options := x509.VerifyOptions{DNSName: nodeName + config.NodeDomain, Roots: authorities, Intermediates: x509.NewCertPool()}
 	for _, encoded := range certificate.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(encoded)
 		if err != nil {
@@ -188,7 +185,7 @@ func (store *Store) GetPeerConfig(peerName string) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: current.certificates,
-		ServerName:   peerName + nodeDomain,
+		ServerName:   peerName + config.NodeDomain,
 		RootCAs:      current.authorities,
 		ClientCAs:    current.authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
@@ -200,5 +197,5 @@ func (store *Store) GetPeerConfig(peerName string) *tls.Config {
 
 // VerifyPeerName checks that the verified certificate of a peer connection belongs to peerName.
 func VerifyPeerName(state tls.ConnectionState, peerName string) error {
-	return state.PeerCertificates[0].VerifyHostname(peerName + nodeDomain)
+	return state.PeerCertificates[0].VerifyHostname(peerName + config.NodeDomain)
 }

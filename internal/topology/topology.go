@@ -40,6 +40,8 @@ type Cluster struct {
 	ReplicaCount int
 	// Sites is the founding site list. Its order and each ShardCount are fixed at creation.
 	Sites []Site
+	// SharedNames are the DNS names and IP addresses that lead to any node, such as a load balancer's.
+	SharedNames []string
 }
 
 // Site is a region. Nodes beyond the first ShardCount are spares that prefer no shard.
