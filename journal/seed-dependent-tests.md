@@ -31,11 +31,11 @@ refills counted as demand, so it soon reported twice the others' rate itself. Si
 
 ## Wrong guesses
 
-- Starving buyers were blamed for the 3 s postponement. In 24 runs without faults no call took over 2 s. The two slow seeds that were traced both had
+- Starving buyers were blamed for the 3 s postponement. In 24 runs without faults no call took over 2 s. The three slow seeds that were traced all had
   shards returning to their nodes one after another, seconds after the heal.
 
 ## What remains
 
-- Those returns still add up. In about 2,400 random seeds, the longest call that started 2 s after the heal or later took 3.06 s. At 4 s it would get `timeout`.
+- Those returns still add up. In about 5,300 random seeds, the longest call that started 2 s after the heal or later took 3.77 s. At 4 s it would get `timeout`.
 - `TestSteadyReleasesDoNotStarveRefusals` fails on 4 of 20 seeds, because a seed also draws the round trips. In the one traced, every slow refusal arrived in the
   first 0.55 s of the 5 s run. With the test's own round trips, it passed 20 of 20 shifts of the sequence, so it is unchanged.
