@@ -143,6 +143,8 @@ type CostReport struct {
 	Elections          float64 `json:"elections"`
 	PeakMemory         float64 `json:"peak_memory_mib"`
 	PeakNodeMemory     float64 `json:"peak_node_memory_mib"`
+	// ProxyCPUMicroseconds is not a part of CPUMicroseconds. It includes POST /v1/ids.
+	ProxyCPUMicroseconds float64 `json:"proxy_cpu_us_per_answer,omitempty"`
 }
 
 // FaultReport describes one injected fault.
@@ -200,6 +202,7 @@ func newReport(record *Record) *Report {
 	report.addSeconds(record)
 	report.WorstSeconds = findWorstSeconds(report.Seconds, header.Streams)
 	report.addCost(record.Usage)
+	report.Cost.ProxyCPUMicroseconds = divideOrZero(float64(measurements.ProxyCPUTime.Microseconds()), float64(report.AnswerCount))
 	report.addSeats(record)
 	report.addAudits(record.Audits)
 	report.Passed = report.GetError() == nil

@@ -106,6 +106,9 @@ func (report *Report) writeCost(output io.Writer) {
 	cost := &report.Cost
 	fmt.Fprintf(output, "Per answer: %.1f µs of CPU, %.3f peer messages, %.3f rebalance messages, %.3f transfers, %.3f fsyncs\n",
 		cost.CPUMicroseconds, cost.PeerMessages, cost.RebalanceMessages, cost.Transfers, cost.Fsyncs)
+	if cost.ProxyCPUMicroseconds > 0 {
+		fmt.Fprintf(output, "Proxies: %.1f µs of CPU per answer, ids included\n", cost.ProxyCPUMicroseconds)
+	}
 	fmt.Fprintf(output, "Cluster: %.0f transfers/s, %.0f elections, peak memory %.0f MiB in all and %.0f MiB on one node\n",
 		cost.TransfersPerSecond, cost.Elections, cost.PeakMemory, cost.PeakNodeMemory)
 	for index, stream := range report.Streams {

@@ -133,10 +133,10 @@ func (values *benchFlags) addRunFlags(command *cobra.Command) {
 
 func (values *benchFlags) addLoadFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&values.run.Driver, "driver", loadgen.DriverHTTP, "http for one plain request per call, or client for the Go client")
+	flags.StringVar(&values.run.Driver, "driver", loadgen.DriverHTTP, "http for one plain request per call, client for the Go client, or proxy for plain requests through escrowd proxy")
 	flags.StringVar(&values.run.IDKind, "ids", "", "adaptive for ids that name the fastest shard, or hashed (default: hashed with --driver http or --by-shard, else adaptive)")
 	flags.IntVar(&values.run.ClientCount, "clients", 0,
-		fmt.Sprintf("independent clients per site in this process (default: %d divided by the number of parts; 1 with --by-shard)", loadgen.DefaultSiteClientCount))
+		fmt.Sprintf("independent clients or proxies per site in this process (default: %d divided by the number of parts; 1 with --by-shard)", loadgen.DefaultSiteClientCount))
 	flags.DurationVar(&values.run.TryTimeout, "try-timeout", defaultTryTimeout, "time after which the http driver also tries the next node")
 	flags.BoolVar(&values.run.HasExternalFaults, "external-faults", false, "another tool injects faults: skip those of the workload, and allow late expiries")
 	flags.StringVar(&values.historyPath, "history", "", "write every call to this file as gzipped JSON Lines (default: a temporary file, if the run fails)")
@@ -162,7 +162,8 @@ func (values *benchFlags) openCluster() (*bench.Cluster, error) {
 	if file.Security != nil {
 		var tokenErr error
 		cluster.Token, tokenErr = readToken(values.tokenFile)
-		cluster.TLS, err = readTLSConfig("security.ca_file", file.ResolvePath(file.Security.CAFile))
+		cluster.CAFile = file.ResolvePath(file.Security.CAFile)
+		cluster.TLS, err = readTLSConfig("security.ca_file", cluster.CAFile)
 		err = errors.Join(err, tokenErr)
 	}
 	return cluster, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/escrowd/escrowd/client"
 )
@@ -24,11 +25,29 @@ const (
 	connectTimeout = 3 * time.Second
 )
 
+// endpointFlags say where a running cluster is.
+type endpointFlags struct {
+	urls   []string
+	caFile string
+}
+
+func (values *endpointFlags) addFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&values.urls, "url", strings.Split(cmp.Or(os.Getenv("ESCROWD_URL"), defaultURL), ","), "URLs of one or more nodes (or $ESCROWD_URL)")
+	flags.StringVar(&values.caFile, "ca-file", os.Getenv("ESCROWD_CA_FILE"), "the cluster's CA certificate (or $ESCROWD_CA_FILE)")
+}
+
+// loadTLSConfig returns nil without --ca-file.
+func (values *endpointFlags) loadTLSConfig() (*tls.Config, error) {
+	if values.caFile == "" {
+		return nil, nil
+	}
+	return readTLSConfig("--ca-file", values.caFile)
+}
+
 // remoteFlags are the flags of every command that calls a running cluster.
 type remoteFlags struct {
-	urls      []string
+	endpointFlags
 	tokenFile string
-	caFile    string
 	timeout   time.Duration
 	isJSON    bool
 }
@@ -47,9 +66,8 @@ func newRemoteGroup(name, short string) (*cobra.Command, *remoteFlags) {
 	group, values := newCommandGroup(name, short), &remoteFlags{}
 	group.Long = short + ".\n\n" + exitCodeHelp
 	flags := group.PersistentFlags()
-	flags.StringSliceVar(&values.urls, "url", strings.Split(cmp.Or(os.Getenv("ESCROWD_URL"), defaultURL), ","), "URLs of one or more nodes (or $ESCROWD_URL)")
+	values.addFlags(flags)
 	flags.StringVar(&values.tokenFile, "token-file", "", "file that holds the bearer token (or the token itself in $ESCROWD_TOKEN)")
-	flags.StringVar(&values.caFile, "ca-file", os.Getenv("ESCROWD_CA_FILE"), "the cluster's CA certificate (or $ESCROWD_CA_FILE)")
 	flags.DurationVar(&values.timeout, "timeout", 30*time.Second, "how long to retry")
 	flags.BoolVar(&values.isJSON, "json", false, "print JSON instead of a table")
 	return group, values
@@ -108,8 +126,8 @@ func readTLSConfig(name, path string) (*tls.Config, error) {
 func (flags *remoteFlags) connectClient(ctx context.Context) (*client.Client, error) {
 	token, err := readToken(flags.tokenFile)
 	config := client.Config{Endpoints: flags.urls, Token: token}
-	if err == nil && flags.caFile != "" {
-		config.TLS, err = readTLSConfig("--ca-file", flags.caFile)
+	if err == nil {
+		config.TLS, err = flags.loadTLSConfig()
 	}
 	if err != nil {
 		return nil, err

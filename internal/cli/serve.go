@@ -136,9 +136,13 @@ func stopGracefully(running *node.Node, server *httpapi.Server, logger *slog.Log
 	handoverContext, cancelHandover := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancelHandover()
 	running.HandOver(handoverContext)
+	drainServer(server.Shutdown, logger)
+}
+
+func drainServer(shutDown func(context.Context) error, logger *slog.Logger) {
 	drainContext, cancelDrain := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancelDrain()
-	if err := server.Shutdown(drainContext); err != nil {
+	if err := shutDown(drainContext); err != nil {
 		logger.Warn("closing connections with requests in progress", "error", err)
 	}
 }

@@ -21,7 +21,7 @@ type process struct {
 }
 
 func startProcess(command *exec.Cmd) (*process, error) {
-	command.SysProcAttr = getProcessAttributes()
+	command.SysProcAttr = GetProcessAttributes()
 	started := &process{exited: make(chan struct{})}
 	startError := make(chan error)
 	go func() {

@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getProcessAttributes ties a node's life to the supervisor's, even if that is killed. The separate
+// GetProcessAttributes ties a node's life to the supervisor's, even if that is killed. The separate
 // process group leaves a terminal's Ctrl-C to the supervisor.
-func getProcessAttributes() *syscall.SysProcAttr {
+func GetProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 

@@ -130,11 +130,17 @@ func (server *Server) appendResult(output []byte, request *protocol.Request, res
 		return server.appendInvalidResult(output, err)
 	}
 	server.metrics.countAnswer(request.Operation, response)
-	output = appendInteger(output, `"status":`, int64(getStatusCode(request, response)))
-	if response.Replayed {
+	output = appendResultHeader(output, getStatusCode(request, response), response.Replayed)
+	return append(appendAnswer(output, request, response), '}')
+}
+
+// appendResultHeader appends the members of a result object up to the value of its body.
+func appendResultHeader(output []byte, status int, isReplayed bool) []byte {
+	output = appendInteger(output, `"status":`, int64(status))
+	if isReplayed {
 		output = append(output, `,"replayed":true`...)
 	}
-	return append(appendAnswer(append(output, `,"body":`...), request, response), '}')
+	return append(output, `,"body":`...)
 }
 
 func (front *frontend) appendInvalidResult(output []byte, err error) []byte {

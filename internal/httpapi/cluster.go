@@ -93,7 +93,9 @@ func (server *Server) handleVouch(exchange *exchange) {
 	exchange.writeOutput(http.StatusNoContent, nil)
 }
 
-func (*Server) handleHealth(exchange *exchange) {
+func (*Server) handleHealth(exchange *exchange) { exchange.writeHealth() }
+
+func (exchange *exchange) writeHealth() {
 	exchange.writeOutput(http.StatusOK, append(exchange.output[:0], `{"status":"ok"}`...))
 }
 

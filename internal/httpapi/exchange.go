@@ -135,7 +135,7 @@ func (exchange *exchange) writePoolRefusal(code protocol.Code) {
 // the connection closes without the final chunk, which HTTP clients report as a failure.
 func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, error)) {
 	exchange.http.SetContentType(contentTypeJSONLines)
-	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), appendLines: appendLines}, -1)
+	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), appendLines: appendLines, handleEnd: func() {}}, -1)
 }
 
 type lineStream struct {

@@ -26,17 +26,33 @@ func (server *Server) answerRequest(exchange *exchange, request protocol.Request
 	return response.Code
 }
 
+// callParser returns the request of a single call. Its error is that of exchange.object.finish.
+type callParser func(*exchange) protocol.Request
+
+func (exchange *exchange) parseGrantCall() protocol.Request {
+	return parseGrant(exchange.parseBody(), exchange.getIdempotencyKey())
+}
+
+func (exchange *exchange) parseReleaseCall() protocol.Request {
+	return parseRelease(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey())
+}
+
+// makeIDParser returns the parser of an operation whose only parameter is the id in the path.
+func makeIDParser(operation protocol.Operation) callParser {
+	return func(exchange *exchange) protocol.Request {
+		return protocol.Request{Operation: operation, ID: exchange.parameter}
+	}
+}
+
 func (server *Server) handleGrant(exchange *exchange) {
-	server.answerRequest(exchange, parseGrant(exchange.parseBody(), exchange.getIdempotencyKey()))
+	server.answerRequest(exchange, exchange.parseGrantCall())
 }
 
 func (server *Server) handleRelease(exchange *exchange) {
-	server.answerRequest(exchange, parseRelease(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey()))
+	server.answerRequest(exchange, exchange.parseReleaseCall())
 }
 
-// makeIDHandler returns the handler of an operation whose only parameter is the id in the path.
 func makeIDHandler(operation protocol.Operation) func(*Server, *exchange) {
-	return func(server *Server, exchange *exchange) {
-		server.answerRequest(exchange, protocol.Request{Operation: operation, ID: exchange.parameter})
-	}
+	parseCall := makeIDParser(operation)
+	return func(server *Server, exchange *exchange) { server.answerRequest(exchange, parseCall(exchange)) }
 }

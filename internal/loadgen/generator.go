@@ -96,6 +96,8 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 		generator.driver = driver
 	case DriverClient:
 		generator.driver, err = newClientDriver(generator.ctx, config, siteRates)
+	case DriverProxy:
+		generator.driver, err = newProxyDriver(generator.ctx, config, siteRates)
 	default:
 		err = config.Validate()
 	}
@@ -159,6 +161,9 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 	}
 	generator.cancel()
 	generator.tries.Wait()
+	if proxies, isProxy := generator.driver.(*proxyDriver); isProxy {
+		generator.measurements.ProxyCPUTime = proxies.waitForExits()
+	}
 	return &generator.measurements
 }
 

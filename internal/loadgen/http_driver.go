@@ -43,11 +43,17 @@ type httpDriver struct {
 	pools [][]*connectionPool
 }
 
-func newHTTPDriver(target *Target) *httpDriver {
+// newDescriptorBudget returns the number of connections that this process may open.
+func newDescriptorBudget() *atomic.Int64 {
 	fileLimit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // A failure leaves the usual default.
 	budget := &atomic.Int64{}
 	budget.Store(int64(min(fileLimit.Cur, 1<<16) * 3 / 4))
+	return budget
+}
+
+func newHTTPDriver(target *Target) *httpDriver {
+	budget := newDescriptorBudget()
 	driver := &httpDriver{target: target, pools: make([][]*connectionPool, len(target.Cluster.Sites))}
 	for siteIndex := range driver.pools {
 		for _, address := range target.ListAddresses(siteIndex) {

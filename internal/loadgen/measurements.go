@@ -37,6 +37,8 @@ type Measurements struct {
 	Sites   []SiteMeasurements
 	Seconds []SecondMeasurements
 	Pools   []PoolMeasurements
+	// ProxyCPUTime is that of the proxy driver's processes.
+	ProxyCPUTime time.Duration
 }
 
 // StreamMeasurements describes one stream.
@@ -180,6 +182,7 @@ func (measurements *Measurements) Merge(other *Measurements) {
 	measurements.Ordinary.Merge(&other.Ordinary)
 	measurements.Hot.Merge(&other.Hot)
 	measurements.Lag.Merge(&other.Lag)
+	measurements.ProxyCPUTime += other.ProxyCPUTime
 	for index, added := range other.Streams {
 		stream := getElement(&measurements.Streams, index)
 		stream.GrantedUnits += added.GrantedUnits

@@ -11,6 +11,7 @@ import (
 const (
 	DriverHTTP   = "http"
 	DriverClient = "client"
+	DriverProxy  = "proxy"
 )
 
 // Kinds of site-prefixed id.
@@ -56,8 +57,8 @@ func (options *Options) EnsureDefaults(part workload.Part) {
 // Validate checks the options. Its errors name the flags of escrowd bench.
 func (options *Options) Validate() error {
 	switch {
-	case options.Driver != DriverHTTP && options.Driver != DriverClient:
-		return fmt.Errorf("--driver=%q must be %s or %s", options.Driver, DriverHTTP, DriverClient)
+	case options.Driver != DriverHTTP && options.Driver != DriverClient && options.Driver != DriverProxy:
+		return fmt.Errorf("--driver=%q must be %s, %s or %s", options.Driver, DriverHTTP, DriverClient, DriverProxy)
 	case options.IDKind != "" && options.IDKind != IDsAdaptive && options.IDKind != IDsHashed:
 		return fmt.Errorf("--ids=%q must be %s or %s", options.IDKind, IDsAdaptive, IDsHashed)
 	case options.ClientCount < 0 || options.ClientCount > maxClientCount:

@@ -21,9 +21,10 @@ const connectTimeout = 30 * time.Second
 // Target is a cluster and the names that one run uses in it.
 type Target struct {
 	Cluster *topology.Cluster
-	// TLS is nil for a cluster without credentials.
-	TLS   *tls.Config
-	Token string
+	// TLS is nil for a cluster without credentials. Otherwise it trusts CAFile.
+	TLS    *tls.Config
+	CAFile string
+	Token  string
 	// RunID prefixes the run's pools and ids. It needs no escaping in JSON or in a path.
 	RunID string
 }
@@ -46,12 +47,16 @@ func (target *Target) FormatURL(address string) string {
 	return "http://" + address
 }
 
+func (target *Target) listURLs(siteIndex int) (urls []string) {
+	for _, address := range target.ListAddresses(siteIndex) {
+		urls = append(urls, target.FormatURL(address))
+	}
+	return urls
+}
+
 // ConnectClient returns a Go client in the given site.
 func (target *Target) ConnectClient(ctx context.Context, siteIndex int) (*client.Client, error) {
-	config := client.Config{Site: target.Cluster.Sites[siteIndex].Name, Token: target.Token, TLS: target.TLS}
-	for _, address := range target.ListAddresses(siteIndex) {
-		config.Endpoints = append(config.Endpoints, target.FormatURL(address))
-	}
+	config := client.Config{Endpoints: target.listURLs(siteIndex), Site: target.Cluster.Sites[siteIndex].Name, Token: target.Token, TLS: target.TLS}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	connected, err := client.Connect(ctx, config)

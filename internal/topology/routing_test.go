@@ -2,6 +2,9 @@ package topology
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -26,12 +29,6 @@ func TestRoutingIsStable(t *testing.T) {
 	}
 }
 
-func TestUnknownSiteIsAnError(t *testing.T) {
-	if _, err := newRoutingCluster().GetHomeShard("@lhr:1"); err == nil {
-		t.Fatal("expected an error for site=lhr")
-	}
-}
-
 func TestOriginIsItsSitesBroker(t *testing.T) {
 	cluster := newRoutingCluster()
 	for index := range 1000 {
@@ -53,4 +50,35 @@ func TestSequentialIDsSpreadEvenly(t *testing.T) {
 			t.Errorf("shard=%d has count=%d ids, expected about 1000", index, count)
 		}
 	}
+}
+
+func TestIDWithoutHomeNamesTheCause(t *testing.T) {
+	for id, expected := range map[string]string{
+		"@lhr:1": `site="lhr"`, "@lhr/1:a": `site="lhr"`, "@/1:a": `site=""`, "@fra/40:a": `shard="40": expected a number from 0 to 39`,
+		"@iad/3:a": "from 0 to 2", "@fra/017:a": `shard="017"`, "@fra/00:a": `shard="00"`, "@fra/+1:a": `shard="+1"`, "@fra/-0:a": `shard="-0"`,
+		"@fra/:a": `shard=""`, "@fra/1/2:a": `shard="1/2"`, "@fra/65537:a": `shard="65537"`, "@fra/1_0:a": `shard="1_0"`, "@fra/１:a": `shard="１"`,
+	} {
+		if _, err := newRoutingCluster().GetHomeShard(id); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("id=%q got err=%v, expected %s", id, err, expected)
+		}
+	}
+}
+
+// FuzzGetHomeShard checks that a shard has exactly one spelling, and that every accepted id has a home.
+func FuzzGetHomeShard(f *testing.F) {
+	for _, id := range []string{"@fra/17:order-123", "@fra/0:", "@sin/6:@fra/1:a", "@fra/39:a/b", "@fra/017:a", "@fra/17", "@fra:17/a", "fra/17:a"} {
+		f.Add(id)
+	}
+	cluster, shardPrefix := newRoutingCluster(), regexp.MustCompile(`^@[^:]*/[^:]*:`)
+	shards := cluster.ListShards()
+	f.Fuzz(func(t *testing.T, id string) {
+		home, err := cluster.GetHomeShard(id)
+		index := slices.IndexFunc(shards, func(shard ShardID) bool { return strings.HasPrefix(id, "@"+cluster.FormatShard(shard)+":") })
+		switch {
+		case index >= 0 && (err != nil || home != shards[index]):
+			t.Errorf("id=%q got home=%d and err=%v, expected home=%d", id, home, err, shards[index])
+		case index < 0 && err == nil && (shardPrefix.MatchString(id) || !cluster.HasShard(home)):
+			t.Errorf("id=%q got home=%d, expected an error", id, home)
+		}
+	})
 }
