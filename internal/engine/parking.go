@@ -25,6 +25,10 @@ func (router *router) releaseSlot(current *call) {
 		return
 	}
 	router.activeSlots.ReleaseSlot(current.home)
+	if current.isInBurst {
+		current.isInBurst = false
+		router.burst.endCall(router.engine.now.Monotonic)
+	}
 	if current.isMeasured {
 		current.isMeasured = false
 		current.home.pendingCount--

@@ -55,8 +55,10 @@ type call struct {
 	parkedPool string
 	// isMeasured is set while admission control counts the call and its latency.
 	isMeasured bool
-	startedAt  time.Duration
-	sentAt     time.Duration
+	// isInBurst is set while router.burst counts the call.
+	isInBurst bool
+	startedAt time.Duration
+	sentAt    time.Duration
 }
 
 // router takes each request to its shard's leader, and follows failovers. Repeating a request is
@@ -71,6 +73,7 @@ type router struct {
 	scanAt     time.Duration
 	// admission limits the active calls of this node. The caller of Submit enforces it.
 	admission   admission
+	burst       burstLimit
 	activeSlots *quota.Table[*route]
 	parkedSlots *quota.Table[string]
 }
@@ -154,6 +157,10 @@ func (router *router) sendCall(current *call) {
 	current.sentAt = engine.now.Monotonic
 	if leader := engine.findLeader(route.shard); leader != nil && leader.IsServing() {
 		current.state = callLocal
+		if current.isMeasured && !current.isInBurst {
+			current.isInBurst = true
+			router.burst.pendingCount++
+		}
 		engine.execute(route.shard, allocator.Caller{Node: engine.config.Node, CallID: current.id}, &current.request)
 		return
 	}

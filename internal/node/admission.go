@@ -11,9 +11,9 @@ import (
 // rate of refusals.
 const maxRefusalDelay = 2 * time.Second
 
-// IsOverloaded reports whether new requests must be refused.
+// IsOverloaded reports whether new requests from a stream must be refused.
 func (node *Node) IsOverloaded() bool {
-	return node.pendingRequestCount.Load() >= node.admissionLimit.Load()
+	return node.pendingRequestCount.Load() >= node.streamLimit.Load()
 }
 
 // AdmitRequest reports whether the node has room for a client's request.
@@ -22,10 +22,11 @@ func (node *Node) IsOverloaded() bool {
 // the CPU and starve the peer connections. Beyond half the rate of answers they are therefore
 // delayed, which leaves their connections unread. See journal/admission-control.md.
 func (node *Node) AdmitRequest() bool {
-	if !node.IsOverloaded() {
+	limit := node.admissionLimit.Load()
+	if node.pendingRequestCount.Load() < limit {
 		return true
 	}
-	answerInterval := engine.NodeTargetLatency / time.Duration(node.admissionLimit.Load())
+	answerInterval := engine.NodeTargetLatency / time.Duration(limit)
 	time.Sleep(node.refusals.reserveDelay(time.Since(node.startedAt), 2*answerInterval))
 	return false
 }

@@ -107,6 +107,7 @@ func (node *Node) runTurn() bool {
 		return false
 	}
 	node.admissionLimit.Store(int64(min(maxPendingRequests, node.engine.GetAdmissionLimit())))
+	node.streamLimit.Store(int64(node.engine.GetStreamLimit()))
 	// A timer that is too early only causes an empty turn, so it is never moved back.
 	if next := node.engine.GetNextDeadline(); node.timerDeadline <= now.Monotonic || next < node.timerDeadline {
 		node.timerDeadline = next

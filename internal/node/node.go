@@ -55,6 +55,7 @@ type Node struct {
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64
+	streamLimit         atomic.Int64
 	isStopping          atomic.Bool
 
 	// Only the owner of the loop uses these.
@@ -74,6 +75,7 @@ func Open(config Config) (*Node, error) {
 	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), timer: time.NewTimer(0)}
 	node.cluster.Store(config.Cluster)
 	node.admissionLimit.Store(maxPendingRequests)
+	node.streamLimit.Store(maxPendingRequests)
 	node.aggregator = poolview.NewAggregator(node, config.Node.GetSiteIndex())
 	node.inbox.isOwned, node.inbox.handOff = true, make(chan struct{}, 1) // Run starts as the owner.
 	var err error
