@@ -49,10 +49,9 @@ func formatTarget(prefix, alias, name, suffix string, parameters ...string) stri
 
 // callResult holds what a response has besides its body.
 type callResult struct {
-	baseURL  string
-	status   int
-	header   http.Header
-	replayed bool
+	baseURL string
+	status  int
+	header  http.Header
 }
 
 // retryHTTP retries attempt at baseURL, or at one node after another if that is "".
@@ -103,7 +102,7 @@ func (client *Client) exchangeJSON(ctx context.Context, baseURL string, call cal
 			return callResult{}, err
 		}
 	}
-	return callResult{baseURL, response.StatusCode, response.Header, isReplayed(response)}, nil
+	return callResult{baseURL, response.StatusCode, response.Header}, nil
 }
 
 // SendRequest sends any call of the HTTP API to a node, with the client's token. target is the path and query.

@@ -25,9 +25,9 @@ type Response struct {
 	Body []byte
 }
 
-// SendItem sends one call of the stream API, such as {"op":"confirm","grant_id":"a"}, to the home of
-// id, and retries it like any other. It is for relays, which need the response's bytes. A Response
-// whose Status is not 0 is the last one from a node, also if there is an error.
+// SendItem sends one call of the stream API, such as {"op":"confirm","grant_id":"a"}, to the home of id.
+// It adds timeout_ms, and retries the call like any other. It is for relays, which need the response's
+// bytes. A Response whose Status is not 0 is the last one from a node, also if there is an error.
 func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Response, error) {
 	line := jsontext.Value(item).Clone()
 	if err := line.Compact(); err != nil || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
@@ -61,7 +61,9 @@ type itemCall struct {
 	attemptCount int
 	ticket       latencyTicket
 	isParked     bool
-	response     Response
+	// avoidedLink is the last one whose node could not reach the shard.
+	avoidedLink *link
+	response    Response
 	// err is the first encoding error, and later the reason why an attempt has no response.
 	err  error
 	done chan struct{}
@@ -89,7 +91,7 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 	isAbandoned := false
 	err = client.retry(ctx, call.isRead, &shard.budget, func(attemptCount int) error {
 		call.attemptCount, call.isParked, call.ticket = attemptCount, false, shard.latency.startRequest(readClock())
-		client.router.selectLink(shard, call.isRead).addCall(call)
+		client.router.selectLink(call).addCall(call)
 		select {
 		case <-call.done:
 		case <-ctx.Done():
@@ -105,7 +107,7 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 		return decodeProblem(call.response)
 	})
 	if !isAbandoned {
-		call.ctx, call.shard = nil, nil
+		call.ctx, call.shard, call.avoidedLink = nil, nil, nil
 		itemCallPool.Put(call)
 	}
 	if errors.Is(err, errNoStream) {

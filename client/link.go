@@ -26,7 +26,7 @@ const (
 
 	minRedialBackoff = 50 * time.Millisecond
 	maxRedialBackoff = time.Second
-	// suspicionPeriod is how long a node is avoided after it reported a shard of its own site as unreachable.
+	// suspicionPeriod is how long a node is avoided after it reported its own shard as unreachable.
 	suspicionPeriod = time.Second
 	// keepaliveInterval is below the idle timeouts of load balancers.
 	keepaliveInterval = 20 * time.Second

@@ -248,9 +248,11 @@ func (link *link) deliverResult(call *itemCall, decoded *result, now time.Durati
 	if decoded.Leader != "" {
 		call.shard.setLeader(link.client.router.findNode(decoded.Leader))
 	}
-	// A node that cannot reach a shard of its own site may be cut off from its peers.
-	if node := link.node.Load(); decoded.isUnreachable && !call.isParked && node != nil && node.siteIndex == call.shard.siteIndex && !hasEnded(call.ctx) {
-		link.suspectNode()
+	if decoded.isUnreachable && !call.isParked && !hasEnded(call.ctx) {
+		// A leader that cannot reach its own shard may be cut off from its peers. A forwarder still serves others.
+		if call.avoidedLink = link; link.client.router.findLeaderLink(call.shard) == link {
+			link.suspectNode()
+		}
 	}
 	call.completeAttempt(decoded, now)
 }

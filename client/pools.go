@@ -113,7 +113,7 @@ func (client *Client) ListPools(ctx context.Context) (PoolList, error) {
 // AdjustPool raises or lowers a pool's limit. A decrease that exceeds the unallocated units returns ErrSoldOut.
 func (client *Client) AdjustPool(ctx context.Context, adjustment Adjustment) (replayed bool, err error) {
 	result, err := client.executeCall(ctx, makePoolCall(http.MethodPost, adjustment.Pool, "/adjustments", adjustment, &Adjustment{}))
-	return result.replayed, err
+	return isReplayed(result.header), err
 }
 
 // AuditPool reads a pool from every shard.

@@ -31,8 +31,8 @@ func hasContentType(response *http.Response, expected string) bool {
 	return strings.EqualFold(strings.TrimSpace(mediaType), expected)
 }
 
-func isReplayed(response *http.Response) bool {
-	return response.Header.Get("Idempotent-Replayed") == "true"
+func isReplayed(header http.Header) bool {
+	return header.Get("Idempotent-Replayed") == "true"
 }
 
 // checkResponse returns an error unless response is a success with contentType, or is 204 if
@@ -44,7 +44,7 @@ func checkResponse(response *http.Response, contentType string) error {
 		return nil
 	case status >= http.StatusBadRequest && hasContentType(response, contentTypeProblem):
 		document, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemSize)) // A truncated document does not decode.
-		problem := &Error{Replayed: isReplayed(response), document: strings.TrimSpace(string(document))}
+		problem := &Error{Replayed: isReplayed(response.Header), document: strings.TrimSpace(string(document))}
 		if json.Unmarshal(document, problem) == nil && problem.Code != "" && problem.Status == status {
 			return problem
 		}

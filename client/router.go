@@ -177,32 +177,39 @@ func (router *router) findLeaderLink(shard *shardRoute) *link {
 // selectLink prefers the shard's leader. A write for another site prefers the local node with the shard's
 // index instead. That node has a connection there and follows failovers, whereas the client would need
 // three inter-site round trips to connect, to each of hundreds of nodes.
-func (router *router) selectLink(shard *shardRoute, isRead bool) *link {
+func (router *router) selectLink(call *itemCall) *link {
+	shard := call.shard
 	table, preferred := router.table.Load(), router.findLeaderLink(shard)
-	if local := table.siteLinks[router.siteIndex]; shard.siteIndex != router.siteIndex && !isRead && len(local) > 0 {
+	if local := table.siteLinks[router.siteIndex]; shard.siteIndex != router.siteIndex && !call.isRead && len(local) > 0 {
 		preferred = local[shard.index%len(local)]
 	}
+	if links := router.balancerLinks; preferred == nil && len(links) > 0 {
+		links[shard.index%len(links)].ensureDialled()
+	}
 	if preferred != nil {
-		if preferred.isUsable() {
+		if call.canUseLink(preferred) {
 			return preferred
 		}
 		preferred.ensureDialled()
 	}
-	return router.selectForwarder(table, shard)
+	return router.selectForwarder(table, call)
 }
 
+func (call *itemCall) canUseLink(link *link) bool { return link != call.avoidedLink && link.isUsable() }
+
 // selectForwarder opens a connection only if no open one is usable.
-func (router *router) selectForwarder(table *nodeTable, shard *shardRoute) *link {
+func (router *router) selectForwarder(table *nodeTable, call *itemCall) *link {
+	shard := call.shard
 	local, home := table.siteLinks[router.siteIndex], table.siteLinks[shard.siteIndex]
 	for _, links := range [][]*link{local, router.balancerLinks} {
 		for offset := range links {
-			if link := links[(shard.index+offset)%len(links)]; link.isReady() {
+			if link := links[(shard.index+call.attemptCount+offset)%len(links)]; link.isOpen.Load() && call.canUseLink(link) {
 				return link
 			}
 		}
 	}
 	candidates := slices.Concat(listRingLinks(local, shard.index), listRingLinks(home, shard.index), table.endpointLinks)
-	if index := slices.IndexFunc(candidates, (*link).isUsable); index >= 0 {
+	if index := slices.IndexFunc(candidates, call.canUseLink); index >= 0 {
 		return candidates[index]
 	}
 	// A suspected node at least responds.

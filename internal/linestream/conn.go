@@ -97,6 +97,9 @@ func (conn *Conn) ReadLines() ([]byte, error) {
 func (conn *Conn) handleControlFrame(header ws.Header, payload io.Reader) error {
 	var reply bytes.Buffer
 	err := wsutil.ControlFrameHandler(&reply, conn.state)(header, payload)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF // ReadLines would take io.EOF for the end of the interrupted message.
+	}
 	if reply.Len() == 0 {
 		return err
 	}

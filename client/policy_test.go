@@ -1,0 +1,74 @@
+package client
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestShardOrderIsAPermutationThatStartsOnDistinctHosts(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		hosts := rapid.SliceOfN(rapid.StringMatching(`[a-h]`), 1, 50).Draw(t, "hosts")
+		order := orderShards(hosts, rapid.IntRange(0, math.MaxUint16).Draw(t, "offset"))
+		hostCount, firstHosts := len(slices.Compact(slices.Sorted(slices.Values(hosts)))), map[string]bool{}
+		for _, index := range order[:hostCount] {
+			firstHosts[hosts[index]] = true
+		}
+		if len(slices.Compact(slices.Sorted(slices.Values(order)))) != len(hosts) || len(firstHosts) != hostCount {
+			t.Fatalf("got order=%v", order)
+		}
+	})
+}
+
+func TestSubsetsCoverTheSiteEvenly(t *testing.T) {
+	for shardCount := minSubsetSize; shardCount <= 60; shardCount++ {
+		hosts, clientCounts := make([]string, shardCount), make([]int, shardCount)
+		for index := range hosts {
+			hosts[index] = strconv.Itoa(index)
+		}
+		for offset := range shardCount {
+			for _, index := range orderShards(hosts, offset)[:minSubsetSize] {
+				clientCounts[index]++
+			}
+		}
+		if slices.Min(clientCounts) != slices.Max(clientCounts) {
+			t.Errorf("shardCount=%d: got clientCounts=%v", shardCount, clientCounts)
+		}
+	}
+}
+
+func TestLatencyEstimate(t *testing.T) {
+	const now = 50 * time.Millisecond
+	for name, test := range map[string]struct {
+		apply  func(tracker *latencyTracker, first latencyTicket)
+		isSlow bool
+	}{
+		"outstanding": {func(*latencyTracker, latencyTicket) {}, true},
+		"refused":     {func(tracker *latencyTracker, first latencyTicket) { tracker.recordFailure(first, time.Microsecond) }, true},
+		"parked":      {(*latencyTracker).forgetRequest, false},
+		"overtaken": {func(tracker *latencyTracker, _ latencyTicket) {
+			tracker.recordResponse(tracker.startRequest(0), time.Millisecond)
+		}, false},
+	} {
+		var tracker latencyTracker
+		test.apply(&tracker, tracker.startRequest(0))
+		if estimate := tracker.estimateLatency(now); estimate > 10*time.Millisecond != test.isSlow {
+			t.Errorf("%s request: got estimate=%v, expected isSlow=%t", name, estimate, test.isSlow)
+		}
+	}
+}
+
+func FuzzDecodeResult(f *testing.F) {
+	f.Add([]byte(`{"index":1,"count":2,"leader":"a","status":503,"replayed":true,"body":{"code":"unavailable","reason":"timeout"}}`))
+	f.Add([]byte(`{"index":1,"status":102}`))
+	f.Fuzz(func(t *testing.T, line []byte) {
+		var decoded result
+		if decoded.decodeLine(line) == nil && (decoded.Index < 0 || decoded.Count < 1 || decoded.Status >= 200 && !decoded.Body.IsValid()) {
+			t.Errorf("line=%q gave result=%+v", line, decoded)
+		}
+	})
+}

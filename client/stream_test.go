@@ -1,0 +1,133 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/topology"
+)
+
+func TestNewIDsAvoidASlowShard(t *testing.T) {
+	for slowIndex := range 3 {
+		var slowCount atomic.Int64
+		fixture := startFixture(t, noNode, func(node topology.NodeID, _ protocol.Request) protocol.Response {
+			if node.GetIndex() == slowIndex {
+				slowCount.Add(1)
+				time.Sleep(200 * time.Millisecond)
+			}
+			return responseOK
+		})
+		const callCount = 150
+		for range callCount {
+			if err := fixture.grantUnit(makeContext(t), fixture.client.NewIDForPool("show")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if count := slowCount.Load(); count > callCount/15 {
+			t.Errorf("shard=%d got slowCount=%d of callCount=%d", slowIndex, count, callCount)
+		}
+	}
+}
+
+func TestWaitingCallsHoldNoConnectionOrGoroutine(t *testing.T) {
+	const callCount = 2000
+	var arrivedCount atomic.Int64
+	unblock := make(chan struct{})
+	fixture := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response {
+		arrivedCount.Add(1)
+		<-unblock
+		return responseOK
+	})
+	balancer := startBalancer(t, fixture, true)
+	connected := balancer.connectClient(t)
+	goroutineCount := runtime.NumGoroutine()
+	var calls sync.WaitGroup
+	for range callCount {
+		calls.Go(func() {
+			if err := callGrant(makeContext(t), connected); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for arrivedCount.Load() < callCount {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(600 * time.Millisecond)
+	// Each call has its caller's goroutine, and one in the scripted backend.
+	extraCount := runtime.NumGoroutine() - goroutineCount - callCount - int(arrivedCount.Load())
+	if connectionCount := balancer.connectionCount.Load(); connectionCount > 5 || extraCount > 50 {
+		t.Errorf("got connectionCount=%d and extraCount=%d goroutines", connectionCount, extraCount)
+	}
+	close(unblock)
+	calls.Wait()
+}
+
+func TestRetriesStayWithinTheBudgetAndResumeAfterwards(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeHomeUnreachable} {
+		const callCount = 1000
+		var isHealthy atomic.Bool
+		var refusalCount atomic.Int64
+		fixture := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response {
+			if isHealthy.Load() {
+				return responseOK
+			}
+			refusalCount.Add(1)
+			return protocol.Response{Code: code}
+		})
+		var calls sync.WaitGroup
+		for range callCount {
+			calls.Go(func() {
+				if err := fixture.grantUnit(makeContext(t), "@fra/0:a"); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(time.Second) // Backoff alone would allow nine attempts of each call.
+		isHealthy.Store(true)
+		calls.Wait()
+		if count := refusalCount.Load(); count > 4*callCount {
+			t.Errorf("code=%d: got refusalCount=%d for callCount=%d", code, count, callCount)
+		}
+	}
+}
+
+func TestReturnOverloadRelaysTheFirstRefusal(t *testing.T) {
+	fixture := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response {
+		return protocol.Response{Code: protocol.CodeOverloaded}
+	})
+	config := client.Config{Endpoints: []string{"http://" + fixture.cluster.GetNode(0).ClientAddress}, ReturnOverload: true}
+	err := connectAndCall(t, config, func(ctx context.Context, connected *client.Client) error {
+		response, err := connected.SendItem(ctx, "a", []byte("{\n\"op\": \"cancel\",\n\"grant_id\": \"a\"\n}\n"))
+		if response.Status != 503 || !strings.Contains(string(response.Body), `"reason":"overloaded"`) {
+			t.Errorf("got status=%d and body=%s", response.Status, response.Body)
+		}
+		return err
+	})
+	if !errors.Is(err, client.ErrOverloaded) || errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got err=%v: expected only ErrOverloaded", err)
+	}
+}
+
+func TestAnotherNameOfANodeIsNoBalancer(t *testing.T) {
+	fixture := startFixture(t, noNode, func(node topology.NodeID, _ protocol.Request) protocol.Response {
+		return protocol.Response{Code: protocol.CodeOK, Released: int64(node)}
+	})
+	endpoint := "http://" + strings.Replace(fixture.cluster.GetNode(0).ClientAddress, "127.0.0.1", "localhost", 1)
+	err := connectAndCall(t, client.Config{Endpoints: []string{endpoint}}, func(ctx context.Context, connected *client.Client) (err error) {
+		for release := (client.Release{}); release.Released != 2 && err == nil; {
+			release, err = connected.Release(ctx, client.ReleaseRequest{GrantID: "@fra/2:a"})
+		}
+		return err
+	})
+	if err != nil {
+		t.Errorf("no call reached the shard's leader: %v", err)
+	}
+}
