@@ -2,6 +2,9 @@ module github.com/escrowd/escrowd
 
 go 1.26.8
 
+// A Multipath TCP listener does not report the connections that its backlog drops.
+godebug multipathtcp=0
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/anishathalye/porcupine v1.3.1

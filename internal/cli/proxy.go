@@ -29,8 +29,9 @@ func newProxyCommand() *cobra.Command {
 	endpoints.addFlags(command.Flags())
 	address := command.Flags().String("listen", "127.0.0.1:7399", "loopback `address` to listen on")
 	allowInsecure := command.Flags().Bool("insecure", false, "allow listening beyond loopback, where tokens cross the network in plaintext")
+	allowedHosts := command.Flags().StringSlice("allow-host", nil, "DNS `name` with dots by which callers reach the proxy; repeatable")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		config := httpapi.ProxyConfig{Endpoints: endpoints.urls, Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))}
+		config := httpapi.ProxyConfig{Endpoints: endpoints.urls, AllowedHosts: *allowedHosts, Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))}
 		if config.TLS, err = endpoints.loadTLSConfig(); err != nil {
 			return err
 		}

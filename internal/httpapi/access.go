@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net"
-	"strings"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/credentials"
 )
@@ -39,7 +39,7 @@ func (exchange *exchange) checkOrigin(isTrustedHost func(host []byte) bool) erro
 	}
 	// DNS rebinding makes a foreign page same-origin.
 	if !isTrustedHost(host) {
-		return fmt.Errorf("header Host=%q must be an IP address, a single-label name or a node's client address", formatExcerpt(host))
+		return fmt.Errorf("header Host=%q must be an IP address, a single-label name or a configured name (shared_names, or a proxy's --allow-host)", formatExcerpt(host))
 	}
 	return nil
 }
@@ -55,15 +55,25 @@ func (server *Server) isTrustedHost(host []byte) bool {
 	if server.credentials != nil || isUnregistrableHost(host) {
 		return true
 	}
-	name, _, _ := strings.Cut(string(host), ":")
-	for _, site := range server.backend.GetCluster().Sites {
+	cluster := server.backend.GetCluster()
+	if matchHost(host, cluster.SharedNames...) {
+		return true
+	}
+	for _, site := range cluster.Sites {
 		for _, node := range site.Nodes {
-			if nodeHost, _, _ := net.SplitHostPort(node.ClientAddress); strings.EqualFold(name, nodeHost) {
+			if nodeHost, _, _ := net.SplitHostPort(node.ClientAddress); matchHost(host, nodeHost) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// matchHost reports whether a Host header holds one of names, with any port.
+func matchHost(host []byte, names ...string) bool {
+	host, _, _ = bytes.Cut(host, []byte(":"))
+	host = bytes.TrimSuffix(host, []byte("."))
+	return slices.ContainsFunc(names, func(name string) bool { return bytes.EqualFold(host, []byte(name)) })
 }
 
 // authenticate returns the role that an Authorization header proves.

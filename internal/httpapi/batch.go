@@ -78,10 +78,6 @@ func (front *frontend) parseBatch(exchange *exchange) *batch {
 	return batch
 }
 
-func (exchange *exchange) acceptsLines() bool {
-	return bytes.Equal(exchange.http.Request.Header.Peek("Accept"), []byte(contentTypeJSONLines))
-}
-
 func (server *Server) handleBatch(exchange *exchange) {
 	batch := server.parseBatch(exchange)
 	if batch == nil {

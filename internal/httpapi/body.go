@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,11 +13,11 @@ const (
 	maxBodySize = 1 << 20
 	// smallBodySize is the size up to which a body is bounded by maxConnections alone.
 	smallBodySize = 8 << 10
-	// maxBufferedBytes bounds the sum of the larger bodies in progress.
-	maxBufferedBytes = 32 << 20
 	// maxDiscardedBytes bounds what is read of a rejected request.
 	maxDiscardedBytes = 16 << 20
 )
+
+var errBodyBudgetExhausted = fmt.Errorf("the bodies in progress exceed %d bytes", maxBufferedBytes)
 
 // readBody reads the request body into exchange.body, or rejects the request and returns false.
 func (front *frontend) readBody(exchange *exchange) bool {
@@ -30,44 +31,59 @@ func (front *frontend) readBody(exchange *exchange) bool {
 		front.reject(exchange, problemTooLarge, fmt.Sprintf("Content-Length=%d exceeds %d bytes", declaredSize, maxBodySize))
 		return false
 	}
-	if !front.readUpTo(exchange, stream, smallBodySize+1) {
-		return false
+	err := exchange.readUpTo(stream, smallBodySize+1)
+	if err == nil && exchange.body.Len() > smallBodySize {
+		err = front.readLargeBody(exchange, stream, declaredSize)
 	}
-	if exchange.body.Len() <= smallBodySize {
+	switch {
+	case errors.Is(err, errBodyBudgetExhausted):
+		front.reject(exchange, problemOverloaded, err.Error())
+	case err != nil:
+		front.handleReadError(exchange.http, err)
+	case exchange.body.Len() > maxBodySize:
+		front.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
+	default:
 		return true
 	}
-	if exchange.reservedBytes = int64(declaredSize); declaredSize < 0 {
-		exchange.reservedBytes = maxBodySize
+	exchange.body = bytes.Buffer{} // The rest of the request may take until readTimeout to discard.
+	front.releaseBody(exchange)
+	return false
+}
+
+// readLargeBody reserves memory as the body arrives, and at most twice what has arrived.
+func (front *frontend) readLargeBody(exchange *exchange, stream io.Reader, declaredSize int) (err error) {
+	if declaredSize < 0 {
+		declaredSize = maxBodySize
 	}
-	if front.bufferedBytes.Add(exchange.reservedBytes) > maxBufferedBytes {
-		front.releaseBody(exchange)
-		front.reject(exchange, problemOverloaded, fmt.Sprintf("the bodies in progress exceed %d bytes", maxBufferedBytes))
-		return false
+	exchange.upload = &upload{conn: exchange.http.Conn()}
+	for size := smallBodySize; err == nil && exchange.body.Len() > size && size < declaredSize; {
+		size, err = min(2*size, declaredSize), errBodyBudgetExhausted
+		if front.bodyBudget.growReservation(exchange.upload, size) {
+			err = exchange.readUpTo(stream, size+1)
+		}
 	}
-	if !front.readUpTo(exchange, stream, maxBodySize+1) {
-		return false
+	if front.bodyBudget.finishUpload(exchange.upload) {
+		front.shedCounts[shedSlowUpload].Add(1)
+		exchange.http.SetConnectionClose()
+		return fmt.Errorf("%w, and this one has been arriving for longest", errBodyBudgetExhausted)
 	}
-	if exchange.body.Len() > maxBodySize {
-		front.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
-		return false
+	if errors.Is(err, errBodyBudgetExhausted) {
+		front.shedCounts[shedBodyMemory].Add(1)
 	}
-	return true
+	return err
 }
 
 // readUpTo extends exchange.body until the stream ends or the body has size bytes.
-func (front *frontend) readUpTo(exchange *exchange, stream io.Reader, size int) bool {
+func (exchange *exchange) readUpTo(stream io.Reader, size int) error {
 	exchange.bodyReader = io.LimitedReader{R: stream, N: int64(size - exchange.body.Len())}
 	_, err := exchange.body.ReadFrom(&exchange.bodyReader)
-	if err != nil {
-		front.handleReadError(exchange.http, err)
-	}
-	return err == nil
+	return err
 }
 
 func (front *frontend) releaseBody(exchange *exchange) {
-	if exchange.reservedBytes > 0 {
-		front.bufferedBytes.Add(-exchange.reservedBytes)
-		exchange.reservedBytes = 0
+	if exchange.upload != nil {
+		front.bodyBudget.releaseReservation(exchange.upload)
+		exchange.upload = nil
 	}
 }
 

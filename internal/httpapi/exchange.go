@@ -33,13 +33,13 @@ type exchange struct {
 	query      url.Values
 	body       bytes.Buffer
 	bodyReader io.LimitedReader
-	// reservedBytes is the body's share of maxBufferedBytes.
-	reservedBytes int64
-	decoder       bodyDecoder
-	object        object
-	request       [1]protocol.Request
-	response      [1]protocol.Response
-	output        []byte
+	// upload is nil unless the body exceeds smallBodySize.
+	upload   *upload
+	decoder  bodyDecoder
+	object   object
+	request  [1]protocol.Request
+	response [1]protocol.Response
+	output   []byte
 }
 
 var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
@@ -135,6 +135,7 @@ func (exchange *exchange) writePoolRefusal(code protocol.Code) {
 // the connection closes without the final chunk, which HTTP clients report as a failure.
 func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, error)) {
 	exchange.http.SetContentType(contentTypeJSONLines)
+	exchange.http.Response.Header.Set("X-Accel-Buffering", "no") // nginx would otherwise delay heartbeats and results.
 	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), appendLines: appendLines, handleEnd: func() {}}, -1)
 }
 

@@ -15,6 +15,8 @@ import (
 	"github.com/escrowd/escrowd/internal/protocol"
 )
 
+const testSharedName = "escrowd.default.svc.cluster.local"
+
 // fixture is a server on a scripted backend with two sites of two shards.
 type fixture struct {
 	t       testing.TB
@@ -63,6 +65,7 @@ func startFixture(t testing.TB, answer func(protocol.Request) protocol.Response)
 func startConfiguredFixture(t testing.TB, answer func(protocol.Request) protocol.Response, config Config) *fixture {
 	fixture := &fixture{t: t, client: &http.Client{Transport: &http.Transport{}}}
 	cluster := apitest.NewCluster(2, "fra", "nyc")
+	cluster.SharedNames = []string{testSharedName}
 	listener := apitest.Listen(t, &cluster.Sites[0].Nodes[0])
 	config.Backend = &apitest.Backend{Cluster: cluster, Answer: func(request protocol.Request) protocol.Response {
 		fixture.mutex.Lock()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,14 +31,14 @@ type frontend struct {
 	countRejection func(*problem)
 	// connectionLimit is the number of connections above which a new one gets 503 overloaded.
 	connectionLimit int
-	// bufferedBytes is the memory reserved by the large request bodies in progress.
-	bufferedBytes atomic.Int64
+	bodyBudget      bodyBudget
+	shedCounts      shedCounts
 }
 
 func newFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*problem), logger *slog.Logger) *frontend {
 	front := &frontend{countRejection: countRejection, connectionLimit: getConnectionLimit(logger)}
 	front.http = &fasthttp.Server{
-		Handler:        handleRequest,
+		Handler:        supportHTTP10(handleRequest),
 		ErrorHandler:   front.handleReadError,
 		Logger:         redactingLogger{logger},
 		ReadTimeout:    readTimeout,
@@ -75,6 +74,7 @@ func getConnectionLimit(logger *slog.Logger) int {
 func (front *frontend) admitConnection(exchange *exchange, streamCount int) bool {
 	if exchange.http.ConnRequestNum() == 1 && int(front.http.GetOpenConnectionsCount())+streamCount > front.connectionLimit {
 		exchange.http.SetConnectionClose()
+		front.shedCounts[shedConnectionLimit].Add(1)
 		front.reject(exchange, problemOverloaded, fmt.Sprintf("the server has more than %d connections", front.connectionLimit))
 		return false
 	}

@@ -1,14 +1,11 @@
 package httpapi
 
 import (
-	"context"
 	"crypto/tls"
-	"log/slog"
 	"net"
 	"net/netip"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -17,15 +14,10 @@ import (
 
 // journal/connection-storms.md has the runs behind these values.
 const (
-	// A TLS handshake costs 1 to 5 ms of CPU, depending on the machine.
-	handshakesPerCoreSecond = 250
-	handshakeBurstPerCore   = 64
-	// With busyRequestsPerCore in progress, the rate falls by busySlowdown: more connections would only
-	// bring more requests to wait.
-	busyRequestsPerCore = 64
-	busySlowdown        = 16
+	// minHandshakesPerCoreSecond lets health checks and new clients reach a node whose CPU is saturated.
+	minHandshakesPerCoreSecond = 16
 
-	// backlogPerCore is one second of handshakes. A longer queue fills with clients that have left.
+	// backlogPerCore is one second of handshakes on a slow machine. A longer queue fills with clients that have left.
 	backlogPerCore = 256
 	// Once the queue has not been empty for standingQueueTime, connections that have waited maxQueueWait are
 	// closed. Each would otherwise get its handshake after its client's timeout.
@@ -40,26 +32,23 @@ const (
 	staleRequestsPerCoreSecond = 50
 	staleBurstPerCore          = 16
 	sheddingPeriod             = time.Second
+	// Below this CPU utilization, stale requests delay no other, and are ignored.
+	minSheddingUtilization = 0.5
 )
 
-// connectionPacer limits the rate of new TLS connections. Clients open more connections when answers
-// are late, and without a limit their handshakes make the answers later still, until peers take the node
-// for dead.
+// connectionPacer decides which addresses may open TLS connections.
 type connectionPacer struct {
-	logger                    *slog.Logger
-	coreCount                 int
-	handshakes, staleRequests *rate.Limiter
-	// requestCount is the number of requests in progress.
-	requestCount atomic.Int64
+	coreCount        int
+	getBusyCoreCount func() float64
+	staleRequests    *rate.Limiter
 	// shedAddresses is a set of netip.Addr.
 	shedAddresses sync.Map
 }
 
-func newConnectionPacer(logger *slog.Logger) *connectionPacer {
+func newConnectionPacer() *connectionPacer {
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	return &connectionPacer{
-		logger: logger, coreCount: coreCount,
-		handshakes:    rate.NewLimiter(rate.Limit(coreCount*handshakesPerCoreSecond), coreCount*handshakeBurstPerCore),
+		coreCount: coreCount, getBusyCoreCount: new(utilizationMeter).getBusyCoreCount,
 		staleRequests: rate.NewLimiter(rate.Limit(coreCount*staleRequestsPerCoreSecond), coreCount*staleBurstPerCore),
 	}
 }
@@ -77,11 +66,10 @@ func (pacer *connectionPacer) observeAnswer(request *fasthttp.RequestCtx, durati
 }
 
 func (pacer *connectionPacer) recordStaleRequest(address netip.Addr) {
-	if pacer.staleRequests.Allow() {
+	if pacer.getBusyCoreCount() < minSheddingUtilization*float64(pacer.coreCount) || pacer.staleRequests.Allow() {
 		return
 	}
 	if _, isShed := pacer.shedAddresses.LoadOrStore(address, nil); !isShed {
-		pacer.logger.Warn("closing the new connections of a client that cancels its requests at once", "address", address, "period", sheddingPeriod)
 		time.AfterFunc(sheddingPeriod, func() { pacer.shedAddresses.Delete(address) })
 	}
 }
@@ -97,31 +85,28 @@ type clientSocket interface {
 	GetSilence() time.Duration
 }
 
-// pacedListener wraps a listener that accepts clientSockets. It is for one goroutine.
+// pacedListener gives TLS handshakes only the CPU time that nothing else needs. Clients open more connections
+// when responses are late, and their handshakes would otherwise delay peer traffic until elections start.
+//
+// It wraps a listener that accepts clientSockets, and is for one goroutine.
 type pacedListener struct {
 	net.Listener
-	pacer *connectionPacer
+	pacer           *connectionPacer
+	waitForIdleCore func(timeout time.Duration)
+	shedCounts      *shedCounts
 	// The queue has not been empty between standingSince and lastAcceptAt.
 	standingSince, lastAcceptAt time.Time
 }
 
 func (listener *pacedListener) Accept() (net.Conn, error) {
-	pacer, cost := listener.pacer, 1
-	if pacer.requestCount.Load() >= int64(pacer.coreCount*busyRequestsPerCore) {
-		cost = busySlowdown
-	}
-	if err := pacer.handshakes.WaitN(context.Background(), cost); err != nil {
-		return nil, err
-	}
+	listener.waitForIdleCore(time.Second / time.Duration(listener.pacer.coreCount*minHandshakesPerCoreSecond))
 	for {
-		// While this loop keeps a processor's queue filled, the scheduler all but ignores the goroutines that
-		// the network has woken, such as those that read from peers.
-		runtime.Gosched()
 		conn, err := listener.Listener.Accept()
 		if err != nil || listener.admitSocket(conn.(clientSocket)) {
 			return conn, err
 		}
 		_ = conn.Close()
+		runtime.Gosched()
 	}
 }
 
@@ -132,8 +117,18 @@ func (listener *pacedListener) admitSocket(socket clientSocket) bool {
 		listener.standingSince = now // It arrived after its predecessor had left the queue.
 	}
 	listener.lastAcceptAt = now
-	isOverdue := wait > maxQueueWait && now.Sub(listener.standingSince) > standingQueueTime
-	_, isShed := listener.pacer.shedAddresses.Load(getRemoteAddress(socket))
-	// A client that has left has already sent its hello, which would cost most of a handshake.
-	return !isOverdue && !isShed && !socket.HasPeerClosed()
+	isStanding := now.Sub(listener.standingSince) > standingQueueTime
+	_, isAddressShed := listener.pacer.shedAddresses.Load(getRemoteAddress(socket))
+	// A client that has left has already sent its hello, which would cost most of a handshake. If it left without
+	// waiting, as a TCP health check does, the node has shed nothing.
+	hasPeerClosed := socket.HasPeerClosed()
+	switch {
+	case wait > maxQueueWait && (isStanding || hasPeerClosed):
+		listener.shedCounts[shedQueueTimeout].Add(1)
+	case isAddressShed:
+		listener.shedCounts[shedStaleRequests].Add(1)
+	default:
+		return !hasPeerClosed
+	}
+	return false
 }

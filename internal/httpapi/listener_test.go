@@ -9,17 +9,13 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"runtime"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/escrowd/escrowd/internal/apitest"
 	"github.com/escrowd/escrowd/internal/credentials"
@@ -40,9 +36,33 @@ type floodedListener struct {
 	closedCount int
 }
 
+// emulatedHandshakeRate is what the CPU of a newFloodedListener sustains, per second.
+const emulatedHandshakeRate = 250
+
 func newFloodedListener(pacer *connectionPacer, interval time.Duration) (*pacedListener, *floodedListener) {
 	source := &floodedListener{interval: interval, lastArrival: time.Now()}
-	return &pacedListener{Listener: source, pacer: pacer}, source
+	waitForIdleCore := func(time.Duration) { time.Sleep(time.Second / emulatedHandshakeRate) }
+	return &pacedListener{Listener: source, pacer: pacer, waitForIdleCore: waitForIdleCore, shedCounts: new(shedCounts)}, source
+}
+
+// newOneCoreListener returns a flooded listener that is paced by the real scheduler.
+func newOneCoreListener(t *testing.T) *pacedListener {
+	previousCount := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(previousCount) })
+	waiter, err := newIdleWaiter(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(waiter.close)
+	listener, _ := newFloodedListener(newTestPacer(), 0)
+	listener.waitForIdleCore = waiter.waitForIdleCore
+	return listener
+}
+
+func consumeCPU(duration time.Duration) {
+	for start := time.Now(); time.Since(start) < duration; {
+		continue
+	}
 }
 
 func (listener *floodedListener) Accept() (net.Conn, error) {
@@ -69,7 +89,12 @@ func (socket queuedSocket) Close() error {
 	return nil
 }
 
-func newTestPacer() *connectionPacer { return newConnectionPacer(slog.New(slog.DiscardHandler)) }
+// newTestPacer returns the pacer of a node whose CPU is saturated.
+func newTestPacer() *connectionPacer {
+	pacer := newConnectionPacer()
+	pacer.getBusyCoreCount = func() float64 { return float64(pacer.coreCount) }
+	return pacer
+}
 
 func measureAccepts(t *testing.T, listener net.Listener, count int) time.Duration {
 	start := time.Now()
@@ -81,27 +106,30 @@ func measureAccepts(t *testing.T, listener net.Listener, count int) time.Duratio
 	return time.Since(start).Round(time.Millisecond)
 }
 
-func TestConnectionsBeyondTheBurstArePaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pacer := newTestPacer()
-		listener, _ := newFloodedListener(pacer, 0)
-		if elapsed := measureAccepts(t, listener, pacer.handshakes.Burst()); elapsed != 0 {
-			t.Errorf("the burst took elapsed=%v, expected 0", elapsed)
+func TestIdleCoreAcceptsWithoutARateLimit(t *testing.T) {
+	const connectionCount, timeout = 5000, 5 * time.Second
+	if elapsed := measureAccepts(t, newOneCoreListener(t), connectionCount); elapsed > timeout {
+		t.Errorf("connectionCount=%d took elapsed=%v, expected under %v", connectionCount, elapsed, timeout)
+	}
+}
+
+func TestSaturatedCoreAcceptsAtTheMinimumRate(t *testing.T) {
+	listener := newOneCoreListener(t)
+	go func() {
+		for t.Context().Err() == nil {
+			consumeCPU(time.Millisecond)
+			runtime.Gosched()
 		}
-		if elapsed := measureAccepts(t, listener, int(pacer.handshakes.Limit())); elapsed != time.Second {
-			t.Errorf("one second's connections took elapsed=%v", elapsed)
-		}
-		pacer.requestCount.Store(int64(pacer.coreCount * busyRequestsPerCore))
-		if elapsed := measureAccepts(t, listener, int(pacer.handshakes.Limit())); elapsed != busySlowdown*time.Second {
-			t.Errorf("one second's connections took elapsed=%v on a busy node", elapsed)
-		}
-	})
+	}()
+	if elapsed := measureAccepts(t, listener, minHandshakesPerCoreSecond); elapsed < time.Second/2 || elapsed > 5*time.Second {
+		t.Errorf("connectionCount=%d took elapsed=%v, expected about 1s", minHandshakesPerCoreSecond, elapsed)
+	}
 }
 
 func TestStandingQueueIsKeptShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := newTestPacer()
-		perSecondCount := int(pacer.handshakes.Limit())
+		perSecondCount := emulatedHandshakeRate
 		listener, source := newFloodedListener(pacer, time.Second/time.Duration(4*perSecondCount))
 		if measureAccepts(t, listener, perSecondCount); source.closedCount != 0 {
 			t.Errorf("closedCount=%d in the first second, expected 0", source.closedCount)
@@ -111,6 +139,9 @@ func TestStandingQueueIsKeptShort(t *testing.T) {
 			if conn, _ := listener.Accept(); conn.(clientSocket).GetSilence() > maxQueueWait {
 				t.Fatalf("a connection got its handshake after wait=%v", conn.(clientSocket).GetSilence())
 			}
+		}
+		if shedCount := listener.shedCounts[shedQueueTimeout].Load(); shedCount != uint64(source.closedCount) {
+			t.Errorf("shedCount=%d differs from closedCount=%d", shedCount, source.closedCount)
 		}
 	})
 }
@@ -141,9 +172,26 @@ func TestOnlyManyStaleRequestsShedTheirAddress(t *testing.T) {
 		for range pacer.staleRequests.Burst() {
 			pacer.recordStaleRequest(firstAddress)
 		}
-		if elapsed := measureAccepts(t, listener, 1); elapsed < sheddingPeriod || elapsed > sheddingPeriod+source.interval || source.closedCount == 0 {
+		if elapsed := measureAccepts(t, listener, 1); elapsed < sheddingPeriod || elapsed > sheddingPeriod+source.interval || listener.shedCounts[shedStaleRequests].Load() == 0 {
 			t.Errorf("elapsed=%v closedCount=%d, expected every connection to be closed for period=%v", elapsed, source.closedCount, sheddingPeriod)
 		}
+	})
+}
+
+func TestIdleNodeShedsNoAddress(t *testing.T) {
+	pacer := newConnectionPacer()
+	for range 3 {
+		for range 2 * pacer.staleRequests.Burst() {
+			pacer.recordStaleRequest(firstAddress)
+		}
+		if _, isShed := pacer.shedAddresses.Load(firstAddress); isShed {
+			t.Fatalf("address=%s is shed at busyCoreCount=%.2f", firstAddress, pacer.getBusyCoreCount())
+		}
+		time.Sleep(utilizationInterval)
+	}
+	waitUntil(t, "a busy loop is measured", func() bool {
+		consumeCPU(utilizationInterval)
+		return pacer.getBusyCoreCount() > 0.2
 	})
 }
 
@@ -175,6 +223,7 @@ func TestStaleRequestIsRecognized(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer conn.Close()
+			fixture.server.pacer.getBusyCoreCount = newTestPacer().getBusyCoreCount
 			staleRequests := fixture.server.pacer.staleRequests
 			staleRequests.SetLimit(1e-9) // Keeps the count from being forgotten.
 			for range test.earlierCount {
@@ -195,7 +244,8 @@ func TestStaleRequestIsRecognized(t *testing.T) {
 }
 
 func TestHandshakesDoNotStarveOpenConnections(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const maxHandshakeCount = 4
+	listener := newOneCoreListener(t)
 	socket := listenOnLoopback(t)
 	sender := dialAndSend(t, socket.Addr().String(), "")
 	receiver, err := socket.Accept()
@@ -210,18 +260,13 @@ func TestHandshakesDoNotStarveOpenConnections(t *testing.T) {
 	}()
 	runtime.Gosched()
 
-	listener, _ := newFloodedListener(newTestPacer(), 0)
 	_, _ = sender.Write([]byte{0})
 	handshakeCount := 0
-	for ; handshakeCount < handshakeBurstPerCore && !isReceived.Load(); handshakeCount++ {
+	for ; handshakeCount < maxHandshakeCount && !isReceived.Load(); handshakeCount++ {
 		measureAccepts(t, listener, 1)
-		go func() {
-			for start := time.Now(); time.Since(start) < 5*time.Millisecond; {
-				continue
-			}
-		}()
+		go consumeCPU(5 * time.Millisecond)
 	}
-	if handshakeCount == handshakeBurstPerCore {
+	if handshakeCount == maxHandshakeCount {
 		t.Errorf("handshakeCount=%d started before an open connection was read", handshakeCount)
 	}
 }
@@ -231,7 +276,7 @@ func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
 	_ = dialAndSend(t, socket.Addr().String(), "hello").Close()
 	waiting := dialAndSend(t, socket.Addr().String(), "hello")
 
-	conn, err := (&pacedListener{Listener: socket, pacer: newTestPacer()}).Accept()
+	conn, err := (&pacedListener{Listener: socket, pacer: newTestPacer(), waitForIdleCore: func(time.Duration) {}, shedCounts: new(shedCounts)}).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -241,43 +286,29 @@ func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
 	}
 }
 
-func TestServerLimitsItsBacklogAndClosesOverdueConnections(t *testing.T) {
+func TestOverdueAndDroppedConnectionsAreCounted(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports a connection's wait")
 	}
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	fixture, created := startSecuredFixture(t, io.Discard)
-	fixture.sendCall("GET /healthz", "").assertContains(t, 200, "")
-	// The listener holds one token already. It gets the next when the queue has been standing.
-	handshakes := fixture.server.pacer.handshakes
-	handshakes.SetLimit(rate.Every(2 * standingQueueTime))
-	handshakes.AllowN(time.Now(), int(handshakes.Tokens()))
-	handshakes.Reserve()
-
-	var clients sync.WaitGroup
-	var connectedCount, servedCount atomic.Int64
-	for range 2 * backlogPerCore {
-		conn, err := net.DialTimeout("tcp", fixture.address, 500*time.Millisecond)
+	const backlog = 8
+	socket, logger := listenOnLoopback(t), slog.New(slog.DiscardHandler)
+	if err := socket.SetBacklog(backlog); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 * backlog {
+		conn, err := net.DialTimeout("tcp", socket.Addr().String(), 500*time.Millisecond)
 		if err != nil {
 			break
 		}
 		defer conn.Close()
-		connectedCount.Add(1)
-		clients.Go(func() {
-			config := created.TLS.Clone()
-			config.ServerName = firstAddress.String()
-			_ = conn.SetDeadline(time.Now().Add(10 * standingQueueTime))
-			if err := tls.Client(conn, config).Handshake(); err == nil {
-				servedCount.Add(1)
-			} else if os.IsTimeout(err) {
-				t.Error("a connection was neither served nor closed")
-			}
-		})
 	}
-	clients.Wait()
-	if count := connectedCount.Load(); count < backlogPerCore || count == 2*backlogPerCore || servedCount.Load() > 2 {
-		t.Errorf("connectedCount=%d servedCount=%d with backlog=%d", count, servedCount.Load(), backlogPerCore)
-	}
+	front := newFrontend(nil, func(*problem) {}, logger)
+	listener := &pacedListener{Listener: socket, pacer: newTestPacer(), shedCounts: &front.shedCounts}
+	listener.waitForIdleCore = func(time.Duration) { time.Sleep(standingQueueTime * 2 / 3) }
+	go func() { _ = front.serveListener(listener, socket, logger) }() // Ends when socket closes.
+	waitUntil(t, "both kinds of shedding are counted", func() bool {
+		return front.shedCounts[shedBacklogFull].Load() > 0 && front.shedCounts[shedQueueTimeout].Load() >= backlog-2
+	})
 }
 
 func TestConnectionsLeaveDescriptorsForTheDisk(t *testing.T) {
@@ -299,6 +330,9 @@ func TestConnectionsLeaveDescriptorsForTheDisk(t *testing.T) {
 	}
 	if statusCounts["HTTP/1.1 200 OK"] < descriptorCount/2 || statusCounts["HTTP/1.1 503 Service Unavailable"] == 0 {
 		t.Errorf("statusCounts=%v with descriptorCount=%d, expected refusals before three quarters are used", statusCounts, descriptorCount)
+	}
+	if shedCount := fixture.server.shedCounts[shedConnectionLimit].Load(); shedCount != uint64(statusCounts["HTTP/1.1 503 Service Unavailable"]) {
+		t.Errorf("shedCount=%d with statusCounts=%v", shedCount, statusCounts)
 	}
 }
 

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"crypto/tls"
 	"reflect"
 	"regexp"
 	"strings"
@@ -42,23 +43,29 @@ type metrics struct {
 	// saleDurations are the durations of the routes that grant.
 	saleDurations []func() prometheus.Observer
 	// streamDuration has one sample for each group of calls that a stream read together.
-	streamDuration func() prometheus.Observer
-	startedAt      time.Time
+	streamDuration                    func() prometheus.Observer
+	startedAt                         time.Time
+	shedCounts                        *shedCounts
+	fullHandshakes, resumedHandshakes prometheus.Counter
 }
 
-func newMetrics(collector nodeCollector) *metrics {
+func newMetrics(collector nodeCollector, shedCounts *shedCounts) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector)
 	factory := promauto.With(registry)
 	metrics := &metrics{
-		startedAt: time.Now(),
-		handler:   fasthttpadaptor.NewFastHTTPHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})),
-		replays:   factory.NewCounter(prometheus.CounterOpts{Name: "escrowd_replays_total", Help: "Answers that repeated a saved one."}),
+		startedAt:  time.Now(),
+		shedCounts: shedCounts,
+		handler:    fasthttpadaptor.NewFastHTTPHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})),
+		replays:    factory.NewCounter(prometheus.CounterOpts{Name: "escrowd_replays_total", Help: "Answers that repeated a saved one."}),
 		rejections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "escrowd_rejections_total", Help: "Requests and batch items that were rejected before they reached a shard.",
 		}, []string{"result"}),
 	}
 	metrics.rejections.WithLabelValues(formatResult(problemOverloaded)) // An alert needs a sample before the first rejection.
+	shedCounts.registerMetrics(registry)
+	handshakes := factory.NewCounterVec(prometheus.CounterOpts{Name: "escrowd_tls_handshakes_total", Help: "TLS handshakes with clients."}, []string{"resumed"})
+	metrics.fullHandshakes, metrics.resumedHandshakes = handshakes.WithLabelValues("false"), handshakes.WithLabelValues("true")
 	answers := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "escrowd_answers_total", Help: "Answers to clients, batch items included, by operation and result.",
 	}, []string{"operation", "result"})
@@ -99,6 +106,19 @@ func (metrics *metrics) countAnswer(operation protocol.Operation, response *prot
 	if response.Replayed {
 		metrics.replays.Inc()
 	}
+	if response.Code == protocol.CodeOverloaded {
+		metrics.shedCounts[shedRequestLimit].Add(1)
+	}
+}
+
+// countHandshake has the signature of tls.Config.VerifyConnection, and accepts every connection.
+func (metrics *metrics) countHandshake(state tls.ConnectionState) error {
+	if state.DidResume {
+		metrics.resumedHandshakes.Inc()
+	} else {
+		metrics.fullHandshakes.Inc()
+	}
+	return nil
 }
 
 func (metrics *metrics) countRejection(problem *problem) {

@@ -139,7 +139,9 @@ func (object *object) addMember(quotedName, value jsontext.Value) {
 		object.fail("duplicate field %s=%s", name, formatExcerpt(value))
 	default:
 		object.values[index] = value
-		object.untaken |= 1 << index
+		if object.hasField(field(index)) {
+			object.untaken |= 1 << index
+		}
 	}
 }
 
@@ -149,7 +151,12 @@ func (object *object) fail(format string, arguments ...any) {
 	}
 }
 
-func (object *object) hasField(name field) bool { return object.values[name] != nil }
+// hasField treats null as omitted, since generated clients send it for an unset member.
+func (object *object) hasField(name field) bool {
+	return object.values[name] != nil && !object.isNull(name)
+}
+
+func (object *object) isNull(name field) bool { return string(object.values[name]) == "null" }
 
 // takeValue returns a required member, or nil if it is absent.
 func (object *object) takeValue(name field) jsontext.Value {

@@ -7,7 +7,10 @@ info:
     A request with an id may be repeated freely: it gets the original status and a byte-identical body.
     Bodies are read as JSON whatever their Content-Type, and hold at most 1 MiB.
     On /v1 paths, an unknown, repeated or malformed query parameter or body member is 400.
+    A null member counts as omitted, except that a null quantity in a release with an id is 400.
   license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
+servers:
+  - {url: "{baseUrl}", description: Any node or load balancer., variables: {baseUrl: {default: "http://127.0.0.1:7400"}}}
 security: [{bearer: []}, {}]
 paths:
   /v1/ids:

@@ -87,6 +87,10 @@ func parseRelease(body *object, grantID string, idempotencyKey []byte) protocol.
 	request := protocol.Request{Operation: protocol.OperationRelease, ID: grantID}
 	if body.hasField(fieldID) || idempotencyKey != nil {
 		request.ReleaseID = body.takeID(idempotencyKey)
+		// A partial release whose quantity is NaN or unset is encoded like this, and must not release every unit.
+		if body.isNull(fieldQuantity) {
+			body.fail("quantity=null is ambiguous with id=%q: omit quantity to release all that remains", request.ReleaseID)
+		}
 	}
 	if body.hasField(fieldQuantity) {
 		request.Quantity = body.takeInteger(fieldQuantity, 1, protocol.MaxUnits)

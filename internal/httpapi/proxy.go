@@ -23,14 +23,17 @@ type ProxyConfig struct {
 	Endpoints []string
 	TLS       *tls.Config
 	Logger    *slog.Logger
+	// AllowedHosts are the names with dots that a Host header may hold.
+	AllowedHosts []string
 }
 
 // Proxy serves the API in plaintext beside an application, and sends each call on through a Go client that has
 // the caller's token. It has no credentials or state of its own. See journal/proxy.md.
 type Proxy struct {
 	*frontend
-	upstreams  *upstreamSet
-	batchItems *semaphore.Weighted
+	allowedHosts []string
+	upstreams    *upstreamSet
+	batchItems   *semaphore.Weighted
 	// handlers is indexed like routes, and is nil for a route that only a node serves.
 	handlers []proxyHandler
 }
@@ -40,8 +43,9 @@ type proxyHandler func(*Proxy, *exchange, *route, *upstream)
 // NewProxy returns a proxy that is not yet listening.
 func NewProxy(config ProxyConfig) *Proxy {
 	proxy := &Proxy{
-		upstreams:  newUpstreamSet(client.Config{Endpoints: config.Endpoints, TLS: config.TLS, ReturnOverload: true}, config.Logger),
-		batchItems: semaphore.NewWeighted(maxProxyBatchItems),
+		allowedHosts: config.AllowedHosts,
+		upstreams:    newUpstreamSet(client.Config{Endpoints: config.Endpoints, TLS: config.TLS, ReturnOverload: true}, config.Logger),
+		batchItems:   semaphore.NewWeighted(maxProxyBatchItems),
 	}
 	proxy.frontend = newFrontend(proxy.handleRequest, func(*problem) {}, config.Logger)
 	for index := range routes {
@@ -75,7 +79,8 @@ func selectProxyHandler(pattern string) proxyHandler {
 
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil.
 func (proxy *Proxy) Serve(listener net.Listener) error {
-	return proxy.http.Serve(rawio.NewRetryingListener(rawio.Listener{TCPListener: listener.(*net.TCPListener)}, proxy.upstreams.logger))
+	socket, logger := rawio.Listener{TCPListener: listener.(*net.TCPListener)}, proxy.upstreams.logger
+	return proxy.serveListener(rawio.NewRetryingListener(socket, logger), socket, logger)
 }
 
 // Shutdown closes the listener and waits until every request in progress has its response or ctx ends.
@@ -101,8 +106,8 @@ func (proxy *Proxy) admitCaller(exchange *exchange, route *route) bool {
 		return false
 	}
 	// The nodes cannot make this check, because they do not get the browser's headers.
-	switch originErr := exchange.checkOrigin(isUnregistrableHost); {
-	case route.pattern == "/healthz" || route.pattern == "/readyz":
+	switch originErr := exchange.checkOrigin(proxy.isTrustedHost); {
+	case route.isHealthCheck():
 		exchange.writeHealth()
 	case proxy.handlers[route.index] == nil:
 		proxy.reject(exchange, problemNotFound, fmt.Sprintf("route=%s is served only by nodes, and this is a proxy", route.pattern))
@@ -112,6 +117,10 @@ func (proxy *Proxy) admitCaller(exchange *exchange, route *route) bool {
 		return true
 	}
 	return false
+}
+
+func (proxy *Proxy) isTrustedHost(host []byte) bool {
+	return isUnregistrableHost(host) || matchHost(host, proxy.allowedHosts...)
 }
 
 // forwardRequest reports whether it has read the whole body. Like a node, it checks the token first.

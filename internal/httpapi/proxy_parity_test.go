@@ -42,7 +42,7 @@ func startProxyFixture(t *testing.T, respond func(protocol.Request) protocol.Res
 	node := startConfiguredFixture(t, respond, Config{Logger: logger, Credentials: created.Store})
 	node.baseURL, node.client.Transport = "https://"+node.address, &http.Transport{TLSClientConfig: created.TLS}
 	node.serveAllNodes()
-	proxy, listener := NewProxy(ProxyConfig{Endpoints: []string{node.baseURL}, TLS: created.TLS, Logger: logger}), apitest.Listen(t, &topology.Node{})
+	proxy, listener := NewProxy(ProxyConfig{Endpoints: []string{node.baseURL}, TLS: created.TLS, Logger: logger, AllowedHosts: []string{testSharedName}}), apitest.Listen(t, &topology.Node{})
 	apitest.Serve(t, proxy, listener)
 	address := listener.Addr().String()
 	return proxyFixture{&fixture{t: t, address: address, baseURL: "http://" + address, client: node.client}, node, proxy, created}

@@ -24,6 +24,7 @@ func TestProxyRefusesBrowsersAndNodeRoutes(t *testing.T) {
 	for _, header := range []string{"Origin: https://shop.example", "Sec-Fetch-Site: cross-site", "Host: rebound.example"} {
 		fixture.sendCall("POST /v1/grants/a/cancel", "", token, header).assertContains(t, http.StatusForbidden, strings.Split(header, ":")[0])
 	}
+	fixture.sendCall("POST /v1/grants/a/cancel", "", token, "Host: "+testSharedName).assertContains(t, http.StatusOK, "")
 	for _, call := range []string{"POST /v1/shards/fra%2F0/vouch", "GET /v1/stream", "POST /dashboard/faults", "GET /metrics"} {
 		fixture.sendCall(call, "", token).assertContains(t, http.StatusNotFound, "this is a proxy")
 	}

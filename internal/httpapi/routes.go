@@ -79,6 +79,21 @@ func compileRoutes(routes []route) []route {
 	return routes
 }
 
+// matchMethod accepts HEAD for GET, and OPTIONS, which is the default of HAProxy's checks, on the health routes.
+func (route *route) matchMethod(method []byte) bool {
+	switch string(method) {
+	case http.MethodHead:
+		return route.method == http.MethodGet
+	case http.MethodOptions:
+		return route.isHealthCheck()
+	}
+	return string(method) == route.method
+}
+
+func (route *route) isHealthCheck() bool {
+	return route.pattern == "/healthz" || route.pattern == "/readyz"
+}
+
 // matchPath returns the route's parameter, still percent-encoded.
 func (route *route) matchPath(path []byte) (parameter []byte, matched bool) {
 	end := len(path) - len(route.suffix)
@@ -96,10 +111,9 @@ func (route *route) matchPath(path []byte) (parameter []byte, matched bool) {
 // returns nil.
 func (front *frontend) findRoute(exchange *exchange) *route {
 	path, method := exchange.http.URI().PathOriginal(), exchange.http.Method()
-	isHead := exchange.http.IsHead()
 	for index := range routes {
 		route := &routes[index]
-		if string(method) != route.method && (!isHead || route.method != http.MethodGet) {
+		if !route.matchMethod(method) {
 			continue
 		}
 		if parameter, matched := route.matchPath(path); matched {

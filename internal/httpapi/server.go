@@ -59,6 +59,7 @@ type Server struct {
 	dashboard   *dashboard.Dashboard
 	metrics     *metrics
 	pacer       *connectionPacer
+	logger      *slog.Logger
 	streams     streamSet
 	// subsetCount is the number of clients that have asked for a subset offset.
 	subsetCount atomic.Uint32
@@ -70,13 +71,14 @@ func NewServer(config Config) *Server {
 		backend:     config.Backend,
 		credentials: config.Credentials,
 		view:        poolview.New(config.Backend),
-		metrics:     newMetrics(nodeCollector{config.Backend, config.Credentials}),
-		pacer:       newConnectionPacer(config.Logger),
+		pacer:       newConnectionPacer(),
+		logger:      config.Logger,
 	}
 	server.dashboard = dashboard.New(dashboard.Config{
 		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
 	})
-	server.frontend = newFrontend(server.handleRequest, server.metrics.countRejection, config.Logger)
+	server.frontend = newFrontend(server.handleRequest, func(problem *problem) { server.metrics.countRejection(problem) }, config.Logger)
+	server.metrics = newMetrics(nodeCollector{config.Backend, config.Credentials}, &server.shedCounts)
 	return server
 }
 
@@ -84,14 +86,23 @@ func NewServer(config Config) *Server {
 // server has credentials.
 func (server *Server) Serve(listener net.Listener) error {
 	socket := rawio.Listener{TCPListener: listener.(*net.TCPListener)}
-	listener = rawio.NewRetryingListener(socket, server.pacer.logger)
-	if server.credentials == nil {
-		return server.http.Serve(listener)
+	listener = rawio.NewRetryingListener(socket, server.logger)
+	if server.credentials != nil {
+		if err := socket.SetBacklog(server.pacer.coreCount * backlogPerCore); err != nil {
+			return err
+		}
+		waiter, err := newIdleWaiter(server.pacer.coreCount)
+		if err != nil {
+			return err
+		}
+		defer waiter.close()
+		config := server.credentials.GetServerConfig()
+		config.VerifyConnection = server.metrics.countHandshake
+		listener = tls.NewListener(&pacedListener{
+			Listener: listener, pacer: server.pacer, waitForIdleCore: waiter.waitForIdleCore, shedCounts: &server.shedCounts,
+		}, config)
 	}
-	if err := socket.SetBacklog(server.pacer.coreCount * backlogPerCore); err != nil {
-		return err
-	}
-	return server.http.Serve(tls.NewListener(&pacedListener{Listener: listener, pacer: server.pacer}, server.credentials.GetServerConfig()))
+	return server.serveListener(listener, socket, server.logger)
 }
 
 // Shutdown closes the listener and waits until every request in progress is answered or ctx ends.
@@ -101,8 +112,6 @@ func (server *Server) Shutdown(ctx context.Context) error {
 }
 
 func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
-	server.pacer.requestCount.Add(1)
-	defer server.pacer.requestCount.Add(-1)
 	exchange := exchangePool.Get().(*exchange)
 	exchange.http = request
 	route := server.findRoute(exchange)
@@ -130,6 +139,7 @@ func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
 // makes a refused batch far cheaper than a served one. Reads and administration still pass.
 func (server *Server) admitLoad(exchange *exchange, route *route) bool {
 	if route.role == credentials.RoleSell && !server.backend.AdmitRequest() {
+		server.shedCounts[shedRequestLimit].Add(1)
 		server.reject(exchange, problemOverloaded, overloadedDetail)
 		return false
 	}

@@ -60,17 +60,20 @@ func TestSizeLimits(t *testing.T) {
 		fixture.sendRequest(fixture.makeRequest("POST /v1/grants", chunkedBody)).assertContains(t, status, "")
 	}
 	fixture.sendCall("GET /healthz", "", "Cookie: "+strings.Repeat("a", maxHeaderSize)).assertContains(t, 431, "too_large")
-	if bufferedBytes := fixture.server.bufferedBytes.Load(); bufferedBytes != 0 {
+	if bufferedBytes := fixture.getReservedBytes(); bufferedBytes != 0 {
 		t.Errorf("got buffered_bytes=%d after all requests", bufferedBytes)
 	}
 }
 
 func TestLargeBodiesAreShedWhileSmallOnesPass(t *testing.T) {
 	fixture := startFixture(t, answerSuccess)
-	fixture.server.bufferedBytes.Store(maxBufferedBytes)
+	var complete upload
+	fixture.server.bodyBudget.growReservation(&complete, maxBufferedBytes)
+	fixture.server.bodyBudget.finishUpload(&complete)
 	fixture.sendCall("POST /v1/batch", makeGrantBatch(1000)).assertContains(t, 503, `"reason":"overloaded"`)
 	fixture.sendCall("POST /v1/grants", validGrant).assertContains(t, 201, "granted")
-	fixture.server.bufferedBytes.Add(-maxBufferedBytes)
+	fixture.waitForShedCount(shedBodyMemory, 1)
+	fixture.server.bodyBudget.releaseReservation(&complete)
 	fixture.sendCall("POST /v1/batch", makeGrantBatch(1000)).assertContains(t, 200, "granted")
 }
 

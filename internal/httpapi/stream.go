@@ -132,6 +132,9 @@ func (stream *stream) rejectLines(lines []byte, problem *problem, detail string)
 
 func (stream *stream) rejectCalls(callCount int, problem *problem, detail string) {
 	stream.server.metrics.rejections.WithLabelValues(formatResult(problem)).Add(float64(callCount))
+	if problem == problemOverloaded {
+		stream.server.shedCounts[shedRequestLimit].Add(uint64(callCount))
+	}
 	stream.addEvent(streamEvent{rejection: &streamRejection{stream.nextIndex, callCount, problem, detail}}, 0)
 	stream.nextIndex += int64(callCount)
 	stream.writerWakeup.Signal()

@@ -79,6 +79,15 @@ func (conn *Conn) GetSilence() (silence time.Duration) {
 	return silence
 }
 
+// SetResetOnClose selects whether Close, or the end of the process, resets the connection and discards unsent data.
+func (conn *Conn) SetResetOnClose(isReset bool) {
+	lingerSeconds := -1
+	if isReset {
+		lingerSeconds = 0
+	}
+	_ = conn.Conn.(*net.TCPConn).SetLinger(lingerSeconds) // Fails only if this end is closed.
+}
+
 func (conn *Conn) runTransfer(transfer *transfer, operation string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
@@ -133,4 +142,12 @@ func (listener Listener) SetBacklog(connectionCount int) (err error) {
 	raw, _ := listener.SyscallConn() // Fails only for a nil listener.
 	controlErr := raw.Control(func(descriptor uintptr) { err = unix.Listen(int(descriptor), connectionCount) })
 	return errors.Join(controlErr, os.NewSyscallError("listen", err))
+}
+
+// GetDroppedCount returns the connection attempts that the kernel has dropped, such as for a full backlog. It is 0
+// after Close, and on systems other than Linux.
+func (listener Listener) GetDroppedCount() (count uint32) {
+	raw, _ := listener.SyscallConn() // Fails only for a nil listener.
+	_ = raw.Control(func(descriptor uintptr) { count = getDroppedCount(descriptor) })
+	return count
 }

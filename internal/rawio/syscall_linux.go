@@ -15,6 +15,13 @@ func getSilence(descriptor uintptr) time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
+func getDroppedCount(descriptor uintptr) uint32 {
+	var info [unix.SK_MEMINFO_VARS]uint32 // A failure leaves it zeroed.
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info[unix.SK_MEMINFO_DROPS]
+}
+
 func readRaw(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	return callRaw(syscall.SYS_READ, descriptor, buffer)
 }

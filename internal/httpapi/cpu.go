@@ -1,0 +1,87 @@
+package httpapi
+
+import (
+	"os"
+	runtimemetrics "runtime/metrics"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// maxIdlePollDelay is far above the cost of an empty poll, and below that of a handshake on a slow machine.
+	maxIdlePollDelay = 500 * time.Microsecond
+	// utilizationInterval is the shortest time over which CPU utilization is averaged.
+	utilizationInterval = 100 * time.Millisecond
+)
+
+// idleWaiter gives one goroutine a lower priority than all others, which Go's scheduler does not offer.
+type idleWaiter struct {
+	coreCount      int
+	reader, writer *os.File
+	samples        []runtimemetrics.Sample
+}
+
+func newIdleWaiter(coreCount int) (*idleWaiter, error) {
+	reader, writer, err := os.Pipe()
+	return &idleWaiter{coreCount, reader, writer, []runtimemetrics.Sample{
+		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
+	}}, err
+}
+
+func (waiter *idleWaiter) close() {
+	_, _ = waiter.reader.Close(), waiter.writer.Close()
+}
+
+// waitForIdleCore returns once a core has no other work, or after timeout. Either another core is unused, or
+// the caller offers its own and gets it back at once.
+func (waiter *idleWaiter) waitForIdleCore(timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		if waiter.countActiveGoroutines() < waiter.coreCount || waiter.measurePollDelay() < maxIdlePollDelay {
+			return
+		}
+	}
+}
+
+func (waiter *idleWaiter) countActiveGoroutines() int {
+	runtimemetrics.Read(waiter.samples)
+	return int(waiter.samples[0].Value.Uint64() + waiter.samples[1].Value.Uint64())
+}
+
+// measurePollDelay returns how long a packet that arrives now waits to be read. The scheduler polls the
+// network when its run queues are empty, which neither runtime.Gosched nor a timer waits for.
+func (waiter *idleWaiter) measurePollDelay() time.Duration {
+	// Operations on the pipe fail only after close.
+	start, isWritten := time.Now(), false
+	var buffer [1]byte
+	raw, _ := waiter.reader.SyscallConn()
+	_ = raw.Read(func(uintptr) (isDone bool) {
+		if isDone, isWritten = isWritten, true; !isDone {
+			_, _ = waiter.writer.Write(buffer[:])
+		}
+		return isDone
+	})
+	_, _ = waiter.reader.Read(buffer[:])
+	return time.Since(start)
+}
+
+// utilizationMeter is safe for concurrent use.
+type utilizationMeter struct {
+	mutex         sync.Mutex
+	sampledAt     time.Time
+	cpuTime       time.Duration
+	busyCoreCount float64
+}
+
+// getBusyCoreCount returns the CPU use of the process between the last two samples.
+func (meter *utilizationMeter) getBusyCoreCount() float64 {
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	if elapsed := time.Since(meter.sampledAt); elapsed >= utilizationInterval {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for an invalid argument.
+		cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		meter.sampledAt, meter.cpuTime, meter.busyCoreCount = time.Now(), cpuTime, float64(cpuTime-meter.cpuTime)/float64(elapsed)
+	}
+	return meter.busyCoreCount
+}
