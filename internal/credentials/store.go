@@ -169,12 +169,20 @@ func (store *Store) GetCertificateExpiry() time.Time { return store.identity.Loa
 
 // GetServerConfig returns the TLS configuration of the client listener. It follows reloads.
 func (store *Store) GetServerConfig() *tls.Config {
-	return &tls.Config{
+	server := &tls.Config{
 		MinVersion: tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			return &store.identity.Load().certificates[0], nil
 		},
 	}
+	server.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		// A renewed TLS 1.2 ticket makes nginx discard its session. An empty one means no renewal: see RFC 5077, 3.3.
+		if state.DidResume && state.Version == tls.VersionTLS12 {
+			return nil, nil
+		}
+		return server.EncryptTicket(state, session)
+	}
+	return server
 }
 
 // GetPeerConfig returns the mutual TLS configuration for one connection between nodes. A dialler
