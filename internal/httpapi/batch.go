@@ -154,7 +154,7 @@ func (front *frontend) streamBatch(exchange *exchange, batch *batch) {
 	batch.pendingCount = len(batch.requests)
 	output, err := front.appendCompletedLines(output, batch)
 	if err != nil {
-		exchange.http.SetContentType(contentTypeJSONLines)
+		exchange.setLineHeaders()
 		exchange.setBody(output)
 		return
 	}

@@ -130,12 +130,16 @@ func (exchange *exchange) writePoolRefusal(code protocol.Code) {
 	exchange.writeAnswer(&protocol.Request{Pool: exchange.parameter}, &protocol.Response{Code: code})
 }
 
+func (exchange *exchange) setLineHeaders() {
+	exchange.http.SetContentType(contentTypeJSONLines)
+	exchange.http.Response.Header.Set("X-Accel-Buffering", "no") // nginx would otherwise delay heartbeats and results.
+}
+
 // writeLines responds with JSON Lines, which appendLines produces after the handler has returned.
 // The stream ends after the output of the first call that returns an error. Unless that is io.EOF,
 // the connection closes without the final chunk, which HTTP clients report as a failure.
 func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, error)) {
-	exchange.http.SetContentType(contentTypeJSONLines)
-	exchange.http.Response.Header.Set("X-Accel-Buffering", "no") // nginx would otherwise delay heartbeats and results.
+	exchange.setLineHeaders()
 	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), appendLines: appendLines, handleEnd: func() {}}, -1)
 }
 

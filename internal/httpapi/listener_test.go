@@ -291,7 +291,7 @@ func TestOverdueAndDroppedConnectionsAreCounted(t *testing.T) {
 		t.Skip("only Linux reports a connection's wait")
 	}
 	const backlog = 8
-	socket, logger := listenOnLoopback(t), slog.New(slog.DiscardHandler)
+	socket, logger := &backlogMonitor{Listener: listenOnLoopback(t)}, slog.New(slog.DiscardHandler)
 	if err := socket.SetBacklog(backlog); err != nil {
 		t.Fatal(err)
 	}

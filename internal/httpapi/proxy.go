@@ -79,7 +79,7 @@ func selectProxyHandler(pattern string) proxyHandler {
 
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil.
 func (proxy *Proxy) Serve(listener net.Listener) error {
-	socket, logger := rawio.Listener{TCPListener: listener.(*net.TCPListener)}, proxy.upstreams.logger
+	socket, logger := newBacklogMonitor(listener), proxy.upstreams.logger
 	return proxy.serveListener(rawio.NewRetryingListener(socket, logger), socket, logger)
 }
 

@@ -85,7 +85,7 @@ func NewServer(config Config) *Server {
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil. It adds TLS if the
 // server has credentials.
 func (server *Server) Serve(listener net.Listener) error {
-	socket := rawio.Listener{TCPListener: listener.(*net.TCPListener)}
+	socket := newBacklogMonitor(listener)
 	listener = rawio.NewRetryingListener(socket, server.logger)
 	if server.credentials != nil {
 		if err := socket.SetBacklog(server.pacer.coreCount * backlogPerCore); err != nil {

@@ -42,11 +42,40 @@ func (counts *shedCounts) registerMetrics(registry prometheus.Registerer) {
 	}
 }
 
+// backlogMonitor counts the connection attempts that a full backlog drops.
+type backlogMonitor struct {
+	rawio.Listener
+	wasFull      atomic.Bool
+	droppedCount uint32
+}
+
+func newBacklogMonitor(listener net.Listener) *backlogMonitor {
+	return &backlogMonitor{Listener: rawio.Listener{TCPListener: listener.(*net.TCPListener)}}
+}
+
+// Accept misses no overflow, since a full backlog stays full until the next call.
+func (monitor *backlogMonitor) Accept() (net.Conn, error) {
+	if monitor.IsBacklogFull() {
+		monitor.wasFull.Store(true)
+	}
+	return monitor.Listener.Accept()
+}
+
+// takeOverflowCount returns the drops since its last call. The kernel's count includes the stray packets of
+// closed connections, so it is ignored unless the backlog has been full.
+func (monitor *backlogMonitor) takeOverflowCount() uint64 {
+	count, isFull := takeIncrease(&monitor.droppedCount, monitor.GetDroppedCount()), monitor.IsBacklogFull()
+	if monitor.wasFull.Swap(false) || isFull {
+		return count
+	}
+	return 0
+}
+
 // serveListener serves listener, which wraps socket, and logs all shedding meanwhile.
-func (front *frontend) serveListener(listener net.Listener, socket rawio.Listener, logger *slog.Logger) error {
+func (front *frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
 	result := make(chan error)
 	go func() { result <- front.http.Serve(listener) }()
-	var droppedCount, rejectedCount uint32
+	var rejectedCount uint32
 	var loggedCounts [shedReasonCount]uint64
 	for ticks := time.Tick(sheddingLogInterval); ; {
 		select {
@@ -54,7 +83,7 @@ func (front *frontend) serveListener(listener net.Listener, socket rawio.Listene
 			return err
 		case <-ticks:
 		}
-		front.shedCounts[shedBacklogFull].Add(takeIncrease(&droppedCount, socket.GetDroppedCount()))
+		front.shedCounts[shedBacklogFull].Add(socket.takeOverflowCount())
 		front.shedCounts[shedConnectionLimit].Add(takeIncrease(&rejectedCount, front.http.GetRejectedConnectionsCount()))
 		for reason, name := range shedReasonNames {
 			if count := takeIncrease(&loggedCounts[reason], front.shedCounts[reason].Load()); count > 0 {

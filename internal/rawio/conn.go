@@ -144,10 +144,17 @@ func (listener Listener) SetBacklog(connectionCount int) (err error) {
 	return errors.Join(controlErr, os.NewSyscallError("listen", err))
 }
 
-// GetDroppedCount returns the connection attempts that the kernel has dropped, such as for a full backlog. It is 0
+// GetDroppedCount returns the packets that the kernel has dropped, such as SYNs for a full backlog. It is 0
 // after Close, and on systems other than Linux.
 func (listener Listener) GetDroppedCount() (count uint32) {
 	raw, _ := listener.SyscallConn() // Fails only for a nil listener.
 	_ = raw.Control(func(descriptor uintptr) { count = getDroppedCount(descriptor) })
 	return count
+}
+
+// IsBacklogFull is false after Close, and on systems other than Linux.
+func (listener Listener) IsBacklogFull() (isFull bool) {
+	raw, _ := listener.SyscallConn() // Fails only for a nil listener.
+	_ = raw.Control(func(descriptor uintptr) { isFull = isBacklogFull(descriptor) })
+	return isFull
 }

@@ -15,6 +15,12 @@ func getSilence(descriptor uintptr) time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
+func isBacklogFull(descriptor uintptr) bool {
+	// For a listener, these two fields hold the length and the limit of its queue.
+	info, _ := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO) // A failure leaves it zeroed.
+	return info.Unacked > info.Sacked
+}
+
 func getDroppedCount(descriptor uintptr) uint32 {
 	var info [unix.SK_MEMINFO_VARS]uint32 // A failure leaves it zeroed.
 	size := uint32(unsafe.Sizeof(info))

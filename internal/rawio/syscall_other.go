@@ -13,6 +13,8 @@ const peerClosedEvent = unix.POLLHUP
 
 func getSilence(uintptr) time.Duration { return 0 }
 
+func isBacklogFull(uintptr) bool { return false }
+
 func getDroppedCount(uintptr) uint32 { return 0 }
 
 // Other systems have no stable system call numbers, so they use ordinary calls.
