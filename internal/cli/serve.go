@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -32,13 +33,15 @@ const (
 )
 
 type serveOptions struct {
-	configPath         string
-	nodeName           string
-	dataDirectory      string
-	watermarkDirectory string
-	emulatedLinksPath  string
-	allowInsecure      bool
-	logLevel           slog.Level
+	configPath          string
+	nodeName            string
+	dataDirectory       string
+	watermarkDirectory  string
+	emulatedLinksPath   string
+	clientListenAddress string
+	peerListenAddress   string
+	allowInsecure       bool
+	logLevel            slog.Level
 }
 
 func newServeCommand() *cobra.Command {
@@ -70,6 +73,8 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "`directory` for this node's state; created if missing")
 	flags.StringVar(&options.watermarkDirectory, "watermark-dir", "/dev/shm",
 		"tmpfs `directory` that outlives the process and is never backed up; it proves the disk current after a restart")
+	flags.StringVar(&options.clientListenAddress, "listen-client", "", "`[HOST]:PORT` to listen on for clients, if it differs from client_address, as behind NAT")
+	flags.StringVar(&options.peerListenAddress, "listen-peer", "", "`[HOST]:PORT` to listen on for nodes, if it differs from peer_address")
 	flags.BoolVar(&options.allowInsecure, "insecure", false, "allow listening beyond loopback without TLS and tokens")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&options.emulatedLinksPath, "emulated-links", "", "link table of a dev cluster")
@@ -91,7 +96,13 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 	if nodeConfig.Node, err = file.FindNode(options.nodeName); err != nil {
 		return err
 	}
-	if nodeConfig.Credentials, err = credentials.Open(file, nodeConfig.Node, options.allowInsecure); err != nil {
+	advertised := file.Cluster.GetNode(nodeConfig.Node)
+	clientAddress, peerAddress := cmp.Or(options.clientListenAddress, advertised.ClientAddress), cmp.Or(options.peerListenAddress, advertised.PeerAddress)
+	if err := cmp.Or(config.ValidateListenAddress("--listen-client", clientAddress), config.ValidateListenAddress("--listen-peer", peerAddress)); err != nil {
+		return err
+	}
+	nodeConfig.PeerListenAddress = peerAddress
+	if nodeConfig.Credentials, err = credentials.Open(file, nodeConfig.Node, options.allowInsecure, clientAddress, peerAddress); err != nil {
 		return err
 	}
 	var devCluster *dashboard.DevCluster
@@ -105,7 +116,6 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 	if err != nil {
 		return err
 	}
-	clientAddress := file.Cluster.GetNode(nodeConfig.Node).ClientAddress
 
 	// The loop outlives ctx, since the hand-over and the requests in progress need it.
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))

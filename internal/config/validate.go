@@ -127,13 +127,21 @@ func validateNode(key string, node *topology.Node, names, addresses keysByValue)
 	)
 }
 
-func validateAddress(key, address string) error {
-	host, portText, splitErr := net.SplitHostPort(address)
+// ValidateListenAddress checks an address that is given as key. Its host may be a wildcard.
+func ValidateListenAddress(key, address string) error {
+	_, portText, splitErr := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
 	if errors.Join(splitErr, portErr) != nil || port == 0 {
 		return fmt.Errorf("%s=%q must be HOST:PORT with a port from 1 to 65535", key, address)
 	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
+	return nil
+}
+
+func validateAddress(key, address string) error {
+	if err := ValidateListenAddress(key, address); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("%s=%q must name a host that other machines can dial, not a wildcard", key, address)
 	}
 	return nil

@@ -37,11 +37,11 @@ type identity struct {
 }
 
 // Open loads the node's credentials. Without a security table it returns a nil Store, provided that
-// the node listens only on loopback or allowInsecure is set.
-func Open(file *config.File, id topology.NodeID, allowInsecure bool) (*Store, error) {
+// the node's addresses and listenAddresses are all loopback, or allowInsecure is set.
+func Open(file *config.File, id topology.NodeID, allowInsecure bool, listenAddresses ...string) (*Store, error) {
 	node := file.Cluster.GetNode(id)
 	if file.Security == nil {
-		for _, address := range []string{node.ClientAddress, node.PeerAddress} {
+		for _, address := range slices.Concat(listenAddresses, []string{node.ClientAddress, node.PeerAddress}) {
 			if !allowInsecure && !isLoopback(address) {
 				return nil, fmt.Errorf("%s: node=%q would listen on %s without credentials; "+
 					"add a [security] table (escrowd init writes one) or pass --insecure", file.Path, node.Name, address)

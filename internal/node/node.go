@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type Config struct {
 	DataDirectory string
 	// WatermarkDirectory holds the file behind shard.Config.Watermarks.
 	WatermarkDirectory string
+	// PeerListenAddress defaults to the node's PeerAddress.
+	PeerListenAddress string
 	// Credentials is nil for plaintext, and Emulator is nil outside dev clusters.
 	Credentials *credentials.Store
 	Emulator    *emulation.Table
@@ -89,7 +92,7 @@ func Open(config Config) (*Node, error) {
 	if err := node.openEngine(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open dataDirectory=%q: %w", config.DataDirectory, err), node.releaseLocks())
 	}
-	listener, err := net.Listen("tcp", config.Cluster.GetNode(config.Node).PeerAddress)
+	listener, err := net.Listen("tcp", cmp.Or(config.PeerListenAddress, config.Cluster.GetNode(config.Node).PeerAddress))
 	if err != nil {
 		return nil, errors.Join(err, node.closeEngine(), node.releaseLocks())
 	}
