@@ -2,7 +2,7 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './build/*' -not -path './node_modules/*'))
 
-.PHONY: build test promise-check test-failpoints test-race test-browser test-alerts model lint lint-js generate
+.PHONY: build test promise-check test-failpoints test-race test-browser test-alerts test-balancers model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
@@ -30,6 +30,10 @@ test-browser: build node_modules
 test-alerts:
 	promtool check rules deploy/alerts.yml
 	promtool test rules deploy/alerts_test.yml
+
+# Needs nginx with its stream module, and haproxy.
+test-balancers: build
+	go test -tags balancers -count 1 ./deploy/balancertest
 
 # Needs spin and a C compiler.
 model:

@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of grant requests get 503"
 
+      - alert: EscrowdShedding
+        expr: increase(escrowd_shed_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} drops connections or requests for reason={{ $labels.reason }}"
+          runbook: shedding
+
       # Raise the threshold above the longest round trip between sites if clients use bare ids.
       - alert: EscrowdGrantsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(escrowd_http_request_duration_seconds_bucket{route=~"/v1/grants|/v1/batch"}[5m]))) > 0.25

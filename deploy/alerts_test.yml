@@ -13,8 +13,20 @@ tests:
       - {series: 'escrowd_links{instance="a", site="iad", state="unreachable"}', values: 1x20}
       - {series: 'escrowd_answers_total{instance="a", operation="grant", result="sold_out"}', values: 0+600x20}
       - {series: 'escrowd_answers_total{instance="a", operation="grant", result="home_unreachable"}', values: 0x20}
+      - {series: 'escrowd_shed_total{instance="a", reason="queue_timeout"}', values: 7x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: one burst of shedding raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'escrowd_shed_total{instance="a", reason="queue_timeout"}', values: 0 0 40 40}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: EscrowdShedding
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, reason: queue_timeout}
+            exp_annotations: {summary: a drops connections or requests for reason=queue_timeout, runbook: shedding}
 
   - name: a node that rejects every request raises an alert
     interval: 1m

@@ -21,7 +21,9 @@ for platform in $platforms; do
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
     -ldflags "-s -w -X github.com/escrowd/escrowd/internal/cli.releaseVersion=$version" \
     -o "$staging_directory/$name/escrowd" ./cmd/escrowd
-  cp -R LICENSE README.md docs deploy/escrowd@.service "$staging_directory/$name"
+  cp -R LICENSE README.md CHANGELOG.md docs deploy/escrowd@.service "$staging_directory/$name"
+  mkdir "$staging_directory/$name/deploy"
+  cp deploy/{alerts.yml,haproxy.cfg,nginx.conf} "$staging_directory/$name/deploy"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
   archives+=("$name.tar.gz")
 done
