@@ -1,9 +1,8 @@
 package shard
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/escrowd/escrowd/internal/failpoint"
+	"cmp"
+	"slices"
 )
 
 const (
@@ -12,10 +11,6 @@ const (
 	stableTicks = 10
 	// handOverTimeout is the time after which a leader abandons a hand-over and proposes again.
 	handOverTimeout = 2 * tickInterval
-	// slowDiskTicks is the stall after which a leader yields to a follower whose disk is fast. It yields
-	// to any follower that has been ahead of it for hungDiskTicks.
-	slowDiskTicks = 4
-	hungDiskTicks = 100
 )
 
 func (s *supervisor) checkHandOver() {
@@ -29,14 +24,11 @@ func (s *supervisor) checkHandOver() {
 		s.handOverTarget = 0
 		r.raft.TransferLeader(uint64(r.id)) // Aborts the transfer.
 	}
-	successor := s.selectSuccessor()
+	successor, fasterSuccessor := s.selectSuccessor(), s.selectFasterSuccessor()
 	switch {
 	case successor == 0:
-	case s.isOwnDiskSlow(s.getFollower(successor)):
-		// The library's transfer would wait for that disk. The batches in flight get no answer here.
-		failpoint.Count("leader_yields_for_slow_disk")
-		r.logger.Warn("yielding leadership because this disk is slow", "to", r.host.getName(successor.getNode()))
-		r.sendEnvelope(&envelope{To: successor, Raft: &raftMessage{Type: raftpb.MsgTimeoutNow, Term: r.hardState.Term}})
+	case fasterSuccessor != 0:
+		s.yieldLeadership(fasterSuccessor)
 	case r.leadership == nil || s.isBlockingProposals():
 	case r.host.isShuttingDown || r.host.isDrained(r.id.getNode()) || s.shouldReturnLeadership(successor):
 		s.handOver(successor)
@@ -46,44 +38,36 @@ func (s *supervisor) checkHandOver() {
 func (s *supervisor) shouldReturnLeadership(successor memberID) bool {
 	r := s.replica
 	return successor.getNode() == r.shard.GetPreferredNode() && s.getFollower(successor).currentTicks >= stableTicks &&
-		r.host.now >= r.leadership.earliestReturnTime
+		r.host.now >= r.leadership.earliestReturnTime && s.isFitToLead(s.getFollower(successor))
 }
 
-// isOwnDiskSlow tells one slow disk from a site of slow disks, where an election would not help: successor
-// must have been prompt since well before the stall.
-func (s *supervisor) isOwnDiskSlow(successor *follower) bool {
-	isWaitingForOwnDisk := s.durableIndex < successor.match || s.replica.state.records.IsBacklogged()
-	return isWaitingForOwnDisk && s.stalledTicks >= slowDiskTicks &&
-		successor.promptTicks >= min(s.stalledTicks+slowDiskTicks, hungDiskTicks)
-}
-
-// selectSuccessor returns the most preferred voter that could lead at once, or 0.
-func (s *supervisor) selectSuccessor() (successor memberID) {
+// listSuccessors returns the voters that could lead at once, the most preferred first.
+func (s *supervisor) listSuccessors() []memberID {
 	r := s.replica
-	for _, id := range r.state.membership.Voters {
+	successors := slices.DeleteFunc(slices.Clone(r.state.membership.Voters), func(id memberID) bool {
 		// A new leader has not yet heard which followers decline.
-		if id == r.id || s.getFollower(id).currentTicks == 0 || s.getFollower(id).isDeclining || r.host.isDrained(id.getNode()) {
-			continue
-		}
-		if successor == 0 || r.getPreference(id) < r.getPreference(successor) {
-			successor = id
-		}
-	}
-	return successor
+		return id == r.id || s.getFollower(id).currentTicks == 0 || s.getFollower(id).isDeclining || r.host.isDrained(id.getNode())
+	})
+	slices.SortFunc(successors, func(left, right memberID) int { return r.getPreference(left) - r.getPreference(right) })
+	return successors
 }
+
+// selectSuccessor returns the first of listSuccessors, or 0.
+func (s *supervisor) selectSuccessor() memberID { return cmp.Or(s.listSuccessors()...) }
 
 // handOver stops proposals. The library tells successor to campaign once it has the whole log, and the
 // acknowledgement that shows this also commits the last batch.
-func (s *supervisor) handOver(successor memberID) {
+func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
 	r := s.replica
 	if successor == 0 || (r.host.clock < s.nextHandOver && !r.host.isShuttingDown) {
-		return
+		return false
 	}
 	s.handOverTarget = successor
 	s.handOverDeadline = r.host.clock + handOverTimeout
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
 	r.raft.TransferLeader(uint64(successor))
 	r.drainReady()
+	return true
 }
 
 // needsHandOver reports whether stopping now would leave the shard waiting for an election timeout that

@@ -48,6 +48,7 @@ type Host struct {
 
 	// pongTimes holds the clock value at which each node last answered a ping.
 	pongTimes        map[topology.NodeID]time.Duration
+	returnBackoff    returnBackoff
 	isShuttingDown   bool
 	shutdownDeadline time.Duration
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -12,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -io=false -tests=false -unexported
-//msgp:tuple envelope raftMessage entry position run evidence witnessMessage pollRequest pollAnswer chunkRequest chunk
+//msgp:tuple envelope raftMessage nodeHealth latencySummary entry position run evidence witnessMessage pollRequest pollAnswer chunkRequest chunk
 //msgp:vartuple membership
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
@@ -62,7 +63,23 @@ type raftMessage struct {
 	Context                                  []byte
 	Entries                                  []entry
 	Fragment                                 *fragment
+	// Health describes the follower, in a heartbeat and in its response. A leader sets only Latency.
+	Health *nodeHealth
 }
+
+// nodeHealth is what decides whether a node should lead. See slow_node.go.
+type nodeHealth struct {
+	Latency         latencySummary
+	IsBackingOff    bool
+	LeadershipCount int
+}
+
+// latencySummary holds two quantiles of a latencyMeter's samples. The zero value means that they are unknown.
+type latencySummary struct {
+	Median, UpperQuartile time.Duration
+}
+
+func (m *raftMessage) getHealth() nodeHealth { return *cmp.Or(m.Health, &nodeHealth{}) }
 
 // entry is a log entry. Data is a raftpb.ConfChangeV2 if IsMembershipChange is set, else a batch.
 type entry struct {

@@ -675,6 +675,48 @@ func (z *evidence) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z latencySummary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.Median)
+	o = msgp.AppendDuration(o, z.UpperQuartile)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *latencySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Median, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Median")
+		return
+	}
+	z.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UpperQuartile")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z latencySummary) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -896,6 +938,72 @@ func (z *membership) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *nodeHealth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.Latency.Median)
+	o = msgp.AppendDuration(o, z.Latency.UpperQuartile)
+	o = msgp.AppendBool(o, z.IsBackingOff)
+	o = msgp.AppendInt(o, z.LeadershipCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Latency")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Latency.Median, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Latency", "Median")
+		return
+	}
+	z.Latency.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Latency", "UpperQuartile")
+		return
+	}
+	z.IsBackingOff, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsBackingOff")
+		return
+	}
+	z.LeadershipCount, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeadershipCount")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *nodeHealth) Msgsize() (s int) {
+	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -1107,8 +1215,8 @@ func (z position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *raftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt32(o, int32(z.Type))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Index)
@@ -1134,6 +1242,15 @@ func (z *raftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Health == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Health.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Health")
+			return
+		}
+	}
 	return
 }
 
@@ -1145,8 +1262,8 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	{
@@ -1247,6 +1364,22 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Health = nil
+	} else {
+		if z.Health == nil {
+			z.Health = new(nodeHealth)
+		}
+		bts, err = z.Health.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Health")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -1261,6 +1394,11 @@ func (z *raftMessage) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Fragment.Msgsize()
+	}
+	if z.Health == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Health.Msgsize()
 	}
 	return
 }

@@ -92,6 +92,7 @@ func (r *replica) admitLeaderMessage(from memberID, message *raftMessage) bool {
 	}
 	r.recordLeaderContact(from)
 	if message.Type == raftpb.MsgHeartbeat {
+		r.reportedLatency = message.getHealth().Latency
 		return r.admitHeartbeat(message)
 	}
 	previous := position{Term: message.LogTerm, Index: message.Index}

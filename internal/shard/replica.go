@@ -82,6 +82,8 @@ type replica struct {
 	applyQueue []*raftpb.Message
 	// probedFollower may receive an append without entries from the current Ready.
 	probedFollower memberID
+	// reportedLatency is this member's latency according to the last heartbeat.
+	reportedLatency latencySummary
 
 	election   election
 	recovery   recovery
@@ -216,8 +218,9 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		r.limitAppend(encoded)
 	case raftpb.MsgHeartbeat:
 		encoded.LogTerm = r.log.getTerm(encoded.Commit)
+		encoded.Health = &nodeHealth{Latency: r.supervisor.getFollower(memberID(message.GetTo())).writes.getCurrentSummary()}
 	case raftpb.MsgHeartbeatResp:
-		encoded.Reject = r.isDecliningLeadership()
+		encoded.Reject, encoded.Health = r.isDecliningLeadership(), r.host.describeHealth()
 	case raftpb.MsgSnap:
 		metadata := message.GetSnapshot().GetMetadata()
 		encoded.Index, encoded.LogTerm = metadata.GetIndex(), metadata.GetTerm()
@@ -256,6 +259,9 @@ func (r *replica) runTimers(isTick bool) {
 	}
 	if isTick && r.role == raft.StateCandidate && r.isBackingOff() && r.isLogDurable() {
 		r.repeatVoteRequests()
+	}
+	if r.supervisor != nil {
+		r.supervisor.measureLatencies()
 	}
 	if isTick && r.supervisor != nil {
 		r.raft.Tick()

@@ -12,7 +12,7 @@ import (
 // responsiveTimeout is the silence after which a leader no longer counts on a follower.
 const responsiveTimeout = 3 * tickInterval
 
-// supervisor is a leader's view of its followers. It hands leadership over (hand_over.go), repairs the
+// supervisor is a leader's view of its followers. It hands leadership over (hand_over.go, slow_node.go), repairs the
 // membership (repair.go), reports to witnesses (witness_report.go) and serves snapshots (snapshot_sender.go).
 // Times are Host.clock values.
 type supervisor struct {
@@ -24,6 +24,7 @@ type supervisor struct {
 	previous logIndexes
 	// stalledTicks counts the consecutive ticks at which there were entries to apply and none had been.
 	stalledTicks int
+	ownWrites    latencyMeter
 
 	handOverTarget   memberID // 0 if there is no hand-over.
 	handOverDeadline time.Duration
@@ -54,8 +55,9 @@ type follower struct {
 	// currentTicks counts the consecutive ticks at which the follower was responsive and had the
 	// entries that were committed one tick earlier.
 	currentTicks int
-	// promptTicks is like currentTicks, but for all entries, committed or not.
-	promptTicks int
+	writes       latencyMeter
+	// health is from the follower's last heartbeat response.
+	health nodeHealth
 }
 
 func newSupervisor(r *replica) *supervisor {
@@ -109,7 +111,7 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 	}
 	switch {
 	case message.Type == raftpb.MsgHeartbeatResp:
-		sender.isDeclining = message.Reject
+		sender.isDeclining, sender.health = message.Reject, message.getHealth()
 		if sender.match < s.previous.last {
 			// While probing, the library resends a full append for each response, and a follower that
 			// resumes answers all the heartbeats of its pause at once.
@@ -207,9 +209,10 @@ func (s *supervisor) measureProgress() {
 		if id != r.id {
 			member := s.getFollower(id)
 			countTick(&member.currentTicks, s.isResponsive(id) && member.match >= s.previous.commit)
-			countTick(&member.promptTicks, member.match >= s.previous.last)
+			member.writes.handleTick()
 		}
 	}
+	s.ownWrites.handleTick()
 	indexes := logIndexes{applied: r.state.applied.Index, commit: r.hardState.Commit, last: r.log.getLast().Index}
 	countTick(&s.stalledTicks, indexes.applied == s.previous.applied && indexes.applied < indexes.last)
 	s.previous = indexes

@@ -125,7 +125,7 @@ var rarePaths = []entry{
 	{"late_duplicate_of_rejected_call", "sim", seedsTest},
 	{"expiry_precedes_call", "sim", seedsTest},
 	{"unforced_deletion_acquired_all_units", "sim", seedsTest},
-	{"leader_yields_for_slow_disk", "shard", "TestLeaderWithSlowDiskYields"},
+	{"slow_leader_yields", "shard", "TestLeaderWithSlowDiskYields"},
 	{"acknowledged_entries_missing", "sim", seedsTest},
 	{"disk_behind_watermark", "sim", seedsTest},
 	{"watermark_matched", "sim", seedsTest},
