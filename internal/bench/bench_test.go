@@ -32,6 +32,7 @@ func TestOverlappingFaultsEndWithTheLastOne(t *testing.T) {
 	partition := &workload.Fault{Action: workload.ActionPartition, Groups: [][]int{{0}, {1}}}
 	pause := &workload.Fault{Action: workload.ActionPause, Site: new(0), Nodes: []int{0}}
 	kill := &workload.Fault{Action: workload.ActionKill, Site: new(0), Nodes: []int{0}}
+	slow := &workload.Fault{Action: workload.ActionSlow, Site: new(0), Nodes: []int{0}}
 	for index, step := range []struct {
 		fault    *workload.Fault
 		delta    int
@@ -46,6 +47,14 @@ func TestOverlappingFaultsEndWithTheLastOne(t *testing.T) {
 		{pause, 1, "map[a-0:kill]"},
 		{kill, -1, "map[a-0:kill]"},
 		{kill, -1, "map[a-0:pause]"},
+		{pause, -1, "map[a-0:resume]"},
+		{slow, 1, "map[a-0:slow]"},
+		{pause, 1, "map[a-0:pause]"},
+		{pause, -1, "map[a-0:slow]"},
+		{slow, -1, "map[a-0:resume]"},
+		{slow, 1, "map[a-0:slow]"},
+		{pause, 1, "map[a-0:pause]"},
+		{slow, -1, "map[a-0:pause]"},
 		{pause, -1, "map[a-0:resume]"},
 	} {
 		if err := injector.changeFault(step.fault, step.delta); err != nil || fmt.Sprint(state) != step.expected {

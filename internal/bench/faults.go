@@ -44,10 +44,15 @@ type injector struct {
 	mutex                   sync.Mutex
 	cutCounts               map[[2]int]int
 	pauseCounts, killCounts map[string]int
+	// slowFaults holds the slow faults in force at each node. The latest one applies.
+	slowFaults map[string][]*workload.Fault
 }
 
 func newInjector(layout *topology.Cluster, sendFault func(devcluster.Fault) error) *injector {
-	return &injector{layout: layout, sendFault: sendFault, cutCounts: map[[2]int]int{}, pauseCounts: map[string]int{}, killCounts: map[string]int{}}
+	return &injector{
+		layout: layout, sendFault: sendFault, cutCounts: map[[2]int]int{},
+		pauseCounts: map[string]int{}, killCounts: map[string]int{}, slowFaults: map[string][]*workload.Fault{},
+	}
 }
 
 // injectFaults runs the fault schedule. If ctx ends, it undoes the faults in force.
@@ -113,6 +118,9 @@ func (injector *injector) transferData(action string, names []string, directory 
 func (injector *injector) changeFault(fault *workload.Fault, delta int) (err error) {
 	injector.mutex.Lock()
 	defer injector.mutex.Unlock()
+	if fault.Action == workload.ActionSlow {
+		return injector.changeSlowFault(fault, delta)
+	}
 	for _, link := range fault.ListCutLinks() {
 		injector.cutCounts[link] += delta
 		err = errors.Join(err, injector.updateLink(link))
@@ -125,14 +133,47 @@ func (injector *injector) changeFault(fault *workload.Fault, delta int) (err err
 	for _, name := range listNodeNames(injector.layout, fault) {
 		counts[name] += delta
 		isFirstOrLast := counts[name] == max(delta, 0)
-		if isDown := fault.Action == workload.ActionPause && injector.killCounts[name] > 0; isFirstOrLast && !isDown {
+		if isDown := action == "pause" && injector.killCounts[name] > 0; isFirstOrLast && !isDown {
 			changed = append(changed, name)
 			if action == "start" && injector.pauseCounts[name] > 0 {
 				repaused = append(repaused, name)
 			}
 		}
 	}
-	return errors.Join(err, injector.sendNodeFault(action, changed), injector.sendNodeFault("pause", repaused))
+	err = errors.Join(err, injector.sendNodeFault(action, changed), injector.sendNodeFault("pause", repaused))
+	if action == "resume" {
+		err = errors.Join(err, injector.sendSlowFaults(changed))
+	}
+	return err
+}
+
+func (injector *injector) changeSlowFault(fault *workload.Fault, delta int) error {
+	names := listNodeNames(injector.layout, fault)
+	var resumed []string
+	for _, name := range names {
+		faults := slices.DeleteFunc(injector.slowFaults[name], func(other *workload.Fault) bool { return other == fault })
+		if delta > 0 {
+			faults = append(faults, fault)
+		}
+		if injector.slowFaults[name] = faults; len(faults) == 0 && injector.pauseCounts[name] == 0 {
+			resumed = append(resumed, name)
+		}
+	}
+	return errors.Join(injector.sendNodeFault("resume", resumed), injector.sendSlowFaults(names))
+}
+
+// sendSlowFaults applies the latest slow fault of each node that has one.
+func (injector *injector) sendSlowFaults(names []string) (err error) {
+	for _, name := range names {
+		if faults := injector.slowFaults[name]; len(faults) > 0 {
+			latest := faults[len(faults)-1]
+			err = errors.Join(err, injector.sendFault(devcluster.Fault{
+				Action: "slow", Nodes: []string{name},
+				StopDuration: workload.Seconds(latest.StopMillis / 1000).GetDuration(), RunDuration: workload.Seconds(latest.RunMillis / 1000).GetDuration(),
+			}))
+		}
+	}
+	return err
 }
 
 func (injector *injector) sendNodeFault(action string, names []string) error {

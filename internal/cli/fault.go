@@ -33,7 +33,10 @@ func newFaultCommand() *cobra.Command {
 	addAction("kill NODE...", "Send SIGKILL; the nodes stay down until start", cobra.MinimumNArgs(1))
 	addAction("start NODE...", "Start nodes that are down", cobra.MinimumNArgs(1))
 	addAction("pause NODE...", "Send SIGSTOP", cobra.MinimumNArgs(1))
-	addAction("resume NODE...", "Send SIGCONT", cobra.MinimumNArgs(1))
+	slowFlags := addAction("slow NODE...", "Alternate SIGSTOP and SIGCONT until resume", cobra.MinimumNArgs(1)).Flags()
+	slowFlags.DurationVar(&fault.StopDuration, "stop", 200*time.Millisecond, "duration of each stop")
+	slowFlags.DurationVar(&fault.RunDuration, "run", 100*time.Millisecond, "time between two stops")
+	addAction("resume NODE...", "End pause or slow", cobra.MinimumNArgs(1))
 	addAction("cut SITE_A SITE_B", "Silently drop the traffic between two sites", cobra.ExactArgs(2)).
 		Flags().BoolVar(&fault.OneWay, "one-way", false, "drop only the traffic from SITE_A to SITE_B")
 	addAction("heal [SITE_A SITE_B]", "Restore both directions of one link, or of all links", cobra.MaximumNArgs(2))

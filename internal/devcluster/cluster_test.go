@@ -135,6 +135,26 @@ func TestNodeFaultsAreInForceOnReturn(t *testing.T) {
 	}
 }
 
+func TestSlowNodeStopsRepeatedlyUntilResume(t *testing.T) {
+	cluster := startTestCluster(t)
+	client := &http.Client{Timeout: 100 * time.Millisecond}
+	isReady := func() bool { return cluster.nodes[0].isReady(t.Context(), client) }
+	slow := Fault{Action: "slow", Nodes: []string{"fra-0"}, StopDuration: 300 * time.Millisecond}
+	requireErrorText(t, SendFault(t.Context(), cluster.directory, slow), "run=0s")
+	slow.RunDuration = 50 * time.Millisecond
+	requireNoError(t, SendFault(t.Context(), cluster.directory, slow))
+	for range 2 {
+		waitUntil(t, "the slow node runs", isReady)
+		waitUntil(t, "the slow node stops", func() bool { return !isReady() })
+	}
+	requireNoError(t, cluster.SlowNode("fra-0", time.Hour, time.Millisecond))
+	if time.Sleep(slow.StopDuration); isReady() {
+		t.Error("a replaced slowdown has resumed the node")
+	}
+	requireNoError(t, cluster.ResumeNode("fra-0"))
+	waitUntil(t, "the resumed node runs", isReady)
+}
+
 func TestFaultsMayOverlap(t *testing.T) {
 	cluster := startTestCluster(t)
 	names := []string{"fra-0", "fra-1", "iad-0"}

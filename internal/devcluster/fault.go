@@ -12,7 +12,7 @@ const maxRoundTrip = 2 * time.Second
 
 // Fault is one change to a running cluster.
 type Fault struct {
-	// Action is kill, start, pause or resume, which take Nodes, or cut, heal or rtt, which take two
+	// Action is kill, start, pause, slow or resume, which take Nodes, or cut, heal or rtt, which take two
 	// Sites. heal without Sites restores every link. The actions wipe, copy and restore take Nodes and
 	// have no command; see WipeNode, CopyData and RestoreData.
 	Action string   `json:"action"`
@@ -21,6 +21,9 @@ type Fault struct {
 	// OneWay limits a cut to the direction from the first site to the second.
 	OneWay    bool          `json:"one_way,omitempty"`
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
+	// StopDuration and RunDuration are the two phases of slow.
+	StopDuration time.Duration `json:"stop_ns,omitempty"`
+	RunDuration  time.Duration `json:"run_ns,omitempty"`
 	// Path is the absolute destination of copy, or the source of restore.
 	Path string `json:"path,omitempty"`
 }
@@ -34,6 +37,8 @@ func (cluster *Cluster) ApplyFault(fault Fault) error {
 		return cluster.applyToNodes(fault.Nodes, cluster.StartNode)
 	case "pause":
 		return cluster.applyToNodes(fault.Nodes, cluster.PauseNode)
+	case "slow":
+		return cluster.applyToNodes(fault.Nodes, func(name string) error { return cluster.SlowNode(name, fault.StopDuration, fault.RunDuration) })
 	case "resume":
 		return cluster.applyToNodes(fault.Nodes, cluster.ResumeNode)
 	case "wipe":
@@ -45,7 +50,7 @@ func (cluster *Cluster) ApplyFault(fault Fault) error {
 	case "cut", "heal", "rtt":
 		return cluster.applyLinkFault(fault)
 	}
-	return fmt.Errorf("action=%q must be kill, start, pause, resume, wipe, copy, restore, cut, heal or rtt", fault.Action)
+	return fmt.Errorf("action=%q must be kill, start, pause, slow, resume, wipe, copy, restore, cut, heal or rtt", fault.Action)
 }
 
 // applyToNodes acts on all nodes at once, so that killing several is one failure and not a sequence.

@@ -38,6 +38,8 @@ type node struct {
 	// mutex serializes the operations on the node.
 	mutex               sync.Mutex
 	isPaused, isStopped bool
+	// slowdown is nil unless the node is slow.
+	slowdown *slowdown
 }
 
 func newNode(cluster *Cluster, id topology.NodeID) *node {
@@ -109,10 +111,10 @@ func (cluster *Cluster) PauseNode(name string) error {
 	})
 }
 
-// ResumeNode sends SIGCONT. A node that is down stays down.
+// ResumeNode ends a pause and a slowdown. A node that is down stays down.
 func (cluster *Cluster) ResumeNode(name string) error {
 	return cluster.operateOnNode(name, func(node *node) error {
-		node.isPaused = false
+		node.isPaused, node.slowdown = false, nil
 		return node.process.Load().sendSignal(syscall.SIGCONT)
 	})
 }

@@ -52,7 +52,7 @@ func (injector *faultInjector) drawGeneralFaults() []choice {
 		{4, injector.pauseNode}, {4, injector.crashHost}, {2, injector.killNode}, {2, injector.stopNode}, {1, injector.crashGroup},
 		{2, injector.wipeDisk}, {3, injector.rollBackDisk}, {1, injector.corruptDisk}, {2, injector.failDisk}, {1, injector.slowDisk},
 		{2, injector.interruptRecovery}, {1, injector.addSpare}, {1, injector.drainNode}, {2, injector.driftClock}, {1, injector.jumpWallClock},
-		{1, injector.hangDisk}, {1, injector.moveNodeAndBack}, {1, injector.vouchForNode},
+		{1, injector.hangDisk}, {1, injector.moveNodeAndBack}, {1, injector.vouchForNode}, {2, injector.slowCPU}, {1, injector.slowNetwork},
 	})
 }
 
@@ -60,7 +60,7 @@ func (injector *faultInjector) drawGeneralFaults() []choice {
 func (injector *faultInjector) drawLeaderFaults() []choice {
 	return drawSwarm(injector.random, []choice{
 		{4, injector.disturbLinks}, {2, injector.cutLink}, {2, injector.cutOneWay}, {2, injector.driftClock},
-		{9, injector.restartLeader}, {3, injector.pauseNode}, {3, injector.cutLeaderFromFollowers},
+		{9, injector.restartLeader}, {3, injector.pauseNode}, {3, injector.cutLeaderFromFollowers}, {2, injector.slowCPU}, {1, injector.slowNetwork},
 	})
 }
 
@@ -324,14 +324,6 @@ func (injector *faultInjector) failDisk() {
 	id := injector.drawNode()
 	injector.simulator.SetDiskFaults(id, drawElement(injector.random, []disk.Faults{{DiskFull: true}, {FailSync: true}, {FailRead: true}}))
 	injector.scheduleUndo(func() { injector.simulator.SetDiskFaults(id, disk.Faults{}) })
-}
-
-func (injector *faultInjector) slowDisk() {
-	simulator := injector.simulator
-	node := simulator.nodes[injector.drawNode()]
-	node.diskLatency = drawLogUniform(injector.random, 10*time.Millisecond, 300*time.Millisecond)
-	simulator.recordFault("slow disk", node.id, node.diskLatency)
-	injector.scheduleUndo(func() { node.diskLatency = simulator.config.DiskLatency })
 }
 
 func (injector *faultInjector) hangDisk() {

@@ -109,7 +109,7 @@ func (network *network) sendPacket(from, to topology.NodeID, packet *protocol.Pa
 
 	deliver := func() { simulator.nodes[to].receivePacket(from, payload) }
 	latency := network.roundTrips[from.GetSiteIndex()][to.GetSiteIndex()] / 2
-	latency += drawUniform(random, 0, siteRoundTrip/4+latency/50)
+	latency += drawUniform(random, 0, siteRoundTrip/4+latency/50) + simulator.nodes[from].networkDelay + simulator.nodes[to].networkDelay
 	var extraLatency time.Duration
 	for _, fault := range network.faults {
 		if !fault.coversLink(from, to) {

@@ -25,7 +25,9 @@ type node struct {
 	id        topology.NodeID
 	clock     clock
 	// process is nil while the node is down.
-	process *process
+	process      *process
+	stalls       stallCycle
+	networkDelay time.Duration
 
 	// watermarks is nil after a power loss.
 	watermarks  []byte

@@ -133,6 +133,10 @@ func (process *process) requestTurn() {
 }
 
 func (process *process) runTurn() {
+	if stall := process.node.stalls.getRemainingStall(process.simulator.now); stall > 0 {
+		process.simulator.Schedule(stall, process.runTurn)
+		return
+	}
 	process.isTurnScheduled = false
 	if process.isPaused || process.isStopped {
 		return

@@ -37,7 +37,8 @@ func (simulator *Simulator) healRunningNodes() {
 	for _, id := range simulator.cluster.ListNodes() {
 		node := simulator.nodes[id]
 		// The latest reading of any wall clock lets every hold expire within its TTL.
-		node.clock.wallOffset, node.diskLatency = simulator.maxWallOffset, simulator.config.DiskLatency
+		node.clock.wallOffset = simulator.maxWallOffset
+		simulator.RestoreSpeed(id)
 		simulator.SetDiskFaults(id, disk.Faults{})
 		if node.process != nil && node.process.isStopping {
 			node.stopProcess()

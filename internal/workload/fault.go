@@ -15,12 +15,17 @@ const (
 	ActionCut       Action = "cut"
 	ActionPartition Action = "partition"
 	ActionPause     Action = "pause"
+	ActionSlow      Action = "slow"
 	ActionKill      Action = "kill"
 	ActionWipe      Action = "wipe"
 	ActionRollback  Action = "rollback"
 )
 
-var actions = []Action{ActionCut, ActionPartition, ActionPause, ActionKill, ActionWipe, ActionRollback}
+var (
+	// Extending defaultRandomActions would change the schedule that an existing workload draws.
+	defaultRandomActions = []Action{ActionCut, ActionPartition, ActionPause, ActionKill, ActionWipe, ActionRollback}
+	actions              = slices.Concat(defaultRandomActions, []Action{ActionSlow})
+)
 
 // AffectsLinks reports whether the action applies to links rather than nodes.
 func (action Action) AffectsLinks() bool { return action == ActionCut || action == ActionPartition }
@@ -36,6 +41,9 @@ type Fault struct {
 	Site     *int    `json:"site,omitzero"`
 	Nodes    []int   `json:"nodes,omitzero"`
 	Age      Seconds `json:"age_s,omitzero"`
+	// StopMillis and RunMillis are the two phases of a slow node.
+	StopMillis float64 `json:"stop_ms,omitzero"`
+	RunMillis  float64 `json:"run_ms,omitzero"`
 }
 
 // RandomFaults draws a fault schedule from the workload's seed.
@@ -95,6 +103,13 @@ func (fault *Fault) validate(field validator, workload *Workload) {
 	} else {
 		requireUnset(fault.Age == 0, "age_s", fault.Age)
 	}
+	if fault.Action == ActionSlow {
+		requireBetween(field, "stop_ms", fault.StopMillis, 1, 1000*float64(maxSeconds))
+		requireBetween(field, "run_ms", fault.RunMillis, 1, 1000*float64(maxSeconds))
+	} else {
+		requireUnset(fault.StopMillis == 0, "stop_ms", fault.StopMillis)
+		requireUnset(fault.RunMillis == 0, "run_ms", fault.RunMillis)
+	}
 	if fault.Action.AffectsLinks() {
 		requireUnset(fault.Site == nil, "site", *cmp.Or(fault.Site, new(0)))
 		requireUnset(fault.Nodes == nil, "nodes", fault.Nodes)
@@ -119,7 +134,7 @@ func (faults *RandomFaults) validate(field validator, workload *Workload) {
 	requireBetween(field, "mean_gap_s", faults.MeanGap, 0.1, maxSeconds)
 	field.requireRange("for_s", faults.Duration)
 	if faults.Actions == nil {
-		faults.Actions = actions
+		faults.Actions = defaultRandomActions
 	}
 	field.require(len(faults.Actions) > 0, "actions", faults.Actions, "must name at least one action")
 	for _, action := range faults.Actions {
@@ -159,6 +174,9 @@ func (workload *Workload) appendRandomFaults(faults []Fault) []Fault {
 			fault.Site, fault.Nodes = &sites[0], []int{random.IntN(workload.Cluster.NodesPerSite)}
 			if fault.Action == ActionRollback {
 				fault.Age = Range{1, 30}.draw(random)
+			}
+			if fault.Action == ActionSlow {
+				fault.StopMillis, fault.RunMillis = float64(20+random.IntN(431)), 100
 			}
 			if slices.ContainsFunc(faults, fault.overlapsInSite) {
 				continue

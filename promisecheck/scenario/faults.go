@@ -16,6 +16,21 @@ func killAndPauseNodes(run *run) {
 	run.expectRecovery()
 }
 
+// slowDownNodes has stops on both sides of the election timeout, and then a site in which every node is slow.
+func slowDownNodes(run *run) {
+	run.startLoad()
+	run.injectFault("slow", "fra-0", "--stop", "200ms")
+	run.injectFault("slow", "iad-1", "--stop", "40ms")
+	run.injectFault("slow", "sfo-2", "--stop", "450ms")
+	run.sleepFor(3 * time.Second)
+	run.expectProgress()
+	run.injectFault("slow", "fra-1", "fra-2", "--stop", "130ms")
+	run.sleepFor(2 * time.Second)
+	run.expectProgress()
+	run.resumeNodes(run.listNodes(running)...)
+	run.expectRecovery()
+}
+
 // pauseNodeForOneMinute sells the rights that a paused node held, and then buys through it.
 func pauseNodeForOneMinute(run *run) {
 	run.createPool("show", 600)

@@ -20,6 +20,7 @@ type randomRun struct {
 	site        string
 	hasLostDisk bool
 	hasRebooted bool
+	slowNodes   []string
 }
 
 // applyRandomActions runs rounds of overlapping actions. It ends all faults after each round.
@@ -30,7 +31,7 @@ func applyRandomActions(base *run) {
 	}
 	actions := []func(){run.interruptNode, run.interruptSite, run.pauseNode, run.startNode, run.backUpNode, run.loseDisk}
 	if run.dev != nil {
-		actions = append(actions, run.cutLink, run.cutLink, run.cutLink)
+		actions = append(actions, run.cutLink, run.cutLink, run.cutLink, run.slowNode)
 	} else {
 		actions = append(actions, run.drainNode, run.drainNode, run.undrainNode, run.replaceNode, run.unmountSite)
 	}
@@ -43,6 +44,7 @@ func applyRandomActions(base *run) {
 		}
 		if run.dev != nil {
 			run.injectFault("heal")
+			run.endSlowdowns()
 		}
 		if !run.hasLostDisk {
 			run.expectProgressWithoutOneNode()
@@ -118,6 +120,20 @@ func (run *randomRun) interruptSite() {
 }
 
 func (run *randomRun) pauseNode() { run.pauseNodes(run.drawAtMostOne(run.listSiteNodes(running))...) }
+
+func (run *randomRun) slowNode() {
+	for _, name := range run.drawAtMostOne(run.listSiteNodes(running)) {
+		run.injectFault("slow", name, "--stop", drawElement(run.random, []string{"20ms", "100ms", "300ms", "450ms"}))
+		run.slowNodes = append(run.slowNodes, name)
+	}
+}
+
+func (run *randomRun) endSlowdowns() {
+	for _, name := range run.slowNodes {
+		run.injectFault("resume", name)
+	}
+	run.slowNodes = nil
+}
 
 func (run *randomRun) startNode() { run.startNodes(run.drawAtMostOne(run.listSiteNodes(stopped))...) }
 

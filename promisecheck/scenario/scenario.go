@@ -30,6 +30,7 @@ var Catalog = []Scenario{
 	{Name: "random-single-site", sites: []cluster.Site{{Name: "fra", ShardCount: 4, SpareCount: 1}}, script: applyRandomActions},
 	{Name: "random-cuts", script: applyRandomActions},
 	{Name: "kills-and-pauses", IsShort: true, script: killAndPauseNodes},
+	{Name: "slow-nodes", IsShort: true, script: slowDownNodes},
 	{Name: "long-pause", script: pauseNodeForOneMinute},
 	{Name: "cuts", IsShort: true, script: cutLinks},
 	{Name: "single-disks", IsShort: true, sites: twoSites, script: replaceSingleDisks},
