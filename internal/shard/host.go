@@ -45,10 +45,12 @@ type Host struct {
 	// which it could not hear its peers.
 	clock    time.Duration
 	nextTick time.Duration
+	// tickDelays shows stalls of this process that peers miss, because they write nothing or stall at the same time.
+	tickDelays latencyWindow
+	tickDueAt  time.Duration // nextTick as a value of now.
 
 	// pongTimes holds the clock value at which each node last answered a ping.
 	pongTimes        map[topology.NodeID]time.Duration
-	returnBackoff    returnBackoff
 	isShuttingDown   bool
 	shutdownDeadline time.Duration
 }
@@ -140,7 +142,8 @@ func (h *Host) Advance(now time.Duration) error {
 	h.advanceClock(now)
 	isTick := h.clock >= h.nextTick
 	if isTick {
-		h.nextTick = h.clock + tickInterval
+		h.recordTickDelay(h.now - h.tickDueAt)
+		h.nextTick, h.tickDueAt = h.clock+tickInterval, h.now+tickInterval
 	}
 	h.releaseWitnessResponses()
 	for _, r := range h.replicas {

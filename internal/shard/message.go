@@ -69,7 +69,9 @@ type raftMessage struct {
 
 // nodeHealth is what decides whether a node should lead. See slow_node.go.
 type nodeHealth struct {
-	Latency         latencySummary
+	Latency latencySummary
+	// TickDelay is the upper quartile of Host.tickDelays.
+	TickDelay       time.Duration
 	IsBackingOff    bool
 	LeadershipCount int
 }

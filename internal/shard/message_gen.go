@@ -940,12 +940,13 @@ func (z *membership) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendDuration(o, z.Latency.Median)
 	o = msgp.AppendDuration(o, z.Latency.UpperQuartile)
+	o = msgp.AppendDuration(o, z.TickDelay)
 	o = msgp.AppendBool(o, z.IsBackingOff)
 	o = msgp.AppendInt(o, z.LeadershipCount)
 	return
@@ -959,8 +960,8 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -983,6 +984,11 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Latency", "UpperQuartile")
 		return
 	}
+	z.TickDelay, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "TickDelay")
+		return
+	}
 	z.IsBackingOff, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsBackingOff")
@@ -999,7 +1005,7 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeHealth) Msgsize() (s int) {
-	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize
+	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize
 	return
 }
 

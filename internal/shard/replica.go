@@ -85,12 +85,13 @@ type replica struct {
 	// reportedLatency is this member's latency according to the last heartbeat.
 	reportedLatency latencySummary
 
-	election   election
-	recovery   recovery
-	supervisor *supervisor // Not nil while role is raft.StateLeader.
-	leadership *Leadership
-	download   *download
-	partial    partialEntry
+	election      election
+	returnBackoff returnBackoff
+	recovery      recovery
+	supervisor    *supervisor // Not nil while role is raft.StateLeader.
+	leadership    *Leadership
+	download      *download
+	partial       partialEntry
 }
 
 // newReplica returns a replica with the identity of source and no state.
@@ -220,7 +221,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		encoded.LogTerm = r.log.getTerm(encoded.Commit)
 		encoded.Health = &nodeHealth{Latency: r.supervisor.getFollower(memberID(message.GetTo())).writes.getCurrentSummary()}
 	case raftpb.MsgHeartbeatResp:
-		encoded.Reject, encoded.Health = r.isDecliningLeadership(), r.host.describeHealth()
+		encoded.Reject, encoded.Health = r.isDecliningLeadership(), r.describeHealth()
 	case raftpb.MsgSnap:
 		metadata := message.GetSnapshot().GetMetadata()
 		encoded.Index, encoded.LogTerm = metadata.GetIndex(), metadata.GetTerm()
@@ -247,6 +248,9 @@ func (r *replica) setRole(role raft.StateType, leader memberID) {
 	case role == raft.StateLeader && !wasLeader:
 		r.supervisor = newSupervisor(r)
 	case role != raft.StateLeader && wasLeader:
+		if r.supervisor.handOverTarget == 0 {
+			r.returnBackoff.recordLoss(r.host.clock, minDeposedBackoff)
+		}
 		r.supervisor = nil
 		r.endLeadership()
 		r.resetElectionTimer()

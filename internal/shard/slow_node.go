@@ -18,26 +18,28 @@ const (
 	slowMargin = 12 * time.Millisecond
 	// maxSuccessorLatency excludes sites in which all nodes are so slow that a window holds few independent samples.
 	maxSuccessorLatency = tickInterval
-	// A node that has yielded is not chosen to lead for a backoff, which doubles each time. It starts again from
-	// minReturnBackoff once the node has been eligible for maxReturnBackoff without yielding.
-	minReturnBackoff = 5 * time.Second
-	maxReturnBackoff = 320 * time.Second
+	// A replica that has yielded or been deposed is not handed leadership for a backoff, which doubles each time. It
+	// starts again from its minimum after maxReturnBackoff without either.
+	minDeposedBackoff = time.Second
+	minYieldBackoff   = 4 * time.Second
+	maxReturnBackoff  = 256 * time.Second
 )
 
-// returnBackoff keeps leadership from a node that has yielded it. Times are Host.clock values.
+// returnBackoff keeps leadership from a replica that has lost it. Times are Host.clock values.
 type returnBackoff struct {
 	duration, deadline time.Duration
 }
 
-// recordYield counts the yields of several shards at about the same time once.
-func (b *returnBackoff) recordYield(clock time.Duration) {
-	if clock < b.deadline {
+func (b *returnBackoff) isActive(clock time.Duration) bool { return clock < b.deadline }
+
+func (b *returnBackoff) recordLoss(clock, minDuration time.Duration) {
+	if b.isActive(clock) {
 		return
 	}
 	if clock > b.deadline+maxReturnBackoff {
 		b.duration = 0
 	}
-	b.duration = min(max(2*b.duration, minReturnBackoff), maxReturnBackoff)
+	b.duration = min(max(2*b.duration, minDuration), maxReturnBackoff)
 	b.deadline = clock + b.duration
 }
 
@@ -45,21 +47,42 @@ func isMuchHigher(latency, reference time.Duration) bool {
 	return latency > max(slowFactor*reference, reference+slowMargin)
 }
 
-// getOwnLatency returns the lowest latency that the leaders of other shards measure for this node, or the zero value.
-func (h *Host) getOwnLatency() (lowest latencySummary) {
+// recordTickDelay counts the ticks that a stall has skipped, but too few for one stall to move a quantile.
+func (h *Host) recordTickDelay(delay time.Duration) {
+	for range min(1+delay/tickInterval, latencyWindowTicks/4) {
+		h.tickDelays.addSample(delay)
+	}
+}
+
+// selectLower ignores a summary that is unknown.
+func selectLower(left, right latencySummary) latencySummary {
+	if left.Median == 0 || right.Median == 0 {
+		return cmp.Or(left, right)
+	}
+	return latencySummary{Median: min(left.Median, right.Median), UpperQuartile: min(left.UpperQuartile, right.UpperQuartile)}
+}
+
+// getReportedLatency returns the lowest latency that the leaders of other shards measure for this node.
+func (h *Host) getReportedLatency() (lowest latencySummary) {
 	for _, r := range h.replicas {
-		reported := r.reportedLatency
-		if reported.Median == 0 || r.supervisor != nil || h.clock >= r.election.leaseDeadline {
-			continue
+		if r.supervisor == nil && h.clock < r.election.leaseDeadline {
+			lowest = selectLower(lowest, r.reportedLatency)
 		}
-		lowest = cmp.Or(lowest, reported)
-		lowest = latencySummary{Median: min(lowest.Median, reported.Median), UpperQuartile: min(lowest.UpperQuartile, reported.UpperQuartile)}
 	}
 	return lowest
 }
 
-func (h *Host) describeHealth() *nodeHealth {
-	return &nodeHealth{Latency: h.getOwnLatency(), IsBackingOff: h.clock < h.returnBackoff.deadline, LeadershipCount: len(h.leaderships)}
+func (r *replica) describeHealth() *nodeHealth {
+	h := r.host
+	latency := h.getReportedLatency()
+	// Fast commits show that this node is fast even if all its observers are slow.
+	for _, leadership := range h.leaderships {
+		latency = selectLower(latency, leadership.replica.supervisor.commits.getCurrentSummary())
+	}
+	return &nodeHealth{
+		Latency: latency, TickDelay: h.tickDelays.summary.UpperQuartile,
+		IsBackingOff: r.returnBackoff.isActive(h.clock), LeadershipCount: len(h.leaderships),
+	}
 }
 
 // measureLatencies must run after each append and each acknowledgement, before the clock advances.
@@ -70,13 +93,15 @@ func (s *supervisor) measureLatencies() {
 		ownIndex = r.state.applied.Index
 	}
 	s.ownWrites.recordProgress(r.host.clock, ownIndex, lastIndex)
+	s.commits.recordProgress(r.host.clock, min(r.hardState.Commit, ownIndex), lastIndex)
 	for _, member := range s.followers { // The order is irrelevant.
 		member.writes.recordProgress(r.host.clock, member.match, lastIndex)
 	}
 }
 
 func (s *supervisor) getOwnMedianLatency() time.Duration {
-	return max(s.ownWrites.getCurrentSummary().Median, s.replica.host.getOwnLatency().Median)
+	h := s.replica.host
+	return max(s.ownWrites.getCurrentSummary().Median, h.getReportedLatency().Median, h.tickDelays.summary.Median)
 }
 
 // isMuchFaster reports whether candidate's bad ticks are much better than this node's ordinary ones.
@@ -85,14 +110,15 @@ func (s *supervisor) isMuchFaster(candidate *follower) bool {
 		// One write is as late as a failed leader. Reports would be out of date, and a backoff would cost more than it saves.
 		return max(candidate.writes.currentWait, candidate.writes.summary.UpperQuartile) < maxSuccessorLatency
 	}
-	latency := cmp.Or(candidate.health.Latency, candidate.writes.summary)
-	return latency.Median > 0 && latency.UpperQuartile < maxSuccessorLatency && !candidate.health.IsBackingOff &&
-		isMuchHigher(s.getOwnMedianLatency(), latency.UpperQuartile)
+	measured := cmp.Or(candidate.health.Latency, candidate.writes.summary)
+	latency := max(measured.UpperQuartile, candidate.health.TickDelay)
+	return measured.Median > 0 && latency < maxSuccessorLatency && !candidate.health.IsBackingOff && isMuchHigher(s.getOwnMedianLatency(), latency)
 }
 
 // isFitToLead compares the opposite quantiles to isMuchFaster, which leaves a range in which leadership stays where it is.
 func (s *supervisor) isFitToLead(candidate *follower) bool {
-	return !candidate.health.IsBackingOff && !isMuchHigher(candidate.health.Latency.UpperQuartile, s.getOwnMedianLatency())
+	health := candidate.health
+	return !health.IsBackingOff && !isMuchHigher(max(health.Latency.UpperQuartile, health.TickDelay), s.getOwnMedianLatency())
 }
 
 // selectFasterSuccessor returns the much faster successor that leads the fewest shards, or 0.
@@ -111,10 +137,10 @@ func (s *supervisor) yieldLeadership(successor memberID) {
 	r := s.replica
 	if s.handOver(successor) {
 		failpoint.Count("slow_leader_yields")
-		r.host.returnBackoff.recordYield(r.host.clock)
+		r.returnBackoff.recordLoss(r.host.clock, minYieldBackoff)
 		r.logger.Warn("yielding leadership because this node is slow", "to", r.host.getName(successor.getNode()),
 			"latency", s.getOwnMedianLatency(), "own_write_latency", max(s.ownWrites.summary.Median, s.ownWrites.currentWait),
-			"successor_latency", s.getFollower(successor).health.Latency.UpperQuartile, "backoff", r.host.returnBackoff.duration)
+			"successor_latency", s.getFollower(successor).health.Latency.UpperQuartile, "backoff", r.returnBackoff.duration)
 	}
 	if s.handOverTarget == successor {
 		r.sendEnvelope(&envelope{To: successor, Raft: &raftMessage{Type: raftpb.MsgTimeoutNow, Term: r.hardState.Term}})

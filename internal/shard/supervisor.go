@@ -23,8 +23,8 @@ type supervisor struct {
 	// previous holds the indexes at the previous tick.
 	previous logIndexes
 	// stalledTicks counts the consecutive ticks at which there were entries to apply and none had been.
-	stalledTicks int
-	ownWrites    latencyMeter
+	stalledTicks       int
+	ownWrites, commits latencyMeter
 
 	handOverTarget   memberID // 0 if there is no hand-over.
 	handOverDeadline time.Duration
@@ -213,6 +213,7 @@ func (s *supervisor) measureProgress() {
 		}
 	}
 	s.ownWrites.handleTick()
+	s.commits.handleTick()
 	indexes := logIndexes{applied: r.state.applied.Index, commit: r.hardState.Commit, last: r.log.getLast().Index}
 	countTick(&s.stalledTicks, indexes.applied == s.previous.applied && indexes.applied < indexes.last)
 	s.previous = indexes
