@@ -18,6 +18,8 @@ const (
 	slowMargin = 12 * time.Millisecond
 	// maxSuccessorLatency excludes sites in which all nodes are so slow that a window holds few independent samples.
 	maxSuccessorLatency = tickInterval
+	// confirmationDelay outlasts the age of a report, so that a slowdown of all nodes does not look like one of this node.
+	confirmationDelay = 280 * time.Millisecond
 	// A replica that has yielded or been deposed is not handed leadership for a backoff, which doubles each time. It
 	// starts again from its minimum after maxReturnBackoff without either.
 	minDeposedBackoff = time.Second
@@ -47,9 +49,9 @@ func isMuchHigher(latency, reference time.Duration) bool {
 	return latency > max(slowFactor*reference, reference+slowMargin)
 }
 
-// recordTickDelay counts the ticks that a stall has skipped, but too few for one stall to move a quantile.
+// recordTickDelay counts a stall twice if it has skipped a tick. One stall, however long, then moves no quantile.
 func (h *Host) recordTickDelay(delay time.Duration) {
-	for range min(1+delay/tickInterval, latencyWindowTicks/4) {
+	for range min(1+delay/tickInterval, 2) {
 		h.tickDelays.addSample(delay)
 	}
 }
@@ -104,15 +106,31 @@ func (s *supervisor) getOwnMedianLatency() time.Duration {
 	return max(s.ownWrites.getCurrentSummary().Median, h.getReportedLatency().Median, h.tickDelays.summary.Median)
 }
 
-// isMuchFaster reports whether candidate's bad ticks are much better than this node's ordinary ones.
-func (s *supervisor) isMuchFaster(candidate *follower) bool {
+// compareWithFollowers runs once per tick.
+func (s *supervisor) compareWithFollowers() {
+	s.ownWrites.handleTick()
+	s.commits.handleTick()
+	for _, member := range s.followers { // The order is irrelevant.
+		member.writes.handleTick()
+		if member.fasterSince = cmp.Or(member.fasterSince, s.replica.host.now); !s.isMuchFaster(member) {
+			member.fasterSince = 0
+		}
+	}
+}
+
+func (s *supervisor) shouldYieldTo(candidate *follower) bool {
 	if s.ownWrites.currentWait >= electionTimeout {
 		// One write is as late as a failed leader. Reports would be out of date, and a backoff would cost more than it saves.
 		return max(candidate.writes.currentWait, candidate.writes.summary.UpperQuartile) < maxSuccessorLatency
 	}
+	return candidate.fasterSince != 0 && s.replica.host.now-candidate.fasterSince >= confirmationDelay && !candidate.health.IsBackingOff
+}
+
+// isMuchFaster reports whether candidate's bad ticks are much better than this node's ordinary ones.
+func (s *supervisor) isMuchFaster(candidate *follower) bool {
 	measured := cmp.Or(candidate.health.Latency, candidate.writes.summary)
 	latency := max(measured.UpperQuartile, candidate.health.TickDelay)
-	return measured.Median > 0 && latency < maxSuccessorLatency && !candidate.health.IsBackingOff && isMuchHigher(s.getOwnMedianLatency(), latency)
+	return measured.Median > 0 && latency < maxSuccessorLatency && isMuchHigher(s.getOwnMedianLatency(), latency)
 }
 
 // isFitToLead compares the opposite quantiles to isMuchFaster, which leaves a range in which leadership stays where it is.
@@ -125,7 +143,7 @@ func (s *supervisor) isFitToLead(candidate *follower) bool {
 func (s *supervisor) selectFasterSuccessor() (selected memberID) {
 	for _, id := range s.listSuccessors() {
 		candidate := s.getFollower(id)
-		if s.isMuchFaster(candidate) && (selected == 0 || candidate.health.LeadershipCount < s.getFollower(selected).health.LeadershipCount) {
+		if s.shouldYieldTo(candidate) && (selected == 0 || candidate.health.LeadershipCount < s.getFollower(selected).health.LeadershipCount) {
 			selected = id
 		}
 	}

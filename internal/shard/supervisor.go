@@ -58,6 +58,8 @@ type follower struct {
 	writes       latencyMeter
 	// health is from the follower's last heartbeat response.
 	health nodeHealth
+	// fasterSince is the value of Host.now since which isMuchFaster has held, or 0.
+	fasterSince time.Duration
 }
 
 func newSupervisor(r *replica) *supervisor {
@@ -192,6 +194,7 @@ func (s *supervisor) handleTick() {
 		return
 	}
 	s.measureProgress()
+	s.compareWithFollowers()
 	s.expireUpload()
 	r.compactLog()
 	s.checkHandOver()
@@ -209,11 +212,8 @@ func (s *supervisor) measureProgress() {
 		if id != r.id {
 			member := s.getFollower(id)
 			countTick(&member.currentTicks, s.isResponsive(id) && member.match >= s.previous.commit)
-			member.writes.handleTick()
 		}
 	}
-	s.ownWrites.handleTick()
-	s.commits.handleTick()
 	indexes := logIndexes{applied: r.state.applied.Index, commit: r.hardState.Commit, last: r.log.getLast().Index}
 	countTick(&s.stalledTicks, indexes.applied == s.previous.applied && indexes.applied < indexes.last)
 	s.previous = indexes
