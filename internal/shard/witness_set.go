@@ -21,6 +21,12 @@ type witnessSet struct {
 	local, remote []topology.NodeID
 }
 
+// ListWitnesses returns the nodes that a replica of shard on node self polls, in its own site and in the others.
+func ListWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (local, remote []topology.NodeID) {
+	selected := selectWitnesses(cluster, shard, self)
+	return selected.local, selected.remote
+}
+
 func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected witnessSet) {
 	// The nodes that replicas move to come first, the first node of each host precedes any second one, and drained
 	// nodes come last.

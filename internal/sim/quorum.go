@@ -68,22 +68,15 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 // hasWitnessQuorum reports whether, locally and remotely, a shard's witnesses are all available, or enough of them
 // are and have a record.
 func (simulator *Simulator) hasWitnessQuorum(id topology.ShardID) bool {
-	const maxLocalWitnesses, minRemoteWitnesses = 8, 3
-	isUndrained := func(node *node) bool { return !simulator.cluster.GetNode(node.id).Drained }
-	hasRecord := func(node *node) bool {
-		return node.isAvailable() && isUndrained(node) && node.process.engine.GetHost().HasWitnessRecord(id)
-	}
 	hasEnoughWitnesses := func(nodes []topology.NodeID, requiredCount int) bool {
-		return simulator.countNodes(nodes, func(node *node) bool { return isUndrained(node) && !node.isAvailable() }) == 0 ||
-			simulator.countNodes(nodes, hasRecord) >= requiredCount
+		hasRecord := func(node *node) bool { return node.isAvailable() && node.process.engine.GetHost().HasWitnessRecord(id) }
+		return simulator.countNodes(nodes, (*node).isAvailable) == len(nodes) || simulator.countNodes(nodes, hasRecord) >= requiredCount
 	}
-	site := simulator.ListSiteNodes(id.GetSiteIndex())
-	for _, voters := range simulator.listVoterSets(id) {
-		local := slices.DeleteFunc(slices.Clone(site), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
-		if !hasEnoughWitnesses(local, min(simulator.countNodes(local, isUndrained), maxLocalWitnesses)/2+1) {
-			return false
-		}
-	}
-	otherSiteCount := len(simulator.cluster.Sites) - 1
-	return hasEnoughWitnesses(simulator.listOtherNodes(site), (max(otherSiteCount, minRemoteWitnesses)+1)/2)
+	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
+		local, remote := shard.ListWitnesses(simulator.cluster, id, voters[0])
+		local = slices.DeleteFunc(local, func(node topology.NodeID) bool {
+			return slices.Contains(voters, node) || simulator.cluster.GetNode(node).Drained
+		})
+		return !hasEnoughWitnesses(local, len(local)/2+1) || !hasEnoughWitnesses(remote, (len(remote)+1)/2)
+	})
 }
