@@ -60,7 +60,7 @@ func (options *remoteOptions) recordTraffic(ctx context.Context, sendTraffic fun
 		return err
 	}
 	var recorder record.Recorder
-	client := traffic.NewClient(&recorder, endpoints, credentials, goDriver)
+	client := traffic.NewClient(&recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
 	err = sendTraffic(client)
 	client.Close()
 	return errors.Join(err, recorder.GetRecord().WriteFile(options.outputFile))

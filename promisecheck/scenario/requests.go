@@ -66,6 +66,8 @@ func (run *run) attemptGrants(nodeNames []string, pool string, quantity int64, d
 func (run *run) expectProgress() {
 	// Ids hash to shards, so it takes several for each pair of nodes to reach every shard.
 	const probesPerPair = 2
+	// A proxy ignores the endpoint, so only the load uses the later drivers.
+	const probeDriverCount = 3
 	defer run.recorder.AddEvent(record.Available, record.GetTime(), run.lastAction)
 	ctx, cancel := context.WithTimeout(run.ctx, run.getRequestTimeout())
 	defer cancel()
@@ -77,7 +79,7 @@ func (run *run) expectProgress() {
 		for index, home := range run.cluster.ListNodes() {
 			for range probesPerPair {
 				group.Go(func() error {
-					route := traffic.Route{Endpoint: endpoint, DriverIndex: index, IsPinned: true}
+					route := traffic.Route{Endpoint: endpoint, DriverIndex: index % probeDriverCount, IsPinned: true}
 					_, err := run.client.SendUntilDecided(ctx, route, run.makeGrant(home.Site, probePool, 1))
 					return err
 				})

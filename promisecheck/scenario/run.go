@@ -35,6 +35,7 @@ type run struct {
 	// One of dev and deployment is set, and equals cluster.
 	dev          *cluster.Dev
 	deployment   *cluster.Deployment
+	proxies      *cluster.Proxies
 	nodeStates   map[string]nodeState
 	statusDriver *traffic.HTTPDriver
 	client       *traffic.Client
@@ -93,7 +94,12 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	endpoints := run.listEndpoints(run.listNodes(running)...)
 	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
 	run.requireSuccess(err)
-	run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver)
+	if scenario.IsUpgrade { // The old binary has no stream.
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver)
+	} else {
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
+		run.startProxies(filepath.Dir(directory), endpoints, credentials)
+	}
 	run.createPool(probePool, probePoolLimit)
 }
 
@@ -101,6 +107,9 @@ func (run *run) releaseResources() {
 	run.stopLoad()
 	if run.client != nil {
 		run.client.Close()
+	}
+	if run.proxies != nil {
+		run.err = errors.Join(run.err, run.proxies.Close())
 	}
 	if run.cluster != nil {
 		run.err = errors.Join(run.err, run.cluster.Close())

@@ -28,6 +28,16 @@ type batchItem struct {
 	response chan record.Response
 }
 
+type itemResult struct {
+	Status   int
+	Replayed bool
+	Body     json.RawMessage
+}
+
+func (result itemResult) getResponse() record.Response {
+	return record.Response{Status: result.Status, Body: string(result.Body), IsReplayed: result.Replayed}
+}
+
 // NewBatchDriver returns a driver with its own connections.
 func NewBatchDriver(credentials Credentials) *BatchDriver {
 	return &BatchDriver{HTTPDriver: NewHTTPDriver(credentials), queues: map[Endpoint][]batchItem{}}
@@ -37,26 +47,36 @@ func NewBatchDriver(credentials Credentials) *BatchDriver {
 func (*BatchDriver) GetName() string { return "batch" }
 
 // SupportsOperation implements Driver.
-func (*BatchDriver) SupportsOperation(operation record.Operation) bool {
+func (*BatchDriver) SupportsOperation(operation record.Operation) bool { return isItem(operation) }
+
+func isItem(operation record.Operation) bool {
 	return slices.Contains([]record.Operation{record.Grant, record.Confirm, record.Release, record.Cancel}, operation)
 }
 
-// SendRequest implements Driver.
-func (driver *BatchDriver) SendRequest(ctx context.Context, endpoint Endpoint, request record.Request) record.Response {
+func encodeItem(request record.Request) requestBody {
 	_, _, body := encodeRequest(request)
 	body.Operation = request.Operation
 	if request.Operation != record.Grant {
 		body.GrantID = request.GrantID
 	}
-	item := batchItem{*body, make(chan record.Response, 1)}
+	return *body
+}
+
+// SendRequest implements Driver.
+func (driver *BatchDriver) SendRequest(ctx context.Context, endpoint Endpoint, request record.Request) record.Response {
+	item := batchItem{encodeItem(request), make(chan record.Response, 1)}
 	driver.mutex.Lock()
 	if len(driver.queues[endpoint]) == 0 {
 		time.AfterFunc(batchDelay, func() { driver.flushQueue(endpoint) })
 	}
 	driver.queues[endpoint] = append(driver.queues[endpoint], item)
 	driver.mutex.Unlock()
+	return waitForResponse(ctx, item.response)
+}
+
+func waitForResponse(ctx context.Context, responses <-chan record.Response) record.Response {
 	select {
-	case response := <-item.response:
+	case response := <-responses:
 		return response
 	case <-ctx.Done():
 		return record.Response{Error: ctx.Err().Error()}
@@ -81,11 +101,7 @@ func (driver *BatchDriver) sendBatch(endpoint Endpoint, items []batchItem) {
 	}
 	response := driver.sendHTTP(ctx, http.MethodPost, endpoint.URL+"/v1/batch", &batch)
 	var decoded struct {
-		Results []struct {
-			Status   int
-			Replayed bool
-			Body     json.RawMessage
-		}
+		Results []itemResult
 	}
 	hasResults := json.Unmarshal([]byte(response.Body), &decoded) == nil && len(decoded.Results) == len(items)
 	if response.IsSuccess() && !hasResults {
@@ -94,8 +110,7 @@ func (driver *BatchDriver) sendBatch(endpoint Endpoint, items []batchItem) {
 	}
 	for index, item := range items {
 		if hasResults {
-			result := decoded.Results[index]
-			response = record.Response{Status: result.Status, Body: string(result.Body), IsReplayed: result.Replayed}
+			response = decoded.Results[index].getResponse()
 		}
 		item.response <- response
 	}

@@ -25,6 +25,8 @@ const (
 type Client struct {
 	recorder      *record.Recorder
 	drivers       []Driver
+	httpDriver    *HTTPDriver
+	proxyURLs     map[string]string
 	endpoints     []Endpoint
 	siteEndpoints map[string][]Endpoint
 	idPrefix      string
@@ -43,9 +45,11 @@ type Route struct {
 
 // NewClient returns a client that owns an HTTP driver, a batch driver and extraDrivers.
 func NewClient(recorder *record.Recorder, endpoints []Endpoint, credentials Credentials, extraDrivers ...Driver) *Client {
+	httpDriver := NewHTTPDriver(credentials)
 	client := &Client{
+		httpDriver:    httpDriver,
 		recorder:      recorder,
-		drivers:       append([]Driver{NewHTTPDriver(credentials), NewBatchDriver(credentials)}, extraDrivers...),
+		drivers:       append([]Driver{httpDriver, NewBatchDriver(credentials)}, extraDrivers...),
 		endpoints:     endpoints,
 		siteEndpoints: map[string][]Endpoint{},
 		idPrefix:      rand.Text()[:8],

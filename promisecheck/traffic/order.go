@@ -155,16 +155,21 @@ func (order *order) makeRelease(id string, quantity int64) record.Request {
 
 func (order *order) drawRoute() Route { return order.load.client.GetRoute(order.random.Int()) }
 
-// drawID returns an id that is usually homed in the order's site.
+// drawID returns an id that is usually homed in the order's site. Two in five name a shard, unless their node is down.
 func (order *order) drawID() string {
 	switch client := order.load.client; order.random.IntN(10) {
 	case 0:
 		return client.NewID("") + " ü%?#/x" // Needs percent-encoding.
 	case 1:
 		return client.NewID(order.drawRoute().Endpoint.Site)
-	default:
-		return client.NewID(order.route.Endpoint.Site)
+	case 2, 3, 4, 5:
+		ctx, cancel := context.WithTimeout(order.ctx, hedgeDelay)
+		defer cancel()
+		if id, err := client.FetchID(ctx, order.route.Endpoint, order.random.IntN(2) == 0, order.pool.name); err == nil {
+			return id
+		}
 	}
+	return order.load.client.NewID(order.route.Endpoint.Site)
 }
 
 func (order *order) sleepUpTo(maxDuration time.Duration) {
