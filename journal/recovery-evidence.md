@@ -96,10 +96,14 @@ A second search, of the fixed code, found three more.
 | --- | --- | --- |
 | A site is restored after a nearer site was cut off from it | The stale witnesses responded first: 7 of 10 seeds oversold | A poll waits 1 s for all of them |
 | The latest disks return after that | Halted for good, on a position that joined one history's term to the other's index | Positions are never combined, and a fork that has committed less is ignored |
-| A site starts on the directories of an incarnation that was once created by mistake | It served, since evidence of another incarnation was ignored | A longer incarnation makes the poll wait for a vouch |
+| A site starts on the directories of an incarnation that was once created by mistake | It served, since evidence of another incarnation was ignored | Another incarnation makes the poll wait for a vouch |
 
 It also proposed to omit a term's empty entry from the evidence, so that reverting an idle site would not halt it. That was not
 done: the entry is what detects a restore when the only sale came within a second of the start.
+
+A third search found two of those fixes incomplete. The wait was timed from the start of the process, so links that returned later
+skipped it; it now starts with the quorum. And the longer of two incarnations prevailed, which was wrong in both directions; now any
+that has served counts. It also found that drained nodes of other sites confirmed former members from their frozen records.
 
 The black-box check found that replay could save an older run table, which voided the proof at the second restart. The simulator
 found a stall in a rule that was then deleted: the watermark's last position was a lower bound of the target, so a restored leader

@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -19,7 +20,10 @@ import (
 
 type registration struct {
 	pendingRegistrars []topology.ShardID
-	retryAt           time.Duration
+	// conflict is a contrary pin that a registered shard has received. Either side may be on the wrong disks, so it halts
+	// the shard only for this term.
+	conflict string
+	retryAt  time.Duration
 }
 
 // listRegistrars returns the shard half-way around the own site's ring, and one in every other site.
@@ -43,7 +47,7 @@ func (allocator *Allocator) startRegistration() {
 	if identity.HaltReason != "" {
 		allocator.logHalt()
 	} else if !identity.IsRegistered {
-		allocator.registration = registration{listRegistrars(allocator.Cluster, allocator.shard), allocator.now.Monotonic}
+		allocator.registration = registration{pendingRegistrars: listRegistrars(allocator.Cluster, allocator.shard), retryAt: allocator.now.Monotonic}
 	}
 }
 
@@ -73,8 +77,7 @@ func (allocator *Allocator) checkIncarnation(envelope *protocol.Envelope) bool {
 		allocator.registration.pendingRegistrars = slices.DeleteFunc(allocator.registration.pendingRegistrars,
 			func(registrar topology.ShardID) bool { return registrar == envelope.From })
 	default:
-		allocator.halt(fmt.Sprintf("every copy was lost: shard=%s knows it as incarnation=%d, but its disks hold incarnation=%d",
-			allocator.Cluster.FormatShard(envelope.From), envelope.PinnedIncarnation, identity.Incarnation))
+		allocator.handleContraryPin(envelope)
 	}
 	if !envelope.RequestsPin && len(envelope.Transfers) == 0 {
 		return allocator.IsServing()
@@ -91,6 +94,23 @@ func (allocator *Allocator) checkIncarnation(envelope *protocol.Envelope) bool {
 	return isMatch && allocator.IsServing()
 }
 
+func (allocator *Allocator) handleContraryPin(envelope *protocol.Envelope) {
+	identity := allocator.ledger.GetIdentity()
+	conflict := fmt.Sprintf("shard=%s knows it as incarnation=%d, but its disks hold incarnation=%d",
+		allocator.Cluster.FormatShard(envelope.From), envelope.PinnedIncarnation, identity.Incarnation)
+	if !identity.IsRegistered {
+		allocator.halt("every copy was lost: " + conflict)
+	} else if allocator.IsServing() {
+		allocator.registration.conflict = "another incarnation has served: " + conflict + "; correct the data directories, and restart this node"
+		allocator.logHalt()
+		allocator.redirectParkedCalls()
+	}
+}
+
+func (allocator *Allocator) getHaltReason() string {
+	return cmp.Or(allocator.ledger.GetIdentity().HaltReason, allocator.registration.conflict)
+}
+
 // halt stops the shard for good. Its rights stay unsold, which is the only safe outcome.
 func (allocator *Allocator) halt(reason string) {
 	identity := allocator.ledger.GetIdentity()
@@ -105,23 +125,22 @@ func (allocator *Allocator) halt(reason string) {
 
 func (allocator *Allocator) logHalt() {
 	allocator.Logger.Error("shard is halted because it has lost committed state",
-		"shard", allocator.Cluster.FormatShard(allocator.shard), "reason", allocator.ledger.GetIdentity().HaltReason)
+		"shard", allocator.Cluster.FormatShard(allocator.shard), "reason", allocator.getHaltReason())
 }
 
 // IsServing reports whether the shard executes requests.
 func (allocator *Allocator) IsServing() bool {
-	identity := allocator.ledger.GetIdentity()
-	return identity.IsRegistered && identity.HaltReason == ""
+	return allocator.ledger.GetIdentity().IsRegistered && !allocator.IsHalted()
 }
 
-// IsHalted reports whether the shard has stopped permanently.
-func (allocator *Allocator) IsHalted() bool { return allocator.ledger.GetIdentity().HaltReason != "" }
+// IsHalted reports whether the shard has found that it lacks committed state.
+func (allocator *Allocator) IsHalted() bool { return allocator.getHaltReason() != "" }
 
 // GetProblem says why the shard does not execute requests, or returns "".
 func (allocator *Allocator) GetProblem() string {
 	switch identity := allocator.ledger.GetIdentity(); {
-	case identity.HaltReason != "":
-		return "halted: " + identity.HaltReason
+	case allocator.IsHalted():
+		return "halted: " + allocator.getHaltReason()
 	case !identity.IsRegistered:
 		return fmt.Sprintf("new shard is waiting for registrarCount=%d other shards to register it", len(allocator.registration.pendingRegistrars))
 	default:

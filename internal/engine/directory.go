@@ -99,7 +99,7 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 	}
 	route := directory.getRoute(notice.Shard)
 	// The known term can be that of a group which ran on the wrong disks and is gone.
-	isReplacement := notice.IsServing && notice.Term < route.term && route.probeCount >= suspectedProbeCount
+	isReplacement := notice.IsServing && (notice.Term < route.term || notice.Node != route.node) && route.probeCount >= suspectedProbeCount
 	if notice.Term > route.term || (isReplacement && !failpoint.IsEnabled("route_keeps_highest_term")) {
 		hasMoved := notice.Node != route.node || route.term != 0
 		route.node, route.term, route.probeCount = notice.Node, notice.Term, 0

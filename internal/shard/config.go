@@ -23,8 +23,9 @@ type Config struct {
 	Watermarks []byte
 	// RankRow defines the indexes of the rows. Followers keep them too, so that any of them can lead at once.
 	RankRow rowtable.RankFunc
-	// ReadIncarnation returns the random number that a shard's rows have held since its creation, or 0.
-	ReadIncarnation func(getRow func(key string) (string, bool)) uint64
+	// ReadIncarnation returns the random number that a shard's rows have held since its creation, or 0, and
+	// whether the shard may have executed requests since.
+	ReadIncarnation func(getRow func(key string) (string, bool)) (incarnation uint64, hasServed bool)
 	// Random must not repeat its sequence after a restart: it supplies the recovery nonces.
 	Random *rand.Rand
 	Logger *slog.Logger

@@ -12,15 +12,15 @@ func areDifferentIncarnations(left, right uint64) bool {
 	return left != right && left != 0 && right != 0 && !failpoint.IsEnabled("incarnation_ignored")
 }
 
-// merge returns what e and other show together. Of two incarnations, the one that has committed more prevails.
+// merge returns what e and other show together. Of two incarnations, the first that has served prevails.
 func (e evidence) merge(other evidence) evidence {
 	if areDifferentIncarnations(e.Incarnation, other.Incarnation) {
-		if other.Committed.Index > e.Committed.Index {
+		if other.HasServed && !e.HasServed {
 			return other
 		}
 		return e
 	}
-	e.Incarnation = cmp.Or(e.Incarnation, other.Incarnation)
+	e.Incarnation, e.HasServed = cmp.Or(e.Incarnation, other.Incarnation), e.HasServed || other.HasServed
 	if other.Committed.reaches(e.Committed) {
 		e.Committed = other.Committed
 	}
@@ -31,15 +31,16 @@ func (e evidence) merge(other evidence) evidence {
 }
 
 func (e evidence) omitMembership() evidence {
-	return evidence{Incarnation: e.Incarnation, Committed: e.Committed}
+	return evidence{Incarnation: e.Incarnation, HasServed: e.HasServed, Committed: e.Committed}
 }
 
 func (r *replica) getEvidence() evidence {
-	return evidence{Incarnation: r.incarnation, Membership: r.newest, Committed: r.committed.extendTo(r.newest.Position).extendTo(r.state.applied)}
+	committed := r.committed.extendTo(r.newest.Position).extendTo(r.state.applied)
+	return evidence{Incarnation: r.incarnation, HasServed: r.hasServed, Membership: r.newest, Committed: committed}
 }
 
 func (r *replica) readIncarnation() {
-	r.rowIncarnation = r.host.config.ReadIncarnation(r.state.rows.Get)
+	r.rowIncarnation, r.hasServed = r.host.config.ReadIncarnation(r.state.rows.Get)
 	r.adoptIncarnation(r.rowIncarnation)
 }
 
@@ -61,7 +62,7 @@ func (r *replica) reachesEvidence(last position) bool {
 // learnEvidence acts on what a member, a witness or the watermark knows. It may retire the replica.
 func (r *replica) learnEvidence(learned evidence) {
 	if areDifferentIncarnations(learned.Incarnation, r.incarnation) {
-		r.recovery.hasRival = r.recovery.hasRival || (r.rowIncarnation != 0 && learned.Committed.Index > r.log.getLast().Index)
+		r.recovery.hasRival = r.recovery.hasRival || (r.rowIncarnation != 0 && learned.HasServed)
 		return
 	}
 	r.incarnation = cmp.Or(r.incarnation, learned.Incarnation)

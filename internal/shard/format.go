@@ -53,6 +53,7 @@ type witnessRecord struct {
 // watermark describes the last write of a replica on which an output may depend. See watermark.go.
 type watermark struct {
 	Incarnation     uint64
+	HasServed       bool
 	Member          memberID
 	RunID, Sequence uint64
 	Committed       position

@@ -460,9 +460,10 @@ func (z *logRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *watermark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendBool(o, z.HasServed)
 	o = msgp.AppendUint64(o, uint64(z.Member))
 	o = msgp.AppendUint64(o, z.RunID)
 	o = msgp.AppendUint64(o, z.Sequence)
@@ -482,13 +483,18 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.HasServed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasServed")
 		return
 	}
 	{
@@ -521,7 +527,7 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *watermark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Committed.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Committed.Msgsize()
 	return
 }
 

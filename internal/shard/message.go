@@ -121,8 +121,10 @@ type runTable []run
 type evidence struct {
 	// Incarnation is 0 if it is unknown.
 	Incarnation uint64
-	Membership  membership
-	Committed   position
+	// HasServed means that the incarnation may have executed requests.
+	HasServed  bool
+	Membership membership
+	Committed  position
 }
 
 // witnessMessage asks a witness to save Evidence, which may be zero, or is the response with all that it knows.

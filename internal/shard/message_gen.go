@@ -607,9 +607,10 @@ func (z *envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendBool(o, z.HasServed)
 	o, err = z.Membership.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Membership")
@@ -630,13 +631,18 @@ func (z *evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.HasServed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasServed")
 		return
 	}
 	bts, err = z.Membership.UnmarshalMsg(bts)
@@ -670,7 +676,7 @@ func (z *evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *evidence) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Membership.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Membership.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

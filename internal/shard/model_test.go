@@ -19,10 +19,10 @@ const recentWriteCount = 50
 
 const incarnationKey = "incarnation"
 
-func readTestIncarnation(getRow func(string) (string, bool)) uint64 {
+func readTestIncarnation(getRow func(string) (string, bool)) (uint64, bool) {
 	value, _ := getRow(incarnationKey)
 	incarnation, _ := strconv.ParseUint(value, 10, 64)
-	return incarnation
+	return incarnation, incarnation != 0
 }
 
 // model numbers every write of a test, and checks that acknowledged writes survive, that a term has one
@@ -115,7 +115,7 @@ func (m *model) runWriters(host *Host, previous []*writer, now time.Duration) (w
 			}
 			shard.leaderTerms[leadership.GetTerm()] = true
 			shard.checkRecords(leadership.GetRecord, leadership.GetTerm(), len(shard.acknowledged)-recentWriteCount)
-			if readTestIncarnation(leadership.replica.state.rows.Get) == 0 {
+			if _, found := leadership.replica.state.rows.Get(incarnationKey); !found {
 				leadership.PutRow(incarnationKey, strconv.AppendUint(nil, host.config.Random.Uint64()|1, 10))
 			}
 		}

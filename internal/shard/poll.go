@@ -14,7 +14,9 @@ type pollRound struct {
 	answers map[memberID]pollResult
 	// witnessHasRecord has a key for each witness that has responded.
 	witnessHasRecord map[topology.NodeID]bool
-	isComplete       bool
+	// witnessDeadline is a Host.clock value, or 0 until a quorum of witnesses has responded.
+	witnessDeadline time.Duration
+	isComplete      bool
 }
 
 // pollResult is a member's answer in the current round.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,8 +9,8 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// witnessTimeout is the time for which a poll waits for every witness, before a quorum suffices. The nearest ones may
-// have been cut off from the shard.
+// witnessTimeout is the time for which a poll that has a quorum of witnesses waits for the others. The nearest ones
+// may have been cut off from the shard.
 const witnessTimeout = time.Second
 
 // recovery is the state of the rules by which a started replica rejoins its group. A disk may be old or empty, so the
@@ -18,15 +19,14 @@ const witnessTimeout = time.Second
 type recovery struct {
 	pollRound
 	// runID is the run that this process has continued or begun.
-	runID     uint64
-	startedAt time.Duration // A Host.clock value.
+	runID uint64
 
 	// target is the log position that ends phaseCatchingUp.
 	target position
 	// isLogLost means that in the last round no voter's log reached the evidence.
 	isLogLost bool
 
-	// hasRival means that the watermark or a witness knows another incarnation with a longer log.
+	// hasRival means that the watermark or a witness knows another incarnation that has served.
 	hasRival bool
 	// isUnwitnessed is set for a disk of format 1, whose shard has not reported to any witness.
 	isUnwitnessed bool
@@ -43,10 +43,9 @@ func (r *replica) beginRecovery() {
 	if r.phase == phaseRemoved {
 		return
 	}
-	r.recovery.startedAt = r.host.clock
 	r.readIncarnation()
 	loaded := r.host.loadWatermark(r.shard)
-	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, Committed: loaded.Committed})
+	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed})
 	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
 	r.recovery.isUnwitnessed = len(r.runs) == 0
 	if r.matchesWatermark(loaded) {
@@ -82,15 +81,19 @@ func (r *replica) isPollComplete() bool {
 		isVoter := slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool { return polled.hasVoter(r.id) })
 		return haveAllAnswered || r.isProven || !isVoter
 	}
-	return haveAllAnswered && !r.recovery.hasRival && (r.haveWitnessesResponded() || failpoint.IsEnabled("recovery_without_witnesses"))
+	if failpoint.IsEnabled("recovery_without_witnesses") {
+		return haveAllAnswered
+	}
+	if !haveAllAnswered || r.recovery.hasRival || !r.haveWitnessesResponded() {
+		return false
+	}
+	r.recovery.witnessDeadline = cmp.Or(r.recovery.witnessDeadline, r.host.clock+witnessTimeout)
+	return len(r.listSilentWitnesses()) == 0 || r.host.clock >= r.recovery.witnessDeadline
 }
 
 // haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. Beside an
 // empty voter, drained witnesses are needed too, and creating a shard takes them all.
 func (r *replica) haveWitnessesResponded() bool {
-	if r.host.clock-r.recovery.startedAt < witnessTimeout && len(r.listSilentWitnesses()) > 0 {
-		return false
-	}
 	lasts := []position{r.log.getLast()}
 	for _, voter := range r.listPolledVoters() {
 		if r.hasAnswered(voter) {

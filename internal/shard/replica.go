@@ -60,6 +60,7 @@ type replica struct {
 	committed position
 	// incarnation is rowIncarnation, or else that of the evidence. Each is 0 while it is unknown.
 	incarnation, rowIncarnation uint64
+	hasServed                   bool // According to the rows.
 
 	// isProven means that the disk is known to hold all that the member has promised. See recovery.go.
 	isProven  bool
@@ -307,7 +308,7 @@ func (r *replica) applyEntry(logEntry *raftpb.Entry) error {
 	if err := r.state.applyBatch(logEntry.Data); err != nil {
 		return err
 	}
-	if r.rowIncarnation == 0 {
+	if !r.hasServed {
 		r.readIncarnation()
 	}
 	if r.leadership != nil {

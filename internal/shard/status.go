@@ -200,7 +200,7 @@ func (r *replica) describeWait() string {
 	case len(silent) > 0:
 		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
 	case r.recovery.hasRival:
-		description = "another incarnation of this shard has committed more; start the nodes on its data directories"
+		description = "another incarnation of this shard has served; start the nodes on the right data directories"
 	case r.phase == phasePolling:
 		description = fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them", h.listNames(r.listSilentWitnesses()))
 	default:

@@ -60,7 +60,7 @@ func (r *replica) storeCommittedPosition() {
 }
 
 func (r *replica) storeWatermark(next watermark) {
-	next.Incarnation, next.Committed = r.incarnation, r.watermark.Committed.extendTo(r.state.applied)
+	next.Incarnation, next.HasServed, next.Committed = r.incarnation, r.hasServed, r.watermark.Committed.extendTo(r.state.applied)
 	r.watermark = next
 	slot := r.host.getWatermarkSlot(r.shard)
 	payload := slot[watermarkChecksumSize:watermarkCopySize]

@@ -52,6 +52,8 @@ func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardI
 	switch r := h.findReplica(shard); {
 	case message.IsResponse && r != nil && r.phase <= phaseActive:
 		r.receiveWitnessResponse(from, message)
+	case h.isDrained(h.config.Node) && from.GetSiteIndex() != h.config.Node.GetSiteIndex():
+		// Other sites no longer report to this node, so only a former member with an old configuration asks it.
 	case !message.IsResponse && h.config.Cluster.HasShard(shard) && shard.GetSiteIndex() == from.GetSiteIndex():
 		h.serveWitnessRequest(from, shard, message)
 	}
@@ -61,7 +63,7 @@ func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardI
 func (h *Host) saveEvidence(shard topology.ShardID, reported evidence) evidence {
 	saved := h.witness.getEvidence(shard)
 	known := saved.merge(reported)
-	if known.Committed != saved.Committed {
+	if known.Committed != saved.Committed || known.Incarnation != saved.Incarnation {
 		changed := []witnessRecord{{Shard: shard, Evidence: known}}
 		h.witness.restoreRecords(changed)
 		h.saveWitnessRecords(changed)

@@ -207,20 +207,20 @@ func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 	s.requireSteadyState(5 * time.Second)
 }
 
-func TestShorterIncarnationWaitsWhereALongerOneRan(t *testing.T) {
+func TestIncarnationWaitsWhereAnotherHasServed(t *testing.T) {
 	s := startTestSite(t, 3, 0)
-	var shorterDisks []*disk.MemoryFS
+	var firstDisks []*disk.MemoryFS
 	for _, node := range s.nodes {
 		node.crash()
-		shorterDisks, node.fs = append(shorterDisks, node.fs), disk.NewMemoryFS()
+		firstDisks, node.fs = append(firstDisks, node.fs), disk.NewMemoryFS()
 	}
 	s.model = newModel(t)
 	s.startAll()
-	s.runFor(4 * time.Second)
+	s.runFor(time.Second)
 	s.model.isDivergenceAllowed = true
 	for index, node := range s.nodes {
 		node.kill()
-		node.fs = shorterDisks[index]
+		node.fs = firstDisks[index]
 	}
 	s.startAll()
 	s.requireNoLeader(3 * time.Second)

@@ -48,3 +48,17 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 	retry := scenario.submitOnce(gateway, grant.Request)
 	scenario.require(retry.Response.Code == protocol.CodeOK && retry.Response.Replayed, "%v, expected a replay", retry)
 }
+
+func TestPinOfARecreatedClusterDoesNotHaltTheOriginalForGood(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
+	grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 1))
+	leader := scenario.GetLeader(0)
+	contraryPin := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, PinnedIncarnation: 2}
+	scenario.network.sendPacket(topology.MakeNodeID(1, 0), leader, &protocol.Packet{Envelopes: []protocol.Envelope{contraryPin}})
+	scenario.RunFor(time.Second)
+	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the pin did not halt the shard")
+	scenario.Kill(leader)
+	scenario.Start(leader)
+	scenario.expectCode(protocol.CodeOK, 0, grant.Request)
+}

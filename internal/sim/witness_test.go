@@ -89,7 +89,10 @@ func TestRestoredSiteWithStaleWitnesses(t *testing.T) {
 			heal = scenario.Partition(scenario.ListSiteNodes(2))
 		}
 		restoreOld()
+		reconnect := scenario.Partition(nodes)
 		scenario.startNodes(nodes)
+		scenario.RunFor(3 * time.Second)
+		reconnect()
 		hasLeader := scenario.runUntil(3*time.Second, func() bool { return scenario.hasLeadership(0) })
 		scenario.require(hasLeader != isDetectable, "hasLeader=%t on the old disks", hasLeader)
 		if scenario.RunFor(time.Second); !isDetectable {
@@ -100,4 +103,21 @@ func TestRestoredSiteWithStaleWitnesses(t *testing.T) {
 		scenario.startNodes(nodes)
 		scenario.WaitForCommits("the latest disks are back", 0)
 	}
+}
+
+func TestDrainedNodeConfirmsNothingToAnotherSite(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	nodes, oldCluster := scenario.ListSiteNodes(0), scenario.cluster
+	for _, node := range scenario.ListSiteNodes(1) {
+		scenario.Drain(node)
+	}
+	scenario.RunFor(time.Second)
+	for _, node := range nodes {
+		scenario.Crash(node)
+	}
+	scenario.cluster = oldCluster
+	scenario.startNodes(nodes)
+	scenario.RunFor(3 * time.Second)
+	scenario.require(!scenario.hasLeadership(0), "frozen witness records ended the poll")
 }
