@@ -43,8 +43,9 @@ type Host struct {
 	now time.Duration
 	// clock drives the failure detectors. It omits the time for which this process was stalled, during
 	// which it could not hear its peers.
-	clock    time.Duration
-	nextTick time.Duration
+	clock     time.Duration
+	nextTick  time.Duration
+	nextFlush time.Duration
 
 	// pongTimes holds the clock value at which each node last answered a ping.
 	pongTimes        map[topology.NodeID]time.Duration
@@ -147,13 +148,17 @@ func (h *Host) Advance(now time.Duration) error {
 		r.runTimers(isTick)
 		r.releaseDurableOutputs() // A campaign begins with the replica's own pre-vote.
 	}
-	h.flushLog() // The fsync overlaps with the apply.
+	if flushInterval == 0 {
+		h.flushLog() // The fsync overlaps with the apply.
+	}
 	for _, r := range h.replicas {
 		r.applyCommittedEntries()
 		r.storeCommittedPosition()
 	}
 	h.advanceCheckpoints()
-	h.flushLog()
+	if flushInterval == 0 {
+		h.flushLog()
+	}
 	if h.err == nil {
 		h.outbox.flush(isTick)
 	}
@@ -170,7 +175,7 @@ func (h *Host) advanceClock(now time.Duration) {
 // GetNextDeadline returns the time by which Advance must be called, or at which a CanPropose call
 // that was refused by pacing may succeed.
 func (h *Host) GetNextDeadline() time.Duration {
-	if h.err != nil || h.outbox.hasUrgentMessages || h.log.hasUnflushedRecords() {
+	if h.err != nil || h.outbox.hasUrgentMessages || (flushInterval == 0 && h.log.hasUnflushedRecords()) {
 		return h.now
 	}
 	deadline := h.nextTick
@@ -183,6 +188,9 @@ func (h *Host) GetNextDeadline() time.Duration {
 		}
 	}
 	deadline = h.now + max(0, deadline-h.clock)
+	if h.log.hasUnflushedRecords() && h.nextFlush > h.now {
+		deadline = min(deadline, h.nextFlush)
+	}
 	for _, leadership := range h.leaderships {
 		if leadership.pacingDeadline > h.now {
 			deadline = min(deadline, leadership.pacingDeadline)

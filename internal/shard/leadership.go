@@ -120,6 +120,10 @@ func (l *Leadership) CanPropose(now time.Duration) bool {
 	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.replica.host.log.isBacklogged() {
 		return false
 	}
+	if flushInterval > 0 {
+		l.pacingDeadline = l.replica.host.nextFlush
+		return l.replica.host.isFlushDue()
+	}
 	earliest := l.pacer.getEarliestProposal()
 	if now < earliest && len(l.open.data) < unpacedBatchBytes {
 		l.pacingDeadline = earliest

@@ -29,6 +29,9 @@ type pacer struct {
 }
 
 func (p *pacer) getInterval() time.Duration {
+	if proposalInterval > 0 {
+		return proposalInterval
+	}
 	if p.meanLatency < minPacedLatency {
 		return 0
 	}

@@ -130,7 +130,7 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		if message.Index > sender.match {
 			sender.match, sender.lastProgress = message.Index, r.host.clock
 		}
-		if failpoint.IsEnabled("commit_before_leader_fsync") {
+		if commitsOnAnyTwo || failpoint.IsEnabled("commit_before_leader_fsync") {
 			return true
 		}
 		// An entry must not commit before it is on this disk: a follower that acknowledged it and then

@@ -2,12 +2,17 @@
 // which shard decides each id and brokers each pool.
 package topology
 
+import "os"
+
 // NodeID identifies a node: the site index in the high 16 bits, the index in the site's node list
 // in the low 16 bits. Nodes are only ever appended to a site, so an id is never reused.
 type NodeID uint32
 
 // ShardID identifies a shard. It is numbered like the node that prefers to lead it.
 type ShardID uint32
+
+// usesCopysets places replicas in disjoint groups of three nodes.
+var usesCopysets = os.Getenv("X_COPYSET") != ""
 
 const indexBits = 16
 
@@ -127,6 +132,9 @@ func (cluster *Cluster) GetFoundingReplicas(shard ShardID) []NodeID {
 	usedHosts := map[string]bool{}
 	for offset := 0; offset < site.ShardCount && len(replicas) < cluster.ReplicaCount; offset++ {
 		index := (shard.GetIndex() + offset) % site.ShardCount
+		if first := shard.GetIndex() / 3 * 3; usesCopysets && first+3 <= site.ShardCount {
+			index = first + (shard.GetIndex()+offset)%3
+		}
 		if host := site.Nodes[index].Host; !usedHosts[host] {
 			usedHosts[host] = true
 			replicas = append(replicas, MakeNodeID(shard.GetSiteIndex(), index))
