@@ -1,7 +1,11 @@
 // Sells tickets through a checkout: hold, pay, then confirm or cancel. It needs only Node.js 20.
 //
-// Start a cluster with `escrowd dev`, then run `node examples/checkout-node/checkout.js`. For a secured
-// cluster, set ESCROWD_URL, ESCROWD_TOKEN (role admin) and NODE_EXTRA_CA_CERTS (the cluster's CA).
+// Start `escrowd dev` and `escrowd proxy`, then run:
+//
+//     ESCROWD_URL=http://127.0.0.1:7399 node examples/checkout-node/checkout.js
+//
+// For a secured cluster, also set ESCROWD_TOKEN (role admin). Without ESCROWD_URL it calls the dev cluster's first
+// node, and no longer avoids slow nodes. A secured node needs NODE_EXTRA_CA_CERTS (the cluster's CA).
 
 import { randomUUID } from "node:crypto";
 import process from "node:process";
@@ -101,15 +105,16 @@ async function checkOut(id, show, seatCount, chargeCard) {
   return `bought ${seatCount} seats`;
 }
 
-/** @returns {Promise<string>} The site of the node at baseUrl. */
-async function getSite() {
-  const cluster = /** @type {{node: string, nodes: {name: string, site: string}[]}} */ (await callApi("GET", "/v1/cluster", "nodes"));
-  const node = cluster.nodes.find(({ name }) => name === cluster.node);
-  if (!node) throw new Error(`node=${cluster.node} is not in its own cluster`);
-  return node.site;
+/**
+ * Returns an unused id at the shard that is responding fastest. Get it just before the grant.
+ * @param {string} pool
+ * @returns {Promise<string>}
+ */
+async function fetchId(pool) {
+  const { ids } = /** @type {{ids: [string]}} */ (await callApi("POST", "/v1/ids", "ids", { pool }));
+  return ids[0];
 }
 
-const site = await getSite();
 const show = `example-${randomUUID()}`;
 await callApi("PUT", `/v1/pools/${show}`, "limit", { limit: 6 });
 
@@ -120,8 +125,8 @@ const orders = [
   { seatCount: 2, isCardValid: true },
 ];
 for (const [index, { seatCount, isCardValid }] of orders.entries()) {
-  // The site prefix keeps the decision in this site. Store the id with the order.
-  const id = `@${site}:${show}-order-${index}`;
+  // Store the id with the order before the grant, so that a retry after a crash cannot buy twice.
+  const id = await fetchId(show);
   console.log(`order ${index}: ${await checkOut(id, show, seatCount, () => Promise.resolve(isCardValid))}`);
 }
 

@@ -15,9 +15,9 @@ import (
 	"github.com/escrowd/escrowd/internal/workload"
 )
 
-// TestMain lets a dev cluster run the test binary as its nodes.
+// TestMain lets a dev cluster run the test binary as its nodes, and bench as its proxies.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "serve" {
+	if len(os.Args) > 1 && (os.Args[1] == "serve" || os.Args[1] == "proxy") {
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		err := NewRootCommand().ExecuteContext(ctx)
 		stop()
@@ -99,6 +99,8 @@ func TestBenchRejectsBadArguments(t *testing.T) {
 	for line, expected := range map[string]string{
 		"bench missing.json":                   "missing.json",
 		"bench workload.json --driver grpc":    `--driver="grpc"`,
+		"bench workload.json --ids random":     `--ids="random"`,
+		"bench workload.json --clients 2":      "--clients=2 does not apply",
 		"bench workload.json --scale 0":        "scale=0",
 		"bench workload.json --run a/b":        "--run",
 		"bench workload.json --dir .":          "no dev cluster",

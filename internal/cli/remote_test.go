@@ -123,12 +123,16 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 }
 
 func TestExamplesSellOut(t *testing.T) {
-	startRemoteCluster(t)
-	for program, arguments := range map[string][]string{
-		"go":   {"run", "../../examples/checkout-go"},
-		"node": {"../../examples/checkout-node/checkout.js"},
+	nodeURL := startRemoteCluster(t).GetManifest().Sites[0].Nodes[0].URL
+	for name, example := range map[string]struct{ url, commandLine string }{
+		"go":                     {nodeURL, "go run ../../examples/checkout-go"},
+		"node":                   {nodeURL, "node ../../examples/checkout-node/checkout.js"},
+		"node through the proxy": {startProxy(t, nodeURL), "node ../../examples/checkout-node/checkout.js"},
 	} {
-		t.Run(program, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv("ESCROWD_URL", example.url)
+			words := strings.Fields(example.commandLine)
+			program, arguments := words[0], words[1:]
 			if _, err := exec.LookPath(program); err != nil {
 				t.Skip(err)
 			}

@@ -21,6 +21,11 @@ type onSale struct {
 	maxSeatWait, maxRefusalWait, maxReleaseWait time.Duration
 }
 
+// idSource returns the function that makes the ids of a scenario's attempts.
+type idSource func(*scenario) func(siteIndex int) string
+
+func makeHashedIDs(scenario *scenario) func(siteIndex int) string { return scenario.MakeID }
+
 const (
 	localWait  = 10 * time.Millisecond
 	remoteWait = 200 * time.Millisecond
@@ -53,7 +58,7 @@ func TestOnSaleWaits(t *testing.T) {
 			var total onSaleResult
 			// The p99 of a few releases is their maximum, so a small pool takes many seeds.
 			for seed := uint64(0); len(total.releases) < minReleaseCount; seed++ {
-				result := measureOnSale(t, seed, sale)
+				result := measureOnSale(t, seed, sale, makeHashedIDs)
 				total = onSaleResult{append(total.withSeats, result.withSeats...), append(total.refusals, result.refusals...), append(total.releases, result.releases...)}
 			}
 			seatP99, refusalP99, releaseP99 := getWaitQuantile(total.withSeats, 0.99), getWaitQuantile(total.refusals, 0.99), getWaitQuantile(total.releases, 0.99)
@@ -67,13 +72,13 @@ func TestOnSaleWaits(t *testing.T) {
 
 type onSaleResult struct{ withSeats, refusals, releases []*Call }
 
-func measureOnSale(t *testing.T, seed uint64, sale onSale) onSaleResult {
+func measureOnSale(t *testing.T, seed uint64, sale onSale, ids idSource) onSaleResult {
 	config := Config{Seed: seed, ShardCounts: slices.Repeat([]int{sale.shardsPerSite}, len(sale.rates)), DiskLatency: 400 * time.Microsecond}
 	scenario := newScenario(t, config, sale.limit)
 	scenario.Heal()
 	scenario.RunFor(progressDelay)
 	before := scenario.GetStatistics()
-	attempts, releases := scenario.runOnSale(sale)
+	attempts, releases := scenario.runOnSale(sale, ids(scenario))
 
 	refusals := selectCalls(attempts, protocol.CodeSoldOut)
 	scenario.require(len(refusals) > 0, "the show did not sell out")
@@ -91,11 +96,11 @@ func measureOnSale(t *testing.T, seed uint64, sale onSale) onSaleResult {
 }
 
 // runOnSale sends Poisson attempts in mixed quantities, and releases a tenth of the grants.
-func (scenario *scenario) runOnSale(sale onSale) (attempts, releases []*Call) {
+func (scenario *scenario) runOnSale(sale onSale, makeID func(siteIndex int) string) (attempts, releases []*Call) {
 	random, endAt := scenario.GetRandom(), scenario.GetTime()+sale.duration
 	quantities := []int64{1, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 4, 4, 4, 4, 4, 6, 6}
 	sendAttempt := func(siteIndex int) *Call {
-		return scenario.SubmitUntilFinal(siteIndex, makeGrant(scenario.MakeID(siteIndex), drawElement(random, quantities)), func(grant *Call) {
+		return scenario.SubmitUntilFinal(siteIndex, makeGrant(makeID(siteIndex), drawElement(random, quantities)), func(grant *Call) {
 			delay := drawUniform(random, 500*time.Millisecond, 4*time.Second)
 			if grant.Response.Code == protocol.CodeOK && drawBool(random, 0.1) && scenario.GetTime()+delay < endAt-time.Second {
 				scenario.Schedule(delay, func() {

@@ -25,8 +25,11 @@ type workload struct {
 	hotSite           int
 	hotProbability    float64
 	bareIDProbability float64
-	holdProbability   float64
-	maxQuantity       int64
+	// shardIDProbability applies to the other ids. Those that name a shard prefer a few from hotShardIndex on.
+	shardIDProbability float64
+	hotShardIndex      int
+	holdProbability    float64
+	maxQuantity        int64
 
 	// pools[0] is the hot pool. It is never deleted, so Porcupine can always check it.
 	pools        []string
@@ -41,11 +44,12 @@ func startWorkload(simulator *Simulator, plan *runPlan, endAt time.Duration) {
 	random := simulator.random
 	workload := &workload{
 		simulator: simulator, random: random, plan: plan, endAt: endAt, hotSite: simulator.drawSite(),
-		hotProbability:    drawElement(random, []float64{0, 0.5, 0.9, 1}),
-		bareIDProbability: drawElement(random, []float64{0, 0.1, 0.5}),
-		holdProbability:   drawElement(random, []float64{0, 0.2, 0.8}),
-		maxQuantity:       drawElement(random, []int64{1, 4, 4, 12}),
-		refusingShards:    map[string][]topology.ShardID{},
+		hotProbability:     drawElement(random, []float64{0, 0.5, 0.9, 1}),
+		bareIDProbability:  drawElement(random, []float64{0, 0.1, 0.5}),
+		shardIDProbability: drawElement(random, []float64{0, 0.5, 1}),
+		holdProbability:    drawElement(random, []float64{0, 0.2, 0.8}),
+		maxQuantity:        drawElement(random, []int64{1, 4, 4, 12}),
+		refusingShards:     map[string][]topology.ShardID{},
 	}
 	if drawBool(random, 0.5) {
 		simulator.committed.onUnitsReturned = workload.probeBound
@@ -90,6 +94,11 @@ func (workload *workload) drawSite() int {
 	return workload.simulator.drawSite()
 }
 
+func (workload *workload) drawHotShard(siteIndex int) topology.ShardID {
+	index := workload.hotShardIndex + drawLogUniform(workload.random, 1, 4)
+	return topology.MakeShardID(siteIndex, index%workload.simulator.cluster.Sites[siteIndex].ShardCount)
+}
+
 func (workload *workload) drawPool() string {
 	if drawBool(workload.random, 0.5) {
 		return workload.pools[0]
@@ -117,6 +126,8 @@ func (workload *workload) sendClaim(operation protocol.Operation, pool string, q
 	request := protocol.Request{Operation: operation, Pool: pool, Quantity: quantity, ID: workload.simulator.MakeID(siteIndex)}
 	if drawBool(random, workload.bareIDProbability) {
 		request.ID = workload.simulator.MakeBareID()
+	} else if drawBool(random, workload.shardIDProbability) {
+		request.ID = workload.simulator.MakeShardID(workload.drawHotShard(siteIndex))
 	}
 	if operation == protocol.OperationGrant && drawBool(random, workload.holdProbability) {
 		request.TTLMillis = drawLogUniform[int64](random, 10, maxTTLMillis)
@@ -243,6 +254,7 @@ func (workload *workload) runRareOperation() {
 		{2, func() { workload.sendClaim(protocol.OperationGrant, "absent", 1) }},
 		{1, func() { workload.sendClaim(protocol.OperationAdjust, "absent", 1) }},
 		{1, workload.sendBoundaryRaise},
+		{5, func() { workload.hotShardIndex++ }},
 		{5, func() { workload.hotSite = workload.simulator.drawSite() }},
 	})
 }
