@@ -4,6 +4,7 @@ import (
 	"os"
 	runtimemetrics "runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -67,21 +68,27 @@ func (waiter *idleWaiter) measurePollDelay() time.Duration {
 
 // utilizationMeter is safe for concurrent use.
 type utilizationMeter struct {
-	mutex         sync.Mutex
-	sampledAt     time.Time
-	cpuTime       time.Duration
-	busyCoreCount float64
+	coreCount int
+	// waitTime is the time.Duration for which the listener has found no idle core since sampledAt.
+	waitTime atomic.Int64
+
+	mutex       sync.Mutex
+	sampledAt   time.Time
+	cpuTime     time.Duration
+	utilization float64
 }
 
-// getBusyCoreCount returns the CPU use of the process between the last two samples.
-func (meter *utilizationMeter) getBusyCoreCount() float64 {
+// getUtilization returns the busy fraction of the time between the last two samples. CPU time alone would
+// understate it for a process that shares its cores or has a quota.
+func (meter *utilizationMeter) getUtilization() float64 {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
 	if elapsed := time.Since(meter.sampledAt); elapsed >= utilizationInterval {
 		var usage syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for an invalid argument.
 		cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-		meter.sampledAt, meter.cpuTime, meter.busyCoreCount = time.Now(), cpuTime, float64(cpuTime-meter.cpuTime)/float64(elapsed)
+		busyTime := max((cpuTime-meter.cpuTime)/time.Duration(meter.coreCount), time.Duration(meter.waitTime.Swap(0)))
+		meter.sampledAt, meter.cpuTime, meter.utilization = time.Now(), cpuTime, float64(busyTime)/float64(elapsed)
 	}
-	return meter.busyCoreCount
+	return meter.utilization
 }

@@ -38,9 +38,8 @@ const (
 
 // connectionPacer decides which addresses may open TLS connections.
 type connectionPacer struct {
-	coreCount        int
-	getBusyCoreCount func() float64
-	staleRequests    *rate.Limiter
+	utilizationMeter
+	staleRequests *rate.Limiter
 	// shedAddresses is a set of netip.Addr.
 	shedAddresses sync.Map
 }
@@ -48,8 +47,8 @@ type connectionPacer struct {
 func newConnectionPacer() *connectionPacer {
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	return &connectionPacer{
-		coreCount: coreCount, getBusyCoreCount: new(utilizationMeter).getBusyCoreCount,
-		staleRequests: rate.NewLimiter(rate.Limit(coreCount*staleRequestsPerCoreSecond), coreCount*staleBurstPerCore),
+		utilizationMeter: utilizationMeter{coreCount: coreCount},
+		staleRequests:    rate.NewLimiter(rate.Limit(coreCount*staleRequestsPerCoreSecond), coreCount*staleBurstPerCore),
 	}
 }
 
@@ -66,7 +65,7 @@ func (pacer *connectionPacer) observeAnswer(request *fasthttp.RequestCtx, durati
 }
 
 func (pacer *connectionPacer) recordStaleRequest(address netip.Addr) {
-	if pacer.getBusyCoreCount() < minSheddingUtilization*float64(pacer.coreCount) || pacer.staleRequests.Allow() {
+	if pacer.getUtilization() < minSheddingUtilization || pacer.staleRequests.Allow() {
 		return
 	}
 	if _, isShed := pacer.shedAddresses.LoadOrStore(address, nil); !isShed {
@@ -99,7 +98,9 @@ type pacedListener struct {
 }
 
 func (listener *pacedListener) Accept() (net.Conn, error) {
+	start := time.Now()
 	listener.waitForIdleCore(time.Second / time.Duration(listener.pacer.coreCount*minHandshakesPerCoreSecond))
+	listener.pacer.waitTime.Add(int64(time.Since(start)))
 	for {
 		conn, err := listener.Listener.Accept()
 		if err != nil || listener.admitSocket(conn.(clientSocket)) {

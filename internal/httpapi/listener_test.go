@@ -90,9 +90,12 @@ func (socket queuedSocket) Close() error {
 }
 
 // newTestPacer returns the pacer of a node whose CPU is saturated.
-func newTestPacer() *connectionPacer {
-	pacer := newConnectionPacer()
-	pacer.getBusyCoreCount = func() float64 { return float64(pacer.coreCount) }
+func newTestPacer() *connectionPacer { return markSaturated(newConnectionPacer()) }
+
+func markSaturated(pacer *connectionPacer) *connectionPacer {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	pacer.sampledAt, pacer.utilization = time.Now().Add(time.Hour), 1
 	return pacer
 }
 
@@ -185,14 +188,23 @@ func TestIdleNodeShedsNoAddress(t *testing.T) {
 			pacer.recordStaleRequest(firstAddress)
 		}
 		if _, isShed := pacer.shedAddresses.Load(firstAddress); isShed {
-			t.Fatalf("address=%s is shed at busyCoreCount=%.2f", firstAddress, pacer.getBusyCoreCount())
+			t.Fatalf("address=%s is shed at utilization=%.2f", firstAddress, pacer.getUtilization())
 		}
 		time.Sleep(utilizationInterval)
 	}
 	waitUntil(t, "a busy loop is measured", func() bool {
 		consumeCPU(utilizationInterval)
-		return pacer.getBusyCoreCount() > 0.2
+		return pacer.getUtilization()*float64(pacer.coreCount) > 0.2
 	})
+}
+
+func TestWaitingForASharedCoreCountsAsUtilization(t *testing.T) {
+	listener, _ := newFloodedListener(newConnectionPacer(), 0)
+	listener.pacer.getUtilization()
+	measureAccepts(t, listener, emulatedHandshakeRate/5)
+	if utilization := listener.pacer.getUtilization(); utilization < minSheddingUtilization {
+		t.Errorf("utilization=%.2f, expected about 1", utilization)
+	}
 }
 
 func TestStaleRequestIsRecognized(t *testing.T) {
@@ -223,7 +235,7 @@ func TestStaleRequestIsRecognized(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer conn.Close()
-			fixture.server.pacer.getBusyCoreCount = newTestPacer().getBusyCoreCount
+			markSaturated(fixture.server.pacer)
 			staleRequests := fixture.server.pacer.staleRequests
 			staleRequests.SetLimit(1e-9) // Keeps the count from being forgotten.
 			for range test.earlierCount {
