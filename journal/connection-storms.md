@@ -5,7 +5,8 @@ A promise check on separate machines missed two time limits, and both came from 
 1. After a 20 s pause of a whole site, the backlog of one client took 13.8 s, against the required 10 s.
 2. After a power loss of every machine, one shard had no leader for 2.1 s.
 
-[scale-runs.md](scale-runs.md) has the earlier failures that led to pacing the handshakes at all.
+[scale-runs.md](scale-runs.md) has the earlier failures that led to pacing the handshakes at all, and
+[load-balancers.md](load-balancers.md) the rule that replaced the fixed rates.
 
 ## Method
 
