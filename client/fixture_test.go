@@ -39,6 +39,11 @@ func startFixture(t *testing.T, pausedNode topology.NodeID, answer answerFunc) *
 	}
 	for id, listener := range listeners {
 		backend := &apitest.Backend{Cluster: fixture.cluster, Node: id, Answer: func(request protocol.Request) protocol.Response { return answer(id, request) }}
+		backend.Observe = func(submission *protocol.Submission, index int) {
+			if home, _ := fixture.cluster.GetHomeShard(submission.Requests[index].ID); home.GetPreferredNode() != id && home.GetSiteIndex() == id.GetSiteIndex() {
+				submission.Observer.ObserveForwarded(index, home.GetPreferredNode())
+			}
+		}
 		serve := func() {
 			apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
 		}

@@ -219,6 +219,7 @@ func (link *link) handleLines(lines []byte, decoded *result) error {
 		}
 		for offset := range decoded.Count {
 			if call := link.takePending(decoded.Index+offset, decoded.Status, now); call != nil {
+				link.learnLeader(call.shard, decoded)
 				link.deliverResult(call, decoded, now)
 			}
 		}
@@ -244,10 +245,16 @@ func (link *link) takePending(index int64, status int, now time.Duration) *itemC
 	return nil
 }
 
-func (link *link) deliverResult(call *itemCall, decoded *result, now time.Duration) {
+// learnLeader relies on a node naming the leader whenever it forwards a call inside its site.
+func (link *link) learnLeader(shard *shardRoute, decoded *result) {
 	if decoded.Leader != "" {
-		call.shard.setLeader(link.client.router.findNode(decoded.Leader))
+		shard.setLeader(link.client.router.findNode(decoded.Leader))
+	} else if node := link.node.Load(); decoded.Status < http.StatusMultipleChoices && node != nil && node.siteIndex == shard.siteIndex {
+		shard.setLeader(link.client.router.findNode(node.name))
 	}
+}
+
+func (link *link) deliverResult(call *itemCall, decoded *result, now time.Duration) {
 	if decoded.isUnreachable && !call.isParked && !hasEnded(call.ctx) {
 		// A leader that cannot reach its own shard may be cut off from its peers. A forwarder still serves others.
 		if call.avoidedLink = link; link.client.router.findLeaderLink(call.shard) == link {

@@ -72,3 +72,24 @@ func FuzzDecodeResult(f *testing.F) {
 		}
 	})
 }
+
+func TestResultsNameTheLeader(t *testing.T) {
+	cluster := Cluster{
+		Sites: []Site{{Name: "fra", ShardCount: 1}}, Shards: []Shard{{Site: "fra", Leader: "a", Term: 1}},
+		Nodes: []Node{{Name: "a", Site: "fra", URL: "http://127.0.0.1:1"}, {Name: "b", Site: "fra", URL: "http://127.0.0.1:2"}},
+	}
+	client := &Client{endpoints: []string{cluster.Nodes[0].URL}, site: "fra"}
+	client.router, _ = newRouter(client, cluster, false, 0)
+	shard, node := client.router.shards[0][0], client.router.findNode("b")
+	node.link.node.Store(node)
+	for _, test := range []struct {
+		decoded  result
+		expected string
+	}{{result{Status: 503}, "a"}, {result{Status: 201}, "b"}, {result{Status: 409, Leader: "a"}, "a"}} {
+		node.link.learnLeader(shard, &test.decoded)
+		client.router.updateNodes(cluster) // A layout with a known term changes nothing.
+		if leader := shard.leader.Load().name; leader != test.expected {
+			t.Errorf("result=%+v: got leader=%s, expected %s", test.decoded, leader, test.expected)
+		}
+	}
+}

@@ -60,7 +60,7 @@ type shardRoute struct {
 }
 
 func (shard *shardRoute) setLeader(leader *nodeRoute) {
-	if leader != nil {
+	if leader != nil && leader != shard.leader.Load() {
 		shard.leader.Store(leader)
 	}
 }
