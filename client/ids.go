@@ -96,7 +96,7 @@ func (selector *shardSelector) selectShard() *shardRoute {
 			best, bestLatency = shard, latency
 		}
 	}
-	best.latency.countUnsentID()
+	best.latency.unsentIDCount.Add(1)
 	return best
 }
 
@@ -126,7 +126,7 @@ func (selector *shardSelector) handleTick() {
 		return
 	}
 	for _, shard := range *subset {
-		shard.latency.forgetUnsentIDs()
+		shard.latency.unsentIDCount.Store(0)
 	}
 	rate := float64(selector.idCount.Swap(0)) / tickInterval.Seconds()
 	selector.idRate = max(selector.idRate*rateDecay, selector.idRate+rateWeight*(rate-selector.idRate))

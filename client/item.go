@@ -60,6 +60,7 @@ type itemCall struct {
 
 	attemptCount int
 	ticket       latencyTicket
+	isInWindow   bool
 	isParked     bool
 	// avoidedLink is the last one whose node could not reach the shard.
 	avoidedLink *link
@@ -90,7 +91,7 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 	call.ctx, call.shard = ctx, shard
 	isAbandoned := false
 	err = client.retry(ctx, call.isRead, &shard.budget, func(attemptCount int) error {
-		call.attemptCount, call.isParked, call.ticket = attemptCount, false, shard.latency.startRequest(readClock())
+		call.attemptCount, call.isParked, call.ticket = attemptCount, false, latencyTicket{startedAt: readClock()}
 		client.router.selectLink(call).addCall(call)
 		select {
 		case <-call.done:

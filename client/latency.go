@@ -3,6 +3,7 @@ package client
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,30 +19,38 @@ const (
 	unsentIDLatency = 20 * time.Microsecond
 )
 
-// latencyTracker estimates how long a shard would take to respond now.
+// latencyTracker estimates how long a shard would take to respond now. Only the links' goroutines take its
+// mutex, because thousands of callers would form a queue there in front of them.
 type latencyTracker struct {
-	mutex     sync.Mutex
-	smoothed  float64
-	sampledAt time.Duration
-	// startTimes lists the requests that have neither ended nor been overtaken, from firstSequence on. An
-	// overtaken request waits for something other than the shard.
-	startTimes    []time.Duration
-	firstSequence int64
-	unsentIDCount int
+	// These are durations. oldestStart is startTimes[0], or 0 if there is none.
+	smoothed, sampledAt, oldestStart atomic.Int64
+	// unsentIDCount is reset at each tick, so that ids that are never used do not count for long.
+	unsentIDCount atomic.Int64
+
+	mutex sync.Mutex
+	// startTimes lists the sent requests that have neither ended nor been overtaken. An overtaken request
+	// waits for something other than the shard.
+	startTimes   []time.Duration
+	droppedCount int64
 }
 
 // latencyTicket identifies one request to a latencyTracker.
 type latencyTicket struct {
+	// sequence is 0 until the request is sent.
 	sequence  int64
 	startedAt time.Duration
 }
 
-func (tracker *latencyTracker) startRequest(now time.Duration) latencyTicket {
+func (tracker *latencyTracker) recordSend(ticket *latencyTicket) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	tracker.startTimes = append(tracker.startTimes, now)
-	tracker.unsentIDCount = max(tracker.unsentIDCount-1, 0)
-	return latencyTicket{tracker.firstSequence + int64(len(tracker.startTimes)) - 1, now}
+	if tracker.startTimes = append(tracker.startTimes, ticket.startedAt); len(tracker.startTimes) == 1 {
+		tracker.oldestStart.Store(int64(ticket.startedAt))
+	}
+	ticket.sequence = tracker.droppedCount + int64(len(tracker.startTimes))
+	if tracker.unsentIDCount.Load() > 0 {
+		tracker.unsentIDCount.Add(-1)
+	}
 }
 
 // forgetRequest ends a request whose duration says nothing about the shard.
@@ -62,39 +71,35 @@ func (tracker *latencyTracker) recordFailure(ticket latencyTicket, now time.Dura
 func (tracker *latencyTracker) recordSample(ticket latencyTicket, now, latency time.Duration) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
+	weight := min(max(tracker.getSampleAge(now), minSampleWeight), maxSampleWeight)
+	tracker.smoothed.Add(int64(weight * float64(int64(latency)-tracker.smoothed.Load())))
+	tracker.sampledAt.Store(int64(now))
 	tracker.dropThrough(ticket)
-	weight := min(max(float64(now-tracker.sampledAt)/float64(latencyDecayTime), minSampleWeight), maxSampleWeight)
-	tracker.smoothed += weight * (float64(latency) - tracker.smoothed)
-	tracker.sampledAt = now
+}
+
+// getSampleAge returns the age of the last sample as a multiple of latencyDecayTime.
+func (tracker *latencyTracker) getSampleAge(now time.Duration) float64 {
+	return float64(int64(now)-tracker.sampledAt.Load()) / float64(latencyDecayTime)
 }
 
 // dropThrough requires the mutex.
 func (tracker *latencyTracker) dropThrough(ticket latencyTicket) {
-	if count := ticket.sequence + 1 - tracker.firstSequence; count > 0 {
-		tracker.startTimes, tracker.firstSequence = tracker.startTimes[count:], ticket.sequence+1
+	count := ticket.sequence - tracker.droppedCount
+	if count <= 0 {
+		return
 	}
+	var oldestStart time.Duration
+	if tracker.startTimes, tracker.droppedCount = tracker.startTimes[count:], ticket.sequence; len(tracker.startTimes) > 0 {
+		oldestStart = tracker.startTimes[0]
+	}
+	tracker.oldestStart.Store(int64(oldestStart))
 }
 
 // estimateLatency returns the smoothed latency plus the age of the oldest request.
 func (tracker *latencyTracker) estimateLatency(now time.Duration) time.Duration {
-	tracker.mutex.Lock()
-	smoothed, sampleAge, estimate := tracker.smoothed, now-tracker.sampledAt, time.Duration(tracker.unsentIDCount)*unsentIDLatency
-	if len(tracker.startTimes) > 0 {
-		estimate += now - tracker.startTimes[0]
+	estimate := time.Duration(float64(tracker.smoothed.Load()) * math.Exp(-tracker.getSampleAge(now)))
+	if oldestStart := time.Duration(tracker.oldestStart.Load()); oldestStart != 0 {
+		estimate += now - oldestStart
 	}
-	tracker.mutex.Unlock()
-	return estimate + time.Duration(smoothed*math.Exp(-float64(sampleAge)/float64(latencyDecayTime)))
-}
-
-func (tracker *latencyTracker) countUnsentID() {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	tracker.unsentIDCount++
-}
-
-// forgetUnsentIDs keeps ids that are never used from counting for long.
-func (tracker *latencyTracker) forgetUnsentIDs() {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	tracker.unsentIDCount = 0
+	return estimate + time.Duration(tracker.unsentIDCount.Load())*unsentIDLatency
 }

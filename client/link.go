@@ -34,6 +34,8 @@ const (
 	maxQueuedCalls = 1 << 16
 )
 
+var errQueueFull = makeUnavailableError(ErrOverloaded.Reason, "the client has more calls for a node than that can take in time")
+
 // link is the client's one stream to a node, or to whichever node a load balancer selects. It connects
 // on demand. It has two goroutines while it is connected, however many calls wait.
 type link struct {
@@ -53,6 +55,10 @@ type link struct {
 	// queued holds the unsent calls, and pending the sent ones by index.
 	queued  []*itemCall
 	pending map[int64]*itemCall
+	// windowCount is the number of pending calls that count against windowSize.
+	windowCount int
+	// isBacklogged is set if the writer left calls in the queue.
+	isBacklogged bool
 	// conn is nil unless a stream is open.
 	conn *linestream.Conn
 	// isRunning is set from the start of a dial to the end of its stream.
@@ -86,6 +92,11 @@ func (link *link) isUsable() bool {
 
 func (link *link) isReady() bool { return link.isOpen.Load() && link.isUsable() }
 
+func (link *link) endsAtNode(expected *nodeRoute) bool {
+	node := link.node.Load()
+	return node != nil && expected != nil && node.name == expected.name
+}
+
 func (link *link) suspectNode() { link.suspectedUntil.Store(int64(readClock() + suspicionPeriod)) }
 
 // addCall starts an attempt, which ends with exactly one send on call.done.
@@ -99,7 +110,7 @@ func (link *link) addCall(call *itemCall) {
 	case !link.isRunning && !link.usesBatches:
 		call.failAttempt(link.lastErr)
 	case len(link.queued) >= maxQueuedCalls:
-		call.failAttempt(makeUnavailableError(ErrOverloaded.Reason, "url=%s has %d unsent calls", link.url, maxQueuedCalls))
+		call.failAttempt(errQueueFull)
 	default:
 		if link.queued = append(link.queued, call); link.usesBatches {
 			link.startBatch()
@@ -165,7 +176,7 @@ func (link *link) failCalls(err error) {
 	for _, call := range link.queued {
 		call.failAttempt(err)
 	}
-	link.queued, link.pending, link.waitingTime = nil, map[int64]*itemCall{}, 0
+	link.queued, link.pending, link.windowCount, link.waitingTime = nil, map[int64]*itemCall{}, 0, 0
 }
 
 // markResponsive requires the mutex.

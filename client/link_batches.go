@@ -52,6 +52,7 @@ func (link *link) takeBatch() (calls []*itemCall, body []byte) {
 		case call.isRead:
 			call.failAttempt(errNoStream)
 		default:
+			call.shard.latency.recordSend(&call.ticket)
 			calls, body = append(calls, call), append(append(body, call.line...), "},"...)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -25,6 +26,9 @@ import (
 const (
 	// fullMessageSize is the size at which a message or a batch takes no further call.
 	fullMessageSize = 60 << 10
+	// windowSize bounds the calls in progress at the node's own shards, below the burst that a node admits.
+	// Waiting here is cheaper than a refusal and a retry. Forwarded and parked calls do not count.
+	windowSize = 3072
 	// serverTimeout is the node's own limit on a call. A later deadline is not worth sending.
 	serverTimeout = 4 * time.Second
 )
@@ -125,11 +129,11 @@ func (link *link) runStream(conn *linestream.Conn) (err error) {
 	var writer sync.WaitGroup
 	ended := make(chan struct{})
 	writer.Go(func() { link.writeCalls(conn, ended) })
-	var decoded result
+	var reader resultReader
 	for err == nil {
 		var lines []byte
 		if lines, err = conn.ReadLines(); err == nil {
-			err = link.handleLines(lines, &decoded)
+			err = link.handleLines(lines, &reader)
 		}
 	}
 	conn.Close()
@@ -175,22 +179,35 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 	if link.isFailing.Load() {
 		return message, false // Copies of its calls would only add to the backlog of an unresponsive node.
 	}
-	takenCount, now := 0, time.Now()
-	for ; takenCount < len(link.queued) && len(message) < fullMessageSize; takenCount++ {
+	takenCount, now := 0, readClock()
+	for ; takenCount < len(link.queued) && len(message) < fullMessageSize && link.windowCount < windowSize; takenCount++ {
 		call := link.queued[takenCount]
 		if err := call.ctx.Err(); err != nil {
 			call.failAttempt(err)
 			continue
 		}
-		message = append(message, call.line...)
-		if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline && deadline.Sub(now) < serverTimeout {
-			message = strconv.AppendInt(append(message, `,"timeout_ms":`...), max(deadline.Sub(now).Milliseconds(), 0)+1, 10)
+		timeout := time.Duration(math.MaxInt64)
+		if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
+			timeout = deadline.Sub(clockOrigin) - now
+		}
+		// A long queue would otherwise send each call just before its deadline, too late for the response.
+		if link.isBacklogged && now-call.ticket.startedAt > timeout {
+			call.failAttempt(errQueueFull)
+			continue
+		}
+		if message = append(message, call.line...); timeout < serverTimeout {
+			message = strconv.AppendInt(append(message, `,"timeout_ms":`...), max(timeout.Milliseconds(), 0)+1, 10)
+		}
+		if call.isInWindow = !link.client.returnsOverload && link.endsAtNode(call.shard.leader.Load()); call.isInWindow {
+			link.windowCount++
 		}
 		message = append(message, "}\n"...)
+		call.shard.latency.recordSend(&call.ticket)
 		link.pending[*nextIndex] = call
 		*nextIndex++
 	}
 	link.dropQueued(takenCount)
+	link.isBacklogged = len(link.queued) > 0
 	if isDue = len(message) > 0 || link.idleTime >= keepaliveInterval; isDue {
 		link.idleTime = 0
 	}
@@ -207,42 +224,73 @@ func (link *link) dropQueued(count int) {
 	}
 }
 
-func (link *link) handleLines(lines []byte, decoded *result) error {
-	link.mutex.Lock()
-	link.failureCount = 0
-	link.markResponsive()
-	link.mutex.Unlock()
-	now := readClock()
+// resultReader holds the reusable buffers of handleLines.
+type resultReader struct {
+	results     []result
+	completions []completion
+}
+
+type completion struct {
+	call    *itemCall
+	decoded *result
+}
+
+// handleLines takes the mutex only once, before it wakes the callers who compete for it.
+func (link *link) handleLines(lines []byte, reader *resultReader) error {
+	count := 0
 	for line := range bytes.Lines(lines) {
-		if err := decoded.decodeLine(line); err != nil {
+		if count == len(reader.results) {
+			reader.results = append(reader.results, result{})
+		}
+		if err := reader.results[count].decodeLine(line); err != nil {
 			return err
 		}
-		for offset := range decoded.Count {
-			if call := link.takePending(decoded.Index+offset, decoded.Status, now); call != nil {
-				link.learnLeader(call.shard, decoded)
-				link.deliverResult(call, decoded, now)
-			}
-		}
+		count++
+	}
+	now := readClock()
+	reader.completions = link.takeCompletions(reader.completions[:0], reader.results[:count], now)
+	for _, completed := range reader.completions {
+		link.learnLeader(completed.call.shard, completed.decoded)
+		link.deliverResult(completed.call, completed.decoded, now)
 	}
 	return nil
 }
 
-// takePending returns the call that a final status completes, or nil.
-func (link *link) takePending(index int64, status int, now time.Duration) *itemCall {
+// takeCompletions removes the pending calls that have a final result.
+func (link *link) takeCompletions(completions []completion, results []result, now time.Duration) []completion {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	call := link.pending[index]
-	switch {
-	case call == nil: // It has timed out.
-	case status == http.StatusProcessing:
-		call.isParked = true
-		call.shard.latency.forgetRequest(call.ticket)
-	case status >= http.StatusOK:
-		delete(link.pending, index)
-		link.responseTimeout = max(minResponseTimeout, min(link.responseTimeout, 2*(now-call.ticket.startedAt)))
-		return call
+	link.failureCount = 0
+	link.markResponsive()
+	for position := range results {
+		decoded := &results[position]
+		for index := decoded.Index; index < decoded.Index+decoded.Count; index++ {
+			switch call := link.pending[index]; {
+			case call == nil: // It has timed out.
+			case decoded.Status == http.StatusProcessing:
+				call.isParked = true
+				link.leaveWindow(call)
+				call.shard.latency.forgetRequest(call.ticket)
+			case decoded.Status >= http.StatusOK:
+				delete(link.pending, index)
+				link.leaveWindow(call)
+				link.responseTimeout = max(minResponseTimeout, min(link.responseTimeout, 2*(now-call.ticket.startedAt)))
+				completions = append(completions, completion{call, decoded})
+			}
+		}
 	}
-	return nil
+	if link.isBacklogged {
+		link.wakeup.Signal()
+	}
+	return completions
+}
+
+// leaveWindow requires the mutex.
+func (link *link) leaveWindow(call *itemCall) {
+	if call.isInWindow {
+		call.isInWindow = false
+		link.windowCount--
+	}
 }
 
 // learnLeader relies on a node naming the leader whenever it forwards a call inside its site.

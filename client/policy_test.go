@@ -41,6 +41,12 @@ func TestSubsetsCoverTheSiteEvenly(t *testing.T) {
 	}
 }
 
+func sendTestRequest(tracker *latencyTracker) latencyTicket {
+	ticket := latencyTicket{startedAt: 1}
+	tracker.recordSend(&ticket)
+	return ticket
+}
+
 func TestLatencyEstimate(t *testing.T) {
 	const now = 50 * time.Millisecond
 	for name, test := range map[string]struct {
@@ -51,11 +57,11 @@ func TestLatencyEstimate(t *testing.T) {
 		"refused":     {func(tracker *latencyTracker, first latencyTicket) { tracker.recordFailure(first, time.Microsecond) }, true},
 		"parked":      {(*latencyTracker).forgetRequest, false},
 		"overtaken": {func(tracker *latencyTracker, _ latencyTicket) {
-			tracker.recordResponse(tracker.startRequest(0), time.Millisecond)
+			tracker.recordResponse(sendTestRequest(tracker), time.Millisecond)
 		}, false},
 	} {
 		var tracker latencyTracker
-		test.apply(&tracker, tracker.startRequest(0))
+		test.apply(&tracker, sendTestRequest(&tracker))
 		if estimate := tracker.estimateLatency(now); estimate > 10*time.Millisecond != test.isSlow {
 			t.Errorf("%s request: got estimate=%v, expected isSlow=%t", name, estimate, test.isSlow)
 		}

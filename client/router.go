@@ -167,7 +167,7 @@ func (router *router) findLeaderLink(shard *shardRoute) *link {
 		return nil
 	}
 	for _, link := range router.balancerLinks {
-		if node := link.node.Load(); node != nil && node.name == leader.name && link.isReady() {
+		if link.endsAtNode(leader) && link.isReady() {
 			return link
 		}
 	}

@@ -49,14 +49,7 @@ func TestWaitingCallsHoldNoConnectionOrGoroutine(t *testing.T) {
 	balancer := startBalancer(t, fixture, true)
 	connected := balancer.connectClient(t)
 	goroutineCount := runtime.NumGoroutine()
-	var calls sync.WaitGroup
-	for range callCount {
-		calls.Go(func() {
-			if err := callGrant(makeContext(t), connected); err != nil {
-				t.Error(err)
-			}
-		})
-	}
+	wait := startGrants(t, connected, callCount)
 	for arrivedCount.Load() < callCount {
 		time.Sleep(time.Millisecond)
 	}
@@ -67,7 +60,7 @@ func TestWaitingCallsHoldNoConnectionOrGoroutine(t *testing.T) {
 		t.Errorf("got connectionCount=%d and extraCount=%d goroutines", connectionCount, extraCount)
 	}
 	close(unblock)
-	calls.Wait()
+	wait()
 }
 
 func TestRetriesStayWithinTheBudgetAndResumeAfterwards(t *testing.T) {
@@ -82,17 +75,10 @@ func TestRetriesStayWithinTheBudgetAndResumeAfterwards(t *testing.T) {
 			refusalCount.Add(1)
 			return protocol.Response{Code: code}
 		})
-		var calls sync.WaitGroup
-		for range callCount {
-			calls.Go(func() {
-				if err := fixture.grantUnit(makeContext(t), "@fra/0:a"); err != nil {
-					t.Error(err)
-				}
-			})
-		}
+		wait := startGrants(t, fixture.client, callCount)
 		time.Sleep(time.Second) // Backoff alone would allow nine attempts of each call.
 		isHealthy.Store(true)
-		calls.Wait()
+		wait()
 		if count := refusalCount.Load(); count > 4*callCount {
 			t.Errorf("code=%d: got refusalCount=%d for callCount=%d", code, count, callCount)
 		}
@@ -130,4 +116,38 @@ func TestAnotherNameOfANodeIsNoBalancer(t *testing.T) {
 	if err != nil {
 		t.Errorf("no call reached the shard's leader: %v", err)
 	}
+}
+
+func TestCallsBeyondTheWindowWaitInTheClient(t *testing.T) {
+	const callCount, burstLimit = 5000, 4096
+	var arrivedCount atomic.Int64
+	unblock := make(chan struct{})
+	fixture := startFixture(t, noNode, func(node topology.NodeID, _ protocol.Request) protocol.Response {
+		if node == 0 {
+			arrivedCount.Add(1)
+		}
+		<-unblock
+		return responseOK
+	})
+	wait := startGrants(t, fixture.client, callCount)
+	time.Sleep(500 * time.Millisecond)
+	if count := arrivedCount.Load(); count >= burstLimit {
+		t.Errorf("the leader got arrivedCount=%d calls at once: expected fewer than %d", count, burstLimit)
+	}
+	close(unblock)
+	wait()
+}
+
+// startGrants starts concurrent calls for shard fra/0, which must all succeed.
+func startGrants(t *testing.T, connected *client.Client, callCount int) (wait func()) {
+	var calls sync.WaitGroup
+	ctx := makeContext(t)
+	for range callCount {
+		calls.Go(func() {
+			if _, err := connected.Grant(ctx, client.GrantRequest{ID: "@fra/0:a", Pool: "show", Quantity: 1}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	return calls.Wait
 }
