@@ -91,6 +91,8 @@ func (selector *shardSelector) selectShard() *shardRoute {
 			latency += failingPenalty
 		case !link.isOpen.Load():
 			latency += openingPenalty
+		default:
+			latency += time.Duration(link.backlogCount.Load()) * queueLatency
 		}
 		if latency < bestLatency {
 			best, bestLatency = shard, latency

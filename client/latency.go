@@ -15,8 +15,9 @@ const (
 	maxSampleWeight = 1.0 / 2
 	// failureLatency is the least that a failure counts as. A quick refusal would otherwise attract calls.
 	failureLatency = 100 * time.Millisecond
-	// unsentIDLatency is added for each id that was made and not yet used, which spreads ids made in bulk.
-	unsentIDLatency = 20 * time.Microsecond
+	// queueLatency is added for each id that is unused, queued or in progress. Latency alone reacts so late
+	// that a burst of ids would all go to one shard.
+	queueLatency = 20 * time.Microsecond
 )
 
 // latencyTracker estimates how long a shard would take to respond now. Only the links' goroutines take its
@@ -26,6 +27,8 @@ type latencyTracker struct {
 	smoothed, sampledAt, oldestStart atomic.Int64
 	// unsentIDCount is reset at each tick, so that ids that are never used do not count for long.
 	unsentIDCount atomic.Int64
+	// requestCount is the length of startTimes.
+	requestCount atomic.Int64
 
 	mutex sync.Mutex
 	// startTimes lists the sent requests that have neither ended nor been overtaken. An overtaken request
@@ -47,6 +50,7 @@ func (tracker *latencyTracker) recordSend(ticket *latencyTicket) {
 	if tracker.startTimes = append(tracker.startTimes, ticket.startedAt); len(tracker.startTimes) == 1 {
 		tracker.oldestStart.Store(int64(ticket.startedAt))
 	}
+	tracker.requestCount.Add(1)
 	ticket.sequence = tracker.droppedCount + int64(len(tracker.startTimes))
 	if tracker.unsentIDCount.Load() > 0 {
 		tracker.unsentIDCount.Add(-1)
@@ -93,6 +97,7 @@ func (tracker *latencyTracker) dropThrough(ticket latencyTicket) {
 		oldestStart = tracker.startTimes[0]
 	}
 	tracker.oldestStart.Store(int64(oldestStart))
+	tracker.requestCount.Add(-count)
 }
 
 // estimateLatency returns the smoothed latency plus the age of the oldest request.
@@ -101,5 +106,5 @@ func (tracker *latencyTracker) estimateLatency(now time.Duration) time.Duration 
 	if oldestStart := time.Duration(tracker.oldestStart.Load()); oldestStart != 0 {
 		estimate += now - oldestStart
 	}
-	return estimate + time.Duration(tracker.unsentIDCount.Load())*unsentIDLatency
+	return estimate + time.Duration(tracker.unsentIDCount.Load()+tracker.requestCount.Load())*queueLatency
 }

@@ -48,6 +48,8 @@ type link struct {
 	// the next message or handshake.
 	isOpen, isFailing atomic.Bool
 	suspectedUntil    atomic.Int64
+	// backlogCount is the length of queued while the writer cannot empty it, and otherwise 0.
+	backlogCount atomic.Int64
 	// node is nil until a handshake has named it.
 	node atomic.Pointer[nodeRoute]
 
@@ -57,8 +59,6 @@ type link struct {
 	pending map[int64]*itemCall
 	// windowCount is the number of pending calls that count against windowSize.
 	windowCount int
-	// isBacklogged is set if the writer left calls in the queue.
-	isBacklogged bool
 	// conn is nil unless a stream is open.
 	conn *linestream.Conn
 	// isRunning is set from the start of a dial to the end of its stream.
@@ -116,6 +116,8 @@ func (link *link) addCall(call *itemCall) {
 			link.startBatch()
 		} else if len(link.queued) == 1 {
 			link.wakeup.Signal()
+		} else if link.backlogCount.Load() > 0 {
+			link.backlogCount.Add(1)
 		}
 	}
 }
@@ -177,6 +179,7 @@ func (link *link) failCalls(err error) {
 		call.failAttempt(err)
 	}
 	link.queued, link.pending, link.windowCount, link.waitingTime = nil, map[int64]*itemCall{}, 0, 0
+	link.backlogCount.Store(0)
 }
 
 // markResponsive requires the mutex.

@@ -191,7 +191,7 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 			timeout = deadline.Sub(clockOrigin) - now
 		}
 		// A long queue would otherwise send each call just before its deadline, too late for the response.
-		if link.isBacklogged && now-call.ticket.startedAt > timeout {
+		if link.backlogCount.Load() > 0 && now-call.ticket.startedAt > timeout {
 			call.failAttempt(errQueueFull)
 			continue
 		}
@@ -207,7 +207,7 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 		*nextIndex++
 	}
 	link.dropQueued(takenCount)
-	link.isBacklogged = len(link.queued) > 0
+	link.backlogCount.Store(int64(len(link.queued)))
 	if isDue = len(message) > 0 || link.idleTime >= keepaliveInterval; isDue {
 		link.idleTime = 0
 	}
@@ -279,7 +279,7 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 			}
 		}
 	}
-	if link.isBacklogged {
+	if len(link.queued) > 0 {
 		link.wakeup.Signal()
 	}
 	return completions
