@@ -100,7 +100,7 @@ func (tracker *latencyTracker) dropThrough(ticket latencyTicket) {
 	tracker.requestCount.Add(-count)
 }
 
-// estimateLatency returns the smoothed latency plus the age of the oldest request.
+// estimateLatency returns the smoothed latency plus the age of the oldest request, and queueLatency for each id.
 func (tracker *latencyTracker) estimateLatency(now time.Duration) time.Duration {
 	estimate := time.Duration(float64(tracker.smoothed.Load()) * math.Exp(-tracker.getSampleAge(now)))
 	if oldestStart := time.Duration(tracker.oldestStart.Load()); oldestStart != 0 {

@@ -70,7 +70,7 @@ groups:
           runbook: cut-off-site
 
       # The first ratio counts grants. An overloaded node rejects a request before it reads the body, so the
-      # second counts HTTP requests.
+      # second counts HTTP requests and streams' messages.
       - alert: EscrowdGrantsUnavailable
         expr: |
           sum(rate(escrowd_answers_total{operation="grant", result=~".*_unreachable|overloaded|timeout"}[5m]))
@@ -78,6 +78,7 @@ groups:
           or
           sum(rate(escrowd_rejections_total{result="overloaded"}[5m]))
             / sum(rate(escrowd_rejections_total{result="overloaded"}[5m])
+              or rate(escrowd_http_request_duration_seconds_count{route="/v1/stream"}[5m])
               or rate(escrowd_http_request_duration_seconds_count{method="POST", route=~"/v1/grants.*|/v1/batch"}[5m])) > 0.01
         for: 2m
         labels: {severity: page}
@@ -93,7 +94,7 @@ groups:
 
       # Raise the threshold above the longest round trip between sites if clients use bare ids.
       - alert: EscrowdGrantsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(escrowd_http_request_duration_seconds_bucket{route=~"/v1/grants|/v1/batch"}[5m]))) > 0.25
+        expr: histogram_quantile(0.99, sum by (le) (rate(escrowd_http_request_duration_seconds_bucket{route=~"/v1/grants|/v1/batch|/v1/stream"}[5m]))) > 0.25
         for: 5m
         labels: {severity: ticket}
         annotations:

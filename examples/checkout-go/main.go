@@ -50,8 +50,9 @@ func sellShow() error {
 		seatCount     int64
 		paymentResult error
 	}{{4, errCardDeclined}, {4, nil}, {4, nil}, {2, nil}} {
-		// Store the id with the order: it is the only handle on the seats.
-		id := escrow.MakeID(fmt.Sprintf("%s-order-%d", show, index))
+		// The id names the shard that is responding fastest. Store it with the order before the
+		// checkout: it is the only handle on the seats.
+		id := escrow.NewIDForPool(show)
 		switch err := checkOut(ctx, escrow, id, show, order.seatCount, func() error { return order.paymentResult }); {
 		case err == nil:
 			fmt.Printf("order %d: bought %d seats\n", index, order.seatCount)

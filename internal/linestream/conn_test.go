@@ -77,7 +77,7 @@ func TestLongMessageIsReadButLongLineIsNot(t *testing.T) {
 
 func TestTruncatedMessageEndsNoLine(t *testing.T) {
 	input := slices.Concat(encodeFrame(ws.OpText, false, "ab"), encodeFrame(ws.OpClose, true, "\x03\xe8"), encodeFrame(ws.OpContinuation, true, "cd"))
-	for size := range len(input) {
+	for size := range input {
 		if lines, _ := readAllLines(NewConn(&bufferSocket{}, bytes.NewReader(input[:size]), ws.StateServerSide)); len(lines) > 0 {
 			t.Errorf("size=%d: got lines=%q", size, lines)
 		}
