@@ -62,7 +62,7 @@ func TestHTTP10ExportIsNotChunkedAndFailsVisibly(t *testing.T) {
 		}
 		body, err := io.ReadAll(response.Body)
 		response.Body.Close()
-		if response.StatusCode != 200 || response.TransferEncoding != nil || !strings.HasPrefix(string(body), "{") || (err == nil) != isComplete {
+		if response.StatusCode != http.StatusOK || response.TransferEncoding != nil || !strings.HasPrefix(string(body), "{") || (err == nil) != isComplete {
 			t.Errorf("isComplete=%t gave status=%d encoding=%v body=%s error=%v", isComplete, response.StatusCode, response.TransferEncoding, body, err)
 		}
 	}

@@ -467,7 +467,7 @@ components:
     Units: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
     Quantity: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
     Delta: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, description: Not 0.}
-    TTL: {type: integer, format: int64, minimum: 1, maximum: 31536000000, description: Milliseconds until an unconfirmed hold expires.}
+    TTL: {type: integer, nullable: true, format: int64, minimum: 1, maximum: 31536000000, description: Milliseconds until an unconfirmed hold expires.}
     Problem:
       type: object
       additionalProperties: false
