@@ -24,7 +24,8 @@ func writeCheckpointFile(fs disk.FS, saved *checkpoint, rows rowTable) (rowBytes
 	return rowBytes, storage.StreamAtomicFile(fs, getCheckpointName(saved.Shard), func(yield func([]byte) bool) {
 		isOpen := yield(msgp.AppendBytesHeader(prefix, uint32(rowBytes)))
 		var part []byte
-		for rowOffset, rowCount := 0, 0; isOpen && rowOffset < rows.CountRows(); rowOffset += rowCount {
+		var rowCount int
+		for rowOffset := 0; isOpen && rowOffset < rows.CountRows(); rowOffset += rowCount {
 			part, rowCount = rows.encodePart(part, rowOffset, checkpointPartBytes)
 			isOpen = yield(part)
 		}
