@@ -32,3 +32,5 @@ The third. What it removed:
 The costs are that an election decodes every row of the shard, and that a bug at the leader is copied
 to the followers instead of being noticed by them. For the second, a shard's free balance is never
 stored: it is derived from the counters at each election, and every debit checks it.
+
+The first cost later caused election storms: see [failover-with-large-state.md](failover-with-large-state.md).
