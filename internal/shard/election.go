@@ -12,10 +12,12 @@ import (
 
 // journal/election-timing.md derives these values.
 const (
-	// electionTimeout is the leader's silence after which the first-ranked follower campaigns.
-	electionTimeout = 350 * time.Millisecond
-	// leaderLease is the time after hearing its leader in which a follower ignores vote requests.
-	leaderLease = 250 * time.Millisecond
+	// overdueTimeout is how late a leader's next message must be before the first-ranked follower campaigns.
+	overdueTimeout = 250 * time.Millisecond
+	// electionTimeout is the resulting silence if the leader sends only heartbeats, or is unknown.
+	electionTimeout = tickInterval + overdueTimeout
+	// messageGapDecay is the time in which a follower lowers the expected gap by tickInterval.
+	messageGapDecay = 10 * time.Second
 	// rankDelay separates the campaigns of successive ranks, so that votes do not split.
 	rankDelay      = 80 * time.Millisecond
 	electionJitter = 20 * time.Millisecond
@@ -27,9 +29,13 @@ const (
 
 // election is the timer of a replica that does not lead. Times are Host.clock values.
 type election struct {
-	deadline      time.Duration
+	deadline time.Duration
+	// A follower ignores vote requests until leaseDeadline, which is one tick before the first campaign.
 	leaseDeadline time.Duration
-	lastLeader    memberID
+	lastContact   time.Duration
+	// messageGap is the longest recent time between two messages of a leader, at most tickInterval.
+	messageGap time.Duration
+	lastLeader memberID
 	// campaignCount is the number of terms that this replica has started since it last knew a leader.
 	campaignCount int
 }
@@ -40,9 +46,12 @@ func (r *replica) hasElectionTimer() bool {
 }
 
 func (r *replica) recordLeaderContact(leader memberID) {
-	r.election.lastLeader, r.election.campaignCount = leader, 0
-	r.election.leaseDeadline = r.host.clock + leaderLease
-	r.resetElectionTimer()
+	e, clock := &r.election, r.host.clock
+	gap := clock - e.lastContact
+	e.messageGap = min(max(gap, e.messageGap-gap/(messageGapDecay/tickInterval)), tickInterval)
+	timeout := e.messageGap + overdueTimeout
+	e.lastLeader, e.campaignCount, e.lastContact, e.leaseDeadline = leader, 0, clock, clock+timeout-tickInterval
+	r.setElectionTimer(timeout)
 }
 
 // resetElectionTimer waits for a full timeout. The backoff lets an election finish on disks whose

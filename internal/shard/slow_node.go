@@ -67,7 +67,7 @@ func selectLower(left, right latencySummary) latencySummary {
 // getReportedLatency returns the lowest latency that the leaders of other shards measure for this node.
 func (h *Host) getReportedLatency() (lowest latencySummary) {
 	for _, r := range h.replicas {
-		if r.supervisor == nil && h.clock < r.election.leaseDeadline {
+		if r.supervisor == nil && h.clock < r.election.lastContact+electionTimeout {
 			lowest = selectLower(lowest, r.reportedLatency)
 		}
 	}
