@@ -151,11 +151,15 @@ func (h *Host) ReportDisconnect(now time.Duration, node topology.NodeID) {
 }
 
 func (r *replica) admitVoteRequest(candidate memberID, message *raftMessage) bool {
-	if !r.isElectable(position{Term: message.LogTerm, Index: message.Index}) && !failpoint.IsEnabled("vote_ignores_target") {
+	candidateLast := position{Term: message.LogTerm, Index: message.Index}
+	if !r.isElectable(candidateLast) && !failpoint.IsEnabled("vote_ignores_target") {
 		return false
 	}
 	// Followers are not ticked, so the library's lease lasts until it is told to forget the leader.
 	if message.Term > r.hardState.Term && (r.host.clock >= r.election.leaseDeadline || candidate == r.leader) {
+		if r.leader != 0 && candidateLast.isBefore(r.log.getLast()) {
+			r.election.deadline = r.host.clock // The candidate cannot win, so the rank delay would gain nothing.
+		}
 		r.forgetLeader()
 	}
 	return true

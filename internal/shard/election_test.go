@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/topology"
+)
+
+func TestElectionTimeoutFollowsMessageGaps(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	pauseLeader := func(duration time.Duration) (electionCount uint64) {
+		before := s.countElections()
+		s.nodes[0].isPaused = true
+		s.runFor(duration)
+		s.nodes[0].resume()
+		s.runFor(200 * time.Millisecond)
+		return s.countElections() - before
+	}
+	s.runFor(messageGapDecay)
+	if count := pauseLeader(200*time.Millisecond) + pauseLeader(310*time.Millisecond); count != 0 {
+		t.Fatalf("electionCount=%d for a leader that has stalled before, expected 0", count)
+	}
+	s.runFor(messageGapDecay)
+	if count := pauseLeader(310 * time.Millisecond); count != 1 {
+		t.Errorf("electionCount=%d for a leader that was punctual, expected 1", count)
+	}
+}
+
+func TestFollowerWithLongerLogSkipsItsRankDelay(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.isDropped = func(from, to topology.NodeID, _ *envelope) bool { return from == 0 && to == 1 }
+	s.waitForCommit(time.Second, 0)
+	s.nodes[0].crash()
+	s.waitForCommit(electionTimeout+rankDelay/2, 0)
+}
