@@ -75,6 +75,26 @@ func TestSilentGatewayIsBypassed(t *testing.T) {
 	t.Log("first response through the second gateway:", network.requireResponse(localNode, destination, time.Second))
 }
 
+func TestSlowGatewayIsAvoided(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	destination := remoteNode + largeSiteSize/2
+	network.requireResponse(localNode, destination, testTimeout)
+	network.waitUntil("both gateways are connected", func() bool { return network.countConnections(localNode, 1) >= gatewaysPerSite })
+	network.requireResponse(localNode, destination, testTimeout)
+
+	stalled := network.nodes[remoteNode].getPeer(destination)
+	stalled.mutex.Lock()
+	time.AfterFunc(2*slowAllowance, stalled.mutex.Unlock)
+	network.nodes[localNode].Send(destination, []byte("blocks the gateway's reader"))
+	network.requireResponse(localNode, destination, testTimeout)
+
+	local := network.nodes[localNode]
+	local.getPeer(remoteNode + 1).slowUntil.Store(0) // A busy machine may have delayed its frames too.
+	if gateway := local.selectGateway(local.getNow(), local.sites[1]); gateway.id != remoteNode+1 {
+		t.Errorf("gateway=%#x, expected the second one", gateway.id)
+	}
+}
+
 func TestGatewayThatDoesNotDeliverIsBypassed(t *testing.T) {
 	network := newLargeNetwork(t, 2).startAllNodes()
 	destination := remoteNode + largeSiteSize/2

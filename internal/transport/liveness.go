@@ -17,6 +17,9 @@ const (
 	// silenceAllowance is added to the round trip before a peer counts as silent. Traffic then
 	// takes another path.
 	silenceAllowance = 250 * time.Millisecond
+	// A gateway that adds slowAllowance to one round trip is avoided for slowHoldTime, unless the other is slow too.
+	slowAllowance = 75 * time.Millisecond
+	slowHoldTime  = 30 * time.Second
 	// redialDelay and disconnectDelay count from the silence timeout. A silent connection stays in
 	// use until it is replaced or disconnected, because a peer that is short of CPU looks the same.
 	redialDelay     = 250 * time.Millisecond
@@ -72,7 +75,7 @@ func (peer *peer) beginDelivery(now time.Duration, source *connection, header fr
 	peer.owesAck = peer.owesAck || header.flags&flagAck == 0
 	if header.flags&flagFreshEcho != 0 {
 		peer.site.confirmLink()
-		peer.recordRoundTrip(time.Duration(toTimestamp(now)-header.echo) * time.Microsecond)
+		peer.recordRoundTrip(now, time.Duration(toTimestamp(now)-header.echo)*time.Microsecond)
 	}
 	// After simultaneous dials the higher id follows the lower one, so that TCP's own
 	// acknowledgements are piggybacked too.
@@ -103,11 +106,14 @@ func (peer *peer) clearSilence() {
 
 // recordRoundTrip follows a lower sample at once and a higher one slowly, because queueing and pauses
 // only ever add to a sample. It requires the mutex.
-func (peer *peer) recordRoundTrip(sample time.Duration) {
+func (peer *peer) recordRoundTrip(now, sample time.Duration) {
 	if sample > connectTimeout {
 		return // The frame waited for a pause or a cut to end.
 	}
 	if peer.roundTrip > 0 && sample > peer.roundTrip {
+		if sample > peer.roundTrip+slowAllowance {
+			peer.markSlow(now)
+		}
 		sample = peer.roundTrip + (sample-peer.roundTrip)/8
 	}
 	peer.roundTrip = sample

@@ -39,6 +39,8 @@ type peer struct {
 	needsTick atomic.Bool
 	// isSilent is set when the silence timeout expires, and cleared by any direct frame.
 	isSilent atomic.Bool
+	// slowUntil is in the future for slowHoldTime after a late frame.
+	slowUntil atomic.Int64
 	// wasConnected is set once a connection has been adopted.
 	wasConnected atomic.Bool
 	// deliveryCount is the number of this peer's frames that are inside Receive.
@@ -95,6 +97,10 @@ func (peer *peer) recordDemand(now time.Duration) {
 		peer.startDialling(now)
 	}
 }
+
+func (peer *peer) markSlow(now time.Duration) { peer.slowUntil.Store(int64(now + slowHoldTime)) }
+
+func (peer *peer) isSlow(now time.Duration) bool { return int64(now) < peer.slowUntil.Load() }
 
 func (peer *peer) isUsable() bool {
 	peer.mutex.Lock()

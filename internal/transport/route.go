@@ -128,9 +128,9 @@ func (transport *Transport) sendThroughRelays(now time.Duration, site *siteLink,
 	}
 }
 
-// selectGateway keeps the gateways of a site connected, and returns the first node there that has a
-// working connection, or else the first gateway. The order starts at this node's own index, which
-// spreads the load. In sites of equal size it also connects each pool's brokers directly.
+// selectGateway keeps the gateways of a site connected, and returns the first that works and is not slow,
+// or else the first node there that has a working connection, or else the first gateway. The order starts at this
+// node's own index, which spreads the load. In sites of equal size it also connects each pool's brokers directly.
 func (transport *Transport) selectGateway(now time.Duration, site *siteLink) *peer {
 	candidates := transport.layout.Load().gatewayOrders[site.index]
 	if len(candidates) == 0 {
@@ -140,6 +140,11 @@ func (transport *Transport) selectGateway(now time.Duration, site *siteLink) *pe
 	for _, gateway := range candidates[:gatewayCount] {
 		gateway.keepConnected(now)
 		areAllSilent = areAllSilent && gateway.isSilent.Load()
+	}
+	for _, gateway := range candidates[:gatewayCount] {
+		if !gateway.isSlow(now) && gateway.isUsable() {
+			return gateway
+		}
 	}
 	for _, candidate := range candidates {
 		if candidate.isUsable() {
