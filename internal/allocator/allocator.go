@@ -37,7 +37,7 @@ type Log interface {
 	PostponeLeadershipReturn(until time.Duration)
 	GetOpenBatchSize() int
 	CanPropose(now time.Duration) bool
-	Propose(now time.Duration)
+	Propose()
 	GetProposedCount() uint64
 	GetCommittedCount() uint64
 }

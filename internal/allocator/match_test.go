@@ -56,7 +56,7 @@ func (*singleShard) IsSuspected(topology.ShardID) bool             { return fals
 func (*singleShard) FindServingShard(int) (topology.ShardID, bool) { return 0, false }
 func (*singleShard) ProbeShard(topology.ShardID)                   {}
 
-func (shard *singleShard) Propose(time.Duration) {
+func (shard *singleShard) Propose() {
 	shard.openBatchSize = 0
 	shard.batchCount++
 }

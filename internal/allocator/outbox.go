@@ -112,7 +112,7 @@ func (outbox *outbox) flush(now time.Duration) {
 	switch {
 	case needsBatch && outbox.Log.CanPropose(now):
 		outbox.ledger.Flush()
-		outbox.Log.Propose(now)
+		outbox.Log.Propose()
 		outbox.needsNewEntry = false
 		outbox.sealOpenOutput()
 	case !needsBatch && len(outbox.durable.envelopes)+len(outbox.openAnswers) > 0:

@@ -163,6 +163,7 @@ func (engine *Engine) Advance(now Time) error {
 		}
 		hasWork = engine.hasNewLeader || len(engine.localEnvelopes) > 0 || len(engine.router.readyCalls) > 0
 	}
+	engine.host.FlushPacedWrites()
 	engine.packets.flush(engine.config.Send)
 	return nil
 }

@@ -173,6 +173,7 @@ func (n *benchmarkNode) runLoop() {
 			n.site.b.Error(err)
 			return
 		}
+		n.host.FlushPacedWrites()
 		timer.Reset(min(nextArrival, n.host.GetNextDeadline()) - time.Since(n.site.start))
 	}
 }
@@ -205,7 +206,7 @@ func (n *benchmarkNode) writeRecords(now time.Duration) time.Duration {
 	}
 	if leadership.GetOpenBatchSize() > 0 && leadership.CanPropose(now) {
 		leadership.PutRow("pool", value[:])
-		leadership.Propose(now)
+		leadership.Propose()
 		w.firstArrivals = append(w.firstArrivals, w.nextArrival)
 	}
 	return max(w.nextArrival, now+100*time.Microsecond)

@@ -186,18 +186,6 @@ func TestBatchCostsOneAppendAndOneAcknowledgementPerFollower(t *testing.T) {
 	}
 }
 
-func TestPacingFollowsCommitLatency(t *testing.T) {
-	s := startTestSite(t, 3, 0)
-	s.maxNetworkDelay, s.writeInterval = 4*time.Millisecond, 100*time.Microsecond
-	s.runFor(200 * time.Millisecond)
-	leadership := s.nodes[0].writers[0].leadership
-	before := leadership.GetProposedCount()
-	s.runFor(100 * maxBaseInterval)
-	if count := leadership.GetProposedCount() - before; count < 95 || count > 102 {
-		t.Errorf("batchCount=%d, expected about 100", count)
-	}
-}
-
 // startSiteWithBackedOffCandidate returns a site in which node 1 has lost enough elections to wait for
 // the longest timeout, and has just requested votes again. Node 0 is down, and every vote is lost.
 func startSiteWithBackedOffCandidate(t *testing.T) (*testSite, *replica) {

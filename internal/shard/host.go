@@ -145,19 +145,20 @@ func (h *Host) Advance(now time.Duration) error {
 		h.recordTickDelay(h.now - h.tickDueAt)
 		h.nextTick, h.tickDueAt = h.clock+tickInterval, h.now+tickInterval
 	}
+	h.measureFlush()
 	h.releaseWitnessResponses()
 	for _, r := range h.replicas {
 		r.releaseDurableOutputs()
 		r.runTimers(isTick)
 		r.releaseDurableOutputs() // A campaign begins with the replica's own pre-vote.
 	}
-	h.flushLog() // The fsync overlaps with the apply.
+	h.flushUnpacedWrites() // The fsync overlaps with the apply.
 	for _, r := range h.replicas {
 		r.applyCommittedEntries()
 		r.storeCommittedPosition()
 	}
 	h.advanceCheckpoints()
-	h.flushLog()
+	h.flushUnpacedWrites()
 	if h.err == nil {
 		h.outbox.flush(isTick)
 	}
@@ -174,7 +175,7 @@ func (h *Host) advanceClock(now time.Duration) {
 // GetNextDeadline returns the time by which Advance must be called, or at which a CanPropose call
 // that was refused by pacing may succeed.
 func (h *Host) GetNextDeadline() time.Duration {
-	if h.err != nil || h.outbox.hasUrgentMessages || h.log.hasUnflushedRecords() {
+	if h.err != nil || h.outbox.hasUrgentMessages || (h.log.hasUnflushedRecords() && !h.log.isPaced(0)) {
 		return h.now
 	}
 	deadline := h.nextTick
@@ -187,10 +188,9 @@ func (h *Host) GetNextDeadline() time.Duration {
 		}
 	}
 	deadline = h.now + max(0, deadline-h.clock)
-	for _, leadership := range h.leaderships {
-		if leadership.pacingDeadline > h.now {
-			deadline = min(deadline, leadership.pacingDeadline)
-		}
+	isWaiting := h.log.hasUnflushedRecords() || slices.ContainsFunc(h.leaderships, func(l *Leadership) bool { return l.isPaced })
+	if isWaiting && h.log.pacer.nextFlush > h.now { // Otherwise the flush in progress ends the wait.
+		deadline = min(deadline, h.log.pacer.nextFlush)
 	}
 	return deadline
 }

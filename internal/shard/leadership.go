@@ -12,12 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// journal/flush-pacing.md has the measurements behind these values.
-const (
-	maxInflightBatches = 4
-	// unpacedBatchBytes is the size of a batch that amortizes its messages and fsyncs without waiting.
-	unpacedBatchBytes = 64 << 10
-)
+const maxInflightBatches = 4
 
 // Leadership is the right to write to one shard during one Raft term. Writes go into an open batch,
 // which Propose seals as one atomic log entry.
@@ -31,18 +26,12 @@ type Leadership struct {
 	earliestReturnTime time.Duration
 
 	open           *batch
-	inflight       []proposal // Oldest first.
+	inflight       []*batch // Oldest first.
 	spareBatches   []*batch
 	committedCount uint64
 
-	pacer pacer
-	// pacingDeadline is when the last CanPropose call that pacing refused would succeed.
-	pacingDeadline time.Duration
-}
-
-type proposal struct {
-	batch      *batch
-	proposedAt time.Duration
+	// isPaced is set while a batch waits for the next paced flush.
+	isPaced bool
 }
 
 func (r *replica) beginLeadership() {
@@ -102,7 +91,7 @@ func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error)
 		return value, found, nil
 	}
 	for _, pending := range slices.Backward(l.inflight) {
-		if _, value, found = pending.batch.findRecord(hash, key); found {
+		if _, value, found = pending.findRecord(hash, key); found {
 			return value, true, nil
 		}
 	}
@@ -120,12 +109,9 @@ func (l *Leadership) CanPropose(now time.Duration) bool {
 	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.replica.host.log.isBacklogged() {
 		return false
 	}
-	earliest := l.pacer.getEarliestProposal()
-	if now < earliest && len(l.open.data) < unpacedBatchBytes {
-		l.pacingDeadline = earliest
-		return false
-	}
-	return true
+	log := &l.replica.host.log
+	l.isPaced = log.isPaced(len(l.open.data)) && !log.isPacedFlushDue(now)
+	return !l.isPaced
 }
 
 func (l *Leadership) isBlocked() bool {
@@ -135,15 +121,13 @@ func (l *Leadership) isBlocked() bool {
 // Propose seals the open batch, which may be empty, as batch number GetProposedCount()+1. Its commit also
 // proves that this Leadership was current at some instant after the call. If the leader or the membership
 // is changing, the call has no effect.
-func (l *Leadership) Propose(now time.Duration) {
+func (l *Leadership) Propose() {
 	r := l.replica
 	if l.isBlocked() || r.raft.Propose(l.open.data) != nil { // The library copies the data.
 		return
 	}
 	r.drainReady()
-	l.pacer.recordProposal(now)
-	l.pacingDeadline = 0
-	l.inflight = append(l.inflight, proposal{batch: l.open, proposedAt: now})
+	l.inflight = append(l.inflight, l.open)
 	if spareCount := len(l.spareBatches); spareCount > 0 {
 		l.open, l.spareBatches = l.spareBatches[spareCount-1], l.spareBatches[:spareCount-1]
 	} else {
@@ -156,10 +140,9 @@ func (l *Leadership) commitBatch() {
 	oldest := l.inflight[0]
 	l.inflight = slices.Delete(l.inflight, 0, 1)
 	l.committedCount++
-	l.pacer.recordCommit(l.replica.host.now - oldest.proposedAt)
-	if cap(oldest.batch.data) <= maxReusedBufferBytes {
-		oldest.batch.reset()
-		l.spareBatches = append(l.spareBatches, oldest.batch)
+	if cap(oldest.data) <= maxReusedBufferBytes {
+		oldest.reset()
+		l.spareBatches = append(l.spareBatches, oldest)
 	}
 }
 

@@ -125,7 +125,7 @@ func (m *model) runWriters(host *Host, previous []*writer, now time.Duration) (w
 			current.pending = current.pending[1:]
 		}
 		if leadership.GetOpenBatchSize() > 0 && leadership.CanPropose(now) {
-			leadership.Propose(now)
+			leadership.Propose()
 		}
 		writers = append(writers, current)
 	}

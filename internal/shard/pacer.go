@@ -4,52 +4,54 @@ import "time"
 
 // journal/flush-pacing.md has the measurements behind these values.
 const (
-	// minPacedLatency is the commit latency below which batches are not paced. Timers have a
-	// resolution of 1 ms, so shorter intervals would only add that much to a wait.
-	minPacedLatency = 2 * time.Millisecond
-	// maxBaseInterval caps the part of the interval that follows the commit latency.
-	maxBaseInterval = 4 * time.Millisecond
-	// Latency beyond both jitterAllowance and twice its minimum is queueing for a CPU or a disk, which
-	// only fewer batches relieve. It adds queueingGain times as much to the interval.
-	jitterAllowance = 7 * time.Millisecond
-	queueingGain    = 4
-	maxInterval     = 32 * time.Millisecond
+	// A flush's latency above its minimum is queueing for a CPU or a disk, which only fewer flushes relieve. The
+	// interval is queueingGain times as long.
+	queueingGain = 5
+	// Below minFlushInterval there is no pacing, since timers have a resolution of 1 ms.
+	minFlushInterval = 2 * time.Millisecond
+	maxFlushInterval = 8 * time.Millisecond
+	// maxFlushCredit is the idle time that a node can save up, so that only a sustained rate is paced.
+	maxFlushCredit = 50 * time.Millisecond
+	// unpacedBytes is the size of a batch or a flush that amortizes its messages and its fsync without waiting.
+	unpacedBytes = 64 << 10
 	// latencySmoothing is the reciprocal of a sample's weight in the average, and minimumDecay that of
 	// its weight in the minimum, which thus follows a disk that has become slower.
-	latencySmoothing = 8
+	latencySmoothing = 32
 	minimumDecay     = 1024
 )
 
-// pacer spaces a leader's batches, each of which costs four messages and three fsyncs. A leader may
-// run one batch ahead of the interval.
+// pacer spaces a busy node's flushes. Each carries the node's own batches, which cost four messages apiece, and what it
+// has received as a follower since the last one.
 type pacer struct {
 	meanLatency, minLatency time.Duration
-	// pacedUntil advances by one interval per batch, and never lags the last proposal.
-	pacedUntil time.Duration
+	// schedule advances by one interval per flush.
+	schedule time.Duration
+	// nextFlush is the earliest start of the next flush, or 0 if flushes are not paced.
+	nextFlush time.Duration
 }
 
 func (p *pacer) getInterval() time.Duration {
-	if p.meanLatency < minPacedLatency {
+	interval := queueingGain * (p.meanLatency - p.minLatency)
+	if interval < minFlushInterval {
 		return 0
 	}
-	queueing := max(0, p.meanLatency-max(jitterAllowance, 2*p.minLatency))
-	return min(min(p.meanLatency, maxBaseInterval)+queueingGain*queueing, maxInterval)
+	return min(interval, maxFlushInterval)
 }
 
-// getEarliestProposal returns when the next batch may be proposed.
-func (p *pacer) getEarliestProposal() time.Duration { return p.pacedUntil - p.getInterval() }
-
-func (p *pacer) recordProposal(now time.Duration) {
+func (p *pacer) recordStart(now time.Duration) {
 	interval := p.getInterval()
-	p.pacedUntil = min(max(p.pacedUntil, now)+interval, now+2*interval)
+	p.schedule, p.nextFlush = min(max(p.schedule, now-maxFlushCredit), now)+interval, 0
+	if p.schedule > now {
+		p.nextFlush = p.schedule
+	}
 }
 
-func (p *pacer) recordCommit(latency time.Duration) {
+func (p *pacer) recordLatency(latency time.Duration) {
 	if p.minLatency == 0 || latency < p.minLatency {
 		p.minLatency = latency
 	}
-	// The cap keeps one stall from slowing the batches after it.
-	latency = min(latency, maxInterval, 2*max(p.meanLatency, maxBaseInterval))
+	// The cap keeps one stall from slowing the flushes after it.
+	latency = min(latency, 2*max(p.meanLatency, p.minLatency)+maxFlushInterval/2)
 	p.meanLatency += (latency - p.meanLatency) / latencySmoothing
-	p.minLatency += max(0, latency-p.minLatency) / minimumDecay
+	p.minLatency += (latency - p.minLatency) / minimumDecay
 }

@@ -23,8 +23,10 @@ type sharedLog struct {
 	flushedOffset  int
 	durableOffset  int
 	buffer         []byte
+	pacer          pacer
 	// progressTime is the Host.clock value since which the oldest incomplete flush has been the next to complete.
-	progressTime time.Duration
+	progressTime  time.Duration
+	hasProgressed bool
 
 	// checkpointOffset and checkpointTime are appendedOffset and Host.clock when the last checkpoint round began.
 	checkpointOffset int
@@ -42,6 +44,29 @@ func (h *Host) isDiskStalled() bool {
 	return h.log.durableOffset < h.log.flushedOffset && h.clock-h.log.progressTime >= stallTimeout
 }
 
+// isPaced reports whether byteCount more bytes, with those that are waiting, are too few to skip the pacer.
+func (l *sharedLog) isPaced(byteCount int) bool {
+	return l.pacer.nextFlush != 0 && l.appendedOffset-l.flushedOffset+byteCount < unpacedBytes
+}
+
+func (l *sharedLog) isPacedFlushDue(now time.Duration) bool {
+	return l.durableOffset == l.flushedOffset && now >= l.pacer.nextFlush
+}
+
+// FlushPacedWrites starts the flush that Advance leaves on a busy node, if it is due. Call it after each Advance that
+// follows the leaders' proposals, so that those share an fsync with the followers' writes.
+func (h *Host) FlushPacedWrites() {
+	if h.log.isPacedFlushDue(h.now) {
+		h.flushLog()
+	}
+}
+
+func (h *Host) flushUnpacedWrites() {
+	if !h.log.isPaced(0) {
+		h.flushLog()
+	}
+}
+
 // flushLog starts one fsync for the records of all replicas.
 func (h *Host) flushLog() {
 	if h.err != nil || !h.log.hasUnflushedRecords() {
@@ -52,13 +77,22 @@ func (h *Host) flushLog() {
 	}
 	offset := h.log.appendedOffset
 	h.log.flushedOffset = offset
+	h.log.pacer.recordStart(h.now)
 	h.log.wal.Flush(func(err error) {
 		if err != nil {
 			h.setError(fmt.Errorf("flush the WAL: %w", err))
 			return
 		}
-		h.log.durableOffset, h.log.progressTime = offset, h.clock
+		h.log.durableOffset, h.log.hasProgressed = offset, true
 	})
+}
+
+// measureFlush follows a flush's callback, which runs before the clock advances.
+func (h *Host) measureFlush() {
+	if h.log.hasProgressed {
+		h.log.pacer.recordLatency(h.clock - h.log.progressTime)
+		h.log.progressTime, h.log.hasProgressed = h.clock, false
+	}
 }
 
 // appendRecord returns the offset after record.

@@ -297,6 +297,7 @@ func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
 	if err == nil {
 		n.writers = s.model.runWriters(host, n.writers, s.now)
 		err = host.Advance(s.now)
+		host.FlushPacedWrites()
 	}
 	if err != nil {
 		n.recordFailure(err)
