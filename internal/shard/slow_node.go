@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,6 +17,8 @@ const (
 	// exceeds the wait for a paced flush.
 	slowFactor = 2
 	slowMargin = 12 * time.Millisecond
+	// stalledWriteFactor replaces slowFactor when a single write is compared with the longest of a window.
+	stalledWriteFactor = 4
 	// maxSuccessorLatency excludes sites in which all nodes are so slow that a window holds few independent samples.
 	maxSuccessorLatency = tickInterval
 	// confirmationDelay outlasts the age of a report, so that a slowdown of all nodes does not look like one of this node.
@@ -65,21 +68,24 @@ func selectLower(left, right latencySummary) latencySummary {
 }
 
 // getReportedLatency returns the lowest latency that the leaders of other shards measure for this node.
-func (h *Host) getReportedLatency() (lowest latencySummary) {
+func (h *Host) getReportedLatency() (lowest latencySummary, reportCount int) {
 	for _, r := range h.replicas {
-		if r.supervisor == nil && h.clock < r.election.lastContact+electionTimeout {
+		if r.supervisor == nil && r.reportedLatency.Median > 0 && h.clock < r.election.lastContact+electionTimeout {
 			lowest = selectLower(lowest, r.reportedLatency)
+			reportCount++
 		}
 	}
-	return lowest
+	return lowest, reportCount
 }
 
 func (r *replica) describeHealth() *nodeHealth {
 	h := r.host
-	latency := h.getReportedLatency()
-	// Fast commits show that this node is fast even if all its observers are slow.
-	for _, leadership := range h.leaderships {
-		latency = selectLower(latency, leadership.replica.supervisor.commits.getCurrentSummary())
+	latency, reportCount := h.getReportedLatency()
+	if reportCount < 2 {
+		// The only observer may be slow itself. Commits are a last resort, because a stalled node starts none.
+		for _, leadership := range h.leaderships {
+			latency = selectLower(latency, leadership.replica.supervisor.commits.getCurrentSummary())
+		}
 	}
 	return &nodeHealth{
 		Latency: latency, TickDelay: h.tickDelays.summary.UpperQuartile,
@@ -103,7 +109,8 @@ func (s *supervisor) measureLatencies() {
 
 func (s *supervisor) getOwnMedianLatency() time.Duration {
 	h := s.replica.host
-	return max(s.ownWrites.getCurrentSummary().Median, h.getReportedLatency().Median, h.tickDelays.summary.Median)
+	reported, _ := h.getReportedLatency()
+	return max(s.ownWrites.getCurrentSummary().Median, reported.Median, h.tickDelays.summary.Median)
 }
 
 // compareWithFollowers runs once per tick.
@@ -121,7 +128,8 @@ func (s *supervisor) compareWithFollowers() {
 func (s *supervisor) shouldYieldTo(candidate *follower) bool {
 	if s.ownWrites.currentWait >= electionTimeout {
 		// One write is as late as a failed leader. Reports would be out of date, and a backoff would cost more than it saves.
-		return max(candidate.writes.currentWait, candidate.writes.summary.UpperQuartile) < maxSuccessorLatency
+		writes := &candidate.writes
+		return s.ownWrites.currentWait > stalledWriteFactor*slices.Max(writes.samples[:]) && writes.summary.UpperQuartile < maxSuccessorLatency
 	}
 	return candidate.fasterSince != 0 && s.replica.host.now-candidate.fasterSince >= confirmationDelay && !candidate.health.IsBackingOff
 }

@@ -43,6 +43,17 @@ func makeCPUSlowdown(stopDuration, runDuration time.Duration) slowdown {
 	return func(scenario *scenario, id topology.NodeID) { scenario.SetCPUStalls(id, stopDuration, runDuration) }
 }
 
+// makeRandomSlowdown stops a node for exponentially distributed times, as CPU steal or an overloaded event loop does.
+func makeRandomSlowdown(meanStop, meanRun time.Duration) slowdown {
+	var slowDown slowdown
+	slowDown = func(scenario *scenario, id topology.NodeID) {
+		stopDuration := drawExponential(scenario.random, meanStop)
+		scenario.SetCPUStalls(id, stopDuration, time.Hour)
+		scenario.Schedule(stopDuration+drawExponential(scenario.random, meanRun), func() { slowDown(scenario, id) })
+	}
+	return slowDown
+}
+
 func listSlowdowns() map[string]slowdown {
 	slowdowns := map[string]slowdown{}
 	for _, millis := range []time.Duration{20, 50, 100, 200, 300, 450} {
@@ -84,6 +95,20 @@ func TestLeadershipLeavesSlowNode(t *testing.T) {
 	})
 }
 
+func TestYieldAndReturnDelayCallsBriefly(t *testing.T) {
+	const stopDuration, maxWait = 25 * time.Millisecond, 60 * time.Millisecond
+	runSeeds(t, *slownessSeedCount, func(t *testing.T, seed uint64) {
+		scenario := newSlownessScenario(t, seed, 3)
+		electionCount := scenario.countElections()
+		scenario.SetCPUStalls(0, stopDuration, 90*time.Millisecond)
+		scenario.Schedule(3*time.Second, func() { scenario.RestoreSpeed(0) })
+		longestWait := getWaitQuantile(scenario.runHashedGrants(7*time.Second), 1)
+		electionCount = scenario.countElections() - electionCount
+		t.Logf("longestWait=%v electionCount=%d", longestWait, electionCount)
+		scenario.require(electionCount == 2 && longestWait <= maxWait, "expected 2 elections, and at most maxWait=%v", maxWait)
+	})
+}
+
 func TestLeadershipLeavesAdjacentSlowNodes(t *testing.T) {
 	runSlowdowns(t, listSlowdowns(), func(t *testing.T, seed uint64, slowDown slowdown) {
 		scenario := newSlownessScenario(t, seed, 6)
@@ -103,6 +128,9 @@ func TestUniformlySlowSiteKeepsItsLeaders(t *testing.T) {
 	delete(slowdowns, "stop=300ms")
 	delete(slowdowns, "stop=450ms")
 	slowdowns["rare stalls"] = makeCPUSlowdown(50*time.Millisecond, 2*time.Second)
+	slowdowns["10% steal"] = makeRandomSlowdown(10*time.Millisecond, 90*time.Millisecond)
+	slowdowns["50% steal"] = makeRandomSlowdown(10*time.Millisecond, 10*time.Millisecond)
+	slowdowns["overload"] = makeRandomSlowdown(20*time.Millisecond, time.Millisecond)
 	slowdowns["rare long stalls"] = makeCPUSlowdown(200*time.Millisecond, time.Second)
 	runSlowdowns(t, slowdowns, func(t *testing.T, seed uint64, slowDown slowdown) {
 		scenario := newSlownessScenario(t, seed, []int{5, 3}[seed%2])
