@@ -144,6 +144,7 @@ func (directory *directory) announceLeadership(shard topology.ShardID) {
 	config := &directory.engine.config
 	directory.handleNotice(directory.describeLeader(shard))
 	directory.engine.router.resendCalls(shard)
+	directory.engine.router.executeStandbyRequests(shard)
 	for index := range config.Cluster.Sites[shard.GetSiteIndex()].Nodes {
 		if node := topology.MakeNodeID(shard.GetSiteIndex(), index); node != config.Node {
 			directory.sendNotice(node, shard)

@@ -128,8 +128,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 		engine.router.handleResponse(from, &packet.Responses[index])
 	}
 	for index := range packet.Requests {
-		forwarded := &packet.Requests[index]
-		engine.execute(forwarded.Shard, allocator.Caller{Node: from, CallID: forwarded.CallID}, &forwarded.Request)
+		engine.router.receiveRequest(from, &packet.Requests[index])
 	}
 }
 

@@ -56,9 +56,10 @@ type call struct {
 	// isMeasured is set while admission control counts the call and its latency.
 	isMeasured bool
 	// isInBurst is set while router.burst counts the call.
-	isInBurst bool
-	startedAt time.Duration
-	sentAt    time.Duration
+	isInBurst        bool
+	startedAt        time.Duration
+	sentAt           time.Duration
+	hasStandbyCopies bool
 }
 
 // router takes each request to its shard's leader, and follows failovers. Repeating a request is
@@ -76,6 +77,8 @@ type router struct {
 	burst       burstLimit
 	activeSlots *quota.Table[*route]
 	parkedSlots *quota.Table[string]
+	// standbyRequests are from other sites, oldest first.
+	standbyRequests []standbyRequest
 }
 
 func newRouter(engine *Engine) *router {
@@ -154,7 +157,7 @@ func (router *router) findCall(id uint64) *call {
 
 func (router *router) sendCall(current *call) {
 	engine, route := router.engine, current.route
-	current.sentAt = engine.now.Monotonic
+	current.sentAt, current.hasStandbyCopies = engine.now.Monotonic, false
 	if leader := engine.findLeader(route.shard); leader != nil && leader.IsServing() {
 		current.state = callLocal
 		if current.isMeasured && !current.isInBurst {
@@ -267,6 +270,7 @@ func (router *router) scanCalls() {
 			router.markReady(current)
 		case current.state == callForwarded:
 			directory.expectReply(current.route)
+			router.sendStandbyCopies(current)
 			if now-current.sentAt >= resendInterval || !directory.isReachable(current.route) {
 				router.markReady(current)
 			}

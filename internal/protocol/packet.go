@@ -50,6 +50,8 @@ type ForwardedRequest struct {
 	CallID  uint64
 	Shard   topology.ShardID
 	Request Request
+	// IsStandby asks a receiver that does not lead the shard to hold the request in case it is elected, and not to redirect it.
+	IsStandby bool
 }
 
 // ForwardedResponse answers a ForwardedRequest.

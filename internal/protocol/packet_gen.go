@@ -536,8 +536,8 @@ func (z *Floor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ForwardedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.CallID)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Request.MarshalMsg(o)
@@ -545,6 +545,7 @@ func (z *ForwardedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Request")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsStandby)
 	return
 }
 
@@ -556,8 +557,8 @@ func (z *ForwardedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -579,13 +580,18 @@ func (z *ForwardedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Request")
 		return
 	}
+	z.IsStandby, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsStandby")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForwardedRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.Request.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.Request.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1076,13 +1082,9 @@ func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
 	for za0002 := range z.Requests {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Requests[za0002].CallID)
-		o = msgp.AppendUint32(o, uint32(z.Requests[za0002].Shard))
-		o, err = z.Requests[za0002].Request.MarshalMsg(o)
+		o, err = z.Requests[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0002, "Request")
+			err = msgp.WrapError(err, "Requests", za0002)
 			return
 		}
 	}
@@ -1183,50 +1185,26 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Requests = make([]ForwardedRequest, zb0004)
 	}
 	for za0002 := range z.Requests {
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Requests[za0002].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Requests", za0002)
 			return
 		}
-		if zb0005 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0005}
-			return
-		}
-		z.Requests[za0002].CallID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0002, "CallID")
-			return
-		}
-		{
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Requests", za0002, "Shard")
-				return
-			}
-			z.Requests[za0002].Shard = topology.ShardID(zb0006)
-		}
-		bts, err = z.Requests[za0002].Request.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0002, "Request")
-			return
-		}
 	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Responses")
 		return
 	}
-	if zb0007 > z578d7aaclimitArrays {
+	if zb0005 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Responses) >= int(zb0007) {
-		z.Responses = (z.Responses)[:zb0007]
+	if cap(z.Responses) >= int(zb0005) {
+		z.Responses = (z.Responses)[:zb0005]
 	} else {
-		z.Responses = make([]ForwardedResponse, zb0007)
+		z.Responses = make([]ForwardedResponse, zb0005)
 	}
 	for za0003 := range z.Responses {
 		bts, err = z.Responses[za0003].UnmarshalMsg(bts)
@@ -1235,20 +1213,20 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Envelopes")
 		return
 	}
-	if zb0008 > z578d7aaclimitArrays {
+	if zb0006 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Envelopes) >= int(zb0008) {
-		z.Envelopes = (z.Envelopes)[:zb0008]
+	if cap(z.Envelopes) >= int(zb0006) {
+		z.Envelopes = (z.Envelopes)[:zb0006]
 	} else {
-		z.Envelopes = make([]Envelope, zb0008)
+		z.Envelopes = make([]Envelope, zb0006)
 	}
 	for za0004 := range z.Envelopes {
 		bts, err = z.Envelopes[za0004].UnmarshalMsg(bts)
@@ -1257,46 +1235,46 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaderQueries")
+		return
+	}
+	if zb0007 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.LeaderQueries) >= int(zb0007) {
+		z.LeaderQueries = (z.LeaderQueries)[:zb0007]
+	} else {
+		z.LeaderQueries = make([]topology.ShardID, zb0007)
+	}
+	for za0005 := range z.LeaderQueries {
+		{
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaderQueries", za0005)
+				return
+			}
+			z.LeaderQueries[za0005] = topology.ShardID(zb0008)
+		}
+	}
 	var zb0009 uint32
 	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "LeaderQueries")
+		err = msgp.WrapError(err, "LeaderNotices")
 		return
 	}
 	if zb0009 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.LeaderQueries) >= int(zb0009) {
-		z.LeaderQueries = (z.LeaderQueries)[:zb0009]
+	if cap(z.LeaderNotices) >= int(zb0009) {
+		z.LeaderNotices = (z.LeaderNotices)[:zb0009]
 	} else {
-		z.LeaderQueries = make([]topology.ShardID, zb0009)
-	}
-	for za0005 := range z.LeaderQueries {
-		{
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LeaderQueries", za0005)
-				return
-			}
-			z.LeaderQueries[za0005] = topology.ShardID(zb0010)
-		}
-	}
-	var zb0011 uint32
-	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LeaderNotices")
-		return
-	}
-	if zb0011 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.LeaderNotices) >= int(zb0011) {
-		z.LeaderNotices = (z.LeaderNotices)[:zb0011]
-	} else {
-		z.LeaderNotices = make([]LeaderNotice, zb0011)
+		z.LeaderNotices = make([]LeaderNotice, zb0009)
 	}
 	for za0006 := range z.LeaderNotices {
 		bts, err = z.LeaderNotices[za0006].UnmarshalMsg(bts)
@@ -1317,7 +1295,7 @@ func (z *Packet) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Requests {
-		s += 1 + msgp.Uint64Size + msgp.Uint32Size + z.Requests[za0002].Request.Msgsize()
+		s += z.Requests[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Responses {
