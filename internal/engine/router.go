@@ -167,6 +167,9 @@ func (router *router) sendCall(current *call) {
 		engine.execute(route.shard, allocator.Caller{Node: engine.config.Node, CallID: current.id}, &current.request)
 		return
 	}
+	if route.node == engine.config.Node {
+		engine.directory.verifyRoute(route) // No reply can come, so there is no reason to wait for one.
+	}
 	engine.directory.expectReply(route)
 	switch {
 	case !engine.directory.isReachable(route):
