@@ -1,14 +1,17 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/protocol"
@@ -18,7 +21,8 @@ import (
 // balancer sends requests to the nodes of fra in turn. It has the nodes' scheme, so only its address sets it apart.
 type balancer struct {
 	*httptest.Server
-	connectionCount, receivedSize atomic.Int64
+	connectionCount, cancelledCount, receivedSize atomic.Int64
+	delay                                         time.Duration
 }
 
 type countingConn struct {
@@ -48,13 +52,20 @@ func startBalancer(t *testing.T, fixture *fixture, supportsUpgrade bool) *balanc
 	forwarder := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.Out.URL.Scheme, request.Out.URL.Host = "http", fixture.cluster.Sites[0].Nodes[requestCount.Add(1)%3].ClientAddress
 	}}
-	started := &balancer{Server: httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	started := &balancer{}
+	forwarder.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { started.cancelledCount.Add(1) }
+	started.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			body, _ := io.ReadAll(request.Body) // The server notices a closed connection only after the body.
+			request.Body = io.NopCloser(bytes.NewReader(body))
+			time.Sleep(started.delay)
+		}
 		if !supportsUpgrade {
 			request.Header.Del("Upgrade")
 		}
 		_ = http.NewResponseController(writer).EnableFullDuplex() // See apitest.StartProxy.
 		forwarder.ServeHTTP(writer, request)
-	}))}
+	}))
 	started.Listener = countingListener{started.Listener, started}
 	started.Start()
 	t.Cleanup(started.Close)
@@ -96,5 +107,19 @@ func TestBalancerIsNeverBypassed(t *testing.T) {
 		if response, err := connected.SendItem(ctx, "missing", []byte(`{"op":"get","grant_id":"missing"}`)); response.Status != 404 || !errors.Is(err, client.ErrGrantNotFound) {
 			t.Errorf("supportsUpgrade=%t: got status=%d and err=%v", supportsUpgrade, response.Status, err)
 		}
+	}
+}
+
+func TestSlowBatchesCloseNoConnection(t *testing.T) {
+	balancer := startBalancer(t, startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response { return responseOK }), false)
+	balancer.delay = 300 * time.Millisecond
+	connected := balancer.connectClient(t)
+	for range 3 {
+		if err := callGrant(makeContext(t), connected); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count := balancer.cancelledCount.Load(); count > 0 {
+		t.Errorf("the client closed the connections of cancelledCount=%d batches", count)
 	}
 }

@@ -191,6 +191,15 @@ func (link *link) markResponsive() {
 	}
 }
 
+// recordLatency requires the mutex.
+func (link *link) recordLatency(latency time.Duration) {
+	link.responseTimeout = max(minResponseTimeout, min(link.responseTimeout, 2*latency))
+}
+
+func (link *link) makeTimeoutError(timeout time.Duration) error {
+	return fmt.Errorf("escrowd: url=%s was unresponsive for timeout=%s", link.url, timeout)
+}
+
 func (link *link) handleTick() {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
@@ -208,7 +217,7 @@ func (link *link) handleTick() {
 		link.conn.Close()
 	}
 	if link.waitingTime += tickInterval; link.waitingTime >= link.responseTimeout {
-		err := fmt.Errorf("escrowd: url=%s was unresponsive for timeout=%s", link.url, link.responseTimeout)
+		err := link.makeTimeoutError(link.responseTimeout)
 		if !link.isFailing.Swap(true) {
 			link.responseTimeout = min(2*link.responseTimeout, maxResponseTimeout)
 		}

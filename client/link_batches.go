@@ -29,13 +29,8 @@ func (link *link) startBatch() {
 
 func (link *link) sendBatches() {
 	for calls, body := link.takeBatch(); len(calls) > 0; calls, body = link.takeBatch() {
-		err := link.exchangeBatch(calls, body)
-		for _, call := range calls {
-			if call != nil {
-				link.suspectNode()
-				call.failAttempt(cmp.Or(err, io.ErrUnexpectedEOF))
-			}
-		}
+		batch := &sentBatch{link: link, calls: calls}
+		batch.failCalls(cmp.Or(batch.exchangeBody(body), io.ErrUnexpectedEOF))
 	}
 }
 
@@ -62,16 +57,53 @@ func (link *link) takeBatch() (calls []*itemCall, body []byte) {
 	return calls, append(body[:len(body)-1], "]}"...)
 }
 
-// exchangeBatch completes each call as its result arrives, and sets its element of calls to nil.
-func (link *link) exchangeBatch(calls []*itemCall, body []byte) error {
-	timeout := minResponseTimeout
-	for _, call := range calls {
-		timeout = max(timeout, doubleUpTo(minResponseTimeout, maxResponseTimeout, call.attemptCount))
+// sentBatch is a batch in progress. The link's mutex guards calls, in which those that have ended are nil.
+type sentBatch struct {
+	link  *link
+	calls []*itemCall
+}
+
+func (batch *sentBatch) failCalls(err error) {
+	batch.link.mutex.Lock()
+	defer batch.link.mutex.Unlock()
+	for _, call := range batch.calls {
+		if call != nil {
+			batch.link.suspectNode()
+			call.failAttempt(err)
+		}
 	}
-	ctx, cancel := context.WithCancelCause(link.client.lifetime)
-	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("escrowd: url=%s was unresponsive for timeout=%s", link.url, timeout)) })
-	defer timer.Stop()
+	clear(batch.calls)
+}
+
+func (batch *sentBatch) completeCall(decoded *result) {
+	link, now := batch.link, readClock()
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if call := batch.calls[decoded.Index]; call != nil {
+		batch.calls[decoded.Index] = nil
+		link.recordLatency(now - call.ticket.startedAt)
+		link.deliverResult(call, decoded, now)
+	}
+}
+
+// exchangeBody completes each call as its result arrives. It has a stream's two timeouts: the first moves the
+// calls elsewhere, and only the second closes the connection.
+func (batch *sentBatch) exchangeBody(body []byte) error {
+	link := batch.link
+	link.mutex.Lock()
+	responseTimeout, connectionTimeout := link.responseTimeout, link.getConnectionTimeout()
+	link.mutex.Unlock()
+	ctx, cancel := context.WithCancel(link.client.lifetime)
+	defer cancel()
+	connectionTimer := time.AfterFunc(connectionTimeout, cancel)
+	defer connectionTimer.Stop()
+	responseTimer := time.AfterFunc(responseTimeout, func() {
+		link.mutex.Lock()
+		link.responseTimeout = max(link.responseTimeout, min(2*responseTimeout, maxResponseTimeout))
+		link.mutex.Unlock()
+		batch.failCalls(link.makeTimeoutError(responseTimeout))
+	})
+	defer responseTimer.Stop()
 	response, err := link.client.sendChecked(ctx, http.MethodPost, link.url+"/v1/batch", contentTypeJSONLines, nil, body)
 	if err != nil {
 		return err
@@ -80,14 +112,14 @@ func (link *link) exchangeBatch(calls []*itemCall, body []byte) error {
 	var decoded result
 	scanner := bufio.NewScanner(response.Body)
 	for scanner.Scan() {
-		if timer.Reset(timeout); len(scanner.Bytes()) == 0 {
+		responseTimer.Reset(responseTimeout)
+		if connectionTimer.Reset(connectionTimeout); len(scanner.Bytes()) == 0 {
 			continue
 		}
-		if decoded.decodeLine(scanner.Bytes()) != nil || decoded.Status < http.StatusOK || decoded.Index >= int64(len(calls)) || calls[decoded.Index] == nil {
+		if decoded.decodeLine(scanner.Bytes()) != nil || decoded.Status < http.StatusOK || decoded.Index >= int64(len(batch.calls)) {
 			return fmt.Errorf("escrowd: line=%.80q from url=%s is not a result of the batch", scanner.Bytes(), link.url)
 		}
-		link.deliverResult(calls[decoded.Index], &decoded, readClock())
-		calls[decoded.Index] = nil
+		batch.completeCall(&decoded)
 	}
 	return scanner.Err()
 }

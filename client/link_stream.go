@@ -274,7 +274,7 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 			case decoded.Status >= http.StatusOK:
 				delete(link.pending, index)
 				link.leaveWindow(call)
-				link.responseTimeout = max(minResponseTimeout, min(link.responseTimeout, 2*(now-call.ticket.startedAt)))
+				link.recordLatency(now - call.ticket.startedAt)
 				completions = append(completions, completion{call, decoded})
 			}
 		}
