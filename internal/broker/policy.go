@@ -19,6 +19,8 @@ const (
 	memberLowWaterSeconds  = 0.25
 	memberLowWaterRequests = 6
 	refillFactor           = 3
+	// A shard is busy above this multiple of its site's mean rate.
+	busyShardFactor = 2
 	// A broker keeps this many seconds of its site's demand, many inter-site round trips.
 	siteHorizonSeconds = 1
 	// A broker whose stock covers less than this starts the sold-out proof ahead of need.
@@ -75,20 +77,16 @@ func (pool *Pool) getSitePrefetch(now time.Duration, siteRate float64) int64 {
 	return roundUnits(1.5*lowWater - free)
 }
 
-// getSiteRate extrapolates from the shards that have reported, since ids spread demand evenly over
-// a site. The first report of a sudden on-sale thus reveals its full size.
+// getSiteRate sums the shards that have reported. It cannot extrapolate to the others, since clients choose
+// their shards. A shard reports once it has under memberLowWaterSeconds of its demand left.
 func (pool *Pool) getSiteRate(now time.Duration, outflow *rateEstimator) float64 {
-	rateSum, reportCount := pool.attempts.getRate(now), 1
-	if pool.attempts.events >= minPreciseEvents {
-		return rateSum * float64(pool.tree.getSiteShardCount()) // Fresher than any report.
-	}
+	rateSum := pool.attempts.getRate(now)
 	for index := range pool.inbound {
 		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
 			rateSum += demand.Rate
-			reportCount++
 		}
 	}
-	return max(rateSum/float64(reportCount)*float64(pool.tree.getSiteShardCount()), outflow.getRate(now))
+	return max(rateSum, outflow.getRate(now))
 }
 
 func (pool *Pool) rebalanceAsMember(now time.Duration, need Need, broker topology.ShardID) {
@@ -127,6 +125,7 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, leases Lea
 	if siteNeed.Units == 0 {
 		recall = pool.servePrefetch(now, siteRate)
 	}
+	pool.recallForBusyShard(now, siteRate, &recall)
 
 	free, donorCount := pool.Account.GetFree(), int64(max(1, len(pool.tree.Cluster.Sites)-1))
 	request := protocol.Demand{
@@ -152,6 +151,30 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, leases Lea
 			}
 		}
 	}
+}
+
+// recallForBusyShard sets the prefetch of recall if a busy shard of this site and the broker are together about
+// to run out. Units would otherwise stay at idle shards until requests wait, and then arrive a few at a time.
+func (pool *Pool) recallForBusyShard(now time.Duration, siteRate float64, recall *protocol.Demand) {
+	free, minRate := pool.Account.GetFree(), busyShardFactor*siteRate/float64(pool.tree.getSiteShardCount())
+	considerShard := func(prefetch, units int64, rate float64) {
+		if rate > max(minRate, recall.Rate) && float64(units) < rate*memberLowWaterSeconds {
+			recall.Prefetch, recall.Stock, recall.Rate = prefetch, units, rate
+		}
+	}
+	considerShard(pool.getMemberPrefetch(now), free, pool.attempts.getRate(now))
+	for index := range pool.inbound {
+		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
+			considerShard(demand.Prefetch, free+demand.Stock+pool.getInFlight(demand), demand.Rate)
+		}
+	}
+}
+
+// getRefillLimit returns the free units to which a broker tops up a shard with the given rate. It shrinks
+// with the broker's own, so scatter shrinks as the pool drains.
+func (pool *Pool) getRefillLimit(rate, siteRate float64) int64 {
+	free := pool.Account.GetFree()
+	return max(free/int64(pool.tree.getSiteShardCount()), roundUnits(float64(free)*rate/max(1, busyShardFactor*siteRate)))
 }
 
 // serveWaiting sends units for a peer's waiting requests, and returns how many they still lack. A
@@ -183,10 +206,9 @@ func (pool *Pool) servePrefetch(now time.Duration, siteRate float64) protocol.De
 	for index := range pool.inbound {
 		demand := &pool.inbound[index]
 		if demand.Direction == protocol.DirectionUp {
-			// Refills shrink with the broker's stock, so scatter shrinks as the pool drains.
 			inFlight := pool.getInFlight(demand)
 			stock := demand.Stock + inFlight
-			if units := min(demand.Prefetch-inFlight, pool.Account.GetFree()/shardCount-stock); units > stock/2 {
+			if units := min(demand.Prefetch-inFlight, pool.getRefillLimit(demand.Rate, siteRate)-stock); units > stock/2 {
 				pool.serve(now, demand, units)
 			}
 			continue
