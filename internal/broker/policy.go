@@ -170,13 +170,6 @@ func (pool *Pool) recallForBusyShard(now time.Duration, siteRate float64, recall
 	}
 }
 
-// getRefillLimit returns the free units to which a broker tops up a shard with the given rate. It shrinks
-// with the broker's own, so scatter shrinks as the pool drains.
-func (pool *Pool) getRefillLimit(rate, siteRate float64) int64 {
-	free := pool.Account.GetFree()
-	return max(free/int64(pool.tree.getSiteShardCount()), roundUnits(float64(free)*rate/max(1, busyShardFactor*siteRate)))
-}
-
 // serveWaiting sends units for a peer's waiting requests, and returns how many they still lack. A
 // shard that keeps partial holdings sends only what completes a request.
 func (pool *Pool) serveWaiting(now time.Duration, demand *inboundDemand, keepsPartial bool) (lacking int64) {
@@ -206,9 +199,10 @@ func (pool *Pool) servePrefetch(now time.Duration, siteRate float64) protocol.De
 	for index := range pool.inbound {
 		demand := &pool.inbound[index]
 		if demand.Direction == protocol.DirectionUp {
+			// Refills shrink with the broker's stock, so scatter shrinks as the pool drains.
 			inFlight := pool.getInFlight(demand)
 			stock := demand.Stock + inFlight
-			if units := min(demand.Prefetch-inFlight, pool.getRefillLimit(demand.Rate, siteRate)-stock); units > stock/2 {
+			if units := min(demand.Prefetch-inFlight, pool.Account.GetFree()/shardCount-stock); units > stock/2 {
 				pool.serve(now, demand, units)
 			}
 			continue
