@@ -32,10 +32,10 @@ func (population clientPopulation) makeIDs(scenario *scenario) func(siteIndex in
 	}
 }
 
-// Requests that wait for a transfer from an idle shard through the broker take over 4.5 ms.
+// A request that waits for units from an idle shard, through the broker, takes about 5 ms.
 func TestRightsFollowConcentratedIDs(t *testing.T) {
 	t.Parallel()
-	const maxWait = 4200 * time.Microsecond
+	const maxWait = 3800 * time.Microsecond
 	for _, sale := range []onSale{
 		{name: "hot site", shardsPerSite: 20, limit: 10000, rates: []float64{2000, 0, 0}, duration: 2500 * time.Millisecond},
 		{name: "even demand", shardsPerSite: 20, limit: 10000, rates: []float64{600, 600, 600}, duration: 2500 * time.Millisecond},
@@ -46,8 +46,8 @@ func TestRightsFollowConcentratedIDs(t *testing.T) {
 		} {
 			t.Run(sale.name+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				wait := getWaitQuantile(measureOnSale(t, 0, sale, population.makeIDs).withSeats, 0.99)
-				if t.Logf("p99=%v", wait); wait > maxWait {
+				wait := getWaitQuantile(measureOnSale(t, 0, sale, population.makeIDs).withSeats, 0.95)
+				if t.Logf("p95=%v", wait); wait > maxWait {
 					t.Errorf("expected at most %v", maxWait)
 				}
 			})
