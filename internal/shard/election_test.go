@@ -34,3 +34,22 @@ func TestFollowerWithLongerLogSkipsItsRankDelay(t *testing.T) {
 	s.nodes[0].crash()
 	s.waitForCommit(electionTimeout+rankDelay/2, 0)
 }
+
+// A leader that abandons a hand-over too early appends entries that make the successor lose its election.
+func TestHandOverOutlastsSlowDisks(t *testing.T) {
+	for seed := range uint64(8) {
+		s := newTestSite(t, seed, newTestCluster(3, 0, 3))
+		s.startAll()
+		s.runFor(time.Second)
+		for _, node := range s.nodes {
+			node.maxDiskDelay = 150 * time.Millisecond
+		}
+		s.runFor(2 * time.Second)
+		before := s.countElections()
+		s.setDrained(0, true)
+		s.runFor(3 * time.Second)
+		if count := s.countElections() - before; count != 1 || s.findLeader(0) == s.nodes[0] {
+			t.Errorf("seed=%d: electionCount=%d, expected 1 and a new leader", seed, count)
+		}
+	}
+}

@@ -9,7 +9,8 @@ const (
 	// stableTicks is the time for which the preferred node must keep up before leadership returns to it,
 	// and the time between two hand-overs.
 	stableTicks = 10
-	// handOverTimeout is the time after which a leader abandons a hand-over and proposes again.
+	// handOverTimeout is the time after which a leader abandons a hand-over and proposes again. Slow commits
+	// extend it up to threefold.
 	handOverTimeout = 2 * tickInterval
 )
 
@@ -63,7 +64,7 @@ func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
 		return false
 	}
 	s.handOverTarget = successor
-	s.handOverDeadline = r.host.clock + handOverTimeout
+	s.handOverDeadline = r.host.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
 	r.raft.TransferLeader(uint64(successor))
 	r.drainReady()

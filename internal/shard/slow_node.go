@@ -20,7 +20,7 @@ const (
 	// stalledWriteFactor replaces slowFactor when a single write is compared with the longest of a window.
 	stalledWriteFactor = 4
 	// maxSuccessorLatency excludes sites in which all nodes are so slow that a window holds few independent samples.
-	maxSuccessorLatency = tickInterval
+	maxSuccessorLatency = 60 * time.Millisecond
 	// confirmationDelay outlasts the age of a report, so that a slowdown of all nodes does not look like one of this node.
 	confirmationDelay = 280 * time.Millisecond
 	// A replica that has yielded or been deposed is not handed leadership for a backoff, which doubles each time. It

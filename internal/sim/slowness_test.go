@@ -59,7 +59,7 @@ func listSlowdowns() map[string]slowdown {
 	for _, millis := range []time.Duration{20, 50, 100, 200, 300, 450} {
 		slowdowns[fmt.Sprint("stop=", millis*time.Millisecond)] = makeCPUSlowdown(millis*time.Millisecond, 100*time.Millisecond)
 	}
-	for _, latency := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond} {
+	for _, latency := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond} {
 		slowdowns[fmt.Sprint("disk=", latency)] = func(scenario *scenario, id topology.NodeID) { scenario.SetDiskLatency(id, latency) }
 		slowdowns[fmt.Sprint("network=", latency/2)] = func(scenario *scenario, id topology.NodeID) { scenario.SetNetworkDelay(id, latency/2) }
 	}
