@@ -24,15 +24,19 @@ const (
 // has received as a follower since the last one.
 type pacer struct {
 	meanLatency, minLatency time.Duration
+	isMachineIdle           bool
 	// schedule advances by one interval per flush.
 	schedule time.Duration
 	// nextFlush is the earliest start of the next flush, or 0 if flushes are not paced.
 	nextFlush time.Duration
 }
 
+// SetMachineIdle says whether the machine has CPU to spare. Pacing would then only add to the waits.
+func (h *Host) SetMachineIdle(isIdle bool) { h.log.pacer.isMachineIdle = isIdle }
+
 func (p *pacer) getInterval() time.Duration {
 	interval := queueingGain * (p.meanLatency - p.minLatency)
-	if interval < minFlushInterval {
+	if interval < minFlushInterval || p.isMachineIdle {
 		return 0
 	}
 	return min(interval, maxFlushInterval)

@@ -31,6 +31,9 @@ func TestPacingFollowsQueueingAndNotSlowness(t *testing.T) {
 		if interval := p.getInterval(); interval != test.expected {
 			t.Errorf("%s: interval=%v, expected %v", name, interval, test.expected)
 		}
+		if p.isMachineIdle = true; p.getInterval() != 0 {
+			t.Errorf("%s: an idle machine has interval=%v", name, p.getInterval())
+		}
 	}
 }
 
