@@ -33,6 +33,15 @@ The last, with the third as the fallback for bare ids. Two things follow that we
 The price is that a site's shard count and the site list are fixed at creation: changing either would
 move ids away from their outcomes. Capacity is added by moving replicas to new nodes.
 
+## Ids that name a shard
+
+A hash makes every client wait for every node's stalls, so an id may now name its shard. It still has one decider for ever. Only the
+canonical decimal form is accepted, and such ids were all `400` before, so no stored id moves. Load is no longer even:
+see [rebalancing.md](rebalancing.md#ids-that-concentrate-on-a-few-shards).
+
+These ids put a slash into most paths. Python's `quote` leaves it unencoded, and some proxies decode `%2F`, which would let the grant
+succeed and its confirm get `404`. The router therefore accepts that one slash unencoded. No route's suffix has a colon, so it is unambiguous.
+
 ## Raising a limit needs two shards
 
 An adjustment id is unique across the cluster, so its home shard must see it. But only the pool's

@@ -84,3 +84,40 @@ brought the peak to 3,700, and the steady state from about 1,050 to 730. They we
 - A bound too high to refuse anyone is not sent at all, so its holders are also spared the barriers.
 - A recall is never withdrawn, and is repeated early only to a shard that has just given something.
 - Nothing is prefetched while the bound is under 64.
+
+## Ids that concentrate on a few shards
+
+Once clients chose their shards, a site's demand could sit on one shard and jump to another. The simulator ran sales
+to their sell-out on five sites of 20 shards, with each client moving among four shards. Each cell is the p99 in ms before the
+sell-out over three seeds, and in brackets the rebalancing messages per attempt.
+
+| Demand | Ids | Before | Sum | Sum, refill | Sum, recall (chosen) | All three |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8,000/s at one site | Hashed | 2.4 (0.19) | 2.4 (0.19) | 2.4 (0.18) | 2.4 (0.19) | 2.4 (0.18) |
+| | One shard | 5.0 (0.23) | 5.0 (0.24) | 4.7 (0.20) | 3.5 (0.17) | 2.7 (0.12) |
+| | 1 client, moving every 300 ms | 5.1 (0.25) | 5.1 (0.27) | 7.1 (0.34) | 3.5 (0.20) | 2.8 (0.17) |
+| | 3 clients, every 100 ms | 5.2 (0.32) | 5.3 (0.35) | 5.9 (0.39) | 3.0 (0.20) | 2.9 (0.20) |
+| | 40 clients | 2.6 (0.21) | 2.6 (0.21) | 2.5 (0.19) | 2.6 (0.21) | 2.5 (0.20) |
+| 300/s at each site | Hashed | 4.2 (3.78) | 3.4 (2.16) | 3.5 (2.47) | 3.4 (2.29) | 3.6 (2.70) |
+| | One shard | 8.2 (5.44) | 7.1 (5.04) | 9.8 (4.57) | 3.5 (2.21) | 2.2 (1.31) |
+| | The broker | 46 (2.87) | 18 (3.03) | 18 (3.03) | 2.2 (0.82) | 2.2 (0.82) |
+| | 1 client | 83 (3.35) | 60 (3.49) | 67 (2.69) | 3.8 (2.97) | 3.3 (2.11) |
+| | 3 clients | 35 (3.99) | 5.1 (3.98) | 5.3 (3.83) | 3.5 (3.19) | 3.5 (3.17) |
+| | 40 clients | 3.6 (3.69) | 3.4 (2.45) | 3.5 (3.03) | 3.5 (2.41) | 3.5 (3.05) |
+| 3,000, 600, 300, 100 and 20/s | Hashed | 83 (1.81) | 8.6 (1.84) | 26 (1.93) | 11 (1.84) | 23 (1.89) |
+| | 1 client | 183 (1.18) | 79 (1.22) | 107 (1.20) | 158 (1.12) | 168 (0.91) |
+| | 40 clients | 55 (1.89) | 53 (1.99) | 19 (1.86) | 42 (1.97) | 17 (2.01) |
+| 13,333/s at one site, 40 shards each | Hashed | 2.4 (0.30) | | | 2.4 (0.31) | 2.4 (0.31) |
+| | One shard | 4.9 (0.26) | | | 4.4 (0.20) | 2.7 (0.18) |
+| | 40 clients | 4.0 (0.38) | | | 3.1 (0.33) | 3.6 (0.37) |
+
+- **Sum.** A site's rate is the sum of the reported rates, which replaces the extrapolation above. That overstated one busy
+  shard up to twentyfold. Losing it was expected to delay the reaction to an opening with hashed ids, and did not.
+- **Refill.** A shard's refill is proportional to its share of the rate. This was the first guess, since a lone busy shard
+  gets only a twentieth of the broker's units at a time. Without the recall it made moving ids worse.
+- **Recall.** Half of a site's units start at its shards, and a broker took them back for its own site only once requests waited.
+  It now does so when a shard with over twice the mean rate has under 0.25 s left, the broker's units included.
+
+With the recall, proportional refills gain up to 1.7 ms for a single client, and cost up to a quarter more messages for 40.
+Dozens of clients are the usual case, so they were removed; commit `5aa8ee0` has them. Under uneven demand, 1 to 3% of
+attempts still wait over 10 ms. Those rows vary from 4 to 195 ms between seeds, and do not rank the policies.

@@ -8,8 +8,6 @@ import (
 const (
 	// minSignificantEvents is the decayed event count below which a rate is noise and reads as 0.
 	minSignificantEvents = 6
-	// With minPreciseEvents, the error of a rate is about 10%.
-	minPreciseEvents = 50
 	// minWindow keeps one burst of requests from reading as a sustained rate.
 	minWindow = 100 * time.Millisecond
 	// A silence of maxSilentEvents mean intervals has a probability under 1%, so the rate has fallen.

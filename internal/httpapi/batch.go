@@ -101,7 +101,8 @@ func (server *Server) handleBatch(exchange *exchange) {
 }
 
 func (front *frontend) writeOrderedResults(exchange *exchange, batch *batch) {
-	output := append(exchange.output[:0], `{"results":[`...)
+	output := exchange.output[:0]
+	output = append(output, `{"results":[`...)
 	invalidItems, requestIndex := batch.invalidItems, 0
 	for index := range len(batch.requests) + len(batch.invalidItems) {
 		if index > 0 {

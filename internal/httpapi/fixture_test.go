@@ -67,6 +67,11 @@ func startConfiguredFixture(t testing.TB, answer func(protocol.Request) protocol
 	cluster := apitest.NewCluster(2, "fra", "nyc")
 	cluster.SharedNames = []string{testSharedName}
 	listener := apitest.Listen(t, &cluster.Sites[0].Nodes[0])
+	for _, site := range cluster.Sites { // A Go client dials every node.
+		for index := range site.Nodes {
+			site.Nodes[index].ClientAddress = listener.Addr().String()
+		}
+	}
 	config.Backend = &apitest.Backend{Cluster: cluster, Answer: func(request protocol.Request) protocol.Response {
 		fixture.mutex.Lock()
 		fixture.requests = append(fixture.requests, request)

@@ -38,7 +38,8 @@ func (front *frontend) writeIDs(exchange *exchange, makeID func(pool string) str
 		front.reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
-	output := append(exchange.output[:0], `{"ids":[`...)
+	output := exchange.output[:0]
+	output = append(output, `{"ids":[`...)
 	for range count {
 		output = append(appendString(output, makeID(pool)), ',')
 	}

@@ -28,20 +28,10 @@ type proxyFixture struct {
 	credentials apitest.Credentials
 }
 
-// serveAllNodes gives every node of the layout the fixture's address.
-func (fixture *fixture) serveAllNodes() {
-	for _, site := range fixture.server.backend.GetCluster().Sites {
-		for index := range site.Nodes {
-			site.Nodes[index].ClientAddress = fixture.address
-		}
-	}
-}
-
 func startProxyFixture(t *testing.T, respond func(protocol.Request) protocol.Response) proxyFixture {
 	created, logger := apitest.CreateCredentials(t), slog.New(slog.DiscardHandler)
 	node := startConfiguredFixture(t, respond, Config{Logger: logger, Credentials: created.Store})
 	node.baseURL, node.client.Transport = "https://"+node.address, &http.Transport{TLSClientConfig: created.TLS}
-	node.serveAllNodes()
 	proxy, listener := NewProxy(ProxyConfig{Endpoints: []string{node.baseURL}, TLS: created.TLS, Logger: logger, AllowedHosts: []string{testSharedName}}), apitest.Listen(t, &topology.Node{})
 	apitest.Serve(t, proxy, listener)
 	address := listener.Addr().String()

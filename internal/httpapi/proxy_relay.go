@@ -32,7 +32,7 @@ func (*Proxy) relayRequest(exchange *exchange, route *route, upstream *upstream)
 	ctx, cancel := context.WithCancel(context.Background())
 	timer := time.AfterFunc(relayTimeout, cancel)
 	// The transport may still read the request body after an early response.
-	response, err := upstream.client.SendRequest(ctx, route.method, exchange.formatTarget(route), header, bytes.Clone(exchange.body.Bytes())) //nolint:bodyclose // copyResponse closes it.
+	response, err := upstream.client.SendRequest(ctx, route.method, exchange.formatTarget(route), header, bytes.Clone(exchange.body.Bytes()))
 	if err != nil {
 		timer.Stop()
 		exchange.writeResponse(convertClientError(err))

@@ -104,7 +104,6 @@ func TestProxyBoundsBatchItems(t *testing.T) {
 
 func TestUpstreamSetEvictsOnlyUnusedClients(t *testing.T) {
 	node := startFixture(t, answerSuccess) // Without credentials, it accepts every token.
-	node.serveAllNodes()
 	set := newUpstreamSet(client.Config{Endpoints: []string{node.baseURL}}, slog.New(slog.DiscardHandler))
 	defer set.closeAll()
 	acquireUpstream := func(index int) (*upstream, error) { return set.acquireUpstream(fmt.Append(nil, "token-", index)) }

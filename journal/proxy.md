@@ -1,0 +1,45 @@
+# The Go client's path for other languages
+
+## Problem
+
+Choosing the fastest shard, routing to its leader and sharing a stream all need a long-lived client that sees many
+responses. A PHP worker has no such state, and a client for each language would repeat the hardest code.
+
+## Options
+
+Only the last was built. The others were rejected by reading.
+
+| Option | Objection |
+| --- | --- |
+| Relay each HTTP request to the leader | A waiting call holds a TLS connection, and nothing measures the shards |
+| Run the node's server on a backend that wraps the Go client | It decodes each body to render it again, so a replay is identical only while proxy and node have one version |
+| Share the node's routing, limits and parsers, and copy its response bytes | The proxy does not know a token's role |
+
+## Decisions
+
+- **One Go client per token**, because a stream is authenticated by its handshake. A token of the proxy's own would give
+  every local process that role.
+- **The role is probed once**, with `POST /v1/ids`. Otherwise a read token would get ids, and `200` for a batch of `403`s.
+- **A batch is split** into calls to each item's home. Relaying it whole was simpler, but most items would take another hop.
+- **Loopback only, and no browsers.** The nodes never see `Origin` or `Host`, so the proxy checks both itself.
+
+A differential property test sends random requests to a node and through a proxy, and compares statuses, headers and bodies.
+Its first run crashed the proxy: a streamed batch ended by calling a metrics hook that only nodes set.
+
+## Measurements
+
+Two sites of five nodes without TLS, `onsale-15`'s traffic at a fifth of its rate for 7 s, on one 32-core machine with a load
+average of 21 to 29 from other work. The drivers alternated, and every run passed its checks. Waits include getting the id.
+
+| Driver | Ordinary p50, ms | Ordinary p99, ms | Proxy CPU per response, µs | Peer messages per response |
+| --- | --- | --- | --- | --- |
+| 40 Go clients per site | 1.8, 2.3, 1.6 | 8.8, 10.4, 7.8 | | 3.6, 3.4, 4.1 |
+| 40 proxies per site | 1.8, 2.3, 2.5 | 5.1, 8.4, 7.9 | 1,195, 1,109, 1,017 | 4.2, 3.9, 3.8 |
+| 1 proxy per site | 1.9, 2.3, 2.2 | 5.2, 8.5, 7.9 | 480, 481, 419 | 4.0, 3.5, 3.6 |
+| HTTP to a node, hashed ids | 1.4, 2.1, 1.7 | 4.5, 9.3, 6.3 | | 5.7, 5.1, 5.6 |
+| HTTP to a node, its own ids | 1.5, 2.5, 3.6 | 4.9, 9.4, 9.7 | | 4.3, 3.7, 3.3 |
+
+The noise exceeds any difference in waits here. A node's own ids save a quarter to two fifths of the peer messages.
+
+The proxy's CPU time covers two HTTP requests per grant, and about 30 ms for each process's start. It was not profiled.
+`GOMAXPROCS=1` lowered it to 786 and 305 µs in one run each, which suggests that waking threads is a third of it.
