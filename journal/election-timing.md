@@ -55,13 +55,45 @@ Heartbeats never wait for a disk. An election does, twice, and with a fixed time
 forever once an fsync takes longer than that. So the timer stops while the node awaits its own fsync,
 restarts when its vote or request leaves, and doubles after each failed term, up to 2.8 s.
 
-A leader whose own disk stalls for 0.4 s yields, but only to a follower that was prompt before and during
+A leader whose own disk stalled for 0.4 s yielded, but only to a follower that was prompt before and during
 the stall. Without that condition a site of equally slow disks would pass leadership around. A fallback
 that yielded after any 5 s stall did just that in a test with fsyncs of up to 3 s, since a write can wait for two.
-It now requires the follower to have been ahead for 10 s.
+The comparison in [slow-nodes.md](slow-nodes.md) has replaced these rules.
 
 ## Hand-over
 
 The leader stops proposing, and the successor campaigns once it has acknowledged the last entry, so no
 batch is lost. A follower that cannot lead (recovering, drained, shutting down) says so in its heartbeat
 response. Otherwise each attempt would block proposals until its 200 ms timeout.
+
+## Where a failover's time goes
+
+`TestFailoverWaits` cuts the power of a hot pool's broker, with 3 ms disks and sites 150 ms apart. Median and maximum of 40 seeds, in ms:
+
+| Version | Fault to new leader | Longest local call to that shard | To other shards, which need its units | From another site |
+| --- | --- | --- | --- | --- |
+| Fixed timeout of 350 ms | 373, 387 | 382, 409 | 163, 288 | 658, 751 |
+| 250 ms plus the leader's longest recent gap | 294, 336 | 303, 350 | 46, 178 | 608, 750 |
+| Standby copies, sent once the route is probed | 295, 329 | 301, 344 | 43, 168 | 459, 574 |
+| Sent once the call is 250 ms old (also with paced flushes) | 301, 329 | 323, 343 | 62, 269 | 436, 477 |
+
+- **Detection was nearly all of a local wait.** Of the 350 ms, 100 were the heartbeat interval, which a busy leader does not need. A follower
+  now adds the longest recent gap between its leader's messages instead, up to 100 ms. So a machine with 50 ms stalls gets 300 ms, and
+  an idle or starved one keeps 350.
+- **A remote caller lost a round trip** to learning the new leader. It now sends copies to the shard's founding replicas, which hold them
+  for 500 ms and execute them if elected. Probing began too late for this, because responses in flight restart its timer.
+- If the first-ranked follower has the shorter log, the other campaigns at once instead of 80 ms later.
+- **Wrong guess:** that shards would need to repeat their demands as soon as a broker changes. Their own units cover most of the gap.
+
+On 20 processes in five sites (one shared machine, load average 26 to 38 on 32 cores, data in `/dev/shm`, the Go client, hashed ids), the
+longest waits of three alternating runs were as follows. The builds also differ in flush pacing.
+
+| | Pause, local ids | Kill, local ids | Either, ids of another site |
+| --- | --- | --- | --- |
+| Before (`48f4d0f`) | 354, 367, 362 | 96, 154, 103 | 561, 602, 594 |
+| After | 274, 276, 274 | 86, 86, 120 | 420, 422, 430 |
+
+In one run of ten nodes at `48f4d0f` with a kill for 22 s, each second's p99 was 3.7 to 10.5 ms before it, 4.4 to 8.6 around the rebuild, and up to
+17.2 at the return. Those shards were small.
+
+A call whose gateway, and not its leader, has failed is still repeated only after 500 ms.
