@@ -15,6 +15,9 @@ set -euo pipefail
 : "${ESCROWD:=bin/escrowd}" "${ESCROWD_SERVER:=$ESCROWD}" "${PATHFLOOR:=bin/pathfloor}"
 : "${DATA_DIRECTORY:=/var/tmp/escrowd-trial}" "${OUTPUT_DIRECTORY:=trial-output}"
 : "${SCALE:=1}" "${PARTS_PER_HOST:=1}" "${NODES_PER_HOST:=1}" "${ROUTING:=adaptive}" "${FLOOR_CLIENT_COUNT:=42}"
+# FAULT is KILL or STOP, which one server of the hot site gets 8 s into the traffic, or the seconds for which one
+# server in ten stops after every 100 ms.
+: "${FAULT:=}"
 # Seconds after START_TIME at which the traffic starts, the audit starts, and the servers stop.
 : "${TRAFFIC_OFFSET:=20}" "${AUDIT_OFFSET:=55}" "${STOP_OFFSET:=62}"
 
@@ -38,15 +41,33 @@ init_cluster() {
   "$ESCROWD" init --dir "$1" --nodes-per-host "$NODES_PER_HOST" "${@:2}" "${layout[@]}"
 }
 
+# Applies FAULT to the process $1, if this host is among its targets.
+inject_fault() {
+  case $FAULT in
+  '') ;;
+  KILL | STOP)
+    [[ $site == "${sites[0]}" && $host_index == 3 ]] || return 0
+    sleep "$(get_remaining_seconds $((TRAFFIC_OFFSET + 8)))"
+    kill -s "$FAULT" "$1"
+    ;;
+  *)
+    ((host_index % 10 == 3)) || return 0
+    sleep "$(get_remaining_seconds $((TRAFFIC_OFFSET - 2)))"
+    while kill -s STOP "$1" && sleep "$FAULT" && kill -s CONT "$1"; do sleep 0.1; done
+    ;;
+  esac
+}
+
 serve_nodes() {
-  local config=$1/cluster.toml node
-  awk -F "'" -v host="$host" '/^name/ { name = $2 } /^host/ && $2 == host { print name }' "$config" | {
-    while read -r node; do
-      run_until "$STOP_OFFSET" "$ESCROWD_SERVER" serve --config "$config" --node "$node" \
-        --data-dir "$data_directory/$node" 2>"$OUTPUT_DIRECTORY/$node.log" &
-    done
-    wait
-  }
+  local config=$1/cluster.toml node pids=()
+  while read -r node; do
+    "$ESCROWD_SERVER" serve --config "$config" --node "$node" --data-dir "$data_directory/$node" 2>"$OUTPUT_DIRECTORY/$node.log" &
+    pids+=($!)
+    inject_fault $! &
+  done < <(awk -F "'" -v host="$host" '/^name/ { name = $2 } /^host/ && $2 == host { print name }' "$config")
+  sleep "$(get_remaining_seconds "$STOP_OFFSET")"
+  kill -s KILL "${pids[@]}"
+  wait
 }
 
 send_load() {

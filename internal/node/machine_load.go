@@ -11,6 +11,8 @@ const (
 	// maxIdleUtilization includes the kernel's network and disk work, which exceeds a small node's own.
 	// journal/flush-pacing.md has the measurements.
 	maxIdleUtilization = 0.4
+	// With minIdleCores idle on average, a thread rarely waits for a core, whatever the utilization.
+	minIdleCores = 4
 )
 
 // reportMachineLoad tells the replicas whether the machine has CPU to spare, until the node stops.
@@ -24,7 +26,8 @@ func (node *Node) reportMachineLoad() {
 		sample, err = proc.Stat()
 		times := sample.CPUTotal
 		busy, idle := times.User+times.System+times.IRQ+times.SoftIRQ+times.Steal, times.Idle+times.Iowait+times.Nice
-		isIdle := busy-previousBusy < maxIdleUtilization*(busy-previousBusy+idle-previousIdle)
+		busySeconds, idleSeconds := busy-previousBusy, idle-previousIdle
+		isIdle := busySeconds < maxIdleUtilization*(busySeconds+idleSeconds) || idleSeconds >= minIdleCores*loadSampleInterval.Seconds()
 		previousBusy, previousIdle = busy, idle
 		node.runOnLoop(func() { node.engine.GetHost().SetMachineIdle(isIdle) })
 		select {
