@@ -156,6 +156,12 @@ func (client *Client) executeAndDecode(ctx context.Context, id string, item *ite
 		if response.Status >= http.StatusMultipleChoices {
 			return nil
 		}
+		if grant, isGrant := output.(*Grant); isGrant {
+			if scanned, isScanned := scanDecision(response.Body, id); isScanned {
+				*grant, replayed = scanned, response.Replayed
+				return nil
+			}
+		}
 		if json.Unmarshal(response.Body, output) != nil {
 			return makeUnexpectedBodyError(response)
 		}

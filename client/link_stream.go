@@ -51,8 +51,10 @@ type result struct {
 
 func (target *result) decodeLine(line []byte) error {
 	*target = result{Count: 1, Body: target.Body[:0]}
-	if err := json.Unmarshal(line, target); err != nil {
-		return err
+	if !scanResult(line, target) {
+		if err := json.Unmarshal(line, target); err != nil {
+			return err
+		}
 	}
 	isFinal := target.Status >= http.StatusOK
 	if target.Index < 0 || target.Count < 1 || target.Count > linestream.MaxLineSize || target.Status < http.StatusContinue || isFinal && target.Body.Kind() != '{' {

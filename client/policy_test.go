@@ -73,7 +73,7 @@ func FuzzDecodeResult(f *testing.F) {
 	f.Add([]byte(`{"index":1,"status":102}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		var decoded result
-		if decoded.decodeLine(line) == nil && (decoded.Index < 0 || decoded.Count < 1 || decoded.Status >= 200 && !decoded.Body.IsValid()) {
+		if decoded.decodeLine(line) == nil && (decoded.Index < 0 || decoded.Count < 1 || decoded.Status >= 200 && decoded.Body.Kind() != '{') {
 			t.Errorf("line=%q gave result=%+v", line, decoded)
 		}
 	})

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+)
+
+func FuzzScannerAgreesWithJSON(f *testing.F) {
+	const decision = `{"id":"a","pool":"show","quantity":20,"outcome":"granted","expires_at":"2027-01-15T08:00:00.123Z"}`
+	const soldOut = `{"type":"about:blank","title":"Conflict","status":409,"code":"sold_out","detail":"id=a was refused"}`
+	const line = `{"index":10,"status":201,"body":` + decision + "}\n"
+	_, isDecision := scanDecision([]byte(decision), "a")
+	if _, isSoldOut := scanSoldOut([]byte(soldOut)); !isDecision || !isSoldOut || !scanResult([]byte(line), &result{}) {
+		f.Fatal("the scanner does not read a node's layout")
+	}
+	for _, seed := range []string{decision, soldOut, line, `{"id":"\u0061","pool":"é","quantity":01,"outcome":"granted"}`} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var grant Grant
+		if scanned, isScanned := scanDecision(input, "a"); isScanned &&
+			(json.Unmarshal(input, &grant) != nil || !scanned.ExpiresAt.Equal(grant.ExpiresAt) || scanned.ID != grant.ID || scanned.Pool != grant.Pool || scanned.Quantity != grant.Quantity) {
+			t.Errorf("input=%q: got grant=%+v, expected %+v", input, scanned, grant)
+		}
+		var problem Error
+		if detail, isScanned := scanSoldOut(input); isScanned && (json.Unmarshal(input, &problem) != nil || !problem.Is(ErrSoldOut) || detail != problem.Detail) {
+			t.Errorf("input=%q: got detail=%q, expected problem=%+v", input, detail, problem)
+		}
+		var scanned, decoded result
+		if scanResult(input, &scanned) && scanned.Body.IsValid() &&
+			(json.Unmarshal(input, &decoded) != nil || scanned.Index != decoded.Index || scanned.Status != decoded.Status || !bytes.Equal(bytes.TrimSpace(scanned.Body), decoded.Body)) {
+			t.Errorf("input=%q: got result=%+v, expected %+v", input, scanned, decoded)
+		}
+	})
+}
