@@ -10,6 +10,10 @@ import (
 // maxPendingRequests bounds the requests that clients have in progress at one node.
 const maxPendingRequests = engine.MaxCalls
 
+// maxInlineRequests is the largest group for which a stream's reader runs the loop itself. A busier stream
+// has more to parse meanwhile.
+const maxInlineRequests = 16
+
 // submission is one call of Execute, Submit or SubmitObserved.
 type submission struct {
 	requests  []protocol.Request
@@ -53,9 +57,22 @@ func (node *Node) enqueue(added *submission) {
 	added.remainingCount = len(added.requests)
 	if node.pendingRequestCount.Add(int64(len(added.requests))) > maxPendingRequests {
 		node.rejectAll(added, protocol.CodeOverloaded)
-	} else if !node.addAndRun(func(queued *events) { queued.submissions = append(queued.submissions, added) }) {
+	} else if !node.addSubmission(added) {
 		node.rejectAll(added, protocol.CodeHomeUnreachable)
 	}
+}
+
+// addSubmission reports false if the loop has ended.
+func (node *Node) addSubmission(added *submission) bool {
+	enqueue := func(queued *events) { queued.submissions = append(queued.submissions, added) }
+	if added.observed == nil || len(added.requests) <= maxInlineRequests {
+		return node.addAndRun(enqueue)
+	}
+	isAdded, isOwner := node.inbox.add(enqueue)
+	if isOwner {
+		node.inbox.passOwnership()
+	}
+	return isAdded
 }
 
 func (node *Node) rejectAll(rejected *submission, code protocol.Code) {
