@@ -174,14 +174,14 @@ func (router *router) findLeaderLink(shard *shardRoute) *link {
 	return leader.link
 }
 
-// selectLink prefers the shard's leader. A write for another site prefers the local node with the shard's
-// index instead. That node has a connection there and follows failovers, whereas the client would need
-// three inter-site round trips to connect, to each of hundreds of nodes.
+// selectLink prefers the shard's leader. A write for another site prefers the leader of the local shard with
+// the same index instead. That node is not slow, usually has a connection there and follows failovers, whereas
+// the client would need three inter-site round trips to connect, to each of hundreds of nodes.
 func (router *router) selectLink(call *itemCall) *link {
 	shard := call.shard
 	table, preferred := router.table.Load(), router.findLeaderLink(shard)
-	if local := table.siteLinks[router.siteIndex]; shard.siteIndex != router.siteIndex && !call.isRead && len(local) > 0 {
-		preferred = local[shard.index%len(local)]
+	if local := router.shards[router.siteIndex]; shard.siteIndex != router.siteIndex && !call.isRead {
+		preferred = router.findLeaderLink(local[shard.index%len(local)])
 	}
 	if links := router.balancerLinks; preferred == nil && len(links) > 0 {
 		links[shard.index%len(links)].ensureDialled()
