@@ -58,6 +58,7 @@ type Client struct {
 	tlsConfig       *tls.Config
 	returnsOverload bool
 	router          *router
+	contexts        contextStripes
 
 	http          *http.Client
 	httpNodeIndex atomic.Uint32
@@ -152,6 +153,7 @@ func (client *Client) refreshLayout() {
 func (client *Client) Close() {
 	client.endLifetime()
 	client.background.Wait()
+	client.contexts.replaceContext(nil)
 	client.http.CloseIdleConnections()
 }
 

@@ -91,11 +91,10 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 	call.ctx, call.shard = ctx, shard
 	isAbandoned := false
 	err = client.retry(ctx, call.isRead, &shard.budget, func(attemptCount int) error {
-		call.attemptCount, call.isParked, call.ticket = attemptCount, false, latencyTicket{startedAt: readClock()}
+		startedAt := readClock()
+		call.attemptCount, call.isParked, call.ticket = attemptCount, false, latencyTicket{startedAt: startedAt}
 		client.router.selectLink(call).addCall(call)
-		select {
-		case <-call.done:
-		case <-ctx.Done():
+		if !client.contexts.waitForSignal(ctx, call.done, startedAt) {
 			isAbandoned = true
 			return ctx.Err()
 		}

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -97,5 +99,31 @@ func TestResultsNameTheLeader(t *testing.T) {
 		if leader := shard.leader.Load().name; leader != test.expected {
 			t.Errorf("result=%+v: got leader=%s, expected %s", test.decoded, leader, test.expected)
 		}
+	}
+}
+
+func TestStripedWaitEndsOnlyWithItsOwnContext(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var cache contextStripes
+			ctx, cancel := context.WithCancel(t.Context())
+			results := make(chan bool, 2)
+			for range cap(results) {
+				go func() { results <- cache.waitForSignal(ctx, nil, 0) }()
+				synctest.Wait()
+			}
+			if isReplaced {
+				cache.selectChannel(t.Context(), restripeInterval)
+			}
+			if synctest.Wait(); len(results) > 0 {
+				t.Errorf("isReplaced=%t: a wait ended before its context", isReplaced)
+			}
+			cancel()
+			for range cap(results) {
+				if <-results {
+					t.Errorf("isReplaced=%t: a cancelled wait reported a signal", isReplaced)
+				}
+			}
+		})
 	}
 }
