@@ -7,7 +7,7 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-// scanner reads the exact layout that nodes write, several times faster than package json. Any other
+// scanner reads the exact layout that nodes write, without the reflection of package json. Any other
 // layout, or an escape in a string, makes it fail, and the caller then uses that package.
 type scanner struct {
 	unread   []byte

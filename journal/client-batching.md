@@ -1,5 +1,7 @@
 # Batching and failover in the Go client
 
+[adaptive-client.md](adaptive-client.md) describes the client that replaced this one.
+
 ## Problem
 
 256 callers with one request each need batching, but an ordinary batch answers when its slowest item

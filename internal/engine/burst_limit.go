@@ -7,7 +7,7 @@ const minBurstLimit = 4096
 
 // burstLimit bounds the calls at the shards that this node leads before any queue has been measured. A
 // stream delivers a second of work in milliseconds, and admission needs several windows to react.
-// See journal/admission-control.md.
+// See journal/stream-protocol.md.
 type burstLimit struct {
 	pendingCount int
 	// lastCount is the number of calls that ended in the window before the one at windowStart.
