@@ -72,7 +72,7 @@ func startConfiguredFixture(t testing.TB, answer func(protocol.Request) protocol
 			site.Nodes[index].ClientAddress = listener.Addr().String()
 		}
 	}
-	config.Backend = &apitest.Backend{Cluster: cluster, Answer: func(request protocol.Request) protocol.Response {
+	config.Backend = &apitest.Backend{Cluster: cluster, Observe: reportTestProgress, Answer: func(request protocol.Request) protocol.Response {
 		fixture.mutex.Lock()
 		fixture.requests = append(fixture.requests, request)
 		fixture.mutex.Unlock()

@@ -99,14 +99,16 @@ func TestStreamBodiesEqualHTTPBodies(t *testing.T) {
 	}
 }
 
+// reportTestProgress parks and forwards each call that has a timeout of 1.5 s.
+func reportTestProgress(submission *protocol.Submission, index int) {
+	if submission.Timeouts[index] == 1500*time.Millisecond {
+		submission.Observer.ObserveParked(index)
+		submission.Observer.ObserveForwarded(index, topology.MakeNodeID(0, 1))
+	}
+}
+
 func TestStreamReportsProgressAndRespondsOutOfOrder(t *testing.T) {
 	fixture, unblock := startBlockingFixture(t)
-	fixture.server.backend.(*apitest.Backend).Observe = func(submission *protocol.Submission, index int) {
-		if submission.Timeouts[index] == 1500*time.Millisecond {
-			submission.Observer.ObserveParked(index)
-			submission.Observer.ObserveForwarded(index, topology.MakeNodeID(0, 1))
-		}
-	}
 	stream := fixture.openStream("")
 	stream.sendLines(`{"op":"cancel","grant_id":"a","timeout_ms":1500}`)
 	stream.assertNextLine(`{"index":0,"status":102}`)
