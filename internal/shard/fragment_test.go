@@ -36,3 +36,31 @@ func TestOversizedEntriesCommitInBoundedMessages(t *testing.T) {
 		s.requireSteadyState(10 * time.Second)
 	}
 }
+
+// The follower acknowledges the entry before the oversized one, and rejects the append after it.
+func TestOversizedEntryCausesNoResendLoopWhileTheLeadersDiskIsSlow(t *testing.T) {
+	const maxAppendCount = 100
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	s.runFor(2 * tickInterval)
+	appendCount := 0
+	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
+		if from == 0 && sent.Shard == 0 && sent.Raft != nil && len(sent.Raft.Entries) > 0 && sent.Raft.Fragment == nil {
+			appendCount++
+		}
+		return appendCount > maxAppendCount || sent.FragmentRequest != nil // The transfer stays in progress.
+	}
+	leader := s.nodes[0]
+	leader.maxDiskDelay = time.Hour
+	for _, size := range []int{1, maxAppendBytes * 3 / 4, maxAppendBytes / 2} {
+		leader.runOnLoop(leader.host, func() {
+			leadership := leader.host.findReplica(0).leadership
+			leadership.DeleteRow(strings.Repeat("x", size))
+			leadership.Propose()
+		})
+	}
+	s.runFor(2 * tickInterval)
+	if appendCount == 0 || appendCount > maxAppendCount {
+		t.Errorf("appendCount=%d, expected 1 to %d", appendCount, maxAppendCount)
+	}
+}

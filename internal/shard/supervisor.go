@@ -131,6 +131,8 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 	case message.Reject:
 		r.probedFollower = from
 	default:
+		// Raft would take it for a repeat of durableIndex, and while probing would resend all that follows.
+		isRedundant := message.Index > s.durableIndex && sender.match >= s.durableIndex
 		if message.Index > sender.match {
 			sender.match, sender.lastProgress = message.Index, r.host.clock
 		}
@@ -140,7 +142,7 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		// An entry must not commit before it is on this disk: a follower that acknowledged it and then
 		// lost its own disk learns of it only from this node. acknowledgeOwnWrite supplies the rest.
 		message.Index = min(message.Index, s.durableIndex)
-		return message.Index > 0
+		return message.Index > 0 && !isRedundant
 	}
 	return true
 }
