@@ -9,7 +9,11 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-const siteRoundTrip = 400 * time.Microsecond
+const (
+	siteRoundTrip = 400 * time.Microsecond
+	// maxBytesPerSecond makes a resend loop a violation before it exhausts the memory.
+	maxBytesPerSecond = 1 << 30
+)
 
 // LinkFault disturbs the packets from any node of From to any node of To.
 type LinkFault struct {
@@ -32,6 +36,9 @@ type network struct {
 	// lastActivityAt is when a node last sent anything but replication messages.
 	lastActivityAt time.Duration
 	packetCount    uint64
+	// windowBytes counts what all nodes have sent since windowStart.
+	windowStart time.Duration
+	windowBytes int
 }
 
 func newNetwork(simulator *Simulator) network {
@@ -102,7 +109,7 @@ func (network *network) sendPacket(from, to topology.NodeID, packet *protocol.Pa
 		return
 	}
 	simulator.hashOutput(uint64(to), payload)
-	network.packetCount++
+	network.countPacket(len(payload))
 	if len(packet.Requests)+len(packet.Responses)+len(packet.Envelopes)+len(packet.LeaderQueries)+len(packet.LeaderNotices) > 0 {
 		network.lastActivityAt = simulator.now
 	}
@@ -134,6 +141,16 @@ func (network *network) sendPacket(from, to topology.NodeID, packet *protocol.Pa
 		network.scheduleLateDelivery(arrivalAt+extraLatency, deliver)
 	} else {
 		simulator.events.push(arrivalAt, deliver)
+	}
+}
+
+func (network *network) countPacket(size int) {
+	network.packetCount++
+	if now := network.simulator.now; now >= network.windowStart+time.Second {
+		network.windowStart, network.windowBytes = now, 0
+	}
+	if network.windowBytes += size; network.windowBytes > maxBytesPerSecond {
+		network.simulator.reportViolation("the nodes have sent more than maxBytesPerSecond=%d", maxBytesPerSecond)
 	}
 }
 
