@@ -2,6 +2,7 @@
 
 Seed numbers refer to the code of the day. Any change to the product moves every later event, so each
 fix that could recur has a directed test or a seeded bug instead of a pinned seed.
+[simulator-variants.md](simulator-variants.md) has the findings in recovery and membership.
 
 ## Bugs in the product
 
