@@ -34,7 +34,7 @@ Simulator runs, in the order of the changes. "Uniform" means that every node of 
 | Two slow neighbours: one still led after 4 s in 8 of 20 runs | Both observers of the next node were slow, so it yielded too, and its backoff kept it from taking their shards | The backoff is per replica | 8 of 40 |
 | The same, with stops of 300 and 450 ms | The next node's only observer was the slow leader, and a stalled node's window filled slowly | Its own commit latency counts too, and a long stall counts twice | 0 of 40 |
 | Uniform periodic stops again: 6 of 16 runs | A leader sees its own slowdown one report earlier than its followers' | A verdict must hold for 280 ms | 0 of 16 |
-| Uniform random stalls (10 and 50% steal): 5 of 60 runs | **Wrong guess:** that fast commits show a fast node. A stalled node starts no commit, so they miss its stalls | Commits count only if there is a single observer | 0 of 120 |
+| Uniform random stalls (10 and 50% steal): 5 of 60 runs | **Wrong guess:** that fast commits show a fast node. A stalled node starts no commit, so they miss its stalls | Commits count only if there is a single observer | 0 of 120, with flush pacing added too |
 | Uniform 100 ms disks: 3 of 60 runs | One 400 ms write was compared with a window that was still filling | It must be 4 times the follower's longest sample | 1 of 100 |
 | The remaining run | Such a window holds few independent samples | A successor must be under 60 ms, not 100 | 0 of 100 |
 
