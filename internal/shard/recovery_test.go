@@ -74,6 +74,7 @@ func TestAnswersFromBeforeTheRestartAreIgnored(t *testing.T) {
 	for _, answer := range answers {
 		s.nodes[1].deliverEnvelope(answer)
 	}
+	s.runFor(2 * time.Second) // Outlasts the wait for every witness.
 	if status := s.nodes[1].host.GetStatus()[0]; len(answers) == 0 || status.Role != RoleRecovering {
 		t.Errorf("status=%+v after answerCount=%d stale answers", status, len(answers))
 	}
