@@ -25,14 +25,20 @@ type RankFunc func(key, value string) Ranks
 
 // Table maps keys to values. It is not safe for concurrent use, but its clones are independent of it.
 type Table struct {
-	rows    *btree.Map[string, string]
+	rows    *btree.Map[string, storedRow]
 	rankRow RankFunc
 	indexes [MaxIndexCount]Index
 }
 
+type storedRow struct {
+	value string
+	// isIndexed is false if the row is in no index, so that replacing it need not decode value.
+	isIndexed bool
+}
+
 // New returns an empty table.
 func New(rankRow RankFunc) *Table {
-	table := &Table{rows: &btree.Map[string, string]{}, rankRow: rankRow}
+	table := &Table{rows: &btree.Map[string, storedRow]{}, rankRow: rankRow}
 	for id := range table.indexes {
 		table.indexes[id] = newIndex()
 	}
@@ -49,7 +55,10 @@ func (table *Table) Clone() *Table {
 }
 
 // Get returns the value of key.
-func (table *Table) Get(key string) (value string, found bool) { return table.rows.Get(key) }
+func (table *Table) Get(key string) (value string, found bool) {
+	row, found := table.rows.Get(key)
+	return row.value, found
+}
 
 // CountRows returns the number of rows.
 func (table *Table) CountRows() int { return table.rows.Len() }
@@ -64,18 +73,23 @@ func (table *Table) GetKeyAt(rowOffset int) (key string, found bool) {
 func (table *Table) Put(key, value []byte) {
 	row := string(key) + string(value) // One allocation, and one object for the garbage collector to mark.
 	storedKey, storedValue := row[:len(key)], row[len(key):]
-	var previousRanks Ranks
-	if previous, found := table.rows.Set(storedKey, storedValue); found {
-		previousRanks = table.rankRow(storedKey, previous)
-	}
-	table.updateIndexes(storedKey, previousRanks, table.rankRow(storedKey, storedValue))
+	ranks := table.rankRow(storedKey, storedValue)
+	previous, _ := table.rows.Set(storedKey, storedRow{value: storedValue, isIndexed: ranks != Ranks{}})
+	table.updateIndexes(storedKey, table.getRanks(storedKey, previous), ranks)
 }
 
 // Delete removes the row of key, if there is one.
 func (table *Table) Delete(key string) {
 	if previous, found := table.rows.Delete(key); found {
-		table.updateIndexes(key, table.rankRow(key, previous), Ranks{})
+		table.updateIndexes(key, table.getRanks(key, previous), Ranks{})
 	}
+}
+
+func (table *Table) getRanks(key string, row storedRow) Ranks {
+	if !row.isIndexed {
+		return Ranks{}
+	}
+	return table.rankRow(key, row.value)
 }
 
 func (table *Table) updateIndexes(key string, previous, current Ranks) {
@@ -94,7 +108,9 @@ func (table *Table) updateIndexes(key string, previous, current Ranks) {
 
 // RangeRows yields the rows whose keys are at least start, in key order. The table must not change meanwhile.
 func (table *Table) RangeRows(start string) iter.Seq2[string, string] {
-	return func(yield func(key, value string) bool) { table.rows.Ascend(start, yield) }
+	return func(yield func(key, value string) bool) {
+		table.rows.Ascend(start, func(key string, row storedRow) bool { return yield(key, row.value) })
+	}
 }
 
 // GetIndex returns the index that element id of Ranks defines. The caller may modify only a clone of it.
