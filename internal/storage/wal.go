@@ -52,9 +52,10 @@ type WAL struct {
 	writer       frameWriter
 	isWriting    bool
 
-	writtenSize int64
-	syncCount   uint64
-	err         error
+	writtenSize  int64
+	retainedSize int64 // caches computeRetainedSize
+	syncCount    uint64
+	err          error
 }
 
 // batch is the content of one future frame.
@@ -108,6 +109,7 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 	}
 	w.segments = append(slices.Clip(scanner.segments), current)
 	w.writer.nextSequence = max(1, scanner.nextSequence)
+	w.retainedSize = w.computeRetainedSize()
 	w.maintainSegments()
 	return w, scanner.recovery, nil
 }
@@ -160,11 +162,14 @@ func (w *WAL) Rotate() {
 // of the last durable record is kept until a later segment has one.
 func (w *WAL) RemoveSegmentsBefore(number uint64) {
 	w.removalLimit = max(w.removalLimit, number)
+	w.retainedSize = w.computeRetainedSize()
 	w.maintainSegments()
 }
 
 // GetSize returns the size of the frames, with their padding, in segments that have not been released.
-func (w *WAL) GetSize() (size int64) {
+func (w *WAL) GetSize() int64 { return w.retainedSize }
+
+func (w *WAL) computeRetainedSize() (size int64) {
 	for _, retained := range w.segments {
 		if retained.number >= w.removalLimit {
 			size += max(0, retained.length-firstFrameOffset)
@@ -230,6 +235,9 @@ func (w *WAL) startWrite() {
 func (w *WAL) reserveFrame(target *segment, frameSize int64) {
 	target.length += frameSize
 	w.writtenSize += frameSize
+	if target.number >= w.removalLimit {
+		w.retainedSize += frameSize
+	}
 	w.syncCount++
 	// Rotate before a similar frame would extend the file. If the next segment is
 	// not ready, extending this one is faster than waiting for it.

@@ -19,6 +19,9 @@ const (
 	maxSpareSegmentCount = 16
 )
 
+// zeroBlocks is never modified.
+var zeroBlocks = disk.AllocateBlocks(maxBulkWriteSize)
+
 // segment is one file of the WAL. Its blocks are written before its frames
 // are, so that a flush changes no file metadata.
 type segment struct {
@@ -51,13 +54,13 @@ func (s *segment) fillRange(fs disk.FS, start, end int64) error {
 	if err != nil {
 		return err
 	}
-	blocks := disk.AllocateBlocks(int(min(end-start, maxBulkWriteSize)))
-	if start == 0 {
-		copy(blocks, encodeFileHeader(walMagic, formatVersion))
-	}
-	for offset := start; err == nil && offset < end; offset += int64(len(blocks)) {
-		err = disk.WriteAndSync(file, blocks[:min(int64(len(blocks)), end-offset)], offset)
-		clear(blocks[:fileHeaderSize])
+	for offset := start; err == nil && offset < end; offset += maxBulkWriteSize {
+		blocks := zeroBlocks[:min(maxBulkWriteSize, end-offset)]
+		if offset == 0 {
+			blocks = disk.AllocateBlocks(len(blocks))
+			copy(blocks, encodeFileHeader(walMagic, formatVersion))
+		}
+		err = disk.WriteAndSync(file, blocks, offset)
 	}
 	if err = errors.Join(err, file.Close()); err != nil || end < s.size {
 		return err
