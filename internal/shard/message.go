@@ -315,9 +315,14 @@ func encodeRaftMessage(m *raftpb.Message) *raftMessage {
 }
 
 func (m *raftMessage) decode(from, to memberID) *raftpb.Message {
-	return &raftpb.Message{
-		From: new(uint64(from)), To: new(uint64(to)),
+	decoded := &struct { // One allocation.
+		message  raftpb.Message
+		from, to uint64
+	}{from: uint64(from), to: uint64(to)}
+	decoded.message = raftpb.Message{
+		From: &decoded.from, To: &decoded.to,
 		Type: &m.Type, Term: &m.Term, Index: &m.Index, LogTerm: &m.LogTerm, Commit: &m.Commit,
 		RejectHint: &m.RejectHint, Reject: &m.Reject, Context: m.Context, Entries: decodeEntries(m.Entries),
 	}
+	return &decoded.message
 }

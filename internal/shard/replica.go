@@ -283,8 +283,7 @@ func (r *replica) runTimers(isTick bool) {
 func (r *replica) applyCommittedEntries() {
 	for len(r.applyQueue) > 0 && r.host.err == nil && !r.state.records.IsBacklogged() {
 		request := r.applyQueue[0]
-		r.applyQueue[0] = nil
-		r.applyQueue = r.applyQueue[1:]
+		r.applyQueue = removeFirst(r.applyQueue)
 		for _, logEntry := range request.Entries {
 			if r.host.setError(r.host.wrapShardError(r.shard, r.applyEntry(logEntry))) {
 				return

@@ -137,8 +137,7 @@ func (r *replica) deferOutput(output deferredOutput) {
 func (r *replica) releaseDurableOutputs() {
 	for len(r.deferred) > 0 && r.deferred[0].offset <= r.host.log.durableOffset {
 		output := r.deferred[0]
-		r.deferred[0] = deferredOutput{}
-		r.deferred = r.deferred[1:]
+		r.deferred = removeFirst(r.deferred)
 		switch {
 		case output.envelope != nil:
 			r.sendEnvelope(output.envelope)

@@ -102,7 +102,7 @@ func (s *supervisor) measureLatencies() {
 	}
 	s.ownWrites.recordProgress(r.host.clock, ownIndex, lastIndex)
 	s.commits.recordProgress(r.host.clock, min(r.hardState.Commit, ownIndex), lastIndex)
-	for _, member := range s.followers { // The order is irrelevant.
+	for _, member := range s.followerList {
 		member.writes.recordProgress(r.host.clock, member.match, lastIndex)
 	}
 }
@@ -117,7 +117,7 @@ func (s *supervisor) getOwnMedianLatency() time.Duration {
 func (s *supervisor) compareWithFollowers() {
 	s.ownWrites.handleTick()
 	s.commits.handleTick()
-	for _, member := range s.followers { // The order is irrelevant.
+	for _, member := range s.followerList {
 		member.writes.handleTick()
 		if member.fasterSince = cmp.Or(member.fasterSince, s.replica.host.now); !s.isMuchFaster(member) {
 			member.fasterSince = 0

@@ -18,6 +18,8 @@ const responsiveTimeout = 3 * tickInterval
 type supervisor struct {
 	replica   *replica
 	followers map[memberID]*follower
+	// followerList holds the values of followers, for the loops that run in every Advance.
+	followerList []*follower
 	// durableIndex is the last index that this node has synced in this term, or 0.
 	durableIndex uint64
 	// previous holds the indexes at the previous tick.
@@ -79,6 +81,7 @@ func (s *supervisor) findPendingChange() {
 func (s *supervisor) getFollower(id memberID) *follower {
 	if s.followers[id] == nil {
 		s.followers[id] = &follower{lastResponse: s.replica.host.clock, lastProgress: s.replica.host.clock}
+		s.followerList = append(s.followerList, s.followers[id])
 	}
 	return s.followers[id]
 }
