@@ -1,9 +1,10 @@
 package node
 
 import (
+	"bufio"
+	"fmt"
+	"os"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 const (
@@ -13,19 +14,32 @@ const (
 	maxIdleUtilization = 0.4
 	// With minIdleCores idle on average, a thread rarely waits for a core, whatever the utilization.
 	minIdleCores = 4
+	// ticksPerSecond is USER_HZ, the unit of /proc/stat.
+	ticksPerSecond = 100
 )
+
+// readCPUSeconds parses only the first line of /proc/stat, which has the totals of all cores.
+func readCPUSeconds() (busySeconds, idleSeconds float64, err error) {
+	file, err := os.Open("/proc/stat")
+	if err != nil {
+		return 0, 0, err
+	}
+	defer file.Close()
+	var user, nice, system, idle, ioWait, irq, softIRQ, steal float64
+	_, err = fmt.Fscanf(bufio.NewReader(file), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &steal)
+	return (user + system + irq + softIRQ + steal) / ticksPerSecond, (idle + ioWait + nice) / ticksPerSecond, err
+}
 
 // reportMachineLoad tells the replicas whether the machine has CPU to spare, until the node stops.
 func (node *Node) reportMachineLoad() {
-	proc, err := procfs.NewDefaultFS()
 	ticker := time.NewTicker(loadSampleInterval)
 	defer ticker.Stop()
 	var previousBusy, previousIdle float64
-	for err == nil {
-		var sample procfs.Stat
-		sample, err = proc.Stat()
-		times := sample.CPUTotal
-		busy, idle := times.User+times.System+times.IRQ+times.SoftIRQ+times.Steal, times.Idle+times.Iowait+times.Nice
+	for {
+		busy, idle, err := readCPUSeconds()
+		if err != nil {
+			return
+		}
 		busySeconds, idleSeconds := busy-previousBusy, idle-previousIdle
 		isIdle := busySeconds < maxIdleUtilization*(busySeconds+idleSeconds) || idleSeconds >= minIdleCores*loadSampleInterval.Seconds()
 		previousBusy, previousIdle = busy, idle
