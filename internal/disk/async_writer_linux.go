@@ -13,11 +13,12 @@ import (
 const (
 	// maxAsyncWriteSize is the size above which a thread hand-off is small beside the write.
 	maxAsyncWriteSize = 128 << 10
-	// A submission can wait for the file system's journal. After one that took longer than
-	// slowSubmitTime, the next blockingWriteCount writes run on goroutines of their own, so that a
-	// slow disk does not hold up the event loop.
-	slowSubmitTime     = 5 * time.Millisecond
-	blockingWriteCount = 1000
+	// A submission can wait for the file system's journal, or run the sync itself. After one that took
+	// longer than slowSubmitTime, some writes run on goroutines of their own, so that a slow disk does
+	// not hold up the event loop. Those cost more CPU, so their number is proportional to the delay.
+	slowSubmitTime               = 5 * time.Millisecond
+	blockingWritesPerMillisecond = 10
+	maxBlockingWriteCount        = 1000
 
 	commandWrite    = 1 // IOCB_CMD_PWRITE
 	flagSignalEvent = 1 // IOCB_FLAG_RESFD
@@ -109,8 +110,8 @@ func (w *asyncWriter) submit(write durableWrite) (isSubmitted bool) {
 		isSubmitted = errno == 0
 		return nil
 	})
-	if time.Since(startedAt) > slowSubmitTime {
-		w.refusalCount = blockingWriteCount
+	if elapsed := time.Since(startedAt); elapsed > slowSubmitTime {
+		w.refusalCount = int(min(blockingWritesPerMillisecond*elapsed.Milliseconds(), maxBlockingWriteCount))
 	}
 	if isSubmitted {
 		w.current = write
