@@ -12,8 +12,8 @@ const (
 	maxFlushInterval = 8 * time.Millisecond
 	// maxFlushCredit is the idle time that a node can save up, so that only a sustained rate is paced.
 	maxFlushCredit = 50 * time.Millisecond
-	// unpacedBytes is the size of a batch or a flush that amortizes its messages and its fsync without waiting.
-	unpacedBytes = 64 << 10
+	// unpacedBytes is the size of a batch that amortizes its messages and its fsyncs without waiting.
+	unpacedBytes = 4 << 10
 	// latencySmoothing is the reciprocal of a sample's weight in the average, and minimumDecay that of
 	// its weight in the minimum, which thus follows a disk that has become slower.
 	latencySmoothing = 32

@@ -54,7 +54,7 @@ func TestOnlyASustainedRateIsPaced(t *testing.T) {
 
 func TestPacedNodeSharesOneFlushAmongItsReplicas(t *testing.T) {
 	s := startTestSite(t, 3, 0)
-	s.writeInterval = 500 * time.Microsecond
+	s.writeInterval = 2 * time.Millisecond // Batches stay below unpacedBytes.
 	for _, node := range s.nodes {
 		node.maxDiskDelay = 7 * time.Millisecond
 	}

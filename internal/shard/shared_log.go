@@ -18,12 +18,13 @@ const (
 
 // sharedLog is the node's WAL. Offsets count the record bytes appended since the Host was created.
 type sharedLog struct {
-	wal            *storage.WAL
-	appendedOffset int
-	flushedOffset  int
-	durableOffset  int
-	buffer         []byte
-	pacer          pacer
+	wal                  *storage.WAL
+	appendedOffset       int
+	flushedOffset        int
+	durableOffset        int
+	buffer               []byte
+	largestUnflushedSize int
+	pacer                pacer
 	// progressTime is the Host.clock value since which the oldest incomplete flush has been the next to complete.
 	progressTime  time.Duration
 	hasProgressed bool
@@ -44,9 +45,9 @@ func (h *Host) isDiskStalled() bool {
 	return h.log.durableOffset < h.log.flushedOffset && h.clock-h.log.progressTime >= stallTimeout
 }
 
-// isPaced reports whether byteCount more bytes, with those that are waiting, are too few to skip the pacer.
+// isPaced reports whether a batch of byteCount bytes, and each record that is waiting, is too small to skip the pacer.
 func (l *sharedLog) isPaced(byteCount int) bool {
-	return l.pacer.nextFlush != 0 && l.appendedOffset-l.flushedOffset+byteCount < unpacedBytes
+	return l.pacer.nextFlush != 0 && max(l.largestUnflushedSize, byteCount) < unpacedBytes
 }
 
 func (l *sharedLog) isPacedFlushDue(now time.Duration) bool {
@@ -76,7 +77,7 @@ func (h *Host) flushLog() {
 		h.log.progressTime = h.clock
 	}
 	offset := h.log.appendedOffset
-	h.log.flushedOffset = offset
+	h.log.flushedOffset, h.log.largestUnflushedSize = offset, 0
 	h.log.pacer.recordStart(h.now)
 	h.log.wal.Flush(func(err error) {
 		if err != nil {
@@ -100,6 +101,7 @@ func (l *sharedLog) appendRecord(record *logRecord) int {
 	l.buffer = encodeForDisk(l.buffer[:0], record)
 	l.wal.Append(l.buffer)
 	l.appendedOffset += len(l.buffer)
+	l.largestUnflushedSize = max(l.largestUnflushedSize, len(l.buffer))
 	if cap(l.buffer) > maxReusedBufferBytes {
 		l.buffer = nil
 	}
