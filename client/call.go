@@ -74,6 +74,9 @@ func (client *Client) executeCall(ctx context.Context, call call) (result callRe
 		attemptContext, cancel := context.WithTimeout(ctx, doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
 		defer cancel()
 		defer context.AfterFunc(client.lifetime, cancel)()
+		if call.minTimeout > 0 {
+			defer client.startProbes(attemptContext, baseURL, attemptCount, cancel)()
+		}
 		result, err = client.exchangeJSON(attemptContext, baseURL, call)
 		return err
 	})
@@ -139,6 +142,7 @@ func (client *Client) openResponse(ctx context.Context, method string, minTimeou
 		stopWatching := context.AfterFunc(client.lifetime, cancel)
 		release := func() { stopWatching(); cancel() }
 		defer time.AfterFunc(doubleUpTo(minTimeout, maxCallTimeout, attemptCount), cancel).Stop()
+		defer client.startProbes(attemptContext, baseURL, attemptCount, cancel)()
 		if response, err = send(attemptContext, baseURL, attemptCount); err != nil { //nolint:bodyclose // The caller closes it.
 			release()
 			return err

@@ -63,6 +63,8 @@ type Client struct {
 	http          *http.Client
 	httpNodeIndex atomic.Uint32
 	httpBudget    retryBudget
+	// probeTransport has its own connections, so that a probe never waits for a call to free one.
+	probeTransport *http.Transport
 
 	// lifetime ends at Close.
 	lifetime    context.Context
@@ -77,11 +79,13 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{endpoints: endpoints, token: strings.TrimSpace(config.Token), site: config.Site, tlsConfig: cloneTLSConfig(config.TLS), returnsOverload: config.ReturnOverload}
+	transport := &http.Transport{
+		DialContext: (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext, TLSClientConfig: client.tlsConfig, TLSHandshakeTimeout: nodeConnectionTimeout,
+		MaxConnsPerHost: maxHTTPConnections, MaxIdleConnsPerHost: maxHTTPConnections, IdleConnTimeout: httpIdleTimeout, DisableCompression: true,
+	}
+	client.probeTransport = transport.Clone()
 	client.http = &http.Client{
-		Transport: &http.Transport{
-			DialContext: (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext, TLSClientConfig: client.tlsConfig, TLSHandshakeTimeout: nodeConnectionTimeout,
-			MaxConnsPerHost: maxHTTPConnections, MaxIdleConnsPerHost: maxHTTPConnections, IdleConnTimeout: httpIdleTimeout, DisableCompression: true,
-		},
+		Transport: transport,
 		// Following a redirect would turn a write into a GET, whose success says nothing about the write.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
@@ -155,6 +159,7 @@ func (client *Client) Close() {
 	client.background.Wait()
 	client.contexts.replaceContext(nil)
 	client.http.CloseIdleConnections()
+	client.probeTransport.CloseIdleConnections()
 }
 
 // GetSite returns the site that MakeID and NewID use.

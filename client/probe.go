@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+)
+
+// A node may take seconds over an HTTP call that waits for other sites, so the call's timeout is long. Probes
+// tell such a node from a paused one much sooner.
+const (
+	probeInterval = minResponseTimeout
+	// minProbeTimeout doubles with each attempt, so that a call to distant or slow nodes ends too.
+	minProbeTimeout = 500 * time.Millisecond
+)
+
+// startProbes calls cancelAttempt if the node at baseURL leaves a probe without a response, until stop is called.
+func (client *Client) startProbes(ctx context.Context, baseURL string, attemptCount int, cancelAttempt context.CancelFunc) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for {
+			select {
+			case <-time.After(probeInterval):
+			case <-ctx.Done():
+				return
+			}
+			if err := client.probeNode(ctx, baseURL, doubleUpTo(minProbeTimeout, maxCallTimeout, attemptCount)); errors.Is(err, context.DeadlineExceeded) && !hasEnded(ctx) {
+				cancelAttempt()
+			}
+		}
+	}()
+	return stop
+}
+
+// probeNode accepts a response of any status.
+func (client *Client) probeNode(ctx context.Context, baseURL string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := client.makeRequest(ctx, http.MethodHead, baseURL+"/healthz", nil, nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.probeTransport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
