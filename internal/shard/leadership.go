@@ -12,7 +12,12 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-const maxInflightBatches = 4
+const (
+	maxInflightBatches = 4
+	// With bulkBytes in flight, a batch below unpacedBytes waits for their commit. Each batch rewrites the rows of its
+	// pools on every replica, so small ones lower the throughput. journal/cpu-per-response.md has the measurements.
+	bulkBytes = 16 << 10
+)
 
 // Leadership is the right to write to one shard during one Raft term. Writes go into an open batch,
 // which Propose seals as one atomic log entry.
@@ -106,12 +111,20 @@ func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error)
 // being paced, the disk is behind, or the leader or the membership is changing. It can become true only
 // after Host.Advance or when the open batch grows.
 func (l *Leadership) CanPropose(now time.Duration) bool {
-	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.replica.host.log.isBacklogged() {
+	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.isWaitingForBulkCommit() || l.replica.host.log.isBacklogged() {
 		return false
 	}
 	log := &l.replica.host.log
 	l.isPaced = log.isPaced(len(l.open.data)) && !log.isPacedFlushDue(now)
 	return !l.isPaced
+}
+
+func (l *Leadership) isWaitingForBulkCommit() bool {
+	inflightBytes := 0
+	for _, pending := range l.inflight {
+		inflightBytes += len(pending.data)
+	}
+	return inflightBytes >= bulkBytes && len(l.open.data) < unpacedBytes
 }
 
 func (l *Leadership) isBlocked() bool {
