@@ -16,7 +16,7 @@ const (
 	maxInflightBatches = 4
 	// With bulkBytes in flight, a batch below unpacedBytes waits for their commit. Each batch rewrites the rows of its
 	// pools on every replica, so small ones lower the throughput. journal/cpu-per-response.md has the measurements.
-	bulkBytes = 16 << 10
+	bulkBytes = 64 << 10
 )
 
 // Leadership is the right to write to one shard during one Raft term. Writes go into an open batch,
