@@ -75,6 +75,10 @@ type link struct {
 	// silentTime runs from the last message while one is owed, waitingTime also restarts at each timeout,
 	// and idleTime runs from the last write.
 	silentTime, waitingTime, idleTime time.Duration
+	// stalledTime runs from the last final result while one is owed, and throughout mayBePartitioned.
+	stalledTime time.Duration
+	// mayBePartitioned is set behind a load balancer while the last result says that its shard is unreachable.
+	mayBePartitioned bool
 }
 
 func newLink(client *Client, url string, isBalancer bool) *link {
@@ -209,6 +213,7 @@ func (link *link) handleTick() {
 	if link.idleTime += tickInterval; link.idleTime >= keepaliveInterval {
 		link.wakeup.Signal()
 	}
+	link.closeIfStalled()
 	if link.conn != nil && len(link.pending) == 0 && !link.isFailing.Load() {
 		return
 	}
@@ -222,5 +227,23 @@ func (link *link) handleTick() {
 			link.responseTimeout = min(2*link.responseTimeout, maxResponseTimeout)
 		}
 		link.failCalls(err)
+	}
+}
+
+// recordProgress requires the mutex.
+func (link *link) recordProgress(final *result) {
+	if link.mayBePartitioned = link.isBalancer && final.isUnreachable; !link.mayBePartitioned {
+		link.stalledTime = 0
+	}
+}
+
+// closeIfStalled leaves a node that sends messages but decides nothing. Heartbeats continue while its event loop
+// is blocked, and a load balancer keeps the streams of a node that fails its health check. It requires the mutex.
+func (link *link) closeIfStalled() {
+	if link.conn == nil || len(link.pending) == 0 && !link.mayBePartitioned {
+		link.stalledTime, link.mayBePartitioned = 0, false
+	} else if link.stalledTime += tickInterval; link.stalledTime >= serverTimeout+2*link.responseTimeout {
+		link.suspectNode()
+		link.conn.Close()
 	}
 }

@@ -277,6 +277,7 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 				delete(link.pending, index)
 				link.leaveWindow(call)
 				link.recordLatency(now - call.ticket.startedAt)
+				link.recordProgress(decoded)
 				completions = append(completions, completion{call, decoded})
 			}
 		}
