@@ -14,7 +14,7 @@ func TestOnlyLargeBatchFollowsBulkBatch(t *testing.T) {
 	for _, test := range []struct {
 		inflightBytes, openBytes int
 		expected                 bool
-	}{{bulkBytes - 1, 1, true}, {bulkBytes, 1, false}, {bulkBytes, unpacedBytes, true}} {
+	}{{bulkBytes - 1, 1, true}, {bulkBytes, 1, false}, {bulkBytes, bulkBytes, true}} {
 		leadership.inflight = []*batch{{data: make([]byte, test.inflightBytes)}}
 		leadership.open.data = make([]byte, test.openBytes)
 		if actual := leadership.CanPropose(host.now); actual != test.expected {

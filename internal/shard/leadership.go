@@ -14,7 +14,7 @@ import (
 
 const (
 	maxInflightBatches = 4
-	// With bulkBytes in flight, a batch below unpacedBytes waits for their commit. Each batch rewrites the rows of its
+	// With bulkBytes in flight, a smaller batch waits for their commit. Each batch rewrites the rows of its
 	// pools on every replica, so small ones lower the throughput. journal/cpu-per-response.md has the measurements.
 	bulkBytes = 64 << 10
 )
@@ -124,7 +124,7 @@ func (l *Leadership) isWaitingForBulkCommit() bool {
 	for _, pending := range l.inflight {
 		inflightBytes += len(pending.data)
 	}
-	return inflightBytes >= bulkBytes && len(l.open.data) < unpacedBytes
+	return inflightBytes >= bulkBytes && len(l.open.data) < bulkBytes
 }
 
 func (l *Leadership) isBlocked() bool {
