@@ -26,7 +26,7 @@ sed '/^\[security\]/,/^$/d' "$directory/cluster/tls.toml" >"$directory/cluster/p
 for mode in plaintext tls; do
   config=(--config "$directory/cluster/$mode.toml")
   for node in site-0 site-1 site-2; do
-    "$escrowd" serve "${config[@]}" --node "$node" --data-dir "$directory/$mode-$node" --log-level error &
+    "$escrowd" serve "${config[@]}" --node "$node" --data-dir "$directory/$mode-$node" --watermark-dir "$directory" --log-level error &
     node_pids+=($!)
   done
   sleep 2

@@ -55,6 +55,7 @@ func runBenchmark(ctx context.Context, options options) (err error) {
 		return fmt.Errorf("pools=%d and rate=%d must be positive, and downtime=%v at least 1s", options.poolCount, options.grantRate, options.downtime)
 	}
 	if options.cluster.Directory == "" {
+		options.cluster.IsTemporary = true
 		if options.cluster.Directory, err = os.MkdirTemp("", "escrowd-failover-"); err != nil {
 			return err
 		}

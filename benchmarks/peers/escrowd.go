@@ -63,7 +63,7 @@ func deployEscrowd(ctx context.Context, options *options, processes *processGrou
 
 func startDevCluster(ctx context.Context, options *options, processes *processGroup, layout *workload.Cluster, limits []int64) (*escrowdSystem, error) {
 	processes.stopSignal = syscall.SIGTERM // "escrowd dev" then stops its nodes.
-	err := processes.startServer(ctx, options.basePort, "escrowd", "dev", "--dir", devDirectoryName,
+	err := processes.startServer(ctx, options.basePort, "escrowd", "dev", "--temporary", "--dir", devDirectoryName,
 		"--sites", strconv.Itoa(layout.SiteCount), "--nodes-per-site", strconv.Itoa(layout.NodesPerSite),
 		"--replicas", strconv.Itoa(options.copyCount), "--base-port", strconv.Itoa(options.basePort))
 	if err != nil {

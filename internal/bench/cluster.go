@@ -28,7 +28,7 @@ type Cluster struct {
 // a free BasePort if that is 0.
 func StartCluster(ctx context.Context, size *workload.Cluster, parentDirectory string, options devcluster.Options) (*Cluster, error) {
 	options.SiteCount, options.NodesPerSite, options.RoundTrip = size.SiteCount, size.NodesPerSite, size.GetRoundTrip
-	options.Logger = slog.New(slog.DiscardHandler)
+	options.IsTemporary, options.Logger = true, slog.New(slog.DiscardHandler)
 	var err error
 	if options.BasePort == 0 {
 		if options.BasePort, err = devcluster.FindFreePorts(2 * size.SiteCount * size.NodesPerSite); err != nil {

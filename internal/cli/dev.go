@@ -32,6 +32,8 @@ resumes with its data, layout, ports and round trips. Use "escrowd fault" to inj
 	flags.IntVar(&options.ReplicaCount, "replicas", 0, "replicas per shard, 3 or 1 (default 3, or 1 with fewer than 3 nodes per site)")
 	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first port; each node uses two")
 	flags.DurationVar(&roundTrip, "rtt", devcluster.DefaultRoundTrip, "round trip between sites")
+	flags.BoolVar(&options.IsTemporary, "temporary", false, "delete the nodes' watermarks at the end, for a test that then deletes DIR")
+	flags.Lookup("temporary").Hidden = true
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		// A flag that was not given must not override what the directory stores.

@@ -31,7 +31,7 @@ func TestPoolsOfLostSite(t *testing.T) {
 	basePort, err := devcluster.FindFreePorts(2 * len(layout.Sites))
 	requireNoError(t, err)
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
-		Directory: t.TempDir(), SiteCount: len(layout.Sites), NodesPerSite: 1, BasePort: basePort,
+		Directory: t.TempDir(), IsTemporary: true, SiteCount: len(layout.Sites), NodesPerSite: 1, BasePort: basePort,
 		RoundTrip: func(int, int) time.Duration { return 2 * time.Millisecond }, Logger: slog.New(slog.DiscardHandler),
 	})
 	requireNoError(t, err)

@@ -37,7 +37,7 @@ func startSale(t *testing.T, buyerCount int, requestInterval time.Duration) *sal
 	requireNoError(t, err)
 	sale := &sale{t: t}
 	sale.cluster, err = devcluster.Start(t.Context(), devcluster.Options{
-		Directory: t.TempDir(), SiteCount: 1, NodesPerSite: saleNodeCount, BasePort: basePort, Logger: slog.New(slog.DiscardHandler),
+		Directory: t.TempDir(), IsTemporary: true, SiteCount: 1, NodesPerSite: saleNodeCount, BasePort: basePort, Logger: slog.New(slog.DiscardHandler),
 	})
 	requireNoError(t, err)
 	t.Cleanup(sale.cluster.Stop)

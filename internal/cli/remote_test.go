@@ -46,7 +46,7 @@ func startRemoteCluster(t *testing.T) *devcluster.Cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
-		Directory: t.TempDir(), SiteCount: 2, NodesPerSite: 3, BasePort: basePort, Logger: slog.New(slog.DiscardHandler),
+		Directory: t.TempDir(), IsTemporary: true, SiteCount: 2, NodesPerSite: 3, BasePort: basePort, Logger: slog.New(slog.DiscardHandler),
 		RoundTrip: func(int, int) time.Duration { return 10 * time.Millisecond },
 	})
 	if err != nil {

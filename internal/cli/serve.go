@@ -71,7 +71,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&options.configPath, "config", "", "cluster configuration `file`")
 	flags.StringVar(&options.nodeName, "node", "", "`name` of this node in the configuration")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "`directory` for this node's state; created if missing")
-	flags.StringVar(&options.watermarkDirectory, "watermark-dir", "/dev/shm",
+	flags.StringVar(&options.watermarkDirectory, "watermark-dir", node.DefaultWatermarkDirectory,
 		"tmpfs `directory` that outlives the process and is never backed up; it proves the disk current after a restart")
 	flags.StringVar(&options.clientListenAddress, "listen-client", "", "`[HOST]:PORT` to listen on for clients, if it differs from client_address, as behind NAT")
 	flags.StringVar(&options.peerListenAddress, "listen-peer", "", "`[HOST]:PORT` to listen on for nodes, if it differs from peer_address")

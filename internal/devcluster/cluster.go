@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/escrowd/escrowd/internal/config"
+	server "github.com/escrowd/escrowd/internal/node"
 	"github.com/escrowd/escrowd/internal/topology"
 	"github.com/escrowd/escrowd/internal/transport/emulation"
 )
@@ -34,6 +35,7 @@ const (
 // Cluster supervises the nodes. Its methods are safe for concurrent use.
 type Cluster struct {
 	directory   string
+	isTemporary bool
 	executable  string
 	environment []string
 	logger      *slog.Logger
@@ -62,7 +64,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	cluster := &Cluster{directory: options.Directory, executable: options.Executable, logger: options.Logger}
+	cluster := &Cluster{directory: options.Directory, isTemporary: options.IsTemporary, executable: options.Executable, logger: options.Logger}
 	if cluster.lock, err = lockDirectory(options.Directory); err != nil {
 		return nil, err
 	}
@@ -158,6 +160,11 @@ func (cluster *Cluster) Stop() {
 			group.Go(node.stopPermanently)
 		}
 		group.Wait()
+		if cluster.isTemporary && cluster.file != nil {
+			if err := server.RemoveWatermarks(server.DefaultWatermarkDirectory, cluster.file.Cluster); err != nil {
+				cluster.logger.Error("cannot remove the watermarks", "error", err)
+			}
+		}
 		_ = cluster.lock.Close()
 	})
 }

@@ -40,6 +40,9 @@ var siteNames = []string{"fra", "iad", "sfo", "sin", "gru", "lhr", "nrt", "syd"}
 // and the default otherwise.
 type Options struct {
 	Directory string
+	// IsTemporary says that the caller deletes the data after Stop. Stop then deletes the nodes'
+	// watermarks, which are outside Directory.
+	IsTemporary bool
 	// Executable is the escrowd binary that the nodes run. The default is the running one.
 	Executable   string
 	SiteCount    int

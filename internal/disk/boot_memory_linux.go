@@ -19,11 +19,10 @@ type BootMemory struct {
 // OpenBootMemory maps and locks the file for key in directory, which should be on a tmpfs. The file's name covers
 // the boot id, so a file that has survived a reboot, and may have lost stores, is never used.
 func OpenBootMemory(directory, key string, size int) (*BootMemory, error) {
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	path, err := getBootMemoryPath(directory, key)
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(directory, fmt.Sprintf("escrowd-%.16x", sha256.Sum256(fmt.Appendf(bootID, "%d %s", os.Geteuid(), key))))
 	memory := &BootMemory{}
 	if memory.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600); err != nil {
 		return nil, err
@@ -32,6 +31,23 @@ func OpenBootMemory(directory, key string, size int) (*BootMemory, error) {
 		return nil, errors.Join(fmt.Errorf("file %q: %w", path, err), memory.file.Close())
 	}
 	return memory, nil
+}
+
+// RemoveBootMemory deletes the file for key in directory, if there is one.
+func RemoveBootMemory(directory, key string) error {
+	path, err := getBootMemoryPath(directory, key)
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func getBootMemoryPath(directory, key string) (string, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return filepath.Join(directory, fmt.Sprintf("escrowd-%.16x", sha256.Sum256(fmt.Appendf(bootID, "%d %s", os.Geteuid(), key)))), err
 }
 
 func (memory *BootMemory) mapFile(size int) error {

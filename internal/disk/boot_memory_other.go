@@ -10,5 +10,8 @@ func OpenBootMemory(_, _ string, size int) (*BootMemory, error) {
 	return &BootMemory{Bytes: make([]byte, size)}, nil
 }
 
+// RemoveBootMemory does nothing.
+func RemoveBootMemory(_, _ string) error { return nil }
+
 // Close does nothing.
 func (*BootMemory) Close() error { return nil }

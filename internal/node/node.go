@@ -85,7 +85,7 @@ func Open(config Config) (*Node, error) {
 	if node.directory, err = disk.OpenDirectory(config.DataDirectory); err != nil {
 		return nil, err
 	}
-	watermarkKey := fmt.Sprintf("%q %d", config.Cluster.ID, config.Node)
+	watermarkKey := formatWatermarkKey(config.Cluster, config.Node)
 	if node.watermarks, err = disk.OpenBootMemory(config.WatermarkDirectory, watermarkKey, shard.GetWatermarkSize(config.Cluster, config.Node)); err != nil {
 		return nil, errors.Join(fmt.Errorf("open watermarkDirectory=%q: %w", config.WatermarkDirectory, err), node.directory.Close())
 	}

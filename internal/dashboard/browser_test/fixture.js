@@ -91,7 +91,7 @@ export async function startDevCluster() {
   const directory = await mkdtemp(path.join(tmpdir(), "escrowd-dashboard-"));
   const basePort = await findBasePort(18);
   const urls = Array.from({ length: 9 }, (_, index) => `http://127.0.0.1:${basePort + index}`);
-  return startCluster(directory, [["dev", "--dir", ".", "--sites", "3", "--rtt", "20ms", "--base-port", String(basePort)]], urls,
+  return startCluster(directory, [["dev", "--temporary", "--dir", ".", "--sites", "3", "--rtt", "20ms", "--base-port", String(basePort)]], urls,
     () => existsSync(path.join(directory, "manifest.json")));
 }
 
@@ -102,7 +102,7 @@ export async function startSecuredCluster() {
   await runFile(executable, ["init", "--dir", directory, "--replicas", "1", "--nodes-per-host", "2", "--base-port", String(basePort), "fra=127.0.0.1"]);
   const url = `https://127.0.0.1:${basePort}`;
   const cluster = await startCluster(directory,
-    ["fra-0", "fra-1"].map((node) => ["serve", "--config", "cluster.toml", "--node", node, "--data-dir", node]), [url],
+    ["fra-0", "fra-1"].map((node) => ["serve", "--config", "cluster.toml", "--node", node, "--data-dir", node, "--watermark-dir", "."]), [url],
     () => runFile(executable, ["pool", "create", "secured-show", "10", "--url", url, "--token-file", "private/admin.token", "--ca-file", "credentials/ca.pem"],
       { cwd: directory }).then(() => true, () => false));
   return { ...cluster, readToken: (role) => readFile(path.join(directory, "private", `${role}.token`), "utf8") };

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/bench"
+	"github.com/escrowd/escrowd/internal/devcluster"
+	"github.com/escrowd/escrowd/internal/workload"
+)
+
+// findWatermarkPath returns the file that the first node of the cluster in directory has mapped.
+func findWatermarkPath(t *testing.T, directory string) string {
+	t.Helper()
+	manifest, err := devcluster.ReadManifest(directory)
+	requireNoError(t, err)
+	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", manifest.Sites[0].Nodes[0].PID))
+	requireNoError(t, err)
+	path := string(regexp.MustCompile(`/dev/shm/escrowd-[0-9a-f]{32}`).Find(mappings))
+	_, err = os.Stat(path)
+	requireNoError(t, err)
+	return path
+}
+
+func TestBenchClusterRemovesItsWatermarks(t *testing.T) {
+	cluster, err := bench.StartCluster(t.Context(), &workload.Cluster{SiteCount: 1, NodesPerSite: 1}, t.TempDir(), devcluster.Options{})
+	requireNoError(t, err)
+	defer cluster.Stop(false) //nolint:errcheck // It has an effect only if the test fails early.
+	path := findWatermarkPath(t, cluster.Directory)
+	_, err = cluster.Stop(false)
+	requireNoError(t, err)
+	if os.Remove(path) == nil {
+		t.Errorf("path=%s outlived its cluster", path)
+	}
+}
+
+func TestResumableClusterKeepsItsWatermarks(t *testing.T) {
+	basePort, err := devcluster.FindFreePorts(2)
+	requireNoError(t, err)
+	directory := t.TempDir()
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Directory: directory, SiteCount: 1, NodesPerSite: 1, BasePort: basePort})
+	requireNoError(t, err)
+	defer cluster.Stop()
+	path := findWatermarkPath(t, directory)
+	cluster.Stop()
+	requireNoError(t, os.Remove(path))
+}
