@@ -50,7 +50,7 @@ Each has a directed test that failed first.
 | While the leader's disk was behind, it lowered each acknowledgement to its durable index. A probing Raft took that for progress and resent the suffix. Beside an entry sent in fragments the resends doubled, to 63 GB in 50 simulated ms | 204894 | An acknowledgement that tells Raft nothing is dropped. The simulator reports more than 1 GiB a second |
 
 Seed 493 of `big` also showed that a site counted as unreachable once its first eight broker candidates were down.
-No seed found an oversell, a second group or a deleted voter in the new code.
+No seed found an oversell, a second group or a deleted voter in the new code. After these fixes, 10,000 new seeds passed.
 
 ## Checks that were wrong
 
