@@ -55,7 +55,8 @@ var (
 var (
 	// ErrUnavailable matches every 503. Except for ErrRightsUnreachable the client retries them,
 	// and returns the last one together with the context's error. It also replaces ErrUnauthorized and
-	// ErrForbidden on the retry of a write.
+	// ErrForbidden on the retry of a write, and ErrPoolNotFound and ErrGrantNotFound if an earlier
+	// attempt of a write on a grant got no response.
 	ErrUnavailable = &Error{Code: "unavailable"}
 	// ErrRightsUnreachable means that the reachable shards have too few units, and the others may
 	// have more. That lasts as long as a split does, so the caller decides whether to wait.

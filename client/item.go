@@ -44,7 +44,7 @@ func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Res
 		response = Response{received.Status, received.Replayed, append(response.Body[:0], received.Body...)}
 		return nil
 	})
-	if errors.Is(err, ErrUnavailable) && isTokenRefusal(response.Status) {
+	if errors.Is(err, ErrUnavailable) && response.Status < http.StatusInternalServerError {
 		return Response{}, err // The refusal says nothing about the earlier attempts.
 	}
 	return response, err
@@ -89,7 +89,7 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 		return makeInvalidRequestError("%v", err)
 	}
 	call.ctx, call.shard = ctx, shard
-	isAbandoned := false
+	isAbandoned, hasLostAttempt := false, false
 	err = client.retry(ctx, call.isRead, &shard.budget, func(attemptCount int) error {
 		startedAt := readClock()
 		call.attemptCount, call.isParked, call.ticket = attemptCount, false, latencyTicket{startedAt: startedAt}
@@ -99,6 +99,7 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 			return ctx.Err()
 		}
 		if call.err != nil {
+			hasLostAttempt = hasLostAttempt || !call.isRead && call.ticket.sequence != 0
 			return call.err
 		}
 		if err := handleResponse(call.response); err != nil || call.response.Status < http.StatusMultipleChoices {
@@ -109,6 +110,10 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 	if !isAbandoned {
 		call.ctx, call.shard, call.avoidedLink = nil, nil, nil
 		itemCallPool.Put(call)
+	}
+	// These two refusals are not saved, so a paused node can still submit the write once its pool or grant exists.
+	if hasLostAttempt && (errors.Is(err, ErrPoolNotFound) || errors.Is(err, ErrGrantNotFound)) {
+		return makeUnavailableError("", "an earlier attempt may still take effect, and its retry failed: %v", err)
 	}
 	if errors.Is(err, errNoStream) {
 		return client.readGrantOverHTTP(ctx, id, handleResponse)

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
 	"net/http/httputil"
 	"sync/atomic"
@@ -13,16 +14,20 @@ import (
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
-// A node's heartbeats do not come from its event loop, so they continue while that is blocked.
-func TestCallLeavesANodeThatSendsOnlyHeartbeats(t *testing.T) {
-	t.Parallel()
-	fixture := startFixture(t, noNode, func(node topology.NodeID, _ protocol.Request) protocol.Response {
+// startBlockedLeader returns a fixture in which fra-0 decides nothing, and all other nodes give response.
+func startBlockedLeader(t *testing.T, response protocol.Response) *fixture {
+	return startFixture(t, noNode, func(node topology.NodeID, _ protocol.Request) protocol.Response {
 		if node == 0 {
 			<-t.Context().Done()
 		}
-		return responseOK
+		return response
 	})
-	if err := fixture.grantUnit(makeContext(t), "@fra/0:a"); err != nil {
+}
+
+// A node's heartbeats do not come from its event loop, so they continue while that is blocked.
+func TestCallLeavesANodeThatSendsOnlyHeartbeats(t *testing.T) {
+	t.Parallel()
+	if err := startBlockedLeader(t, responseOK).grantUnit(makeContext(t), "@fra/0:a"); err != nil {
 		t.Error(err)
 	}
 }
@@ -48,5 +53,28 @@ func TestBalancerStreamsLeaveAPartitionedNode(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+// The first node may still submit its copy of the call, once the pool or the grant exists.
+func TestNotFoundAfterAnAbandonedAttemptLeavesAWriteUnknown(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		item                 string
+		code                 protocol.Code
+		expected, unexpected error
+		expectedStatus       int
+	}{
+		{`{"op":"grant","id":"@fra/0:a","pool":"show","quantity":1}`, protocol.CodePoolNotFound, client.ErrUnavailable, client.ErrPoolNotFound, 0},
+		{`{"op":"release","grant_id":"@fra/0:a"}`, protocol.CodeGrantNotFound, client.ErrUnavailable, client.ErrGrantNotFound, 0},
+		{`{"op":"get","grant_id":"@fra/0:a"}`, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable, 404},
+	} {
+		t.Run(test.item, func(t *testing.T) {
+			t.Parallel()
+			response, err := startBlockedLeader(t, protocol.Response{Code: test.code}).client.SendItem(makeContext(t), "@fra/0:a", []byte(test.item))
+			if !errors.Is(err, test.expected) || errors.Is(err, test.unexpected) || response.Status != test.expectedStatus {
+				t.Errorf("got status=%d and err=%v: expected status=%d and only %v", response.Status, err, test.expectedStatus, test.expected)
+			}
+		})
 	}
 }
