@@ -63,11 +63,11 @@ func (server *Server) handleGetCluster(exchange *exchange) {
 	exchange.writeDocument(document)
 }
 
-// computeSubsetOffset spreads clients over a site's shards, whether they share an endpoint or each have their
-// own. Multiples of the golden ratio divide a circle almost evenly, however many there are.
+// computeSubsetOffset spreads clients over a site's shards, however many of its nodes are their endpoints. Any number
+// of multiples of either irrational divide a circle almost evenly, and the two sequences are independent.
 func computeSubsetOffset(nodeIndex, shardCount int, clientIndex uint32) int {
-	_, fraction := math.Modf(float64(clientIndex) * math.Phi)
-	return (nodeIndex + int(fraction*float64(shardCount))) % shardCount
+	_, fraction := math.Modf(float64(nodeIndex)*math.Sqrt2 + float64(clientIndex)*math.Phi)
+	return int(fraction * float64(shardCount))
 }
 
 // formatNodeName also names a node that its peers know but this node's configuration does not yet.
