@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/linestream"
 )
 
 // Behind a proxy that does not support WebSocket, a link sends its calls as streamed POST /v1/batch.
@@ -40,7 +42,7 @@ func (link *link) takeBatch() (calls []*itemCall, body []byte) {
 	defer link.mutex.Unlock()
 	body = append(body, `{"requests":[`...)
 	takenCount := 0
-	for ; takenCount < len(link.queued) && len(calls) < maxBatchItems && len(body) < fullMessageSize; takenCount++ {
+	for ; takenCount < len(link.queued) && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize; takenCount++ {
 		switch call := link.queued[takenCount]; {
 		case call.ctx.Err() != nil:
 			call.failAttempt(call.ctx.Err())

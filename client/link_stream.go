@@ -1,123 +1,25 @@
 package client
 
 import (
-	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
-	"errors"
-	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"runtime"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-	"github.com/gobwas/ws"
 
 	"github.com/escrowd/escrowd/internal/linestream"
 )
 
 const (
-	// fullMessageSize is the size at which a message or a batch takes no further call.
-	fullMessageSize = 60 << 10
 	// windowSize bounds the calls in progress at the node's own shards, below the burst that a node admits.
 	// Waiting here is cheaper than a refusal and a retry. Forwarded and parked calls do not count.
 	windowSize = 3072
 	// serverTimeout is the node's own limit on a call. A later deadline is not worth sending.
 	serverTimeout = 4 * time.Second
 )
-
-// errNoStream means that something between the client and the node refuses the upgrade.
-var errNoStream = &Error{Status: http.StatusUpgradeRequired, Code: "upgrade_required", Detail: "the endpoint does not support WebSocket"}
-
-// result is one line from a node.
-type result struct {
-	Index int64 `json:"index"`
-	// Count is the number of consecutive calls that have this result.
-	Count    int64          `json:"count"`
-	Leader   string         `json:"leader"`
-	Status   int            `json:"status"`
-	Replayed bool           `json:"replayed"`
-	Body     jsontext.Value `json:"body"`
-	// isFailure is set for a 503 that the shard or the node caused, and isUnreachable unless that was an overload.
-	isFailure, isUnreachable bool
-}
-
-func (target *result) decodeLine(line []byte) error {
-	*target = result{Count: 1, Body: target.Body[:0]}
-	if !scanResult(line, target) {
-		if err := json.Unmarshal(line, target); err != nil {
-			return err
-		}
-	}
-	isFinal := target.Status >= http.StatusOK
-	if target.Index < 0 || target.Count < 1 || target.Count > linestream.MaxLineSize || target.Status < http.StatusContinue || isFinal && target.Body.Kind() != '{' {
-		return fmt.Errorf("line=%.80q is not a result", line)
-	}
-	if target.Status == http.StatusServiceUnavailable {
-		err := decodeProblem(Response{Status: target.Status, Body: target.Body})
-		target.isFailure = !errors.Is(err, ErrRightsUnreachable)
-		target.isUnreachable = target.isFailure && !errors.Is(err, ErrOverloaded)
-	}
-	return nil
-}
-
-func (client *Client) dialStream(url string, timeout time.Duration) (conn *linestream.Conn, nodeName string, err error) {
-	request, err := client.makeRequest(client.lifetime, http.MethodGet, url+linestream.Path, nil, nil)
-	if err != nil {
-		return nil, "", err
-	}
-	var refusal error
-	dialer := ws.Dialer{
-		Timeout: timeout, TLSConfig: client.tlsConfig, Header: ws.HandshakeHeaderHTTP(request.Header),
-		OnHeader: func(key, value []byte) error {
-			if strings.EqualFold(string(key), linestream.NodeHeader) {
-				nodeName = string(value)
-			}
-			return nil
-		},
-		OnStatusError: func(_ int, _ []byte, response io.Reader) { refusal = readUpgradeRefusal(request, response) },
-	}
-	socket, buffered, _, err := dialer.Dial(client.lifetime, "ws"+strings.TrimPrefix(request.URL.String(), "http"))
-	if refusal != nil {
-		return nil, "", refusal
-	}
-	if err != nil {
-		return nil, "", err
-	}
-	var source io.Reader = socket
-	if buffered != nil {
-		source = buffered
-	}
-	return linestream.NewConn(socket, source, ws.StateClientSide), nodeName, nil
-}
-
-// readUpgradeRefusal returns errNoStream, unless a node gave a reason that would also refuse a batch.
-func readUpgradeRefusal(request *http.Request, encoded io.Reader) error {
-	response, err := http.ReadResponse(bufio.NewReader(encoded), request) //nolint:bodyclose // The dialer closes the socket.
-	if err != nil {
-		return err
-	}
-	problem, _ := errors.AsType[*Error](checkResponse(response, contentTypeProblem))
-	if problem != nil && !problem.Is(ErrUnexpectedResponse) && (isTokenRefusal(problem.Status) || problem.Is(ErrUnavailable)) {
-		return problem
-	}
-	return errNoStream
-}
-
-// cloneTLSConfig keeps HTTP/2 out of the negotiation, since it has no upgrade.
-func cloneTLSConfig(config *tls.Config) *tls.Config {
-	if config = config.Clone(); config != nil {
-		config.NextProtos = nil
-	}
-	return config
-}
 
 // runStream reads results until the stream fails.
 func (link *link) runStream(conn *linestream.Conn) (err error) {
@@ -182,7 +84,7 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 		return message, false // Copies of its calls would only add to the backlog of an unresponsive node.
 	}
 	takenCount, now := 0, readClock()
-	for ; takenCount < len(link.queued) && len(message) < fullMessageSize && link.windowCount < windowSize; takenCount++ {
+	for ; takenCount < len(link.queued) && len(message) < linestream.FullMessageSize && link.windowCount < windowSize; takenCount++ {
 		call := link.queued[takenCount]
 		if err := call.ctx.Err(); err != nil {
 			call.failAttempt(err)

@@ -5,14 +5,13 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/escrowd/escrowd/internal/linestream"
 	"github.com/escrowd/escrowd/internal/topology"
 )
 
 const (
 	heartbeatTickCount = int(heartbeatInterval / streamTickInterval)
 	idleTickCount      = int(idleTimeout / streamTickInterval)
-	// fullMessageSize is the size at which a message takes no further line.
-	fullMessageSize = 60 << 10
 )
 
 // streamEvent is one line to write: a rejection, or the progress of the request at index in batch.
@@ -88,7 +87,7 @@ func (stream *stream) writeEvents() {
 		}
 		stream.readerWakeup.Signal()
 		for unwritten := events; isWriteDue; isWriteDue = len(unwritten) > 0 {
-			for output = output[:0]; len(unwritten) > 0 && len(output) < fullMessageSize; unwritten = unwritten[1:] {
+			for output = output[:0]; len(unwritten) > 0 && len(output) < linestream.FullMessageSize; unwritten = unwritten[1:] {
 				output = append(stream.server.appendStreamEvent(output, unwritten[0]), '\n')
 			}
 			if stream.conn.WriteMessage(output) != nil {

@@ -26,6 +26,8 @@ const (
 	SubsetHeader = "Escrowd-Subset"
 	// MaxLineSize includes the newline. A reader buffers twice this, however long a message is.
 	MaxLineSize = 16 << 10
+	// FullMessageSize is the size at which a writer adds no further line to a message.
+	FullMessageSize = 60 << 10
 
 	writeTimeout = 10 * time.Second
 	// closeTimeout bounds the wait for the other end's close frame.
