@@ -105,6 +105,9 @@ A third search found two of those fixes incomplete. The wait was timed from the 
 skipped it; it now starts with the quorum. And the longer of two incarnations prevailed, which was wrong in both directions; now any
 that has served counts. It also found that drained nodes of other sites confirmed former members from their frozen records.
 
+A fourth found one more: a site restored after every node of the only other site was replaced during its outage sold 908 of 900,
+because all witnesses responded and none had a record. A shard that has served now needs at least one record.
+
 The black-box check found that replay could save an older run table, which voided the proof at the second restart. The simulator
 found a stall in a rule that was then deleted: the watermark's last position was a lower bound of the target, so a restored leader
 waited for an uncommitted entry that no disk held. The leader's committed position, stored before any response, already covers

@@ -153,7 +153,10 @@ func (h *Host) createMissingReplica(shard topology.ShardID, names []string) erro
 			return err
 		}
 	}
-	member := h.loadWatermark(shard).Member
+	var member memberID
+	if !slices.Contains(names, identityName) { // A directory that is in use may be of another incarnation.
+		member = h.loadWatermark(shard).Member
+	}
 	if member == 0 && !slices.Contains(h.config.Cluster.GetFoundingReplicas(shard), h.config.Node) {
 		return nil
 	}

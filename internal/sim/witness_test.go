@@ -121,3 +121,21 @@ func TestDrainedNodeConfirmsNothingToAnotherSite(t *testing.T) {
 	scenario.RunFor(3 * time.Second)
 	scenario.require(!scenario.hasLeadership(0), "frozen witness records ended the poll")
 }
+
+func TestSiteWaitsIfEveryWitnessWasReplacedWhileItWasDown(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	nodes := scenario.ListSiteNodes(0)
+	for _, node := range nodes {
+		scenario.Crash(node)
+	}
+	for _, witness := range scenario.ListSiteNodes(1) {
+		scenario.AddSpare(1)
+		scenario.Drain(witness)
+	}
+	scenario.RunFor(10 * time.Second)
+	scenario.startNodes(nodes)
+	scenario.RunFor(3 * time.Second)
+	status, _ := scenario.nodes[nodes[0]].findReplica(0)
+	scenario.require(status.CanVouch, "status=%+v, expected a wait for a vouch", status)
+}
