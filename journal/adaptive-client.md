@@ -17,6 +17,7 @@ were not measured by themselves.
 | Ids are made in bulk, before any latency changes | Each waiting id adds 20 µs |
 | One long stall would keep a shard unused for a minute | A sample after a gap weighs up to a half |
 | Random subsets leave some shards without clients | The node that serves `Connect` hands out offsets in steps of the golden ratio |
+| Offsets that started at the node's index gave a shard 0 to 8 of 40 clients, with 10 to 30 of 40 nodes as endpoints | They start at a multiple of √2: 2 to 6. With 5 or 8 endpoints that is worse: 1 to 7, from 2 to 6 |
 
 ## Failover
 
@@ -37,6 +38,9 @@ An earlier series had one wait of 530 ms across a pause, which was not explained
 - **Wrong guess:** that a steady 252 ms after kills was the client's timeout. It came after the restart. The client went back to the old leader, which
   took itself for the leader and waited 250 ms for its own reply. It now asks at once, and a result that was not forwarded tells the client who leads.
 - The first version avoided every node that reported a shard as unreachable. One shard without a quorum would have made it avoid them all in turn.
+- A model's review found three faults. Heartbeats kept calls at a node with a blocked event loop until their deadline, and so did a load balancer
+  that held all four streams to a partitioned node. One timer now closes a stream without progress. And a resumed node submitted a grant whose retry had got
+  `pool_not_found`. No expiry at the node closes that window, since a pause can follow the check, so the client reports the outcome as unknown.
 - The fallback to batches first closed a connection at each timeout. Behind an nginx that was slow to accept, 230 of 600 calls then missed their deadline.
   It now has the stream's two timeouts. That run was not repeated.
 

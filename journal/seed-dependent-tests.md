@@ -14,6 +14,10 @@ Each directed test was then run on 20 other seeds, except `TestThousandNodes` (1
 | Over 5 messages per attempt under even demand | 1 of 40 | See below | Sites report their demand net of recalls | 0 of 40 |
 | A small pool's release p99 exceeds 350 ms | 1 of 20 | The test: the p99 of 16 releases is their maximum | It adds seeds until it has 500 releases | 0 of 8, at most 345 ms |
 
+A model that had not written it reviewed the replacement of `TestOnSaleWaits`, and found it at least as strict. The limits and workloads are equal, and at `0bc6e99`
+the quantile rounded down, which ignored the slowest of the small pool's 17 releases. Over 100 seeds that pool's release p99 was 337 ms at `0bc6e99` and is 348 ms,
+against a limit of 350 ms, so a shift of the random sequence can still fail the test.
+
 The first change costs nothing at round trips up to 250 ms. At 450 ms the longest release of six seeds rose from 5.0 to 5.7 s, and at 900 ms from 7.6 to 8.0 s.
 
 Probing every shard of a silent site was rejected without a measurement: during a cut, each node would probe up to 200 shards per site.
