@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 const (
@@ -12,6 +13,10 @@ const (
 	// handOverTimeout is the time after which a leader abandons a hand-over and proposes again. Slow commits
 	// extend it up to threefold.
 	handOverTimeout = 2 * tickInterval
+	// A leader outlasts a pause of minPauseDuration only if its followers were paused too. Releases then wait for
+	// leases to end, as after an election, and a return of leadership within returnDelayAfterPause would restart that wait.
+	minPauseDuration      = time.Second
+	returnDelayAfterPause = 2500 * time.Millisecond
 )
 
 func (s *supervisor) checkHandOver() {
