@@ -46,6 +46,8 @@ type Report struct {
 	CallCount, UndecidedCount, GrantedCount, SoldOutCount int
 	// LongestWait and LongestExpiryDelay count only the time in which the cluster had to be available.
 	LongestWait, LongestExpiryDelay time.Duration
+	// SlowestRecovery is zero if the record has no Recovery event.
+	SlowestRecovery record.Event
 }
 
 // checker holds a parsed record and the findings so far.
@@ -80,6 +82,7 @@ func VerifyRecord(input record.Record, options Options) Report {
 		checker.checkExports(pool)
 	}
 	checker.checkProgress()
+	checker.findSlowestRecovery()
 	if checker.report.GrantedCount == 0 && !options.IsPartial {
 		checker.addViolation(Progress, "the record has no granted id")
 	}
@@ -97,6 +100,9 @@ func (report Report) String() string {
 	fmt.Fprintf(&text, "calls=%d undecided=%d granted=%d sold_out=%d longest_wait=%v expiry_delay=%v (documented: 2s each)",
 		report.CallCount, report.UndecidedCount, report.GrantedCount, report.SoldOutCount,
 		report.LongestWait.Round(time.Millisecond), report.LongestExpiryDelay.Round(time.Millisecond))
+	if report.SlowestRecovery.Kind != "" {
+		text.WriteString(" " + describeRecovery(report.SlowestRecovery))
+	}
 	for _, promise := range slices.Sorted(maps.Keys(report.Violations)) {
 		violations := slices.Sorted(slices.Values(report.Violations[promise]))
 		fmt.Fprintf(&text, "\n  violated %q, count=%d", promise, len(violations))

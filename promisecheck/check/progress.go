@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"net/http"
 	"time"
 
@@ -47,4 +48,21 @@ func (checker *checker) getAvailableDuration(start, end record.Time) (longest ti
 		}
 	}
 	return longest, description
+}
+
+func (checker *checker) findSlowestRecovery() {
+	for _, recovery := range checker.events[record.Recovery] {
+		if recovery.GetDuration() > checker.report.SlowestRecovery.GetDuration() {
+			checker.report.SlowestRecovery = recovery
+		}
+	}
+}
+
+func describeRecovery(recovery record.Event) string {
+	const documentedLimit = 2 * time.Second
+	verdict := "within"
+	if recovery.GetDuration() > documentedLimit {
+		verdict = "OVER"
+	}
+	return fmt.Sprintf("shard_recovery=%v (%s; %s %v)", recovery.GetDuration().Round(time.Millisecond), recovery.Description, verdict, documentedLimit)
 }

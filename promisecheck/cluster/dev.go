@@ -16,6 +16,9 @@ const startTimeout = time.Minute
 
 var watermarkPathPattern = regexp.MustCompile(`/dev/shm/escrowd\S+`)
 
+// DevSites is the layout of a Dev cluster.
+var DevSites = []Site{{Name: "fra", ShardCount: 3}, {Name: "iad", ShardCount: 3}, {Name: "sfo", ShardCount: 3}}
+
 // Dev is an unsecured cluster under "escrowd dev". Only this kind has links that can be cut.
 type Dev struct {
 	ctx               context.Context

@@ -117,6 +117,8 @@ const (
 	Action EventKind = "action"
 	// Available is an interval in which the cluster must decide every request.
 	Available EventKind = "available"
+	// Recovery lasts from the start of an Available interval to the first grant of one shard.
+	Recovery EventKind = "recovery"
 	// Idle is an interval in which no write is in progress and no hold expires.
 	Idle EventKind = "idle"
 	// Upgrade is the end of an older binary's part of the record.
@@ -130,6 +132,9 @@ type Event struct {
 	End         Time      `json:"end"`
 	Description string    `json:"description,omitempty"`
 }
+
+// GetDuration returns End - Start.
+func (event Event) GetDuration() time.Duration { return event.End.Sub(event.Start) }
 
 // Record holds calls and events, in no particular order.
 type Record struct {

@@ -101,7 +101,7 @@ func (run *run) startWithoutDisks(names []string, startCount int, interruptNodes
 
 // expectDetectedLoss expects that fra sells nothing, says why, and refuses a vouch.
 func (run *run) expectDetectedLoss() {
-	run.expectVouchFailure("fra-0")
+	run.expectVouchFailure("fra-0", exitCodeDegraded)
 	if grantedCount := run.attemptGrants(initialVoters, probePool, 1, 2*time.Second); grantedCount > 0 {
 		run.requireSuccess(fmt.Errorf("a site that has lost data made granted_count=%d grants", grantedCount))
 	}

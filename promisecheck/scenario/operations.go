@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"time"
 
 	"github.com/escrowd/escrowd/promisecheck/record"
@@ -62,11 +63,11 @@ func replaceDeadNodes(run *run) {
 
 func vouchForRebootedSite(run *run) {
 	run.startLoad()
-	run.expectVouchFailure("fra-0")
+	run.expectVouchFailure("fra-0", exitCodeRefused)
 	run.powerOffNodes(initialVoters...)
 	run.startNodes("fra-0")
 	run.waitUntilStalled(false, "fra-0")
-	run.expectVouchFailure("fra-0")
+	run.expectVouchFailure("fra-0", exitCodeDegraded)
 	run.startNodes("fra-1")
 	run.expectRecoveryByVouch("fra-0", "fra-1")
 }
@@ -79,9 +80,19 @@ func (run *run) expectRecoveryByVouch(names ...string) {
 	run.expectRecovery()
 }
 
-func (run *run) expectVouchFailure(nodeName string) {
-	if run.vouchForSite(nodeName) == nil {
+// "escrowd cluster vouch" exits with exitCodeRefused if no shard was stalled, and with exitCodeDegraded if one still is.
+const (
+	exitCodeRefused  = 2
+	exitCodeDegraded = 4
+)
+
+func (run *run) expectVouchFailure(nodeName string, expectedExitCode int) {
+	err := run.vouchForSite(nodeName)
+	if err == nil {
 		run.requireSuccess(errors.New("the vouch reported success, although it can have no safe effect"))
+	}
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); !hasExited || exit.ExitCode() != expectedExitCode {
+		run.requireSuccess(fmt.Errorf("expected exit_code=%d: %w", expectedExitCode, err))
 	}
 }
 
@@ -138,5 +149,6 @@ func (run *run) upgradeRunningNodes() {
 	run.stopNodes(names...)
 	run.recorder.AddEvent(record.Upgrade, record.GetTime(), "")
 	run.requireSuccess(run.deployment.SetBinary(run.options.Binary))
+	run.isOnOldBinary = false
 	run.startNodes(names...)
 }

@@ -68,10 +68,16 @@ func (run *run) expectProgress() {
 	const probesPerPair = 2
 	// A proxy ignores the endpoint, so only the load uses the later drivers.
 	const probeDriverCount = 3
-	defer run.recorder.AddEvent(record.Available, record.GetTime(), run.lastAction)
+	start := record.GetTime()
+	defer run.recorder.AddEvent(record.Available, start, run.lastAction)
 	ctx, cancel := context.WithTimeout(run.ctx, run.getRequestTimeout())
 	defer cancel()
 	var group errgroup.Group
+	for _, site := range run.sites {
+		for index := 0; index < site.ShardCount && !run.isOnOldBinary; index++ { // The old binary's ids cannot name a shard.
+			group.Go(func() error { return run.measureRecovery(ctx, start, site.Name, index) })
+		}
+	}
 	if run.load != nil {
 		group.Go(func() error { return run.load.WaitForOpenRequests(ctx) })
 	}

@@ -33,15 +33,17 @@ type run struct {
 	recorder record.Recorder
 	cluster  cluster.Cluster
 	// One of dev and deployment is set, and equals cluster.
-	dev          *cluster.Dev
-	deployment   *cluster.Deployment
-	proxies      *cluster.Proxies
-	nodeStates   map[string]nodeState
-	statusDriver *traffic.HTTPDriver
-	client       *traffic.Client
-	load         *traffic.Load
-	lastAction   string
-	err          error
+	dev           *cluster.Dev
+	deployment    *cluster.Deployment
+	proxies       *cluster.Proxies
+	sites         []cluster.Site
+	isOnOldBinary bool
+	nodeStates    map[string]nodeState
+	statusDriver  *traffic.HTTPDriver
+	client        *traffic.Client
+	load          *traffic.Load
+	lastAction    string
+	err           error
 }
 
 // Execute runs the scenario in an empty directory, and leaves record.jsonl and the cluster's files there.
@@ -71,6 +73,7 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	run.logAction("create the cluster")
 	var credentials traffic.Credentials
 	var err error
+	run.sites, run.isOnOldBinary = scenario.sites, scenario.IsUpgrade
 	binary := run.options.Binary
 	if scenario.IsUpgrade {
 		binary = run.options.OldBinary
@@ -78,7 +81,7 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	if scenario.sites == nil {
 		run.dev, err = cluster.StartDev(run.ctx, binary, directory)
 		run.requireSuccess(err)
-		run.cluster = run.dev
+		run.cluster, run.sites = run.dev, cluster.DevSites
 		for _, node := range run.dev.ListNodes() {
 			run.nodeStates[node.Name] = running
 		}
