@@ -105,8 +105,13 @@ A third search found two of those fixes incomplete. The wait was timed from the 
 skipped it; it now starts with the quorum. And the longer of two incarnations prevailed, which was wrong in both directions; now any
 that has served counts. It also found that drained nodes of other sites confirmed former members from their frozen records.
 
-A fourth found one more: a site restored after every node of the only other site was replaced during its outage sold 908 of 900,
-because all witnesses responded and none had a record. A shard that has served now needs at least one record.
+A fourth found three more. A site restored after every node of the only other site was replaced during its outage sold 908 of 900,
+because all witnesses responded and none had a record. A shard that has served now needs at least one record. Added spares
+displaced undrained remote witnesses, whose frozen records then confirmed a snapshot; founders now come first, and a node responds only
+while it is selected. And tombstones carried one incarnation's membership to another, so a membership now names its incarnation.
+
+Each search needed a longer sequence of mistakes than the one before, and none of about 7,000 random sequences oversold. Witness
+records have no notion of freshness, and most findings of the later searches came from that.
 
 The black-box check found that replay could save an older run table, which voided the proof at the second restart. The simulator
 found a stall in a rule that was then deleted: the watermark's last position was a lower bound of the target, so a restored leader

@@ -51,6 +51,7 @@ func (r *replica) adoptIncarnation(incarnation uint64) {
 		r.beginPollRound()
 	}
 	r.incarnation = cmp.Or(incarnation, r.incarnation)
+	r.newest.Incarnation = r.incarnation
 }
 
 // reachesEvidence reports whether a log that ends at last can hold every entry that is known to be committed. Raft
@@ -61,6 +62,7 @@ func (r *replica) reachesEvidence(last position) bool {
 
 // learnEvidence acts on what a member, a witness or the watermark knows. It may retire the replica.
 func (r *replica) learnEvidence(learned evidence) {
+	learned.Incarnation = cmp.Or(learned.Incarnation, learned.Membership.Incarnation)
 	if areDifferentIncarnations(learned.Incarnation, r.incarnation) {
 		r.recovery.hasRival = r.recovery.hasRival || (r.rowIncarnation != 0 && learned.HasServed)
 		return
@@ -95,7 +97,9 @@ func (r *replica) learnMembership(committed membership) (isNewer bool) {
 	if committed.Version <= r.newest.Version {
 		return false
 	}
+	r.incarnation = cmp.Or(r.incarnation, committed.Incarnation)
 	r.newest, r.hasUnsavedMembers = committed, true
+	r.newest.Incarnation = r.incarnation
 	r.mergeRuns(committed.Runs...)
 	r.beginPollRound() // Earlier answerers may still follow a voter that this membership drops.
 	return true

@@ -106,6 +106,8 @@ type membership struct {
 	Outgoing []memberID
 	// Runs is the proposer's table, from which a new voter learns of the runs that never polled it.
 	Runs runTable
+	// Incarnation is set in replica.newest, which empty replicas and tombstones pass on without any rows.
+	Incarnation uint64
 }
 
 // run names the latest known recovery of a member. See run.go.

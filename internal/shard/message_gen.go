@@ -725,8 +725,8 @@ func (z latencySummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.Version)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -751,6 +751,7 @@ func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Runs[za0004].Member))
 		o = msgp.AppendUint64(o, z.Runs[za0004].ID)
 	}
+	o = msgp.AppendUint64(o, z.Incarnation)
 	return
 }
 
@@ -925,6 +926,14 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -939,7 +948,7 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *membership) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Outgoing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Outgoing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

@@ -20,7 +20,9 @@ func (r *replica) receiveEnvelope(received *envelope) {
 		return
 	}
 	r.recovery.lastSender = received.From
-	r.adoptIncarnation(received.Incarnation)
+	if r.phase != phaseRemoved {
+		r.adoptIncarnation(received.Incarnation)
+	}
 	r.learnRuns(received.Runs)
 	switch {
 	case r.isSuperseded(received) && received.PollRequest == nil:

@@ -98,13 +98,14 @@ type replica struct {
 // newReplica returns a replica with the identity of source and no state.
 func newReplica(h *Host, source *checkpoint) *replica {
 	return &replica{
-		host:      h,
-		logger:    h.config.Logger.With("shard", h.config.Cluster.FormatShard(source.Shard)),
-		shard:     source.Shard,
-		id:        source.Member,
-		newest:    source.Newest,
-		epoch:     source.Log.Epoch,
-		witnesses: selectWitnesses(h.config.Cluster, source.Shard, h.config.Node),
+		host:        h,
+		logger:      h.config.Logger.With("shard", h.config.Cluster.FormatShard(source.Shard)),
+		shard:       source.Shard,
+		id:          source.Member,
+		newest:      source.Newest,
+		incarnation: source.Newest.Incarnation,
+		epoch:       source.Log.Epoch,
+		witnesses:   selectWitnesses(h.config.Cluster, source.Shard, h.config.Node),
 	}
 }
 

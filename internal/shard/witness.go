@@ -49,12 +49,13 @@ func (h *Host) saveWitnessRecords(records []witnessRecord) {
 }
 
 func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
-	switch r := h.findReplica(shard); {
+	switch r, self := h.findReplica(shard), h.config.Node; {
 	case message.IsResponse && r != nil && r.phase <= phaseActive:
 		r.receiveWitnessResponse(from, message)
-	case h.isDrained(h.config.Node) && from.GetSiteIndex() != h.config.Node.GetSiteIndex():
-		// Other sites no longer report to this node, so only a former member with an old configuration asks it.
-	case !message.IsResponse && h.config.Cluster.HasShard(shard) && shard.GetSiteIndex() == from.GetSiteIndex():
+	case message.IsResponse || !h.config.Cluster.HasShard(shard) || shard.GetSiteIndex() != from.GetSiteIndex():
+	case from.GetSiteIndex() != self.GetSiteIndex() && !slices.Contains(selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex()), self):
+		// The shard no longer reports to this node, so only a member with an old configuration asks it.
+	default:
 		h.serveWitnessRequest(from, shard, message)
 	}
 }

@@ -43,15 +43,24 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 	slices.SortStableFunc(local, func(left, right topology.NodeID) int { return cmp.Compare(ranks[left], ranks[right]) })
 	selected.local = slices.DeleteFunc(local[:min(len(local), maxLocalWitnesses)], func(id topology.NodeID) bool { return id == self })
 
-	for siteIndex, site := range cluster.Sites {
-		if siteIndex == shard.GetSiteIndex() {
-			continue
+	for siteIndex := range cluster.Sites {
+		if siteIndex != shard.GetSiteIndex() {
+			selected.remote = append(selected.remote, selectRemoteWitnesses(cluster, shard, siteIndex)...)
 		}
-		for offset, count := 0, 0; offset < len(site.Nodes) && count*(len(cluster.Sites)-1) < minRemoteWitnesses; offset++ {
-			if index := (shard.GetIndex()%site.ShardCount + offset) % len(site.Nodes); !site.Nodes[index].Drained {
-				selected.remote = append(selected.remote, topology.MakeNodeID(siteIndex, index))
-				count++
-			}
+	}
+	return selected
+}
+
+// selectRemoteWitnesses takes the site's founders before its spares, so that an added node displaces no witness.
+func selectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) (selected []topology.NodeID) {
+	site := &cluster.Sites[siteIndex]
+	for offset := 0; offset < len(site.Nodes) && len(selected)*(len(cluster.Sites)-1) < minRemoteWitnesses; offset++ {
+		index := offset
+		if offset < site.ShardCount {
+			index = (shard.GetIndex() + offset) % site.ShardCount
+		}
+		if !site.Nodes[index].Drained {
+			selected = append(selected, topology.MakeNodeID(siteIndex, index))
 		}
 	}
 	return selected

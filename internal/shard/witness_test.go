@@ -207,6 +207,17 @@ func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 	s.requireSteadyState(5 * time.Second)
 }
 
+func TestMembershipOfAnotherIncarnationDeletesNothing(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	current, sender := s.nodes[1].host.findReplica(0), makeMemberID(7, 3)
+	foreign := membership{Version: 9, Position: position{Term: 9, Index: 1 << 20}, Voters: []memberID{sender}, Incarnation: 2}
+	s.nodes[1].deliverEnvelope(&envelope{From: sender, To: current.id, PollRequest: &pollRequest{Newest: foreign}})
+	s.runFor(time.Second)
+	if s.nodes[1].host.findReplica(0) != current {
+		t.Error("the replica was replaced")
+	}
+}
+
 func TestIncarnationWaitsWhereAnotherHasServed(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	var firstDisks []*disk.MemoryFS
@@ -231,13 +242,13 @@ func TestIncarnationWaitsWhereAnotherHasServed(t *testing.T) {
 
 func TestWitnessSelection(t *testing.T) {
 	cluster := newTestCluster(9, 3, 3)
-	cluster.Sites = append(cluster.Sites, newTestCluster(3, 0, 3).Sites[0])
+	cluster.Sites = append(cluster.Sites, newTestCluster(3, 3, 3).Sites[0])
 	nodes := cluster.Sites[0].Nodes
 	nodes[9].Drained, nodes[9].PeerAddress = true, ""
 	nodes[10].Drained = true
 	nodes[5].Host = nodes[4].Host
 	cluster.Sites[1].Nodes[1].Drained = true
-	expected := witnessSet{local: []topology.NodeID{11, 6, 7, 8, 0, 1, 2}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0)}}
+	expected := witnessSet{local: []topology.NodeID{11, 6, 7, 8, 0, 1, 2}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 3)}}
 	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
 		t.Errorf("witnesses=%v, expected %v", selected, expected)
 	}
