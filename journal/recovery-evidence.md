@@ -106,9 +106,14 @@ skipped it; it now starts with the quorum. And the longer of two incarnations pr
 that has served counts. It also found that drained nodes of other sites confirmed former members from their frozen records.
 
 A fourth found three more. A site restored after every node of the only other site was replaced during its outage sold 908 of 900,
-because all witnesses responded and none had a record. A shard that has served now needs at least one record. Added spares
-displaced undrained remote witnesses, whose frozen records then confirmed a snapshot; founders now come first, and a node responds only
+because all witnesses responded and none had a record. The first fix required a record, and was wrong (below). Added spares
+displaced undrained remote witnesses, whose frozen records then confirmed a snapshot; founders now come first, and a node confirms only
 while it is selected. And tombstones carried one incarnation's membership to another, so a membership now names its incarnation.
+
+Requiring a record stalled intact sites: in 21 of 10,000 seeds, and after an upgrade with one extra restart. A fifth search also got
+around it, through a restored local witness. The records had been on the drained nodes all along, and evidence is true whoever holds it.
+So polls now ask those nodes too, and a node that is no longer a witness can contradict a disk, but not confirm one. That search also
+found that replay relabelled a foreign membership.
 
 Each search needed a longer sequence of mistakes than the one before, and none of about 7,000 random sequences oversold. Witness
 records have no notion of freshness, and most findings of the later searches came from that.

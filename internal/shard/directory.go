@@ -263,6 +263,7 @@ func (r *replica) isContinuedBy(record *logRecord) bool {
 func (r *replica) replayRecord(record *logRecord) error {
 	r.sequence = record.Sequence
 	if record.Newest != nil {
+		r.adoptIncarnation(record.Newest.Incarnation)
 		r.learnMembership(*record.Newest)
 	}
 	if len(record.Runs) > 0 {

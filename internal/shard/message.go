@@ -132,8 +132,11 @@ type evidence struct {
 // witnessMessage asks a witness to save Evidence, which may be zero, or is the response with all that it knows.
 type witnessMessage struct {
 	IsResponse bool
-	Nonce      uint64
-	Evidence   evidence
+	// IsDeselected marks the response of a node that is no witness of the shard in its own configuration. Its record
+	// may be frozen, so it can contradict a disk, but not confirm one.
+	IsDeselected bool
+	Nonce        uint64
+	Evidence     evidence
 }
 
 type pollRequest struct {

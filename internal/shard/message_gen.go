@@ -217,13 +217,9 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Witness == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBool(o, z.Witness.IsResponse)
-		o = msgp.AppendUint64(o, z.Witness.Nonce)
-		o, err = z.Witness.Evidence.MarshalMsg(o)
+		o, err = z.Witness.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Witness", "Evidence")
+			err = msgp.WrapError(err, "Witness")
 			return
 		}
 	}
@@ -333,58 +329,38 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Witness == nil {
 			z.Witness = new(witnessMessage)
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Witness.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Witness")
 			return
 		}
-		if zb0002 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-			return
-		}
-		z.Witness.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Witness", "IsResponse")
-			return
-		}
-		z.Witness.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Witness", "Nonce")
-			return
-		}
-		bts, err = z.Witness.Evidence.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Witness", "Evidence")
-			return
-		}
 	}
 	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		z.Shard = topology.ShardID(zb0003)
+		z.Shard = topology.ShardID(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		z.From = memberID(zb0003)
 	}
 	{
 		var zb0004 uint64
 		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		z.From = memberID(zb0004)
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
 			err = msgp.WrapError(err, "To")
 			return
 		}
-		z.To = memberID(zb0005)
+		z.To = memberID(zb0004)
 	}
 	z.MembershipVersion, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
@@ -406,40 +382,40 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsProven")
 		return
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Runs")
 		return
 	}
-	if zb0006 > zdc5d9100limitArrays {
+	if zb0005 > zdc5d9100limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Runs) >= int(zb0006) {
-		z.Runs = (z.Runs)[:zb0006]
+	if cap(z.Runs) >= int(zb0005) {
+		z.Runs = (z.Runs)[:zb0005]
 	} else {
-		z.Runs = make(runTable, zb0006)
+		z.Runs = make(runTable, zb0005)
 	}
 	for za0001 := range z.Runs {
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs", za0001)
 			return
 		}
-		if zb0007 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 			return
 		}
 		{
-			var zb0008 uint64
-			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Runs", za0001, "Member")
 				return
 			}
-			z.Runs[za0001].Member = memberID(zb0008)
+			z.Runs[za0001].Member = memberID(zb0007)
 		}
 		z.Runs[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
@@ -473,14 +449,14 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.PollRequest == nil {
 			z.PollRequest = new(pollRequest)
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PollRequest")
 			return
 		}
-		if zb0009 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+		if zb0008 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0008}
 			return
 		}
 		z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -568,7 +544,7 @@ func (z *envelope) Msgsize() (s int) {
 	if z.Witness == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.BoolSize + msgp.Uint64Size + z.Witness.Evidence.Msgsize()
+		s += z.Witness.Msgsize()
 	}
 	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	if z.Raft == nil {
@@ -1539,9 +1515,10 @@ func (z runTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.IsResponse)
+	o = msgp.AppendBool(o, z.IsDeselected)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
@@ -1559,13 +1536,18 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsResponse")
+		return
+	}
+	z.IsDeselected, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDeselected")
 		return
 	}
 	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1584,6 +1566,6 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *witnessMessage) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize()
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize()
 	return
 }

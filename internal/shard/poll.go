@@ -113,7 +113,9 @@ func (r *replica) receiveWitnessResponse(from topology.NodeID, response *witness
 	if response.Nonce != r.recovery.nonce && !failpoint.IsEnabled("witness_poll_without_nonce") {
 		return
 	}
-	r.recovery.witnessHasRecord[from] = response.Evidence.Committed.Index > 0
+	if !response.IsDeselected || !slices.Contains(r.witnesses.remote, from) {
+		r.recovery.witnessHasRecord[from] = response.Evidence.Committed.Index > 0
+	}
 	if r.supervisor != nil {
 		r.supervisor.reporter.recordResponse(from, response.Evidence.Committed.Index)
 	}

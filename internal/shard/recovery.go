@@ -107,11 +107,6 @@ func (r *replica) haveWitnessesResponded() bool {
 		}
 		return r.recovery.witnessHasRecord[id] && emptyCount < len(lasts)
 	}
-	// A shard that has served has reported. If no witness has a record, they were all replaced while it was down.
-	if all := r.witnesses.excludeVoters(r.newest.Voters).listAll(); r.hasServed && !r.recovery.isUnwitnessed &&
-		len(r.witnesses.remote) > 0 && !slices.ContainsFunc(all, isCounted) {
-		return false
-	}
 	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool {
 		witnesses := r.witnesses.excludeVoters(polled.Voters)
 		if emptyCount == 0 {

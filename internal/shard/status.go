@@ -201,8 +201,6 @@ func (r *replica) describeWait() string {
 		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
 	case r.recovery.hasRival:
 		description = "another incarnation of this shard has served; start the nodes on the right data directories"
-	case r.phase == phasePolling && len(r.listSilentWitnesses()) == 0:
-		description = "no witness has a record of this shard; undrain or restore the other sites' former nodes"
 	case r.phase == phasePolling:
 		description = fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them", h.listNames(r.listSilentWitnesses()))
 	default:

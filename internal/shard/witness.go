@@ -49,12 +49,10 @@ func (h *Host) saveWitnessRecords(records []witnessRecord) {
 }
 
 func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
-	switch r, self := h.findReplica(shard), h.config.Node; {
+	switch r := h.findReplica(shard); {
 	case message.IsResponse && r != nil && r.phase <= phaseActive:
 		r.receiveWitnessResponse(from, message)
 	case message.IsResponse || !h.config.Cluster.HasShard(shard) || shard.GetSiteIndex() != from.GetSiteIndex():
-	case from.GetSiteIndex() != self.GetSiteIndex() && !slices.Contains(selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex()), self):
-		// The shard no longer reports to this node, so only a member with an old configuration asks it.
 	default:
 		h.serveWitnessRequest(from, shard, message)
 	}
@@ -78,6 +76,10 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
 	}
 	response := &envelope{Shard: shard, Witness: &witnessMessage{IsResponse: true, Nonce: request.Nonce, Evidence: known}}
+	if self := h.config.Node; self.GetSiteIndex() != shard.GetSiteIndex() {
+		selected, _ := selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex())
+		response.Witness.IsDeselected = !slices.Contains(selected, self)
+	}
 	if h.witness.writtenOffset <= h.log.durableOffset || failpoint.IsEnabled("witness_responds_before_fsync") {
 		h.sendEnvelope(from, response)
 	} else if !h.isDiskStalled() {

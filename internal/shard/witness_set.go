@@ -19,6 +19,8 @@ const (
 type witnessSet struct {
 	// remote has equally many nodes of each other site.
 	local, remote []topology.NodeID
+	// drainedRemote would be in remote if they were not drained. They may hold the latest record, but count for no quorum.
+	drainedRemote []topology.NodeID
 }
 
 // ListWitnesses returns the nodes that a replica of shard on node self polls, in its own site and in the others.
@@ -45,14 +47,15 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 
 	for siteIndex := range cluster.Sites {
 		if siteIndex != shard.GetSiteIndex() {
-			selected.remote = append(selected.remote, selectRemoteWitnesses(cluster, shard, siteIndex)...)
+			remote, drained := selectRemoteWitnesses(cluster, shard, siteIndex)
+			selected.remote, selected.drainedRemote = append(selected.remote, remote...), append(selected.drainedRemote, drained...)
 		}
 	}
 	return selected
 }
 
 // selectRemoteWitnesses takes the site's founders before its spares, so that an added node displaces no witness.
-func selectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) (selected []topology.NodeID) {
+func selectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) (selected, drained []topology.NodeID) {
 	site := &cluster.Sites[siteIndex]
 	for offset := 0; offset < len(site.Nodes) && len(selected)*(len(cluster.Sites)-1) < minRemoteWitnesses; offset++ {
 		index := offset
@@ -61,9 +64,11 @@ func selectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, si
 		}
 		if !site.Nodes[index].Drained {
 			selected = append(selected, topology.MakeNodeID(siteIndex, index))
+		} else if !site.Nodes[index].IsRemoved() {
+			drained = append(drained, topology.MakeNodeID(siteIndex, index))
 		}
 	}
-	return selected
+	return selected, drained
 }
 
 // excludeVoters returns the witnesses that can contradict voters.
@@ -77,7 +82,9 @@ func (set witnessSet) excludeLocal(isExcluded func(topology.NodeID) bool) witnes
 	return set
 }
 
-func (set witnessSet) listAll() []topology.NodeID { return slices.Concat(set.local, set.remote) }
+func (set witnessSet) listAll() []topology.NodeID {
+	return slices.Concat(set.local, set.remote, set.drainedRemote)
+}
 
 // hasReadQuorum needs a majority of the local witnesses, and half of the remote ones. One without a record may be new or
 // wiped, so it counts only if all of its kind have responded.

@@ -218,6 +218,16 @@ func TestMembershipOfAnotherIncarnationDeletesNothing(t *testing.T) {
 	}
 }
 
+func TestReplayKeepsTheIncarnationOfAMembership(t *testing.T) {
+	host := startTestSite(t, 3, 0).nodes[0].host
+	empty := host.newCheckpoint(0, makeMemberID(0, 0))
+	empty.Newest.Incarnation = 1
+	r, learned := newReplica(host, empty), membership{Version: 1, Voters: empty.Newest.Voters, Incarnation: 2}
+	if err := r.replayRecord(&logRecord{Newest: &learned}); err != nil || r.newest.Incarnation != learned.Incarnation {
+		t.Errorf("membership=%+v err=%v, expected incarnation=%d", r.newest, err, learned.Incarnation)
+	}
+}
+
 func TestIncarnationWaitsWhereAnotherHasServed(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	var firstDisks []*disk.MemoryFS
@@ -249,6 +259,7 @@ func TestWitnessSelection(t *testing.T) {
 	nodes[5].Host = nodes[4].Host
 	cluster.Sites[1].Nodes[1].Drained = true
 	expected := witnessSet{local: []topology.NodeID{11, 6, 7, 8, 0, 1, 2}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 3)}}
+	expected.drainedRemote = []topology.NodeID{topology.MakeNodeID(1, 1)}
 	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
 		t.Errorf("witnesses=%v, expected %v", selected, expected)
 	}

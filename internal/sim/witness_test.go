@@ -122,10 +122,13 @@ func TestDrainedNodeConfirmsNothingToAnotherSite(t *testing.T) {
 	scenario.require(!scenario.hasLeadership(0), "frozen witness records ended the poll")
 }
 
-func TestSiteWaitsIfEveryWitnessWasReplacedWhileItWasDown(t *testing.T) {
+func TestDrainedWitnessesHaltASiteThatIsRestoredAfterTheirReplacement(t *testing.T) {
 	t.Parallel()
-	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	scenario := newScenario(t, Config{ShardCounts: []int{4, 3}, SkipsStateChecks: true}, 900)
 	nodes := scenario.ListSiteNodes(0)
+	restore := scenario.BackUpDisks(nodes)
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 900))
+	scenario.RunFor(2 * time.Second)
 	for _, node := range nodes {
 		scenario.Crash(node)
 	}
@@ -134,8 +137,9 @@ func TestSiteWaitsIfEveryWitnessWasReplacedWhileItWasDown(t *testing.T) {
 		scenario.Drain(witness)
 	}
 	scenario.RunFor(10 * time.Second)
+	restore()
 	scenario.startNodes(nodes)
 	scenario.RunFor(3 * time.Second)
 	status, _ := scenario.nodes[nodes[0]].findReplica(0)
-	scenario.require(status.CanVouch, "status=%+v, expected a wait for a vouch", status)
+	scenario.require(status.IsHalted, "status=%+v, expected a halted shard", status)
 }
