@@ -52,3 +52,19 @@ func TestRefillsOfRecalledUnitsAreNotReportedAsDemand(t *testing.T) {
 		t.Errorf("refilledUnits=%d and rate=%.0f, expected at least %d and at most %d", refilledUnits, rate, 100*refillUnits, maxRate)
 	}
 }
+
+func TestFirstCreditIsNotSpreadWhileARequestNeedsIt(t *testing.T) {
+	const poolName, creditedUnits = "show", 1000
+	cluster := &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 2}, {Name: "iad", ShardCount: 2}}}
+	peers, origin := &stub{}, cluster.GetOrigin(poolName)
+	loaded, err := ledger.Load(peers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tree := &Tree{Cluster: cluster, Shard: cluster.GetBroker(poolName, 1-origin.GetSiteIndex()), Peers: peers, Counters: &protocol.Counters{}}
+	pool := NewPool(tree, poolName, loaded.AddPool(poolName, 10_000))
+	pool.Advance(0, Need{Units: creditedUnits + 1, Minimum: creditedUnits + 1}, peers)
+	if _, err := pool.HandleTransfer(0, origin, &protocol.Transfer{Sent: creditedUnits}); err != nil || pool.Account.GetFree() != creditedUnits {
+		t.Errorf("freeUnits=%d err=%v, expected %d", pool.Account.GetFree(), err, creditedUnits)
+	}
+}

@@ -95,7 +95,12 @@ func (pool *Pool) IsDistributed() bool {
 
 // spreadInSite hands half of a site's new part to its shards and keeps half for refills.
 func (pool *Pool) spreadInSite(now time.Duration, units int64) {
-	part := min(units, pool.Account.GetFree()) / int64(2*pool.tree.getSiteShardCount())
+	spareUnits := pool.Account.GetFree()
+	for index := range pool.outbound {
+		// Units that a waiting request needs would be stranded at a shard whose failure is not yet known.
+		spareUnits = min(spareUnits, pool.Account.GetFree()-pool.outbound[index].sent.Waiting)
+	}
+	part := min(units, spareUnits) / int64(2*pool.tree.getSiteShardCount())
 	if part < minSpreadUnits {
 		return
 	}
