@@ -115,7 +115,11 @@ around it, through a restored local witness. The records had been on the drained
 So polls now ask those nodes too, and a node that is no longer a witness can contradict a disk, but not confirm one. That search also
 found that replay relabelled a foreign membership.
 
-Each search needed a longer sequence of mistakes than the one before, and none of about 7,000 random sequences oversold. Witness
+A sixth found two more ways for the configuration to hide a running record holder during an outage: undraining stopped witnesses, and
+adding five spares. Instead of a rule for each, a poll now asks every spare and eight founders of every site. Asking all nodes would
+cost three million messages when 1,000 nodes start.
+
+Each search needed a longer sequence of mistakes than the one before, and none of about 12,000 random sequences oversold. Witness
 records have no notion of freshness, and most findings of the later searches came from that.
 
 The black-box check found that replay could save an older run table, which voided the proof at the second restart. The simulator

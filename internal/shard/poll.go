@@ -173,7 +173,7 @@ func (r *replica) listSilentVoters() []memberID {
 }
 
 func (r *replica) listSilentWitnesses() []topology.NodeID {
-	return slices.DeleteFunc(r.witnesses.listAll(), r.hasWitnessResponded)
+	return slices.DeleteFunc(append(r.witnesses.listAll(), r.witnesses.substitutes...), r.hasWitnessResponded)
 }
 
 // hasPolledQuorum reports whether the voters that isCounted selects are a quorum of every polled membership.

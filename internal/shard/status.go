@@ -80,7 +80,7 @@ func (h *Host) IsHalted(shard topology.ShardID) bool {
 // GetStatus describes every replica, ordered by shard.
 func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 	for _, r := range h.replicas {
-		if r.phase == phaseRemoved || (r.phase == phaseRetiring && r.newest.hasRemoved(r.checkpointer.successor)) {
+		if r.isOutsideGroup() {
 			continue
 		}
 		status := ReplicaStatus{
@@ -128,6 +128,14 @@ func (h *Host) RangeAppliedIndexes(visit func(shard topology.ShardID, appliedInd
 			visit(r.shard, r.state.applied.Index)
 		}
 	}
+}
+
+// isOutsideGroup also holds for an empty replica that another incarnation has left behind.
+func (r *replica) isOutsideGroup() bool {
+	if r.phase == phasePolling {
+		return r.log.getLast().Index == 0 && !r.newest.hasMember(r.id) && r.hasPolledQuorum(r.hasProof)
+	}
+	return r.phase == phaseRemoved || (r.phase == phaseRetiring && r.newest.hasRemoved(r.checkpointer.successor))
 }
 
 func (r *replica) describeRole() string {

@@ -77,8 +77,7 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 	}
 	response := &envelope{Shard: shard, Witness: &witnessMessage{IsResponse: true, Nonce: request.Nonce, Evidence: known}}
 	if self := h.config.Node; self.GetSiteIndex() != shard.GetSiteIndex() {
-		selected, _ := selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex())
-		response.Witness.IsDeselected = !slices.Contains(selected, self)
+		response.Witness.IsDeselected = !slices.Contains(selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex()), self)
 	}
 	if h.witness.writtenOffset <= h.log.durableOffset || failpoint.IsEnabled("witness_responds_before_fsync") {
 		h.sendEnvelope(from, response)

@@ -12,6 +12,8 @@ const (
 	maxLocalWitnesses = 8
 	// minRemoteWitnesses tolerates one that is down or has lost its record.
 	minRemoteWitnesses = 3
+	// substituteFounders is the number of each site's undrained founders that a poll asks, besides its spares.
+	substituteFounders = maxLocalWitnesses
 )
 
 // witnessSet holds the witnesses of a shard, other than this node. It depends only on the configuration, so that
@@ -19,14 +21,9 @@ const (
 type witnessSet struct {
 	// remote has equally many nodes of each other site.
 	local, remote []topology.NodeID
-	// drainedRemote would be in remote if they were not drained. They may hold the latest record, but count for no quorum.
-	drainedRemote []topology.NodeID
-}
-
-// ListWitnesses returns the nodes that a replica of shard on node self polls, in its own site and in the others.
-func ListWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (local, remote []topology.NodeID) {
-	selected := selectWitnesses(cluster, shard, self)
-	return selected.local, selected.remote
+	// substitutes may have been witnesses in another configuration. They can hold the latest record, so a poll asks
+	// them, but they count for no quorum and get no reports.
+	substitutes []topology.NodeID
 }
 
 func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected witnessSet) {
@@ -47,28 +44,42 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 
 	for siteIndex := range cluster.Sites {
 		if siteIndex != shard.GetSiteIndex() {
-			remote, drained := selectRemoteWitnesses(cluster, shard, siteIndex)
-			selected.remote, selected.drainedRemote = append(selected.remote, remote...), append(selected.drainedRemote, drained...)
+			selected.remote = append(selected.remote, selectRemoteWitnesses(cluster, shard, siteIndex)...)
+		}
+		founderCount := 0
+		for _, id := range listFoundersFirst(cluster, shard, siteIndex) {
+			node, isFounder := cluster.GetNode(id), id.GetIndex() < cluster.Sites[siteIndex].ShardCount
+			if isFounder && founderCount == substituteFounders {
+				continue
+			}
+			if isFounder && !node.Drained {
+				founderCount++
+			}
+			if id != self && !node.IsRemoved() && !slices.Contains(selected.listAll(), id) {
+				selected.substitutes = append(selected.substitutes, id)
+			}
 		}
 	}
 	return selected
 }
 
-// selectRemoteWitnesses takes the site's founders before its spares, so that an added node displaces no witness.
-func selectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) (selected, drained []topology.NodeID) {
+// listFoundersFirst returns a site's founders, rotated by the shard's index, and then its spares.
+func listFoundersFirst(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) (nodes []topology.NodeID) {
 	site := &cluster.Sites[siteIndex]
-	for offset := 0; offset < len(site.Nodes) && len(selected)*(len(cluster.Sites)-1) < minRemoteWitnesses; offset++ {
-		index := offset
-		if offset < site.ShardCount {
-			index = (shard.GetIndex() + offset) % site.ShardCount
+	for index := range site.Nodes {
+		if index < site.ShardCount {
+			index = (shard.GetIndex() + index) % site.ShardCount
 		}
-		if !site.Nodes[index].Drained {
-			selected = append(selected, topology.MakeNodeID(siteIndex, index))
-		} else if !site.Nodes[index].IsRemoved() {
-			drained = append(drained, topology.MakeNodeID(siteIndex, index))
-		}
+		nodes = append(nodes, topology.MakeNodeID(siteIndex, index))
 	}
-	return selected, drained
+	return nodes
+}
+
+// selectRemoteWitnesses takes the site's founders before its spares, so that an added node displaces no witness.
+func selectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) []topology.NodeID {
+	nodes := slices.DeleteFunc(listFoundersFirst(cluster, shard, siteIndex), func(id topology.NodeID) bool { return cluster.GetNode(id).Drained })
+	remoteSiteCount := len(cluster.Sites) - 1
+	return nodes[:min(len(nodes), (minRemoteWitnesses+remoteSiteCount-1)/remoteSiteCount)]
 }
 
 // excludeVoters returns the witnesses that can contradict voters.
@@ -83,7 +94,7 @@ func (set witnessSet) excludeLocal(isExcluded func(topology.NodeID) bool) witnes
 }
 
 func (set witnessSet) listAll() []topology.NodeID {
-	return slices.Concat(set.local, set.remote, set.drainedRemote)
+	return slices.Concat(set.local, set.remote)
 }
 
 // hasReadQuorum needs a majority of the local witnesses, and half of the remote ones. One without a record may be new or
@@ -98,4 +109,10 @@ func (set witnessSet) hasReadQuorum(hasRecord, hasResponded func(topology.NodeID
 func (set witnessSet) hasWriteQuorum(hasSaved func(topology.NodeID) bool) bool {
 	localCount := countMatches(set.local, hasSaved)
 	return 2*localCount > len(set.local) || localCount >= len(set.local)-1 || 2*countMatches(set.remote, hasSaved) > len(set.remote)
+}
+
+// ListWitnesses returns the nodes that a replica of shard on node self polls, in its own site and in the others.
+func ListWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (local, remote []topology.NodeID) {
+	selected := selectWitnesses(cluster, shard, self)
+	return selected.local, selected.remote
 }

@@ -155,6 +155,31 @@ func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
 	}
 }
 
+func TestWitnessesThatSparesDisplaceStillHaltARestoredShard(t *testing.T) {
+	s := startTestSite(t, 6, 0)
+	oldDisks := []*disk.MemoryFS{s.nodes[0].fs.Clone(), s.nodes[1].fs.Clone(), s.nodes[2].fs.Clone()}
+	s.runFor(2 * reportInterval)
+	for index, fs := range oldDisks {
+		s.nodes[index].crash()
+		s.nodes[index].fs = fs
+	}
+	s.editNodes(func([]topology.Node) []topology.Node { return newTestCluster(6, 5, 3).Sites[0].Nodes })
+	for _, id := range s.cluster.ListNodes()[6:] {
+		s.addNode(id)
+	}
+	s.startAll()
+	s.requireNoLeader(2 * time.Second)
+}
+
+func TestEmptyReplicaThatItsGroupDoesNotListHasNoStatus(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[3].deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: makeMemberID(9, 3), PollRequest: &pollRequest{}})
+	s.runFor(time.Second)
+	if statuses := s.nodes[3].host.GetStatus(); s.nodes[3].host.findReplica(0) == nil || len(statuses) > 0 {
+		t.Errorf("statuses=%+v, expected a replica that readiness does not wait for", statuses)
+	}
+}
+
 func TestJointMembershipWaitsForWitnesses(t *testing.T) {
 	s := startTestSite(t, 3, 3)
 	s.nodes[4].maxDiskDelay, s.nodes[5].maxDiskDelay = time.Hour, time.Hour
@@ -259,7 +284,7 @@ func TestWitnessSelection(t *testing.T) {
 	nodes[5].Host = nodes[4].Host
 	cluster.Sites[1].Nodes[1].Drained = true
 	expected := witnessSet{local: []topology.NodeID{11, 6, 7, 8, 0, 1, 2}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 3)}}
-	expected.drainedRemote = []topology.NodeID{topology.MakeNodeID(1, 1)}
+	expected.substitutes = []topology.NodeID{5, 10, topology.MakeNodeID(1, 1), topology.MakeNodeID(1, 4), topology.MakeNodeID(1, 5)}
 	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
 		t.Errorf("witnesses=%v, expected %v", selected, expected)
 	}
