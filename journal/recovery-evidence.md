@@ -119,6 +119,11 @@ A sixth found two more ways for the configuration to hide a running record holde
 adding five spares. Instead of a rule for each, a poll now asks every spare and eight founders of every site. Asking all nodes would
 cost three million messages when 1,000 nodes start.
 
+A seventh found that witnesses kept the position and the membership of an abandoned fork, because its term and its version were higher.
+Their records then stopped advancing: a later restore sold 908 of 900, and one wiped disk lost a grant. A record now follows the higher
+committed index, and takes that report's membership. A route also kept the fork's leader when the true group had the same term. No search
+has followed these three fixes, and no search so far has come back empty.
+
 Each search needed a longer sequence of mistakes than the one before, and none of about 12,000 random sequences oversold. Witness
 records have no notion of freshness, and most findings of the later searches came from that.
 

@@ -108,7 +108,7 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 		}
 	}
 	route.hasStarted = route.hasStarted || notice.IsHalted
-	if notice.IsServing && notice.Term == route.term {
+	if notice.IsServing && notice.Term == route.term && notice.Node == route.node {
 		route.hasStarted = true
 		route.resetProbing()
 	}

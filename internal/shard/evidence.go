@@ -21,9 +21,7 @@ func (e evidence) merge(other evidence) evidence {
 		return e
 	}
 	e.Incarnation, e.HasServed = cmp.Or(e.Incarnation, other.Incarnation), e.HasServed || other.HasServed
-	if other.Committed.reaches(e.Committed) {
-		e.Committed = other.Committed
-	}
+	e.Committed = e.Committed.extendTo(other.Committed)
 	if other.Membership.Version > e.Membership.Version {
 		e.Membership = other.Membership
 	}

@@ -62,6 +62,9 @@ func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardI
 func (h *Host) saveEvidence(shard topology.ShardID, reported evidence) evidence {
 	saved := h.witness.getEvidence(shard)
 	known := saved.merge(reported)
+	if known.Committed != saved.Committed && len(reported.Membership.Voters) > 0 {
+		known.Membership = reported.Membership // A higher version at a lower index is of an abandoned fork.
+	}
 	if known.Committed != saved.Committed || known.Incarnation != saved.Incarnation {
 		changed := []witnessRecord{{Shard: shard, Evidence: known}}
 		h.witness.restoreRecords(changed)

@@ -309,3 +309,20 @@ func TestWitnessQuorumsIntersect(t *testing.T) {
 		}
 	})
 }
+
+func TestWitnessRecordLeavesAnAbandonedFork(t *testing.T) {
+	host := startTestSite(t, 3, 1).nodes[3].host
+	known := host.witness.getEvidence(0)
+	report := func(term, indexOffset uint64, version uint32) evidence {
+		return evidence{
+			Incarnation: known.Incarnation, HasServed: true,
+			Committed:  position{Term: term, Index: known.Committed.Index + indexOffset},
+			Membership: membership{Version: version, Voters: []memberID{1, 2, 3}},
+		}
+	}
+	host.saveEvidence(0, report(9, 5, 3))
+	expected := report(2, 50, 1)
+	if saved := host.saveEvidence(0, expected); saved.Committed != expected.Committed || saved.Membership.Version != 1 {
+		t.Errorf("committed=%v version=%d, expected %v and 1", saved.Committed, saved.Membership.Version, expected.Committed)
+	}
+}
