@@ -19,6 +19,7 @@ set -euo pipefail
 # server in ten stops after every 100 ms.
 : "${FAULT:=}"
 # Seconds after START_TIME at which the traffic starts, the audit starts, and the servers stop.
+# AUDIT_OFFSET must follow the end of the parts on every host, or a late release is reported as a lost unit.
 : "${TRAFFIC_OFFSET:=20}" "${AUDIT_OFFSET:=55}" "${STOP_OFFSET:=62}"
 
 action=$1 hosts_file=$2

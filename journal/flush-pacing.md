@@ -28,7 +28,7 @@ to 22, at commit 1b97406. CPU is per record, over all replicas.
 | Twice that | 9–12 | 669–837 | 2.8–3.6 | 8.4–16 |
 | 4 ms | 8–10 | 473–641 | 3.5–4.1 | 13–18 |
 
-## Choice
+## First choice: pace each leader
 
 The interval follows the smoothed commit latency, with a burst of one batch. A single caller is never
 delayed, since its next batch follows its last commit. A fast machine stays under 1 ms, and a saturated one
@@ -62,3 +62,32 @@ A first threshold of 4 ms mistook the jitter of a test's network for that.
 
 On `onsale-200`, in three alternating runs, this rule alone took the ordinary p99 from 180–187 ms to 147–173 ms.
 That is less than the table promised, since only one site in five is saturated.
+
+## Choice: pace each node's WAL
+
+**Wrong guess: pacing proposals is enough.** A node also follows two other leaders, whose batches arrive at other times, and each
+caused an fsync and a message of its own. One paced flush per node carries all three. Three sites of 21 one-core machines took 433
+requests/s per node through the Go client. A bare 2-of-3 write had a p99 of 12.7 to 14.5 ms there. Commit `f207aad` has the switches.
+
+| Variant | p99, ms | Per response |
+| --- | --- | --- |
+| No pacing | 33–37 | |
+| Each leader is paced | 22.8–27.0 | 1.4–1.5 fsyncs, 2.3–2.5 messages, 507–521 µs |
+| One flush per node every 3 ms | 15.8–19.8 | 0.61 fsyncs, 1.8 messages, 430–470 µs |
+| Every 5 ms | 18.0–24.4 | |
+| Copysets of three nodes, unpaced | 24.1–26.4 | |
+| Copysets, 3 ms | 15.5–17.9 | |
+| Commit on any two disks, 3 ms | 16.5–17.8 | |
+
+Copysets and committing without the leader's disk gained nothing beyond the noise, and were dropped. Plain HTTP went from 98–120 ms to
+76–98 ms, at an interval of 7 ms.
+
+The interval is five times the flush latency above its minimum, from 2 to 8 ms. Three regressions each added a condition:
+
+- A site at 100 requests/s per node went from 11 to 15 ms. Idle time now earns credit, so only a sustained rate is paced.
+- `onsale-15` on an idle machine went from 3.4 to 5.3 ms. Pacing now needs a machine that is over 40% busy, with under four idle cores.
+- 256 callers on a saturated machine fell to 23,000/s. Batches of 4 KiB are not paced, which gave 29,000 to 35,000/s.
+
+**Open:** the excess latency was 0.5 to 0.6 ms at every load, so it is a weak signal. At ten times the on-sale's rate on 200 machines,
+the p50 is 20 to 22 ms. The floor's is 10.5, and an earlier commit had 10 with one client per shard. The interval probably
+overshoots there; that was not isolated.

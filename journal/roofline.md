@@ -52,3 +52,11 @@ A profile of the loop at about 40 million outcomes:
 
 Only one core per node does this work, and it applies all three replicas. More nodes add loops; a loop
 per replica would lose the shared flush. [throughput.md](throughput.md) has the changes that were tried.
+
+## Packets on one core
+
+On a one-core virtual machine at 433 requests/s, the node takes 19 to 26% of the core and the user-space network tunnel 13 to 19%.
+The machine is 49 to 67% busy in all. Little is batched at that rate, so the cost is per packet and per fsync, and the waits are
+queueing for the core. On 200 such machines a response through the Go client costs 3.3 to 3.6 peer messages and 1.7 to 1.9 fsyncs,
+averaged over one hot and four lightly loaded sites. Its p99 was 0.95 to 1.13 times that of a bare 2-of-3 write in the same series.
+Plain HTTP adds a forwarding hop and unbatched packets, and was 3.8 to 6.1 times the floor.

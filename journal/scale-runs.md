@@ -137,22 +137,28 @@ exactly as many requests as it got new connections. Its requests queued behind i
 its deadline, and cancelling one closes the connection. Failing the dials early empties that queue.
 [connection-storms.md](connection-storms.md) has the listener that replaced this one.
 
+## An audit that started too early
+
+One run of plain HTTP at twice the rate failed with "pool=7: audit has allocated=36695, the history implies at least 36696". The
+records show why. The audit started at 27.6 s, when its own host's parts had finished. Another host's part, delayed by the overload,
+sent a release of one unit of that pool at 29 s, while the audits were still running. It was the only decrease of any pool's lower bound
+after 27.6 s. The checker compares every audit with the history at the audit's start. The run is void. `bench merge` does not yet
+name this cause itself.
+
 ## Lost runs
 
 - A script restarted all nodes before the old processes had released their directories. Five stayed down, and
   their shards stalled, as the restart rule requires. The load ran for 6 minutes against missing pools.
 - Three runs missed their start time, because copying files and drawing the workload took longer than allowed.
+- Two runs with a paused node were stopped before their audits had finished.
 
 ## Open problems
 
-- **One slow machine sets its site's p99.** A leader yields when its disk stalls, but not when its CPU is
-  slow. Moving leadership by commit latency was not built: over HTTP the slow node would still take its share of
-  the requests, and on saturated machines its neighbour would get twice the load.
-- **A waiting call holds its batch's connection.** When many calls wait at once, at a sell-out or a heal, the Go
-  client opens more connections: 13 to 28 per node in the second of a sell-out, with one client per node. That is the
-  likely cause of the stall at a heal, and of the sell-out on 1,000 nodes, which took 1.0 s in the first run and 1.6 and
-  2.0 s in the last two. In the simulator, with 200 shards in the hot site, no attempt waits over 0.11 s with either commit. A stream
-  that carries many batches would remove it, and needs a new interface.
+- **Plain HTTP on one-core machines** has a p99 of 118 to 141 ms, and 1.4 s at twice the rate.
+- **Ten times the rate** has twice the floor's p50: see `journal/flush-pacing.md`.
+- **Runs without a fault have 4 to 52 elections** on 200 nodes. How many are transfers away from slow machines was not traced.
+- **The stall at a heal and the sell-out on 1,000 nodes** (1.0 to 2.0 s) were attributed to connections that waiting calls held.
+  Streams remove those connections, but neither run has been repeated with them.
 - **A call sent within 5 ms of a node's resume can wait for the 500 ms resend.** It showed in three of three runs of
   `onsale-15-faults` after a change to the brokers, and in none of three before. That was chance: in five more pairs it came
   three times without the change and once with it. Which packet is lost was not traced.

@@ -53,3 +53,5 @@ These compare `0b979fb` with the same commit plus the storage changes alone. Fig
 | On-sale, ordinary p99 in ms | 23.6 (15.9–41.0) | 31.9 (23.6–52.2) |
 
 The on-sale's median waits are 35% higher, with overlapping ranges. Its p99 on an idle machine is 3.4 ms, so these runs mostly measure the other work, and do not settle the cost. Running both builds at the same time saturated the machine; each had the lower p99 in two of four runs.
+
+On an idle machine, all recovery and storage changes together, with the rest of commit `e619a7e`, took the ordinary p99 from 3.29 (3.15–3.34) to 3.65 (3.60–3.76) ms in three alternating runs.
