@@ -12,15 +12,15 @@ test:
 
 # Checks that each failpoint fails its test, and that each rare path is reached.
 test-failpoints:
-	go run ./internal/failpoint/check
+	go run ./tests/failpointcheck
 
 # Checks the guarantees from outside, on real processes. ARGS=--all runs every scenario.
 promise-check: build
-	go run ./promisecheck run $(ARGS)
+	go run ./tests/promisecheck run $(ARGS)
 
 # The packages that have goroutines.
 test-race:
-	go test -race ./client/... $(addprefix ./internal/,node httpapi poolview dashboard rawio disk credentials devcluster loadgen transport)
+	go test -race ./client/... $(addprefix ./internal/,server/... storage/disk cluster/credentials testing/devcluster testing/loadgen)
 
 # Needs Node.js, and chromium on PATH or in $CHROMIUM.
 test-browser: build node_modules
@@ -33,7 +33,7 @@ test-alerts:
 
 # Needs nginx with its stream module, and haproxy.
 test-balancers: build
-	go test -tags balancers -count 1 ./deploy/balancertest
+	go test -tags balancers -count 1 ./tests/balancertest
 
 # Needs spin and a C compiler.
 model:

@@ -14,7 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 const (

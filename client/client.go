@@ -20,7 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/linestream"
+	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
 const (

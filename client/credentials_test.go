@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/apitest"
-	"github.com/escrowd/escrowd/internal/credentials"
-	"github.com/escrowd/escrowd/internal/httpapi"
-	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 // startSecuredNode returns the endpoints of a one-node cluster.

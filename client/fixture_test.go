@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/apitest"
-	"github.com/escrowd/escrowd/internal/httpapi"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 // fixture is two sites of three real HTTP servers on scripted backends.

@@ -10,7 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/escrowd/escrowd/internal/linestream"
+	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
 // maxItemSize leaves room in a line for timeout_ms. A valid item is far smaller.

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/linestream"
+	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
 // Behind a proxy that does not support WebSocket, a link sends its calls as streamed POST /v1/batch.

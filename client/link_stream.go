@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/linestream"
+	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/apitest"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 func connectThroughProxy(t *testing.T, answer answerFunc) (*client.Client, *apitest.Proxy) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // siteCandidateCount is how many nodes of a site are dialled for one shard.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // startBlockedLeader returns a fixture in which fra-0 decides nothing, and all other nodes give response.

@@ -2,7 +2,7 @@
 
 A model-labelled review of the allocator, ledger, broker, lease, engine, node and rawio packages and of
 the asynchronous WAL write, by reading. Each bug below was reproduced in the simulator before its fix.
-The tests are in `internal/sim/handoff_test.go`.
+The tests are in `internal/testing/sim/handoff_test.go`.
 
 ## Bugs
 
@@ -36,7 +36,7 @@ These come from reading, and have no test.
 ## Matching in one pass
 
 The first fix was measured only with equal quantities, which is the best case. `BenchmarkMatch` in
-`internal/allocator` has four more:
+`internal/escrow/allocator` has four more:
 
 - A release that no single buyer fits scanned every waiter, 64 times per pass.
 - With one unit free, matching was never reached. The loop applied one release by slack, granted to one

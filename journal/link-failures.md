@@ -6,7 +6,7 @@ A cut is silence. Exact answers must be back 2 s after a heal, and one failed li
 latency. A paused or starved peer is silent too, and must not cause a storm. Idle links must be free,
 since 1,000 nodes have half a million pairs.
 
-Times below are from the tests in `internal/transport`, with TLS, an emulated round trip of 80 ms, and a
+Times below are from the tests in `internal/server/transport`, with TLS, an emulated round trip of 80 ms, and a
 caller that retransmits every 250 ms.
 
 ## Detection

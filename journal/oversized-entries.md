@@ -42,7 +42,7 @@ Two nodes were paused for 0.48 s during the expiry. Each row is one run.
 | This design, on those directories | 30 of 30 after 6.0 s. Every hold had expired, with a balanced audit, after 12.5 s |
 | This design, the same steps from empty directories | 30 of 30 and no hold left, 8 s after the pause |
 
-`internal/sim/testdata/oversized-entry.zip` is the small equivalent. The simulator of `0bc6e99` wrote it, with
+`internal/testing/sim/testdata/oversized-entry.zip` is the small equivalent. The simulator of `0bc6e99` wrote it, with
 an entry of 65 MiB that deletes absent rows and therefore compresses well.
 
 ## Wrong guess

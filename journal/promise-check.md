@@ -170,7 +170,7 @@ now has its own CPUs, which the reviewer found justified.
 ## The harness in the repository
 
 Those harnesses were lost too, and the last ones omitted membership changes and operator mistakes, where the oversell of 0bc6e99 was.
-`promisecheck/` replaces them. A model wrote it from the manual and the recovery design, and read server code only to diagnose failures.
+`tests/promisecheck/` replaces them. A model wrote it from the manual and the recovery design, and read server code only to diagnose failures.
 
 | Decision | Reason |
 | --- | --- |
@@ -211,5 +211,5 @@ limit. The delay now doubles with each open attempt, and the default is 60 order
 
 ## Not checked
 
-`promisecheck/` omits overload, full disks, pool deletion, replacement of the CA, streamed batches outside the Go client, and the loss of unsynced writes. It has not
+`tests/promisecheck/` omits overload, full disks, pool deletion, replacement of the CA, streamed batches outside the Go client, and the loss of unsynced writes. It has not
 run on separate machines. No check covers failed fsyncs on real disks; more than 25 nodes, where only the project's own checker has run; the dashboard, systemd and Docker.

@@ -11,7 +11,7 @@ eight shows sold out, and their refusals had a p99 of 85 ms or more. A real on-s
 Every figure is simulated time and one seed, unless it says otherwise. The simulator does not charge for
 CPU, so it shows packets and protocol waits, but no queueing. Only the endgame was run with real processes.
 
-    go test ./internal/sim -run '^$' -v -timeout 0 -benchtime 1x -bench 'SoldOutShows/shards=40,soldOut=50,'
+    go test ./internal/testing/sim -run '^$' -v -timeout 0 -benchtime 1x -bench 'SoldOutShows/shards=40,soldOut=50,'
 
 Five sites, 30 to 150 ms apart, have even demand for 400 shows (Zipf 0.8), of which the most popular have
 sold out. "Releases" are per attempt. 10% is the state of a show in the seconds after its sell-out, so all
@@ -140,7 +140,7 @@ Real processes on one 32-core machine, median (range) of ten runs. Each pair of 
 Ten runs cannot exclude a small effect of the gateways, which the simulator does not have. For the protocol, the
 simulator gives the median (range) of the refusal p99 over 200 seeds, in ms. The last five rows change 7fb21f9.
 
-    go test ./internal/sim -run '^$' -v -timeout 0 -benchtime 1x -bench Endgame -seeds 200
+    go test ./internal/testing/sim -run '^$' -v -timeout 0 -benchtime 1x -bench Endgame -seeds 200
 
 | Version | 200 nodes, 600 scattered seats, 200 attempts/s | The same on 15 nodes | 50 nodes, 3,000 seats, 2,000/s | 50 nodes, 200 seats, 50/s |
 | --- | --- | --- | --- | --- |

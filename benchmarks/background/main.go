@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/escrowd/escrowd/internal/bench"
-	"github.com/escrowd/escrowd/internal/devcluster"
-	"github.com/escrowd/escrowd/internal/workload"
+	"github.com/escrowd/escrowd/internal/testing/bench"
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/devcluster"
-	"github.com/escrowd/escrowd/internal/loadgen"
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/loadgen"
 )
 
 const nodeCount = 3

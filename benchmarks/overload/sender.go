@@ -13,7 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/gobwas/ws"
 
-	"github.com/escrowd/escrowd/internal/linestream"
+	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"unsafe"
 
-	"github.com/escrowd/escrowd/internal/disk"
 	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // logStore drives a storage.RecordStore and is its disk.Executor.

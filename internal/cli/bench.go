@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/escrowd/escrowd/internal/bench"
-	"github.com/escrowd/escrowd/internal/config"
-	"github.com/escrowd/escrowd/internal/devcluster"
-	"github.com/escrowd/escrowd/internal/loadgen"
-	"github.com/escrowd/escrowd/internal/workload"
+	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/testing/bench"
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/loadgen"
+	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/escrowd/escrowd/internal/bench"
-	"github.com/escrowd/escrowd/internal/loadgen"
+	"github.com/escrowd/escrowd/internal/testing/bench"
+	"github.com/escrowd/escrowd/internal/testing/loadgen"
 )
 
 const defaultClockSkew = 10 * time.Millisecond

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/bench"
-	"github.com/escrowd/escrowd/internal/devcluster"
-	"github.com/escrowd/escrowd/internal/workload"
+	"github.com/escrowd/escrowd/internal/testing/bench"
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
 // TestMain lets a dev cluster run the test binary as its nodes, and bench as its proxies.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/config"
-	"github.com/escrowd/escrowd/internal/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
 )
 
 // checkCommandLine runs escrowd with the words of line, and returns its standard output. The output,

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/escrowd/escrowd/internal/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
 )
 
 const defaultDevDirectory = "escrowd-dev"

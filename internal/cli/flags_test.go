@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 func TestZeroOrEmptyFlagIsNotTakenAsOmitted(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/apitest"
-	"github.com/escrowd/escrowd/internal/httpapi"
-	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 // startScriptedNode returns the URL of a node whose shards are replaced by respond.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/escrowd/escrowd/internal/config"
-	"github.com/escrowd/escrowd/internal/credentials"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const maxNodesPerHost = 1000

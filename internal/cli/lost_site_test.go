@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/apitest"
-	"github.com/escrowd/escrowd/internal/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
 )
 
 func TestPoolsOfLostSite(t *testing.T) {

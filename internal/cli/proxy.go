@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/httpapi"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
 
 func newProxyCommand() *cobra.Command {

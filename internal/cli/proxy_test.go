@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/httpapi"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
 
 // startProxy returns the URL of a proxy in front of nodeURL.

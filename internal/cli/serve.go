@@ -15,12 +15,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/escrowd/escrowd/internal/config"
-	"github.com/escrowd/escrowd/internal/credentials"
-	"github.com/escrowd/escrowd/internal/dashboard"
-	"github.com/escrowd/escrowd/internal/httpapi"
-	"github.com/escrowd/escrowd/internal/node"
-	"github.com/escrowd/escrowd/internal/transport/emulation"
+	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/server/dashboard"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/server/node"
+	"github.com/escrowd/escrowd/internal/server/transport/emulation"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/escrowd/escrowd/internal/config"
-	"github.com/escrowd/escrowd/internal/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/bench"
-	"github.com/escrowd/escrowd/internal/devcluster"
-	"github.com/escrowd/escrowd/internal/workload"
+	"github.com/escrowd/escrowd/internal/testing/bench"
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
 // findWatermarkPath returns the file that the first node of the cluster in directory has mapped.

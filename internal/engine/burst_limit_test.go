@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 func TestBurstLimitBoundsTheQueueFromTheStart(t *testing.T) {

@@ -3,10 +3,10 @@ package engine
 import (
 	"time"
 
-	"github.com/escrowd/escrowd/internal/deadline"
-	"github.com/escrowd/escrowd/internal/failpoint"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/allocator"
-	"github.com/escrowd/escrowd/internal/disk"
-	"github.com/escrowd/escrowd/internal/ledger"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/shard"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/allocator"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/replication/shard"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // Time is one reading of both clocks. It must be taken after the events that it accompanies arrived.

@@ -3,8 +3,8 @@ package engine
 import (
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // shardRank orders a site's shards by the expected latency of a request through this node.

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/disk"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/shard"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 var newFixturePath = flag.String("write-fixture", "", "save the data directory that this build writes to a new `zip` file")

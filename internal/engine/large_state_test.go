@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/disk"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/shard"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const meteredNodeCount = 3

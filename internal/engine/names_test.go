@@ -3,7 +3,7 @@ package engine
 import (
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 func TestNewNamesMustBePathSafe(t *testing.T) {

@@ -1,9 +1,9 @@
 package engine
 
 import (
-	"github.com/escrowd/escrowd/internal/allocator"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/allocator"
 )
 
 // network implements allocator.Network.

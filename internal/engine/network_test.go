@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
-	"github.com/escrowd/escrowd/internal/transport"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/transport"
 )
 
 func TestEnvelopeLargerThanFrameIsSentInParts(t *testing.T) {

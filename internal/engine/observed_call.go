@@ -3,7 +3,7 @@ package engine
 import (
 	"time"
 
-	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // callOptions are zero except for a request from a client's stream.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // A restarted node takes itself for the leader of its preferred shard, although another node leads it.

@@ -1,6 +1,6 @@
 package engine
 
-import "github.com/escrowd/escrowd/internal/protocol"
+import "github.com/escrowd/escrowd/internal/cluster/protocol"
 
 // markParked handles a leader's report that a call waits for a pool. The call then counts against that pool and
 // not against its shard, and its latency is no sign of overload.

@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"github.com/escrowd/escrowd/internal/failpoint"
-	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // isRaise reports whether a request is a step of "Raises" in spec/adjustments.md.

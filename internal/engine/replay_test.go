@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/escrowd/escrowd/internal/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {

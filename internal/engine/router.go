@@ -3,12 +3,12 @@ package engine
 import (
 	"time"
 
-	"github.com/escrowd/escrowd/internal/allocator"
-	"github.com/escrowd/escrowd/internal/deadline"
-	"github.com/escrowd/escrowd/internal/failpoint"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/quota"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/base/quota"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/allocator"
 )
 
 const (

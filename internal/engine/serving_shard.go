@@ -3,8 +3,8 @@ package engine
 import (
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // A pool probes only a few fallback brokers per site, and all of those can be down. The queries about them rotate

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/allocator"
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/allocator"
 )
 
 // A node of another site needs an inter-site round trip to learn of a new leader and send it a call. So while the leader is

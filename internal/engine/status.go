@@ -3,8 +3,8 @@ package engine
 import (
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/protocol"
-	"github.com/escrowd/escrowd/internal/topology"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // IsReady reports whether the node's replicas have caught up and its own shard is being served. A

@@ -8,7 +8,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // temporarySuffix marks an incomplete file, which the next writer overwrites.

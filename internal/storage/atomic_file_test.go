@@ -8,7 +8,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 func TestAtomicFileSurvivesCrashes(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // bufferedFile is an append-only file that is written in the background and

@@ -14,7 +14,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 var (

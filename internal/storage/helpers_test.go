@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 func newRandom(seed int) *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), 0)) }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/dchest/siphash"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const (

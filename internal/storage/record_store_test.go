@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const storeName = "records"

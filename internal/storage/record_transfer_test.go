@@ -3,7 +3,7 @@ package storage
 import (
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 func copyRecords(source, target *testStore, chunkSize int) error {

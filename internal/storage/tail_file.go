@@ -5,7 +5,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // goroutineExecutor delivers done functions to the goroutine that receives from it.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // walModel is the expected content of a WAL.

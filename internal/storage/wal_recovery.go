@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // WALRecovery describes what OpenWAL found.

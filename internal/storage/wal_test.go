@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/disk"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 type walRecord struct {

@@ -1,6 +1,6 @@
 package storage
 
-import "github.com/escrowd/escrowd/internal/disk"
+import "github.com/escrowd/escrowd/internal/storage/disk"
 
 // maxRetainedBufferSize keeps one large record from pinning its memory.
 const maxRetainedBufferSize = 4 << 20

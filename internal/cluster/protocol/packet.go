@@ -1,0 +1,309 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+//go:generate go tool msgp -file packet.go -io=false -tests=false
+//msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport Demand PoolNotice
+//msgp:tuple Subscription Promise Floor LeaseAck Handoff MarketNotice
+//msgp:replace topology.ShardID with:uint32
+//msgp:replace topology.NodeID with:uint32
+//msgp:limit arrays:1048576
+//msgp:ignore Peers FailureDetector
+
+// Packet is what one node has for another after one turn of its event loop, or a part of that. Any packet
+// may be lost, duplicated or reordered.
+type Packet struct {
+	// Replication holds opaque messages between the replicas of a shard. The decoder's limit also
+	// applies to the size of each, and a snapshot chunk or a full batch exceeds the default.
+	Replication   [][]byte `msg:",limit=16777216"`
+	Requests      []ForwardedRequest
+	Responses     []ForwardedResponse
+	Envelopes     []Envelope
+	LeaderQueries []topology.ShardID
+	LeaderNotices []LeaderNotice
+}
+
+// Reset empties the packet and keeps its capacity.
+func (packet *Packet) Reset() {
+	packet.Replication = packet.Replication[:0] // No reader keeps a message, so the decoder reuses their memory.
+	packet.Requests = resetSlice(packet.Requests)
+	packet.Responses = resetSlice(packet.Responses)
+	packet.Envelopes = resetSlice(packet.Envelopes)
+	packet.LeaderQueries = packet.LeaderQueries[:0]
+	packet.LeaderNotices = packet.LeaderNotices[:0]
+}
+
+// resetSlice zeroes the elements so that decoding into the spare capacity cannot overwrite memory
+// that an earlier element still shares with its reader.
+func resetSlice[Element any](elements []Element) []Element {
+	clear(elements)
+	return elements[:0]
+}
+
+// ForwardedRequest carries a request to the leader of the shard that executes it.
+type ForwardedRequest struct {
+	CallID  uint64
+	Shard   topology.ShardID
+	Request Request
+	// IsStandby asks a receiver that does not lead the shard to hold the request in case it is elected, and not to redirect it.
+	IsStandby bool
+}
+
+// ForwardedResponse answers a ForwardedRequest.
+type ForwardedResponse struct {
+	CallID uint64
+	Shard  topology.ShardID
+	// Redirected means that the sender does not lead the shard, or no longer does. Response is empty.
+	Redirected bool
+	// ParkedPool, unless empty, is the pool that the call waits for. Response is empty, and follows later.
+	ParkedPool string
+	Response   Response
+}
+
+// LeaderNotice names the node that served a shard in a term.
+type LeaderNotice struct {
+	Shard topology.ShardID
+	Node  topology.NodeID
+	Term  uint64
+	// IsServing is set if Node is the sender and still leads the shard.
+	IsServing bool
+	// IsHalted is set instead if the sender leads a shard that will never serve again.
+	IsHalted bool
+}
+
+// Envelope batches the messages from one shard's leader to another's, across pools.
+type Envelope struct {
+	From topology.ShardID
+	To   topology.ShardID
+	// Term is the sender's Raft term. It names the sender's volatile lease state.
+	Term uint64
+	// Incarnation is drawn when the sending shard is created; peers pin the first one they see.
+	Incarnation uint64
+	// RequestsPin asks the receiver to report the incarnation that it has pinned for the sender.
+	RequestsPin bool
+	// PinnedIncarnation is the incarnation that the sender has pinned for the receiver, or 0.
+	PinnedIncarnation uint64
+
+	Transfers     []Transfer
+	Demands       []Demand
+	PoolNotices   []PoolNotice
+	Subscriptions []Subscription
+	Promises      []Promise
+	LeaseAcks     []LeaseAck
+	Handoffs      []Handoff
+	MarketNotices []MarketNotice
+}
+
+// CountItems returns the number of per-pool messages in the envelope.
+func (envelope *Envelope) CountItems() int {
+	return len(envelope.Transfers) + len(envelope.Demands) + len(envelope.PoolNotices) +
+		len(envelope.Subscriptions) + len(envelope.Promises) + len(envelope.LeaseAcks) +
+		len(envelope.Handoffs) + len(envelope.MarketNotices)
+}
+
+// HasReply reports whether the envelope shows that its sender hears the receiver.
+func (envelope *Envelope) HasReply() bool {
+	return len(envelope.Promises) > 0 || len(envelope.LeaseAcks) > 0 ||
+		slices.ContainsFunc(envelope.Transfers, func(transfer Transfer) bool { return transfer.IsReply })
+}
+
+// Transfer states the sender's committed totals on one link. Unless it is a reply, it gets one.
+type Transfer struct {
+	Pool         string
+	CreatedLimit int64
+	Sent         uint64
+	Received     uint64
+	IsReply      bool
+	Limit        LimitReport
+}
+
+// LimitReport is the message of "The limit" in spec/adjustments.md.
+type LimitReport struct {
+	// Change is the sum of the pool's adjustments at Version, the newest that the sender has.
+	Version uint64
+	Change  int64
+	// These are the sender's totals on the link. BurnsSent is 0 except to the origin.
+	BurnsSent     uint64
+	BurnsReceived uint64
+	CountedBurns  int64
+}
+
+// Direction places a Demand in the two-level tree.
+type Direction uint8
+
+// Directions.
+const (
+	DirectionUp     Direction = iota // From a shard to its site's broker.
+	DirectionAcross                  // From a broker to another site's broker.
+	DirectionDown                    // From a broker to a shard of its site.
+)
+
+// Demand is a standing request for rights. It replaces the sender's previous one, and lapses unless
+// refreshed. It is only a hint: no guarantee but progress depends on its contents.
+type Demand struct {
+	Pool      string
+	Direction Direction
+	// Waiting is the number of units that waiting requests lack. Minimum is the smallest such request.
+	Waiting int64
+	Minimum int64
+	// Prefetch is the number of units requested ahead of need.
+	Prefetch int64
+	// Stock is the sender's free units, and Rate the units per second that it is asked for.
+	Stock int64
+	Rate  float64
+	// Received is the sender's total from the receiver, which can thus discount what is in flight.
+	Received uint64
+}
+
+// PoolNoticeKind selects what a PoolNotice says.
+type PoolNoticeKind uint8
+
+// Kinds of PoolNotice.
+const (
+	PoolNoticeQuery          PoolNoticeKind = iota // Asks the origin whether the pool exists.
+	PoolNoticeExists                               // Answers a query.
+	PoolNoticeAbsent                               // Answers a query.
+	PoolNoticeDelete                               // Spreads the origin's tombstone.
+	PoolNoticeDeleteAck                            // Confirms that the tombstone is saved.
+	PoolNoticeBurnQuery                            // Asks whether the origin has confirmed all the receiver's burns.
+	PoolNoticeBurnsConfirmed                       // Replies that it has.
+)
+
+// PoolNotice is a message about a pool's existence or limit.
+type PoolNotice struct {
+	Pool string
+	Kind PoolNoticeKind
+	// QueryTerm and QueriedAt are the querying leader's term and clock. The answer echoes them.
+	QueryTerm uint64
+	QueriedAt time.Duration
+}
+
+// HandoffKind selects what a Handoff says.
+type HandoffKind uint8
+
+// Kinds of Handoff.
+const (
+	HandoffMatch    HandoffKind = iota // Asks the target to apply a release if it has a buyer.
+	HandoffPublish                     // Asks the target to apply a release if its count allows.
+	HandoffApplied                     // Answers either.
+	HandoffRejected                    // Answers either.
+)
+
+// Handoff is a message of spec/handoff.md. ID is unique among the home shard's handoffs.
+type Handoff struct {
+	Pool  string
+	Kind  HandoffKind
+	ID    uint64
+	Units int64
+	// CreatedLimit lets a target that has never held rights start its part of the pool.
+	CreatedLimit int64
+}
+
+// MarketNoticeKind selects what a MarketNotice says.
+type MarketNoticeKind uint8
+
+// Kinds of MarketNotice. The comment gives the sender, the receiver, and what Shard names.
+const (
+	MarketOffer          MarketNoticeKind = iota // Seller to its broker; the seller.
+	MarketForwardedOffer                         // That broker to a busier site's; the seller.
+	MarketAssignment                             // Broker to seller; the target of the handoff.
+	MarketOfferDeclined                          // Broker to seller.
+	MarketBid                                    // Bidder to its broker.
+	MarketBidAccepted                            // Broker to bidder; the seller.
+	MarketBidDeclined                            // Broker or seller to bidder.
+)
+
+// MarketNotice helps a waiting release find a buyer at another shard. It is only a hint.
+type MarketNotice struct {
+	Pool    string
+	Kind    MarketNoticeKind
+	Shard   topology.ShardID
+	Units   int64
+	OfferID uint64
+	BidID   uint64
+}
+
+// LeaseLevel is a level of the lease tree in spec/sold-out.md.
+type LeaseLevel uint8
+
+// Lease levels, from the source of the floors to their use.
+const (
+	LeaseLevelShard LeaseLevel = iota
+	LeaseLevelSite
+	LeaseLevelPool
+	LeaseLevelCount
+)
+
+// Subscription requests or renews a lease.
+type Subscription struct {
+	Pool        string
+	Level       LeaseLevel
+	RequestedAt time.Duration
+	// Quantity is the units that the subscriber cannot grant. A broker that holds as many needs no proof.
+	Quantity int64
+	// WantsPause asks shards to postpone publications, which would only keep buyers waiting.
+	WantsPause bool
+	// ShortageRate is the requests per second that the subscriber, or its site, has no units for.
+	ShortageRate float64
+}
+
+// Floor is a lower bound on the summed counts of some shards, with hints about those shards.
+type Floor struct {
+	Count     int64
+	HasOrigin bool
+	// IsComplete is set if every reachable shard that was asked has contributed.
+	IsComplete     bool
+	HasUnreachable bool
+	// FreeUnits estimates the units that the contributing shards hold or are sending to each other.
+	FreeUnits int64
+	// WantsBids is set at the pool level while the broker has releases on offer.
+	WantsBids bool
+}
+
+// Promise grants or updates a lease.
+type Promise struct {
+	Pool       string
+	Level      LeaseLevel
+	HolderTerm uint64
+	Version    uint64
+	// Barrier is the newest barrier that awaits the holder's acknowledgement, or 0.
+	Barrier uint64
+	Floor   Floor
+	// The lease lasts Duration from RequestedAt, an echo of the holder's clock.
+	RequestedAt time.Duration
+	Duration    time.Duration
+}
+
+// LeaseAck says that nothing relies on a promise older than Version any longer.
+type LeaseAck struct {
+	Pool        string
+	Level       LeaseLevel
+	GrantorTerm uint64
+	Version     uint64
+}
+
+// Peers is a shard leader's access to other shards.
+type Peers interface {
+	// GetEnvelope returns the envelope for messages that may leave at once.
+	GetEnvelope(to topology.ShardID) *Envelope
+	// GetDurableEnvelope returns the envelope that leaves once all writes so far have committed.
+	GetDurableEnvelope(to topology.ShardID) *Envelope
+	FailureDetector
+}
+
+// FailureDetector guesses which shards are being served. Only progress depends on it.
+type FailureDetector interface {
+	// IsReachable is false once a shard has been silent for longer than an election takes.
+	IsReachable(shard topology.ShardID) bool
+	// IsSuspected is true once a shard has been silent for longer than any round trip.
+	IsSuspected(shard topology.ShardID) bool
+	// ProbeShard makes IsReachable meaningful for a shard that has not been sent anything.
+	ProbeShard(shard topology.ShardID)
+	// FindServingShard returns a shard of another site that has reported that it is serving. It may have failed since.
+	FindServingShard(siteIndex int) (shard topology.ShardID, found bool)
+}

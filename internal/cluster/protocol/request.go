@@ -1,0 +1,204 @@
+// Package protocol defines the requests that shards execute and the messages that nodes exchange.
+package protocol
+
+import "github.com/escrowd/escrowd/internal/cluster/topology"
+
+//go:generate go tool msgp -file request.go -io=false -tests=false
+//msgp:tuple Request Query Response Report Grant PoolCounters KnownLimit LinkCounters
+//msgp:replace topology.ShardID with:uint32
+//msgp:limit arrays:16777216
+
+// MaxUnits is the largest limit or quantity: the largest integer that JSON clients read exactly.
+const MaxUnits = 1<<53 - 1
+
+// Operation selects what a Request does.
+type Operation uint8
+
+// Operations. The comment lists the Request fields that each one reads.
+const (
+	OperationGrant      Operation = iota + 1 // ID, Pool, Quantity, TTLMillis (0 for no hold)
+	OperationGetGrant                        // ID
+	OperationConfirm                         // ID
+	OperationRelease                         // ID, ReleaseID ("" is the implicit id), Quantity (0 for all)
+	OperationCancel                          // ID
+	OperationAdjust                          // ID, Pool, Quantity (the signed delta)
+	OperationCreatePool                      // Pool, Quantity (the limit), Query.SiteWeights (optional)
+	OperationDeletePool                      // Pool, Query.Force
+	OperationReadPools                       // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
+	OperationListGrants                      // Query.Shard, Pool, Query.Cursor
+	OperationReadSite                        // Query.Shard, Query.Pools, Query.Cursor, Query.Force; answered by the shard's node
+	OperationMint                            // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
+	OperationHandoff                         // Internal to a shard: another shard's release.
+	OperationExpire                          // Internal to a shard: ID.
+	OperationUnclaim                         // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID.
+)
+
+// Request is one validated operation. Executing it again is always safe.
+type Request struct {
+	Operation Operation
+	ID        string
+	Pool      string
+	ReleaseID string
+	Quantity  int64
+	TTLMillis int64
+	Query     *Query
+}
+
+// Query holds the parameters of infrequent operations, to keep Request small.
+type Query struct {
+	Shard topology.ShardID
+	// Pools selects the pools to read. If it is empty, the shard returns a page of all its pools.
+	Pools []string
+	// Cursor is "" for the first page, then the previous page's Report.NextCursor.
+	Cursor       string
+	IncludeLinks bool
+	Force        bool
+	// Claim is the Response.Claim of a raise's first step, and ClaimCallID the call id of that step.
+	Claim       uint32
+	ClaimCallID uint64
+	// SiteWeights holds one relative share per site, by site index.
+	SiteWeights []int64
+}
+
+// Code is the result of a Request.
+type Code uint8
+
+// Result codes.
+const (
+	CodeOK Code = iota + 1
+	CodeSoldOut
+	CodeCancelled
+	CodeExpired
+	CodeReleased // A hold was released whole before it was confirmed.
+	CodeIDConflict
+	CodeReleaseExceedsGrant
+	CodeLimitTooLarge // An adjustment would raise the limit above MaxUnits.
+	CodeGrantNotFound
+	CodePoolNotFound
+	CodePoolExists
+	CodePoolDeleted
+	CodePoolInUse
+	CodeInvalidRequest // The id names an unknown site, or the shard does not exist.
+	CodeUnsafeName     // A new id or pool name fails IsPathSafe.
+	CodeRightsUnreachable
+	CodeHomeUnreachable
+	CodeOverloaded
+	CodeTimeout
+)
+
+// IsRetryable reports whether the request is undecided, or not known to be decided.
+func (code Code) IsRetryable() bool { return code >= CodeRightsUnreachable }
+
+// Response answers a Request. A replayed Response equals the original in every field but Replayed.
+type Response struct {
+	Code Code
+	// Replayed is set if an earlier request saved this answer, or had created the pool.
+	Replayed bool
+	// Claim is set by the first step of a raise. It is the number of the id's earlier, rejected claims.
+	Claim uint32
+	// Grant is set by get, confirm and cancel. A grant sets only Outcome and ExpiresAtMillis, as first
+	// decided, and a release only Remaining.
+	Grant Grant
+	// Released is the number of units that a release returned.
+	Released int64
+	Report   *Report
+}
+
+// Outcome is the permanent decision for an id.
+type Outcome uint8
+
+// Outcomes.
+const (
+	OutcomeGranted Outcome = iota + 1
+	OutcomeSoldOut
+	OutcomeCancelled
+)
+
+// State is the current stage of a grant's lifecycle.
+type State uint8
+
+// States.
+const (
+	StateNone State = iota
+	StateHeld
+	StateConfirmed
+	StateReleased
+	StateExpired
+)
+
+// Grant describes an id. Pool is "" and Quantity is 0 if a cancel overtook the grant request.
+type Grant struct {
+	ID        string
+	Pool      string
+	Quantity  int64
+	Remaining int64
+	// ExpiresAtMillis is a hold's expiry in Unix milliseconds, or 0 for a grant without a TTL.
+	ExpiresAtMillis int64
+	Outcome         Outcome
+	State           State
+}
+
+// Report is one page of the answer to OperationReadPools or OperationListGrants.
+type Report struct {
+	// Pools omits pools of which the shard has no record.
+	Pools  []PoolCounters
+	Grants []Grant
+	// NextCursor is "" on the last page.
+	NextCursor string
+	// AgeMillis and Incomplete describe the cached sums in an answer to OperationReadSite.
+	AgeMillis  int64
+	Incomplete bool
+	// PendingSites is set only by a deletion that is saved but unfinished. It names the sites that may still sell.
+	PendingSites []string
+}
+
+// PoolCounters is one shard's part of a pool. Each number sums over all shards to the pool's figure.
+type PoolCounters struct {
+	Pool string
+	// Limit is the units minted here minus the units burned here, so it may be negative. It
+	// wraps around, so only the sum over all shards has a meaning.
+	Limit int64
+	// Burned is the burns that this shard has passed to the origin, or minus those that the origin has
+	// received. The shard's count in spec/sold-out.md is Allocated - Limit - Burned.
+	Burned    int64
+	Allocated int64
+	Held      int64
+	Free      int64
+	// Deleted is set if the shard holds the pool's tombstone. Any shard's tombstone proves the deletion.
+	Deleted    bool
+	KnownLimit KnownLimit
+	Links      []LinkCounters
+}
+
+// KnownLimit is what one or more shards know of the whole pool's limit.
+type KnownLimit struct {
+	// Limit is the limit that the origin announced with Version.
+	Version uint64
+	Limit   int64
+	// UnconfirmedBurns is the shards' own decreases that the origin has not confirmed.
+	UnconfirmedBurns int64
+}
+
+// Merge combines the knowledge of two disjoint sets of shards. It drops the burns beside an older
+// version, because the newer one may include them.
+func (known KnownLimit) Merge(other KnownLimit) KnownLimit {
+	switch {
+	case other.Version > known.Version:
+		return other
+	case other.Version == known.Version:
+		return KnownLimit{known.Version, max(known.Limit, other.Limit), known.UnconfirmedBurns + other.UnconfirmedBurns}
+	default:
+		return known
+	}
+}
+
+// GetLimit returns the last known limit.
+func (known KnownLimit) GetLimit() int64 { return max(known.Limit-known.UnconfirmedBurns, 0) }
+
+// LinkCounters holds the cumulative transfers between a shard and one peer. The totals wrap around
+// at 2^64; only their differences have meaning.
+type LinkCounters struct {
+	Peer     topology.ShardID
+	Sent     uint64
+	Received uint64
+}

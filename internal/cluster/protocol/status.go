@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// NodeStatus is one node's view of the cluster, and its own counters.
+type NodeStatus struct {
+	Node topology.NodeID
+	// Shards lists every shard of the cluster in ascending order.
+	Shards   []ShardStatus
+	Replicas []ReplicaStatus
+	// Links lists the peers that this node has exchanged traffic with.
+	Links    []LinkStatus
+	Counters Counters
+}
+
+// ShardStatus names the last known leader of a shard.
+type ShardStatus struct {
+	Shard  topology.ShardID
+	Leader topology.NodeID
+	// Term is 0 if no leader has been heard of; Leader is then the preferred node.
+	Term uint64
+	// IsLeaderMissing is set if the local replica knows no leader, or if the shard ignores probes.
+	IsLeaderMissing bool
+}
+
+// ReplicaStatus describes a replica on the reporting node.
+type ReplicaStatus struct {
+	Shard        topology.ShardID
+	Role         string
+	Term         uint64
+	AppliedIndex uint64
+	Voters       []topology.NodeID
+	// HealthyVoterCount counts, on a leader, the Voters that keep up with it.
+	HealthyVoterCount int
+	// Problem says why the replica cannot serve, or is "".
+	Problem string
+	// CanVouch is set while the node would accept a vouch for the shard.
+	CanVouch bool
+	// IsHalted is set if the shard has lost committed state, and will not serve on these disks.
+	IsHalted bool
+	// IsStalled is set if the replica leads but commits nothing, or its disk completes no write.
+	IsStalled bool
+}
+
+// IsLeader reports whether the replica leads its shard.
+func (replica *ReplicaStatus) IsLeader() bool { return replica.Role == "leader" }
+
+// LinkStatus describes the path to one peer.
+type LinkStatus struct {
+	Peer      topology.NodeID
+	Reachable bool
+	Relayed   bool
+	RoundTrip time.Duration
+}
+
+// Counters are cumulative since the process started.
+type Counters struct {
+	PeerMessagesSent uint64
+	PeerBytesSent    uint64
+	Fsyncs           uint64
+	Elections        uint64
+	// Transfers counts debits of rights to another shard.
+	Transfers uint64
+	// RebalanceMessages counts the items sent between shards: transfers, demands and leases.
+	RebalanceMessages uint64
+	MatchedReleases   uint64
+	PublishedReleases uint64
+	HandedOffReleases uint64
+}

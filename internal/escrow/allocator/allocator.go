@@ -1,0 +1,245 @@
+// Package allocator is the logic of a shard's leader: it executes requests against the ledger, and
+// waits for rights or for a sold-out proof when it cannot decide at once. It is deterministic.
+//
+// The leader changes its working state immediately and holds back every answer until the log batch
+// that was open at the time has committed. If it loses leadership, the working state is dropped.
+package allocator
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// maxPoolsPerAdvance keeps one turn of the event loop short.
+const maxPoolsPerAdvance = 512
+
+// Time is one reading of both clocks. It must be taken after the events that it accompanies arrived.
+type Time struct {
+	Monotonic time.Duration
+	// WallMillis is Unix time. It expires holds, and reveals a suspend that Monotonic did not count.
+	WallMillis int64
+}
+
+// Log is the replicated log of a shard during one term.
+type Log interface {
+	ledger.Store
+	GetShard() topology.ShardID
+	GetTerm() uint64
+	PostponeLeadershipReturn(until time.Duration)
+	GetOpenBatchSize() int
+	CanPropose(now time.Duration) bool
+	Propose()
+	GetProposedCount() uint64
+	GetCommittedCount() uint64
+}
+
+// Caller says where an answer goes.
+type Caller = ledger.CallKey
+
+// Network carries an Allocator's output. Its methods must not call back into the Allocator.
+type Network interface {
+	// Respond delivers an answer. A nil response sends the caller to the shard's next leader.
+	Respond(shard topology.ShardID, caller Caller, response *protocol.Response)
+	// ReportParked says that a call waits for a pool, and not in a queue. Its Respond comes later.
+	ReportParked(shard topology.ShardID, caller Caller, pool string)
+	// SendEnvelope takes ownership of the envelope's slices.
+	SendEnvelope(envelope *protocol.Envelope)
+	protocol.FailureDetector
+}
+
+// Config holds an Allocator's dependencies.
+type Config struct {
+	Cluster  *topology.Cluster
+	Log      Log
+	Network  Network
+	Random   *rand.Rand
+	Logger   *slog.Logger
+	Counters *protocol.Counters
+}
+
+// Allocator leads one shard for one term.
+type Allocator struct {
+	Config
+	shard  topology.ShardID
+	now    Time
+	ledger *ledger.Ledger
+	outbox *outbox
+	tree   *broker.Tree
+	leases *lease.Leader
+	// err is the first storage error. Nothing is answered after it.
+	err error
+
+	// pools holds those that were used in this term.
+	pools        map[string]*pool
+	touchedPools []*pool
+	poolTimers   deadline.Queue[*pool]
+	// nextResumptionAt is deadline.Never once every unfinished pool of earlier terms has been resumed.
+	nextResumptionAt time.Duration
+
+	// parkedByID holds the call that currently has each id to itself.
+	parkedByID   map[string]*call
+	slots        parkingSlots
+	resumedCalls []*call
+	// unreportedCalls took a slot less than parkingReportDelay ago, oldest first.
+	unreportedCalls []*call
+
+	// deferredRenewals are in order of arrival.
+	deferredRenewals []deferredRenewal
+
+	// nextExpiriesAt is the earliest time for the next group of expiries.
+	nextExpiriesAt time.Duration
+
+	registration registration
+	idCount      uint64
+}
+
+// New starts a term. Its cost does not depend on the number of pools or holds.
+func New(now Time, config Config) (*Allocator, error) {
+	shard := config.Log.GetShard()
+	loaded, err := ledger.Load(config.Log)
+	if err != nil {
+		return nil, fmt.Errorf("load shard=%s: %w", config.Cluster.FormatShard(shard), err)
+	}
+	allocator := &Allocator{
+		Config: config, shard: shard, now: now, ledger: loaded,
+		pools: map[string]*pool{}, parkedByID: map[string]*call{}, slots: newParkingSlots(),
+	}
+	allocator.outbox = newOutbox(config, loaded)
+	allocator.tree = &broker.Tree{Cluster: config.Cluster, Shard: shard, Peers: allocator.outbox, Counters: config.Counters}
+	allocator.leases = lease.NewLeader(now.Monotonic, allocator.tree, config.Log.GetTerm())
+	allocator.startRegistration()
+	allocator.resumeHandoffs()
+	return allocator, allocator.err
+}
+
+// Receive handles the messages of another shard's leader, or of this one. It drops them if the log is too
+// far behind, and the sender repeats them.
+func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
+	allocator.setTime(now)
+	if !allocator.outbox.hasRoom(maxPeerBacklog) || !allocator.checkIncarnation(envelope) {
+		return
+	}
+	from, term, monotonic := envelope.From, envelope.Term, now.Monotonic
+	for index := range envelope.Transfers {
+		if allocator.handleTransfer(from, &envelope.Transfers[index]); allocator.IsHalted() {
+			return
+		}
+	}
+	for index := range envelope.PoolNotices {
+		allocator.handlePoolNotice(from, &envelope.PoolNotices[index])
+	}
+	for index := range envelope.Subscriptions {
+		allocator.receiveSubscription(from, term, &envelope.Subscriptions[index])
+	}
+	for index := range envelope.Demands {
+		demand := &envelope.Demands[index]
+		pool := allocator.touchPool(demand.Pool)
+		pool.rights.HandleDemand(monotonic, from, demand)
+		if demand.Waiting > 0 {
+			pool.leases.MarkWaiting(monotonic, from, term)
+		}
+	}
+	for index := range envelope.Promises {
+		promise := &envelope.Promises[index]
+		allocator.getLeases(allocator.touchPool(promise.Pool)).HandlePromise(monotonic, from, term, promise)
+	}
+	for index := range envelope.LeaseAcks {
+		ack := &envelope.LeaseAcks[index]
+		allocator.getLeases(allocator.touchPool(ack.Pool)).HandleAck(from, term, ack)
+	}
+	for index := range envelope.MarketNotices {
+		allocator.handleMarketNotice(from, &envelope.MarketNotices[index])
+	}
+	for index := range envelope.Handoffs {
+		allocator.handleHandoff(from, &envelope.Handoffs[index])
+	}
+}
+
+func (allocator *Allocator) handleTransfer(from topology.ShardID, transfer *protocol.Transfer) {
+	pool := allocator.touchPool(transfer.Pool)
+	allocator.openAccount(pool, transfer.CreatedLimit)
+	credited, err := pool.rights.HandleTransfer(allocator.now.Monotonic, from, transfer)
+	if err != nil {
+		allocator.halt(fmt.Sprintf("transfer from shard=%s: %v", allocator.Cluster.FormatShard(from), err))
+	} else if credited > 0 {
+		allocator.grantWaiters(pool) // Before newer requests can take the units.
+	}
+}
+
+// Advance does the work that events and timers have made due, proposes the open batch if the log
+// accepts one, and emits the output whose batch has committed. An error is fatal.
+func (allocator *Allocator) Advance(now Time) error {
+	allocator.setTime(now)
+	allocator.advanceRegistration()
+	if allocator.IsServing() {
+		allocator.expireHolds()
+		allocator.handleDeferredRenewals()
+		allocator.resumePools()
+		allocator.advancePools()
+		allocator.reportParkedCalls()
+	}
+	if allocator.err != nil {
+		return allocator.err
+	}
+	allocator.outbox.flush(now.Monotonic)
+	return nil
+}
+
+func (allocator *Allocator) advancePools() {
+	for count := 0; count < maxPoolsPerAdvance && allocator.outbox.hasRoom(maxPeerBacklog); count++ {
+		pool, isDue := allocator.poolTimers.PopDue(allocator.now.Monotonic)
+		if !isDue {
+			break
+		}
+		pool.wakeAt = deadline.Never
+		allocator.markTouched(pool)
+	}
+	for len(allocator.touchedPools) > 0 || len(allocator.resumedCalls) > 0 {
+		resumed := allocator.resumedCalls
+		allocator.resumedCalls = nil
+		for _, call := range resumed {
+			allocator.dispatch(call)
+		}
+		for _, pool := range allocator.touchedPools {
+			allocator.advancePool(pool)
+			pool.isTouched = false
+		}
+		allocator.touchedPools = allocator.touchedPools[:0]
+	}
+}
+
+// GetNextDeadline returns when Advance must next be called, if no event comes first. The log has
+// its own deadline for accepting a batch.
+func (allocator *Allocator) GetNextDeadline() time.Duration {
+	if !allocator.IsServing() {
+		return allocator.registration.retryAt
+	}
+	if !allocator.outbox.hasRoom(maxPeerBacklog) {
+		return deadline.Never
+	}
+	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline(), allocator.getRenewalDeadline(), allocator.nextResumptionAt)
+}
+
+// Stop sends every unanswered caller to the next leader, which finds out what was committed.
+func (allocator *Allocator) Stop() {
+	allocator.outbox.emitCommitted()
+	allocator.outbox.redirectAll()
+	allocator.redirectParkedCalls()
+}
+
+// failOn records a storage error, and reports whether there was one.
+func (allocator *Allocator) failOn(err error) bool {
+	if err != nil && allocator.err == nil {
+		allocator.err = fmt.Errorf("read a record of shard=%s: %w", allocator.Cluster.FormatShard(allocator.shard), err)
+	}
+	return err != nil
+}

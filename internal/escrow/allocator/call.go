@@ -1,0 +1,100 @@
+package allocator
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// call is a request in progress. Most are decided at once and never reach the heap.
+type call struct {
+	caller    Caller
+	request   protocol.Request
+	arrivedAt time.Duration
+	// shortageSince is the time from which the bound has shown too few reachable units, or 0.
+	shortageSince time.Duration
+	// bidID and refusalPostponedUntil are set while a waiter bids in the broker's market.
+	// hasBid stays set after a declined bid, so that a waiter bids only once.
+	bidID                 uint64
+	refusalPostponedUntil time.Duration
+	hasBid                bool
+	isParked              bool
+	// isInternal is set if the call has no caller to answer.
+	isInternal bool
+	// isOnDemand is set on an expiry that a client's call has started.
+	isOnDemand bool
+	// isRejected is set if the call had to wait, and found no slot.
+	isRejected bool
+	// slotOwner is the pool whose slot the call holds while it is parked or a follower.
+	slotOwner *pool
+	// deletedAccount is set for a deletion that needs all the units of that pool.
+	deletedAccount *ledger.Pool
+	// followers are later calls that conflict with this one, usually by id. They run when it has its answer.
+	followers []*call
+}
+
+// Execute starts a request. The caller gets exactly one Respond. The shard must be serving.
+func (allocator *Allocator) Execute(now Time, caller Caller, request *protocol.Request) {
+	allocator.setTime(now)
+	if !allocator.outbox.hasRoom(maxClientBacklog) {
+		allocator.Network.Respond(allocator.shard, caller, &protocol.Response{Code: protocol.CodeOverloaded})
+		return
+	}
+	allocator.dispatch(&call{caller: caller, request: *request, arrivedAt: now.Monotonic})
+}
+
+func (allocator *Allocator) dispatch(current *call) {
+	if owner := allocator.parkedByID[current.request.ID]; owner != nil {
+		allocator.addFollower(owner, current)
+		return
+	}
+	if code := allocator.ledger.GetAnswer(current.caller); isRevocable(code) && !failpoint.IsEnabled("late_duplicate_takes_effect") {
+		failpoint.Count("late_duplicate_of_rejected_call")
+		allocator.finishWithCode(current, code)
+		return
+	}
+	switch current.request.Operation {
+	case protocol.OperationGrant, protocol.OperationAdjust:
+		allocator.executeDecision(current)
+	case protocol.OperationGetGrant, protocol.OperationConfirm, protocol.OperationRelease, protocol.OperationCancel, protocol.OperationExpire:
+		allocator.executeOnGrant(current)
+	case protocol.OperationMint:
+		allocator.executeMint(current)
+	case protocol.OperationUnclaim:
+		allocator.executeUnclaim(current)
+	case protocol.OperationCreatePool:
+		allocator.executeCreate(current)
+	case protocol.OperationDeletePool:
+		allocator.executeDelete(current)
+	case protocol.OperationReadPools:
+		allocator.executeReadPools(current)
+	case protocol.OperationListGrants:
+		allocator.executeListGrants(current)
+	default:
+		allocator.finishWithCode(current, protocol.CodeInvalidRequest)
+	}
+}
+
+// isRevocable reports whether a request that got this final code could succeed if it ran again.
+func isRevocable(code protocol.Code) bool {
+	return code == protocol.CodePoolNotFound || code == protocol.CodeGrantNotFound ||
+		code == protocol.CodePoolInUse || code == protocol.CodeLimitTooLarge || code == protocol.CodeIDConflict
+}
+
+func (allocator *Allocator) finish(current *call, response *protocol.Response) {
+	if !current.isInternal {
+		if isRevocable(response.Code) && current.request.Operation != protocol.OperationGetGrant {
+			allocator.ledger.SaveAnswer(current.caller, response.Code)
+		}
+		allocator.outbox.addAnswer(current.caller, response)
+	}
+	if current.isParked {
+		allocator.unpark(current)
+	}
+}
+
+func (allocator *Allocator) finishWithCode(current *call, code protocol.Code) {
+	allocator.finish(current, &protocol.Response{Code: code})
+}

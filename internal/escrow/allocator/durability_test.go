@@ -1,0 +1,140 @@
+package allocator
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
+)
+
+// memberShard is a shard that is not the pool's origin. It keeps its rows across terms, and the test
+// sends the origin's messages.
+type memberShard struct {
+	singleShard
+	cluster *topology.Cluster
+	origin  topology.ShardID
+	// While isQuorumLost is set, proposed batches do not commit.
+	isQuorumLost   bool
+	committedCount uint64
+	sentLeaseCount int
+	lastHandoff    protocol.Handoff
+}
+
+func newMemberShard(t *testing.T, freeUnits uint64) *memberShard {
+	cluster := &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 2}}}
+	shard := &memberShard{
+		singleShard: makeEmptyShard(t),
+		cluster:     cluster, origin: cluster.GetOrigin(showPool),
+	}
+	shard.startTerm(1)
+	identity := shard.allocator.ledger.GetIdentity()
+	identity.IsRegistered = true
+	shard.allocator.ledger.SetIdentity(identity)
+	shard.receiveFromOrigin(protocol.Envelope{Transfers: []protocol.Transfer{{Pool: showPool, CreatedLimit: int64(freeUnits), Sent: freeUnits}}})
+	return shard
+}
+
+func (shard *memberShard) GetShard() topology.ShardID { return 1 - shard.origin }
+func (shard *memberShard) GetTerm() uint64            { return shard.term }
+
+func (shard *memberShard) GetCommittedCount() uint64 {
+	if !shard.isQuorumLost {
+		shard.committedCount = shard.GetProposedCount()
+	}
+	return shard.committedCount
+}
+
+func (shard *memberShard) SendEnvelope(envelope *protocol.Envelope) {
+	shard.sentLeaseCount += len(envelope.Promises)
+	if count := len(envelope.Handoffs); count > 0 {
+		shard.lastHandoff = envelope.Handoffs[count-1]
+	}
+}
+
+func (shard *memberShard) startTerm(term uint64) {
+	shard.term = term
+	var err error
+	if shard.allocator, err = New(shard.now, Config{
+		Cluster: shard.cluster, Log: shard, Network: shard,
+		Random: rand.New(rand.NewPCG(1, term)), Logger: slog.New(slog.DiscardHandler), Counters: &protocol.Counters{},
+	}); err != nil {
+		shard.t.Fatal(err)
+	}
+	shard.runTurns(1)
+}
+
+func (shard *memberShard) runFor(duration time.Duration) {
+	shard.runTurns(int(duration.Milliseconds()))
+}
+
+func (shard *memberShard) receiveFromOrigin(envelope protocol.Envelope) {
+	envelope.From, envelope.To, envelope.Term, envelope.Incarnation = shard.origin, shard.GetShard(), 1, 1
+	shard.allocator.Receive(shard.now, &envelope)
+	shard.runTurns(1)
+}
+
+func (shard *memberShard) receiveSubscription() {
+	shard.receiveFromOrigin(protocol.Envelope{
+		Subscriptions: []protocol.Subscription{{Pool: showPool, Level: protocol.LeaseLevelShard, RequestedAt: shard.now.Monotonic}},
+	})
+}
+
+func (shard *memberShard) expectCount(expected int64) {
+	shard.t.Helper()
+	if count := shard.allocator.ledger.GetPool(showPool).GetCount(); count != expected {
+		shard.t.Fatalf("count=%d at now=%v, expected %d", count, shard.now.Monotonic, expected)
+	}
+}
+
+// A renewal changes no row, so only a new entry can show that the leader has not been deposed.
+func TestLeaderWithoutQuorumRenewsNoLease(t *testing.T) {
+	shard := newMemberShard(t, 1)
+	shard.receiveSubscription()
+	shard.isQuorumLost = true
+	shard.receiveSubscription()
+	if shard.runFor(lease.Duration / 2); shard.sentLeaseCount != 1 {
+		t.Fatalf("sentLeaseCount=%d without a quorum, expected 1", shard.sentLeaseCount)
+	}
+	shard.isQuorumLost = false
+	if shard.runTurns(1); shard.sentLeaseCount != 2 {
+		t.Errorf("sentLeaseCount=%d after the commit, expected 2", shard.sentLeaseCount)
+	}
+}
+
+func TestLeaseBlocksReleasesAcrossTwoFailovers(t *testing.T) {
+	shard := newMemberShard(t, 1)
+	shard.grantUnits("order", 1)
+	shard.receiveSubscription()
+	shard.startTerm(3) // Only term 2 could inherit the holder.
+	shard.runFor(lease.Duration / 10)
+	shard.startTerm(4)
+	shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: "order"})
+	shard.runFor(lease.Duration * 8 / 10)
+	shard.expectCount(1)
+	shard.runFor(lease.Duration)
+	shard.expectCount(0)
+}
+
+func TestDuplicateHandoffGetsTheSavedDecision(t *testing.T) {
+	const rejectedID, appliedID = 1, 2
+	shard := newMemberShard(t, 3)
+	expectDecision := func(id uint64, expected protocol.HandoffKind) {
+		t.Helper()
+		shard.receiveFromOrigin(protocol.Envelope{Handoffs: []protocol.Handoff{{Pool: showPool, Kind: protocol.HandoffPublish, ID: id, Units: 1}}})
+		if response := shard.lastHandoff; response.ID != id || response.Kind != expected {
+			t.Fatalf("response=%+v, expected id=%d and kind=%d", response, id, expected)
+		}
+	}
+	expectDecision(rejectedID, protocol.HandoffRejected) // A count of 0 cannot be decremented.
+	shard.grantUnits("order", 3)
+	expectDecision(appliedID, protocol.HandoffApplied)
+
+	shard.startTerm(2)
+	expectDecision(rejectedID, protocol.HandoffRejected)
+	expectDecision(appliedID, protocol.HandoffApplied)
+	shard.expectCount(2)
+}

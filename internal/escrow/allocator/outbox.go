@@ -1,0 +1,170 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+type answer struct {
+	caller   Caller
+	response protocol.Response
+}
+
+// output is what may leave once the log has committed batchCount batches.
+type output struct {
+	batchCount uint64
+	answers    []answer
+	envelopes  []*protocol.Envelope
+}
+
+// outbox is the only way out of an Allocator. It enforces the rule that nothing uncommitted is
+// visible (assumption 2 of spec/conservation.md).
+type outbox struct {
+	Config
+	protocol.FailureDetector
+	ledger *ledger.Ledger
+
+	immediate   envelopeSet
+	durable     envelopeSet
+	openAnswers []answer
+	// openItemCount counts openAnswers and the messages in durable.
+	openItemCount int
+	// needsNewEntry makes the open output wait for a batch even if nothing was written.
+	needsNewEntry bool
+	sealed        []output
+	spareAnswers  [][]answer
+}
+
+// envelopeSet holds one envelope per destination, in order of first use.
+type envelopeSet struct {
+	envelopes []*protocol.Envelope
+	byShard   map[topology.ShardID]*protocol.Envelope
+}
+
+func (set *envelopeSet) getEnvelope(to topology.ShardID) *protocol.Envelope {
+	envelope := set.byShard[to]
+	if envelope == nil {
+		envelope = &protocol.Envelope{To: to}
+		set.byShard[to] = envelope
+		set.envelopes = append(set.envelopes, envelope)
+	}
+	return envelope
+}
+
+func (set *envelopeSet) takeEnvelopes() []*protocol.Envelope {
+	envelopes := set.envelopes
+	for _, envelope := range envelopes {
+		delete(set.byShard, envelope.To)
+	}
+	set.envelopes = nil
+	return envelopes
+}
+
+func newOutbox(config Config, ledger *ledger.Ledger) *outbox {
+	outbox := &outbox{Config: config, FailureDetector: config.Network, ledger: ledger}
+	outbox.immediate.byShard = map[topology.ShardID]*protocol.Envelope{}
+	outbox.durable.byShard = map[topology.ShardID]*protocol.Envelope{}
+	return outbox
+}
+
+// GetEnvelope implements protocol.Peers.
+func (outbox *outbox) GetEnvelope(to topology.ShardID) *protocol.Envelope {
+	return outbox.immediate.getEnvelope(to)
+}
+
+// GetDurableEnvelope implements protocol.Peers.
+func (outbox *outbox) GetDurableEnvelope(to topology.ShardID) *protocol.Envelope {
+	outbox.openItemCount++
+	return outbox.durable.getEnvelope(to)
+}
+
+// requireNewEntry makes the open output wait for an entry appended from now on. Its commit proves
+// that no newer leader existed when the output was computed.
+func (outbox *outbox) requireNewEntry() { outbox.needsNewEntry = true }
+
+func (outbox *outbox) addAnswer(caller Caller, response *protocol.Response) {
+	outbox.openAnswers = append(outbox.openAnswers, answer{caller, *response})
+	outbox.openItemCount++
+	// A retryable code claims nothing. During a cut, retries would otherwise fill the log.
+	if !response.Code.IsRetryable() {
+		outbox.requireNewEntry()
+	}
+}
+
+func (outbox *outbox) needsBatch() bool {
+	return outbox.needsNewEntry || outbox.ledger.HasUnflushedRows() || outbox.Log.GetOpenBatchSize() > 0
+}
+
+func (outbox *outbox) flush(now time.Duration) {
+	if failpoint.IsEnabled("response_before_commit") {
+		for _, open := range outbox.openAnswers {
+			outbox.Network.Respond(outbox.Log.GetShard(), open.caller, &open.response)
+		}
+		outbox.openAnswers = nil
+	}
+	outbox.sendEnvelopes(outbox.immediate.takeEnvelopes())
+	needsBatch := outbox.needsBatch()
+	switch {
+	case needsBatch && outbox.Log.CanPropose(now):
+		outbox.ledger.Flush()
+		outbox.Log.Propose()
+		outbox.needsNewEntry = false
+		outbox.sealOpenOutput()
+	case !needsBatch && len(outbox.durable.envelopes)+len(outbox.openAnswers) > 0:
+		outbox.sealOpenOutput()
+	case outbox.ledger.CountUnflushedPools() >= maxUnflushedPools:
+		outbox.ledger.Flush()
+	}
+	outbox.emitCommitted()
+}
+
+func (outbox *outbox) sealOpenOutput() {
+	outbox.sealed = append(outbox.sealed, output{outbox.Log.GetProposedCount(), outbox.openAnswers, outbox.durable.takeEnvelopes()})
+	outbox.openAnswers, outbox.openItemCount = nil, 0
+	if lastIndex := len(outbox.spareAnswers) - 1; lastIndex >= 0 {
+		outbox.openAnswers, outbox.spareAnswers = outbox.spareAnswers[lastIndex], outbox.spareAnswers[:lastIndex]
+	}
+}
+
+func (outbox *outbox) emitCommitted() {
+	shard, emittedCount := outbox.Log.GetShard(), 0
+	for _, output := range outbox.sealed {
+		if output.batchCount > outbox.Log.GetCommittedCount() {
+			break
+		}
+		for index := range output.answers {
+			outbox.Network.Respond(shard, output.answers[index].caller, &output.answers[index].response)
+		}
+		outbox.sendEnvelopes(output.envelopes)
+		if cap(output.answers) > 0 {
+			clear(output.answers)
+			outbox.spareAnswers = append(outbox.spareAnswers, output.answers[:0])
+		}
+		emittedCount++
+	}
+	outbox.sealed = slices.Delete(outbox.sealed, 0, emittedCount)
+}
+
+func (outbox *outbox) sendEnvelopes(envelopes []*protocol.Envelope) {
+	for _, envelope := range envelopes {
+		envelope.From, envelope.Term = outbox.Log.GetShard(), outbox.Log.GetTerm()
+		envelope.Incarnation = outbox.ledger.GetIdentity().Incarnation
+		outbox.Network.SendEnvelope(envelope)
+	}
+}
+
+func (outbox *outbox) redirectAll() {
+	outbox.sealOpenOutput()
+	for _, output := range outbox.sealed {
+		for index := range output.answers {
+			failpoint.Count("uncommitted_response_dropped")
+			outbox.Network.Respond(outbox.Log.GetShard(), output.answers[index].caller, nil)
+		}
+	}
+	outbox.sealed = nil
+}

@@ -1,0 +1,25 @@
+package allocator
+
+import (
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+func TestLateCopiesLeaveUnclaimedIDUnused(t *testing.T) {
+	const id = "shared"
+	shard := newSingleShard(t)
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 10})
+	raise := protocol.Request{Operation: protocol.OperationAdjust, ID: id, Pool: showPool, Quantity: protocol.MaxUnits}
+	grant := protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: showPool, Quantity: 1}
+	raiseCaller, grantCaller := Caller{CallID: 100}, Caller{CallID: 101}
+	shard.allocator.Execute(shard.now, raiseCaller, &raise)
+	shard.allocator.Execute(shard.now, grantCaller, &grant)
+	shard.execute(protocol.Request{Operation: protocol.OperationUnclaim, ID: id, Query: &protocol.Query{ClaimCallID: raiseCaller.CallID}})
+
+	shard.allocator.Execute(shard.now, raiseCaller, &raise)
+	shard.allocator.Execute(shard.now, grantCaller, &grant)
+	if record, found, err := shard.allocator.ledger.GetRecord(id); found || err != nil {
+		t.Errorf("record=%+v err=%v, expected an unused id", record, err)
+	}
+}

@@ -1,0 +1,162 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const (
+	// demandLifetime spans two refreshes, so that one lost message changes nothing.
+	demandLifetime = 600 * time.Millisecond
+	// withdrawalDelay keeps a need that comes and goes from costing two messages each time.
+	withdrawalDelay = 25 * time.Millisecond
+	// prefetchUpdateDelay limits updates that no request is waiting for.
+	prefetchUpdateDelay = 5 * time.Millisecond
+)
+
+// inboundDemand is a peer's standing request.
+type inboundDemand struct {
+	protocol.Demand
+	peer      topology.ShardID
+	expiresAt time.Duration
+}
+
+// outboundDemand is this shard's request to one peer: as it is now, and as the peer knows it.
+type outboundDemand struct {
+	peer    topology.ShardID
+	current protocol.Demand
+	sent    protocol.Demand
+	sentAt  time.Duration
+}
+
+func isEmpty(demand *protocol.Demand) bool { return demand.Waiting <= 0 && demand.Prefetch <= 0 }
+
+// HandleDemand replaces a peer's standing request.
+func (pool *Pool) HandleDemand(now time.Duration, from topology.ShardID, demand *protocol.Demand) {
+	updated := inboundDemand{Demand: *demand, peer: from, expiresAt: now + demandLifetime}
+	if isEmpty(demand) {
+		updated.expiresAt = now
+	}
+	for index := range pool.inbound {
+		if pool.inbound[index].peer == from {
+			pool.inbound[index] = updated
+			return
+		}
+	}
+	pool.inbound = append(pool.inbound, updated)
+}
+
+// endPrefetchRecall forgets the prefetch that a broker has recalled, because it has since sent a refill.
+// Returning the refill would make the shard ask for the next one, for as long as the recall stands.
+func (pool *Pool) endPrefetchRecall(broker topology.ShardID) {
+	for index := range pool.inbound {
+		if demand := &pool.inbound[index]; demand.peer == broker && demand.Direction == protocol.DirectionDown {
+			demand.Prefetch = 0
+		}
+	}
+}
+
+func (pool *Pool) dropExpiredDemands(now time.Duration) {
+	pool.inbound = slices.DeleteFunc(pool.inbound, func(demand inboundDemand) bool { return demand.expiresAt <= now })
+}
+
+// dropRefusedDemands forgets the demands between a shard and its broker whose requests all exceed
+// maxUnallocated. Both ends do so, which saves the search for units and the withdrawal.
+func (pool *Pool) dropRefusedDemands(maxUnallocated int64) {
+	isRefused := func(demand *protocol.Demand) bool {
+		return demand.Direction == protocol.DirectionUp && demand.Waiting > 0 && demand.Minimum > maxUnallocated
+	}
+	pool.inbound = slices.DeleteFunc(pool.inbound, func(demand inboundDemand) bool { return isRefused(&demand.Demand) })
+	pool.outbound = slices.DeleteFunc(pool.outbound, func(demand outboundDemand) bool { return isRefused(&demand.sent) })
+}
+
+func (pool *Pool) getEarliestInboundExpiry() time.Duration {
+	earliest := deadline.Never
+	for index := range pool.inbound {
+		earliest = min(earliest, GetRetryTime(pool.inbound[index].expiresAt, 0))
+	}
+	return earliest
+}
+
+func (pool *Pool) isAddressedAsBroker() bool {
+	return slices.ContainsFunc(pool.inbound, func(demand inboundDemand) bool {
+		return demand.Direction != protocol.DirectionDown
+	})
+}
+
+// getInFlight returns the units sent to a requester that its demand does not yet reflect.
+func (pool *Pool) getInFlight(demand *inboundDemand) int64 {
+	return max(0, int64(pool.Account.GetTotals(demand.peer).Sent-demand.Received))
+}
+
+// setDemand states what this shard currently needs from a peer. sendDemands decides when to say so.
+func (pool *Pool) setDemand(peer topology.ShardID, demand protocol.Demand) {
+	if isEmpty(&demand) {
+		return
+	}
+	for index := range pool.outbound {
+		if pool.outbound[index].peer == peer {
+			pool.outbound[index].current = demand
+			return
+		}
+	}
+	pool.outbound = append(pool.outbound, outboundDemand{peer: peer, current: demand, sentAt: -time.Hour})
+}
+
+// sendDemands sends the demands that are due, forgets lapsed ones, and returns the next deadline.
+func (pool *Pool) sendDemands(now time.Duration) time.Duration {
+	earliest, keptCount := deadline.Never, 0
+	for _, demand := range pool.outbound {
+		demand.current.Pool, demand.current.Received = pool.name, pool.Account.GetTotals(demand.peer).Received
+		if demand.getSendTime() <= now {
+			envelope := pool.tree.Peers.GetEnvelope(demand.peer)
+			envelope.Demands = append(envelope.Demands, demand.current)
+			demand.sent, demand.sentAt = demand.current, now
+		}
+		// A recall is remembered until it lapses, so that the next shortage does not repeat it.
+		if sendAt := demand.getSendTime(); sendAt != deadline.Never || (demand.isRecall() && now < demand.sentAt+RetryInterval) {
+			earliest = min(earliest, sendAt, GetRetryTime(demand.sentAt, demandLifetime))
+			pool.outbound[keptCount] = demand
+			keptCount++
+		}
+	}
+	pool.outbound = pool.outbound[:keptCount]
+	return earliest
+}
+
+// isRecall reports whether the peer holds a demand that went to a whole site. Those are never
+// withdrawn, and repeated early only to a shard that has just given something.
+func (demand *outboundDemand) isRecall() bool { return demand.sent.Direction == protocol.DirectionDown }
+
+// getSendTime returns when the peer should hear of the current demand. A peer that has sent nothing
+// still holds the request, so it hears again only when the need has doubled. That bounds the
+// messages of a shortage by its logarithm, not by the number of buyers.
+func (demand *outboundDemand) getSendTime() time.Duration {
+	current, sent := &demand.current, &demand.sent
+	delivered := int64(current.Received - sent.Received)
+	knownWaiting, knownPrefetch := sent.Waiting-delivered, sent.Prefetch-delivered
+	switch {
+	case demand.isRecall() && isEmpty(current):
+		return deadline.Never
+	case demand.isRecall() && delivered == 0 && (knownWaiting > 0 || current.Waiting == 0):
+		return GetRetryTime(demand.sentAt, RetryInterval)
+	case demand.isRecall() && current.Waiting == 0:
+		return GetRetryTime(demand.sentAt, TimerResolution)
+	case current.Waiting > 0 && (current.Waiting > 2*knownWaiting || current.Minimum < sent.Minimum):
+		return demand.sentAt
+	case current.Waiting > 0:
+		return GetRetryTime(demand.sentAt, UrgentRetryInterval)
+	case knownWaiting > 0:
+		return demand.sentAt + withdrawalDelay
+	case current.Prefetch <= 0:
+		return deadline.Never
+	case current.Prefetch > 2*knownPrefetch || 2*current.Stock < sent.Stock+delivered || current.Rate > 2*sent.Rate:
+		return demand.sentAt + prefetchUpdateDelay
+	default:
+		return GetRetryTime(demand.sentAt, RetryInterval)
+	}
+}

@@ -1,0 +1,255 @@
+package broker
+
+import (
+	"math"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// The reasons for these values are in journal/rebalancing.md.
+const (
+	attemptTimeConstant = 300 * time.Millisecond
+	outflowTimeConstant = time.Second
+	// A shard or site prefetches only this long after its last attempt.
+	prefetchIdleTimeout = 300 * time.Millisecond
+	// A shard asks for a refill when its stock covers fewer seconds or fewer requests than these,
+	// and asks for refillFactor times as much.
+	memberLowWaterSeconds  = 0.25
+	memberLowWaterRequests = 6
+	refillFactor           = 3
+	// A shard is busy above this multiple of its site's mean rate.
+	busyShardFactor = 2
+	// A broker keeps this many seconds of its site's demand, many inter-site round trips.
+	siteHorizonSeconds = 1
+	// A broker whose stock covers less than this starts the sold-out proof ahead of need.
+	scarceSeconds = 0.5
+	// After this long without giving, a drained site takes back what the busy one no longer needs,
+	// so that it can still sell if it is cut off.
+	restoreDelay = 3 * time.Second
+	// A pool that is known to have fewer unallocated units is exhausted: none are worth prefetching.
+	exhaustionThreshold = 64
+	// smallQuantity is the largest request that always counts as an ordinary one.
+	smallQuantity = 64
+)
+
+// IsOversized reports whether a quantity exceeds what a broker starts with. Gathering it would drain
+// other sites, so such a request should first see a bound that allows it.
+func (pool *Pool) IsOversized(quantity int64) bool {
+	brokerStock := pool.Account.GetCreatedLimit() / int64(2*len(pool.tree.Cluster.Sites))
+	return quantity > max(smallQuantity, brokerStock, int64(minSpreadUnits*pool.tree.getSiteShardCount()))
+}
+
+// hasAmpleStock is the fast path of Advance. It is conservative for both roles.
+func (pool *Pool) hasAmpleStock(now time.Duration) bool {
+	if now-pool.outflow.lastEventAt > prefetchIdleTimeout {
+		return true
+	}
+	if pool.tree.IsPrimary(pool.name, pool.tree.Shard) {
+		return pool.getSitePrefetch(now, pool.getSiteRate(now, &pool.outflow)) == 0
+	}
+	return pool.getMemberPrefetch(now) == 0
+}
+
+func (pool *Pool) getMemberPrefetch(now time.Duration) int64 {
+	lowWater := max(pool.attempts.getRate(now)*memberLowWaterSeconds, pool.attempts.getMeanUnits()*memberLowWaterRequests)
+	free := float64(pool.Account.GetFree())
+	if free >= lowWater || pool.isExhausted || now-pool.attempts.lastEventAt > prefetchIdleTimeout {
+		return 0
+	}
+	return roundUnits(refillFactor*lowWater - free)
+}
+
+// getSitePrefetch returns the units that a broker lacks. The part based on the limit serves demand
+// that is too slow to measure.
+func (pool *Pool) getSitePrefetch(now time.Duration, siteRate float64) int64 {
+	equalShare := pool.Account.GetCreatedLimit() / int64(len(pool.tree.Cluster.Sites))
+	lowWater := max(siteRate*siteHorizonSeconds, float64(equalShare/8))
+	free := float64(pool.Account.GetFree())
+	if now >= pool.restoreAt && equalShare/8 >= minSpreadUnits {
+		// Usually one site has the units, so each is asked for all of them.
+		return roundUnits(float64(equalShare/2)-free) * int64(len(pool.tree.Cluster.Sites)-1)
+	}
+	if free >= lowWater || pool.isExhausted || now-pool.outflow.lastEventAt > prefetchIdleTimeout {
+		return 0
+	}
+	return roundUnits(1.5*lowWater - free)
+}
+
+// getSiteRate sums the shards that have reported. It cannot extrapolate to the others, since clients choose
+// their shards. A shard reports once it has under memberLowWaterSeconds of its demand left.
+func (pool *Pool) getSiteRate(now time.Duration, outflow *rateEstimator) float64 {
+	rateSum := pool.attempts.getRate(now)
+	for index := range pool.inbound {
+		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
+			rateSum += demand.Rate
+		}
+	}
+	return max(rateSum, outflow.getRate(now))
+}
+
+func (pool *Pool) rebalanceAsMember(now time.Duration, need Need, broker topology.ShardID) {
+	rate := pool.attempts.getRate(now)
+	for index := range pool.inbound {
+		pool.serveWaiting(now, &pool.inbound[index], false)
+		if need.Units == 0 {
+			pool.serveByRate(now, &pool.inbound[index], rate)
+		}
+	}
+	pool.setDemand(broker, protocol.Demand{
+		Direction: protocol.DirectionUp, Waiting: need.Units, Minimum: need.Minimum,
+		Prefetch: pool.getMemberPrefetch(now), Stock: pool.Account.GetFree(), Rate: rate,
+	})
+}
+
+func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, leases Leases) {
+	for index := range pool.inbound {
+		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
+			if lacking := pool.serveWaiting(now, demand, true); lacking > 0 {
+				siteNeed.Add(lacking, demand.Minimum)
+			}
+		}
+	}
+	var remoteWaiting int64
+	for index := range pool.inbound {
+		if demand := &pool.inbound[index]; demand.Direction != protocol.DirectionUp {
+			keepsPartial := siteNeed.Units > 0 && pool.tree.hasPriorityOver(pool.name, demand.peer)
+			if lacking := pool.serveWaiting(now, demand, keepsPartial); demand.Direction == protocol.DirectionAcross {
+				remoteWaiting = min(remoteWaiting+lacking, protocol.MaxUnits)
+			}
+		}
+	}
+	siteRate := pool.getSiteRate(now, &pool.outflow)
+	recall := protocol.Demand{Direction: protocol.DirectionDown}
+	if siteNeed.Units == 0 {
+		recall = pool.servePrefetch(now, siteRate)
+	}
+	pool.recallForBusyShard(now, siteRate, &recall)
+
+	free, donorCount := pool.Account.GetFree(), int64(max(1, len(pool.tree.Cluster.Sites)-1))
+	request := protocol.Demand{
+		Direction: protocol.DirectionAcross, Minimum: siteNeed.Minimum, Stock: free, Rate: pool.getSiteRate(now, &pool.netOutflow),
+		// Equal parts drain the other sites evenly, so each has stock left if the demand moves there.
+		Prefetch: (pool.getSitePrefetch(now, siteRate) + donorCount - 1) / donorCount,
+	}
+	if siteNeed.Units > 0 {
+		request.Waiting = max(1, siteNeed.Units-free)
+	}
+	recall.Waiting = request.Waiting + remoteWaiting
+	pool.isScarce = siteNeed.Units > 0 || (request.Prefetch > 0 && float64(free) < siteRate*scarceSeconds)
+
+	for siteIndex := range pool.tree.Cluster.Sites {
+		if siteIndex != pool.tree.GetSiteIndex() && !isEmpty(&request) {
+			pool.setDemand(pool.tree.SelectBroker(pool.name, siteIndex), request)
+		}
+	}
+	if !isEmpty(&recall) {
+		for _, member := range pool.tree.ListMembers(pool.name, pool.Account) {
+			if !leases.IsMemberEmpty(now, member) {
+				pool.setDemand(member, recall)
+			}
+		}
+	}
+}
+
+// recallForBusyShard sets the prefetch of recall if a busy shard of this site and the broker are together about
+// to run out. Units would otherwise stay at idle shards until requests wait, and then arrive a few at a time.
+func (pool *Pool) recallForBusyShard(now time.Duration, siteRate float64, recall *protocol.Demand) {
+	free, minRate := pool.Account.GetFree(), busyShardFactor*siteRate/float64(pool.tree.getSiteShardCount())
+	considerShard := func(prefetch, units int64, rate float64) {
+		if rate > max(minRate, recall.Rate) && float64(units) < rate*memberLowWaterSeconds {
+			recall.Prefetch, recall.Stock, recall.Rate = prefetch, units, rate
+		}
+	}
+	considerShard(pool.getMemberPrefetch(now), free, pool.attempts.getRate(now))
+	for index := range pool.inbound {
+		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
+			considerShard(demand.Prefetch, free+demand.Stock+pool.getInFlight(demand), demand.Rate)
+		}
+	}
+}
+
+// serveWaiting sends units for a peer's waiting requests, and returns how many they still lack. A
+// shard that keeps partial holdings sends only what completes a request.
+func (pool *Pool) serveWaiting(now time.Duration, demand *inboundDemand, keepsPartial bool) (lacking int64) {
+	if demand.Waiting <= 0 {
+		return 0
+	}
+	inFlight := pool.getInFlight(demand)
+	lacking = max(0, demand.Waiting-inFlight)
+	free := pool.Account.GetFree()
+	units := min(free, lacking)
+	if keepsPartial && lacking > 0 {
+		// The units in flight may have completed the smallest request, and the peer would return more.
+		if free < demand.Minimum || demand.Direction == protocol.DirectionAcross && inFlight > 0 {
+			return lacking
+		}
+		units = max(units, demand.Minimum)
+	}
+	pool.serve(now, demand, units)
+	return max(0, lacking-units)
+}
+
+// servePrefetch serves prefetch demands at a broker. If a much busier site needs more than the
+// broker has, it returns the demand that recalls the members' stock for that site.
+func (pool *Pool) servePrefetch(now time.Duration, siteRate float64) protocol.Demand {
+	recall := protocol.Demand{Direction: protocol.DirectionDown}
+	shardCount := int64(pool.tree.getSiteShardCount())
+	for index := range pool.inbound {
+		demand := &pool.inbound[index]
+		if demand.Direction == protocol.DirectionUp {
+			// Refills shrink with the broker's stock, so scatter shrinks as the pool drains.
+			inFlight := pool.getInFlight(demand)
+			stock := demand.Stock + inFlight
+			if units := min(demand.Prefetch-inFlight, pool.Account.GetFree()/shardCount-stock); units > stock/2 {
+				pool.serve(now, demand, units)
+			}
+			continue
+		}
+		pool.serveByRate(now, demand, siteRate)
+		inFlight := pool.getInFlight(demand)
+		lacking := demand.Prefetch - inFlight - pool.Account.GetFree()
+		if lacking > 0 && demand.Direction == protocol.DirectionAcross && demand.Rate > max(2*siteRate, recall.Rate*float64(shardCount)) {
+			recall.Prefetch = (lacking + shardCount - 1) / shardCount
+			recall.Stock, recall.Rate = (demand.Stock+inFlight)/shardCount, demand.Rate/float64(shardCount)
+		}
+	}
+	return recall
+}
+
+// serveByRate sends the units that make the requester and this shard run out at the same time. An
+// idle donor keeps nothing: its last few units would cost every late buyer an inter-site round trip.
+func (pool *Pool) serveByRate(now time.Duration, demand *inboundDemand, ownRate float64) {
+	if demand.Prefetch <= 0 {
+		return
+	}
+	peerRate := demand.Rate
+	if peerRate+ownRate <= 0 {
+		peerRate, ownRate = 1, 1
+	}
+	inFlight, free := pool.getInFlight(demand), pool.Account.GetFree()
+	stock := demand.Stock + inFlight
+	surplus := roundUnits((float64(free)*peerRate - float64(stock)*ownRate) / (peerRate + ownRate))
+	// A surplus that is small beside the donor's stock is noise in the rates.
+	if surplus > free/8 {
+		pool.serve(now, demand, min(surplus, free, demand.Prefetch-inFlight))
+	}
+}
+
+func (pool *Pool) serve(now time.Duration, demand *inboundDemand, units int64) {
+	// Units sent to a peer that can speak but not hear would be lost to everyone until it can.
+	if units <= 0 || !pool.tree.Peers.IsReachable(demand.peer) {
+		return
+	}
+	pool.give(now, demand.peer, units)
+	if demand.Direction == protocol.DirectionUp {
+		pool.recordOutflow(now, units)
+	} else if demand.Direction == protocol.DirectionAcross && demand.Rate > 0 {
+		pool.restoreAt = GetRetryTime(now, restoreDelay)
+	}
+}
+
+func roundUnits(units float64) int64 {
+	return int64(math.Round(max(0, min(units, protocol.MaxUnits))))
+}

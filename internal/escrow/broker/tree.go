@@ -1,0 +1,110 @@
+// Package broker moves rights to where they are needed. Shards trade with their site's broker for a
+// pool, and brokers with each other. Nothing here can break conservation: every move is a ledger
+// debit followed by an idempotent announcement, and everything else is a hint.
+package broker
+
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// maxBrokerCandidates bounds the probes that one pool sends to a silent site.
+const maxBrokerCandidates = 8
+
+// Tree is one shard leader's position in every pool's two-level tree.
+type Tree struct {
+	Cluster  *topology.Cluster
+	Shard    topology.ShardID
+	Peers    protocol.Peers
+	Counters *protocol.Counters
+}
+
+// GetSiteIndex returns the index of the shard's own site.
+func (tree *Tree) GetSiteIndex() int { return tree.Shard.GetSiteIndex() }
+
+// IsPrimary reports whether shard is its site's regular broker for the pool.
+func (tree *Tree) IsPrimary(pool string, shard topology.ShardID) bool {
+	return tree.Cluster.GetBroker(pool, shard.GetSiteIndex()) == shard
+}
+
+// SelectBroker returns a site's primary broker for the pool or, while that is unreachable, the
+// first reachable stand-in. Shards may disagree about the result for a while.
+func (tree *Tree) SelectBroker(pool string, siteIndex int) topology.ShardID {
+	primary := tree.Cluster.GetBroker(pool, siteIndex)
+	if !tree.Peers.IsSuspected(primary) {
+		return primary
+	}
+	// Probing every candidate at once finds a stand-in in one timeout, however many have failed.
+	candidates := tree.listBrokerCandidates(primary)
+	for _, candidate := range candidates {
+		tree.Peers.ProbeShard(candidate)
+	}
+	if index := slices.IndexFunc(candidates, tree.Peers.IsReachable); index >= 0 {
+		return candidates[index]
+	}
+	if siteIndex == tree.GetSiteIndex() {
+		return tree.Shard
+	}
+	return primary
+}
+
+// listBrokerCandidates returns a primary broker and its stand-ins, in order of preference.
+func (tree *Tree) listBrokerCandidates(primary topology.ShardID) []topology.ShardID {
+	shardCount := tree.Cluster.Sites[primary.GetSiteIndex()].ShardCount
+	candidates := make([]topology.ShardID, 0, maxBrokerCandidates+1)
+	// Neighbours on the ring share replicas and fail together, so the first pass skips them.
+	stride := tree.Cluster.ReplicaCount
+	for firstOffset := range stride {
+		for offset := firstOffset; offset < shardCount && len(candidates) < maxBrokerCandidates; offset += stride {
+			candidates = append(candidates, topology.MakeShardID(primary.GetSiteIndex(), (primary.GetIndex()+offset)%shardCount))
+		}
+	}
+	if serving, found := tree.Peers.FindServingShard(primary.GetSiteIndex()); found {
+		candidates = append(candidates, serving)
+	}
+	return candidates
+}
+
+// ListMembers returns the other shards of this site that may hold or have granted units of the
+// pool. The primary broker has a link with each of them, so a small pool involves few shards. A
+// stand-in must assume all.
+func (tree *Tree) ListMembers(pool string, account *ledger.Pool) []topology.ShardID {
+	if !tree.IsPrimary(pool, tree.Shard) {
+		return tree.listSitePeers()
+	}
+	var members []topology.ShardID
+	for _, link := range account.GetLinks() {
+		if link.Peer.GetSiteIndex() == tree.GetSiteIndex() {
+			members = append(members, link.Peer)
+		}
+	}
+	return members
+}
+
+func (tree *Tree) getSiteShardCount() int {
+	return tree.Cluster.Sites[tree.GetSiteIndex()].ShardCount
+}
+
+func (tree *Tree) listSitePeers() []topology.ShardID {
+	var peers []topology.ShardID
+	for index := range tree.getSiteShardCount() {
+		if peer := topology.MakeShardID(tree.GetSiteIndex(), index); peer != tree.Shard {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// hasPriorityOver is a fixed total order on brokers. Holdings too small for any local request flow
+// against it, so they gather in one place instead of circulating.
+func (tree *Tree) hasPriorityOver(pool string, peer topology.ShardID) bool {
+	if peer.GetSiteIndex() == tree.GetSiteIndex() {
+		if isPrimary := tree.IsPrimary(pool, tree.Shard); isPrimary != tree.IsPrimary(pool, peer) {
+			return isPrimary
+		}
+	}
+	return tree.Shard < peer
+}

@@ -1,0 +1,156 @@
+package ledger
+
+import "github.com/escrowd/escrowd/internal/cluster/protocol"
+
+//go:generate go tool msgp -file format.go -io=false -tests=false
+//msgp:replace protocol.Operation with:uint8
+//msgp:tuple HandoffRow Identity SoleHolder AnswerRow Record ReleaseRecord
+//msgp:vartuple PoolRow LinkRow
+//msgp:replace protocol.Outcome with:uint8
+//msgp:replace protocol.State with:uint8
+
+// formatVersion covers every key and value in this file.
+const formatVersion = 2
+
+// Row keys start with one of these bytes.
+const (
+	identityRowPrefix = "i"
+	pinRowPrefix      = "k" // + big-endian peer: that peer's incarnation
+	poolRowPrefix     = "p" // + pool name: PoolRow, and then an optional SoleHolder
+	linkRowPrefix     = "l" // + big-endian peer + pool name: LinkRow
+	handoffRowPrefix  = "o" // + grant id: HandoffRow
+	holdRowPrefix     = "h" // + id: expiry in Unix milliseconds
+	answerRowPrefix   = "a" // + big-endian slot: AnswerRow
+)
+
+// A Record is stored under its id, where an empty value means none. Ids have no control characters, so these keys cannot collide.
+const (
+	releaseRecordPrefix = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
+	handoffRecordPrefix = "\x03" // + big-endian home shard and handoff id: whether it was applied
+	mintRecordPrefix    = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if minted
+	unclaimRecordPrefix = "\x0e" // + id: the number of its rejected claims
+	answerRecordPrefix  = "\x11" // + big-endian node and call id: the code of an overwritten AnswerRow
+	rangeRecordPrefix   = "\x12" // + big-endian node and index of a callRange that has such records: no value
+	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
+)
+
+// Identity tells a shard apart from one that was created again after losing every copy.
+type Identity struct {
+	FormatVersion int
+	Incarnation   uint64
+	// IsRegistered is set once the shard's witnesses have pinned Incarnation.
+	IsRegistered bool
+	// HaltReason is set, permanently, when the shard finds that it has lost committed state.
+	HaltReason string
+}
+
+// PoolRow is a shard's durable part of a pool, links aside.
+type PoolRow struct {
+	// CreatedLimit is the limit that the pool was created with.
+	CreatedLimit int64
+	// Limit is, at the origin, minted - burned, including the burns received from other shards. Elsewhere
+	// it is minus the LinkRow.CountedBurns.
+	Limit int64
+	// Allocated is granted - released at this shard, where a handoff counts as released at its target.
+	Allocated int64
+	// Held is the units of the unconfirmed grants whose ids are homed here.
+	Held int64
+	// LastGrantID heads the list of this shard's granted ids, linked by Record.PreviousGrantID.
+	LastGrantID string
+	// Lender is the shard whose release was last applied here, plus 1, or 0. It still counts those units.
+	Lender uint32
+	// IsLeased is set while a floor that this shard promised may be in force.
+	IsLeased  bool
+	IsDeleted bool
+	// IsDeleting is set at the origin until every shard has saved the tombstone.
+	IsDeleting bool
+
+	// Format 1 ends here.
+
+	// LimitChange is the sum of the pool's adjustments, as the origin knew it at LimitVersion.
+	LimitVersion uint64
+	LimitChange  int64
+}
+
+// SoleHolder names the only holder of the floors that a shard has promised for a pool. It is valid only at the
+// end of GrantorTerm, because a later leader that does not read it may have left it in the row.
+type SoleHolder struct {
+	GrantorTerm uint64
+	Shard       uint32
+	Term        uint64
+}
+
+// LinkRow holds the cumulative transfers of one pool with one peer. The totals wrap around at 2^64
+// and are compared by their difference, so a pool's rights can circulate without end.
+type LinkRow struct {
+	Sent     uint64
+	Received uint64
+	// Confirmed is the highest Sent that the peer is known to have received.
+	Confirmed uint64
+	// IsEstablished is set once the peer has confirmed that it has this link too.
+	IsEstablished bool
+	// Owed is the peer's part of newly minted units. It is debited only when the peer answers, so
+	// that the part of an unreachable site stays on sale.
+	Owed int64
+
+	// Format 1 ends here.
+
+	// IsPeerLimitStale is set until the peer is known to have this shard's PoolRow.LimitVersion.
+	IsPeerLimitStale bool
+	// These are like Sent, Received and Confirmed, for the units that a shard has burned and reports
+	// to the origin.
+	BurnsSent      uint64
+	BurnsReceived  uint64
+	BurnsConfirmed uint64
+	// CountedBurns is the part of BurnsSent - BurnsReceived that dates from format 1, and therefore
+	// stays in the count of the shard that burned it.
+	CountedBurns int64
+}
+
+// AnswerRow is the result code that one call was given.
+type AnswerRow struct {
+	Sequence uint64
+	Node     uint32
+	CallID   uint64
+	Code     uint8
+}
+
+// Record is the outcome and the current state of one id.
+type Record struct {
+	Pool string
+	// Quantity is the requested units, or the signed delta of an adjustment.
+	Quantity        int64
+	Remaining       int64
+	TTLMillis       int64
+	ExpiresAtMillis int64
+	// ConfirmedUnits is Remaining as the first confirm reported it, or 0.
+	ConfirmedUnits int64
+	Outcome        protocol.Outcome
+	State          protocol.State
+	IsAdjustment   bool
+	// HasCancelAnswer is set by any cancel, and IsCancelled by one that released the last units.
+	HasCancelAnswer bool
+	IsCancelled     bool
+	PreviousGrantID string
+}
+
+// ReleaseRecord is the saved answer to one release id.
+type ReleaseRecord struct {
+	// Quantity is the requested units, or 0 for all that remained.
+	Quantity  int64
+	Released  int64
+	Remaining int64
+}
+
+// HandoffRow is a release whose fate another shard decides. It locks the grant's id.
+type HandoffRow struct {
+	ID         uint64
+	Target     uint32
+	MayPublish bool
+	Pool       string
+	Units      int64
+	// These are the request that the release answers.
+	Operation protocol.Operation
+	ReleaseID string
+	Quantity  int64
+}

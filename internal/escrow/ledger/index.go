@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+// Every replica keeps these indexes as it applies rows, so that a new leader need not read the rows of
+// pools and holds. They exist only in memory. journal/failover-with-large-state.md has the alternatives.
+const (
+	// preloadIndex has the rows that Load decodes: the kinds whose number is bounded, and invalid rows.
+	preloadIndex = iota
+	// expiryIndex ranks holds by expiry, in Unix milliseconds.
+	expiryIndex
+	// linkIndex ranks links by pool.
+	linkIndex
+	// unfinishedIndex ranks by pool the pool rows and links that a leader must act on without a request.
+	unfinishedIndex
+)
+
+// RankRow is the rowtable.RankFunc of a Store's rows.
+func RankRow(key, value string) (ranks rowtable.Ranks) {
+	switch {
+	case strings.HasPrefix(key, holdRowPrefix):
+		if expiresAtMillis, _, err := msgp.ReadInt64Bytes([]byte(value)); err == nil {
+			ranks[expiryIndex] = rowtable.Rank{Value: expiresAtMillis, IsIndexed: true}
+			return ranks
+		}
+	case strings.HasPrefix(key, poolRowPrefix):
+		if row, _, err := decodePoolRow(value); err == nil {
+			if row.IsLeased || row.IsDeleting || row.needsUpgrade() {
+				ranks[unfinishedIndex] = rankPool(getPoolName(key))
+			}
+			return ranks
+		}
+	case strings.HasPrefix(key, linkRowPrefix) && len(key) >= len(linkRowPrefix)+peerKeySize:
+		if row, err := decodeLinkRow(value); err == nil {
+			if ranks[linkIndex] = rankPool(getPoolName(key)); !(&Link{row: row}).IsSettled() {
+				ranks[unfinishedIndex] = ranks[linkIndex]
+			}
+			return ranks
+		}
+	}
+	ranks[preloadIndex].IsIndexed = true
+	return ranks
+}
+
+// rankPool groups the rows of a pool. Two pools can have the same rank.
+func rankPool(name string) rowtable.Rank {
+	return rowtable.Rank{Value: int64(xxhash.Sum64String(name)), IsIndexed: true}
+}
+
+// getPoolName takes the key of a pool row or of a link.
+func getPoolName(key string) string {
+	if name, isPoolRow := strings.CutPrefix(key, poolRowPrefix); isPoolRow {
+		return name
+	}
+	return key[len(linkRowPrefix)+peerKeySize:]
+}
+
+func decodePoolRow(value string) (row PoolRow, soleHolder SoleHolder, err error) {
+	remainder, err := row.UnmarshalMsg([]byte(value))
+	if err == nil && len(remainder) > 0 {
+		_, err = soleHolder.UnmarshalMsg(remainder)
+	}
+	return row, soleHolder, err
+}
+
+func decodeLinkRow(value string) (row LinkRow, err error) {
+	_, err = row.UnmarshalMsg([]byte(value))
+	return row, err
+}

@@ -1,0 +1,142 @@
+// Package ledger is a shard's durable state: pool counters, transfer totals and id outcomes. Its
+// methods are the steps of spec/conservation.md, and they panic rather than break a guard. It holds
+// no policy: callers decide when a step is taken.
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+// Store is the open batch of a replicated log. Writes are copied, and commit atomically per batch.
+type Store interface {
+	// GetRows returns the committed rows, indexed by RankRow. The table changes as batches commit.
+	GetRows() *rowtable.Table
+	PutRow(key string, value []byte)
+	DeleteRow(key string)
+	PutRecord(key string, value []byte)
+	GetRecord(key string) (value []byte, found bool, err error)
+}
+
+// Ledger is a leader's working copy of a shard. It runs ahead of the committed log, so nothing read
+// from it may be revealed before the open batch commits.
+type Ledger struct {
+	store    Store
+	identity Identity
+	pins     map[topology.ShardID]uint64
+	rows     *rowtable.Table
+	// pools holds those that were used in this term.
+	pools map[string]*Pool
+	// holds is a copy of expiryIndex that runs ahead of the committed rows, and lacks the holds that were popped.
+	holds rowtable.Index
+	// unfinishedRows is what remains of a copy of unfinishedIndex.
+	unfinishedRows rowtable.Index
+	answers        answerTable
+	loadedHandoffs []LoadedHandoff
+	dirtyPools     []*Pool
+	buffer         []byte
+}
+
+// Load opens a store's committed rows. Its cost does not depend on the number of pools or holds.
+func Load(store Store) (*Ledger, error) {
+	rows := store.GetRows()
+	ledger := &Ledger{
+		store: store, pins: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
+		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
+	}
+	var firstErr error
+	for key := range rows.GetIndex(preloadIndex).RangeKeys(0) {
+		value, _ := rows.Get(key)
+		if err := ledger.loadRow(key, []byte(value)); err != nil && firstErr == nil {
+			firstErr = fmt.Errorf("decode row key=%q: %w", key, err)
+		}
+	}
+	if version := ledger.identity.FormatVersion; version > formatVersion {
+		return nil, fmt.Errorf("ledger has formatVersion=%d, but this build reads up to %d", version, formatVersion)
+	}
+	return ledger, firstErr
+}
+
+func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
+	switch prefix, suffix := key[:1], key[1:]; prefix {
+	case identityRowPrefix:
+		_, err = ledger.identity.UnmarshalMsg(value)
+	case pinRowPrefix:
+		ledger.pins[decodePeer(suffix)], _, err = msgp.ReadUint64Bytes(value)
+	case poolRowPrefix, linkRowPrefix, holdRowPrefix:
+		err = fmt.Errorf("value=%x is malformed", value) // Valid ones are not in preloadIndex.
+	case handoffRowPrefix:
+		loaded := LoadedHandoff{GrantID: suffix}
+		_, err = loaded.Row.UnmarshalMsg(value)
+		ledger.loadedHandoffs = append(ledger.loadedHandoffs, loaded)
+	case answerRowPrefix:
+		var row AnswerRow
+		_, err = row.UnmarshalMsg(value)
+		ledger.answers.addRow(&row)
+	default:
+		err = fmt.Errorf("prefix=%q is unknown", prefix)
+	}
+	return err
+}
+
+// HasUnflushedRows reports whether Flush would write anything.
+func (ledger *Ledger) HasUnflushedRows() bool { return len(ledger.dirtyPools) > 0 }
+
+// Flush writes each changed pool and link to the open batch, once. It must precede every proposal,
+// so that a record and its effect on the counters commit together.
+func (ledger *Ledger) Flush() {
+	for _, pool := range ledger.dirtyPools {
+		value := ledger.encode(&pool.row)
+		if pool.soleHolder != (SoleHolder{}) {
+			value, _ = pool.soleHolder.MarshalMsg(value) // Integers cannot fail.
+		}
+		ledger.store.PutRow(pool.rowKey, value)
+		for _, link := range pool.dirtyLinks {
+			ledger.store.PutRow(linkRowPrefix+encodePeer(link.Peer)+pool.Name, ledger.encode(&link.row))
+			link.isDirty = false
+		}
+		pool.dirtyLinks, pool.isDirty = pool.dirtyLinks[:0], false
+	}
+	ledger.dirtyPools = ledger.dirtyPools[:0]
+}
+
+// GetIdentity returns the shard's identity. Its Incarnation is 0 in a new shard.
+func (ledger *Ledger) GetIdentity() Identity { return ledger.identity }
+
+// SetIdentity replaces the shard's identity.
+func (ledger *Ledger) SetIdentity(identity Identity) {
+	identity.FormatVersion = formatVersion
+	ledger.identity = identity
+	ledger.store.PutRow(identityRowPrefix, ledger.encode(&identity))
+}
+
+// PinIncarnation saves the first incarnation seen for a peer, and returns the saved one.
+func (ledger *Ledger) PinIncarnation(peer topology.ShardID, incarnation uint64) uint64 {
+	if pinned, found := ledger.pins[peer]; found {
+		return pinned
+	}
+	ledger.pins[peer] = incarnation
+	ledger.store.PutRow(pinRowPrefix+encodePeer(peer), msgp.AppendUint64(nil, incarnation))
+	return incarnation
+}
+
+// encode returns bytes that are valid until the next call.
+func (ledger *Ledger) encode(value msgp.Marshaler) []byte {
+	ledger.buffer, _ = value.MarshalMsg(ledger.buffer[:0]) // Fails only for types that are not used here.
+	return ledger.buffer
+}
+
+const peerKeySize = 4
+
+func encodePeer(peer topology.ShardID) string {
+	return string(binary.BigEndian.AppendUint32(nil, uint32(peer)))
+}
+
+func decodePeer(key string) topology.ShardID {
+	return topology.ShardID(binary.BigEndian.Uint32([]byte(key[:peerKeySize])))
+}

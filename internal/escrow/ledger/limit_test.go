@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// TestLimitReportsConverge starts from adjustments of format 1, and delivers reports in any order.
+func TestLimitReportsConverge(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const origin, member, createdLimit = 0, 1, 2000
+		ledgers := [2]*Ledger{loadLedger(t, newMemoryStore()), loadLedger(t, newMemoryStore())}
+		getPool := func(shard int) *Pool { return ledgers[shard].GetPool(poolName) }
+		getLink := func(shard int) *Link { return getPool(shard).OpenLink(topology.ShardID(1 - shard)) }
+		ledgers[origin].AddPool(poolName, createdLimit).AdjustLimit(createdLimit)
+		ledgers[member].AddPool(poolName, createdLimit)
+		getLink(origin).Debit(createdLimit / 2)
+		if _, err := getLink(member).Merge(createdLimit/2, 0); err != nil {
+			t.Fatal(err)
+		}
+		originDelta, countedBurns := rapid.Int64Range(-2, 2).Draw(t, "originDelta"), rapid.Int64Range(0, 2).Draw(t, "countedBurns")
+		getPool(origin).AdjustLimit(originDelta)
+		getPool(member).AdjustLimit(-countedBurns)
+		limit := createdLimit + originDelta - countedBurns
+
+		var reports [2][]protocol.LimitReport
+		reloadShard := func(shard int) {
+			ledgers[shard].Flush()
+			ledgers[shard] = loadLedger(t, ledgers[shard].store)
+			getPool(shard).UpgradeAdjustments(topology.ShardID(shard), origin)
+		}
+		deliverReport := func(from, age int) {
+			reports[from] = append(reports[from], getLink(from).GetLimitReport())
+			if err := getLink(1 - from).MergeLimitReport(&reports[from][max(0, len(reports[from])-1-age)]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		reloadShard(origin)
+		reloadShard(member)
+		shards := rapid.IntRange(origin, member)
+		t.Repeat(map[string]func(*rapid.T){
+			"adjust at the origin": func(t *rapid.T) {
+				delta := rapid.Int64Range(-getPool(origin).GetFree(), 20).Draw(t, "delta")
+				getPool(origin).AdjustAtOrigin(delta)
+				limit += delta
+			},
+			"burn": func(t *rapid.T) {
+				units := rapid.Int64Range(0, getPool(member).GetFree()).Draw(t, "units")
+				getLink(member).Burn(units)
+				limit -= units
+			},
+			"deliver": func(t *rapid.T) { deliverReport(shards.Draw(t, "from"), rapid.IntRange(0, 5).Draw(t, "age")) },
+			"reload":  func(t *rapid.T) { reloadShard(shards.Draw(t, "shard")) },
+			"": func(t *rapid.T) {
+				first, second := getPool(origin).GetCounters(false), getPool(member).GetCounters(false)
+				if first.Limit+second.Limit != limit || first.Free+second.Free != limit || first.KnownLimit.Limit < limit ||
+					-getPool(origin).GetCount()-getPool(member).GetCount() < limit {
+					t.Fatalf("origin=%+v and member=%+v do not match limit=%d", first, second, limit)
+				}
+			},
+		})
+
+		for _, from := range []int{member, origin, member} {
+			deliverReport(from, 0)
+		}
+		for shard := range ledgers {
+			if known := getPool(shard).GetKnownLimit(); known != limit || !getLink(shard).IsLimitSettled() {
+				t.Fatalf("shard=%d has knownLimit=%d and link=%+v, expected %d and a settled link", shard, known, getLink(shard).GetRow(), limit)
+			}
+		}
+		if count := getPool(origin).GetCount() + getPool(member).GetCount(); count != -limit {
+			t.Fatalf("count=%d, expected %d", count, -limit)
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// Link is the transfer history of one pool between this shard and one peer.
+type Link struct {
+	Peer    topology.ShardID
+	pool    *Pool
+	row     LinkRow
+	isDirty bool
+}
+
+// GetLinks returns the pool's links. The caller must not modify the slice.
+func (pool *Pool) GetLinks() []*Link {
+	if pool == nil {
+		return nil
+	}
+	return pool.links
+}
+
+// GetTotals returns the totals with a peer, which are zero if there is no link.
+func (pool *Pool) GetTotals(peer topology.ShardID) LinkRow {
+	if link := pool.findLink(peer); link != nil {
+		return link.row
+	}
+	return LinkRow{}
+}
+
+// OpenLink returns the link with a peer, and saves a new one if there is none.
+func (pool *Pool) OpenLink(peer topology.ShardID) *Link {
+	link := pool.findLink(peer)
+	if link == nil {
+		link = pool.addLink(peer)
+		link.editRow()
+	}
+	return link
+}
+
+func (pool *Pool) findLink(peer topology.ShardID) *Link {
+	for _, link := range pool.GetLinks() {
+		if link.Peer == peer {
+			return link
+		}
+	}
+	return nil
+}
+
+func (pool *Pool) addLink(peer topology.ShardID) *Link {
+	link := &Link{Peer: peer, pool: pool}
+	pool.links = append(pool.links, link)
+	return link
+}
+
+// GetRow returns the durable totals.
+func (link *Link) GetRow() LinkRow { return link.row }
+
+// GetUnconfirmed returns the units that were sent and are not known to have arrived.
+func (link *Link) GetUnconfirmed() int64 { return int64(link.row.Sent - link.row.Confirmed) }
+
+// IsSettled reports whether the peer has nothing left to confirm or to collect.
+func (link *Link) IsSettled() bool {
+	return link.row.IsEstablished && link.GetUnconfirmed() == 0 && link.row.Owed == 0 && link.IsLimitSettled()
+}
+
+// Debit moves free units into flight. It is never undone.
+func (link *Link) Debit(units int64) {
+	link.pool.addFree(-units)
+	link.editRow().Sent += uint64(units)
+}
+
+// SetOwed replaces the units set aside for the peer.
+func (link *Link) SetOwed(units int64) { link.editRow().Owed = units }
+
+// Merge applies the totals that the peer announced, and returns the units credited. It is
+// idempotent and commutative. An error means that this shard has lost committed debits.
+func (link *Link) Merge(peerSent, peerReceived uint64) (credited int64, err error) {
+	if int64(peerReceived-link.row.Sent) > 0 {
+		return 0, fmt.Errorf("pool=%q: the peer has received=%d, but this shard has only sent=%d",
+			link.pool.Name, peerReceived, link.row.Sent)
+	}
+	if !link.row.IsEstablished {
+		link.editRow().IsEstablished = true
+	}
+	if int64(peerReceived-link.row.Confirmed) > 0 {
+		link.editRow().Confirmed = peerReceived
+	}
+	if credited = max(0, int64(peerSent-link.row.Received)); credited > 0 {
+		link.pool.addFree(credited)
+		if !failpoint.IsEnabled("duplicate_transfer_credited") {
+			link.editRow().Received = peerSent
+		}
+	}
+	return credited, nil
+}
+
+func (link *Link) editRow() *LinkRow {
+	if !link.isDirty {
+		link.isDirty = true
+		link.pool.dirtyLinks = append(link.pool.dirtyLinks, link)
+		link.pool.editRow()
+	}
+	return &link.row
+}

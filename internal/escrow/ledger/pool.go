@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// Pool is one shard's part of a pool.
+type Pool struct {
+	Name       string
+	ledger     *Ledger
+	row        PoolRow
+	soleHolder SoleHolder
+	// free is row.Limit - row.Allocated + the links' balances. It is derived, never stored.
+	free  int64
+	links []*Link
+
+	rowKey     string
+	isDirty    bool
+	dirtyLinks []*Link
+}
+
+// GetRow returns the durable counters. The caller must not modify them.
+func (pool *Pool) GetRow() *PoolRow { return &pool.row }
+
+// GetFree returns the units that this shard may grant or send. A nil or deleted pool has none.
+func (pool *Pool) GetFree() int64 {
+	if pool == nil || pool.row.IsDeleted {
+		return 0
+	}
+	return pool.free
+}
+
+// GetCount returns the number that floors bound from below: see spec/sold-out.md.
+func (pool *Pool) GetCount() int64 {
+	if pool == nil {
+		return 0
+	}
+	return pool.row.Allocated - pool.row.Limit
+}
+
+// GetCreatedLimit returns the limit that the pool was created with, or 0 for a nil pool.
+func (pool *Pool) GetCreatedLimit() int64 {
+	if pool == nil {
+		return 0
+	}
+	return pool.row.CreatedLimit
+}
+
+// IsDeleted reports whether the shard holds the pool's tombstone.
+func (pool *Pool) IsDeleted() bool { return pool != nil && pool.row.IsDeleted }
+
+// GetCounters returns the shard's part of the pool for status and audit.
+func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
+	counters := protocol.PoolCounters{
+		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held,
+		Free: pool.free, Deleted: pool.row.IsDeleted,
+	}
+	if failpoint.IsEnabled("held_counted_twice") {
+		counters.Held *= 2
+	}
+	pool.addLimitCounters(&counters)
+	if includeLinks {
+		for _, link := range pool.links {
+			counters.Links = append(counters.Links,
+				protocol.LinkCounters{Peer: link.Peer, Sent: link.row.Sent, Received: link.row.Received})
+		}
+	}
+	return counters
+}
+
+// AdjustLimit mints units if delta is positive, and burns free units if it is negative. It tells no other shard.
+func (pool *Pool) AdjustLimit(delta int64) {
+	pool.addFree(delta)
+	pool.editRow().Limit += delta
+}
+
+// SetLeased records whether a floor that this shard promised may be in force. soleHolder is zero unless all such
+// floors have one holder.
+func (pool *Pool) SetLeased(isLeased bool, soleHolder SoleHolder) {
+	if pool.row.IsLeased != isLeased || pool.soleHolder != soleHolder {
+		pool.editRow().IsLeased, pool.soleHolder = isLeased, soleHolder
+	}
+}
+
+// GetSoleHolder returns the last argument of SetLeased.
+func (pool *Pool) GetSoleHolder() SoleHolder { return pool.soleHolder }
+
+// SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.
+func (pool *Pool) SetDeleted(isDeleting bool) {
+	row := pool.editRow()
+	row.IsDeleted, row.IsDeleting = true, isDeleting
+}
+
+// addFree is the only guard that conservation needs at run time.
+func (pool *Pool) addFree(units int64) {
+	if pool.free+units < 0 {
+		panic(fmt.Sprintf("pool=%q: debit of units=%d exceeds free=%d", pool.Name, -units, pool.free))
+	}
+	pool.free += units
+}
+
+// CountUnflushedPools returns the number of pools that Flush would write.
+func (ledger *Ledger) CountUnflushedPools() int { return len(ledger.dirtyPools) }
+
+func (pool *Pool) editRow() *PoolRow {
+	if !pool.isDirty {
+		pool.isDirty = true
+		pool.ledger.dirtyPools = append(pool.ledger.dirtyPools, pool)
+	}
+	return &pool.row
+}

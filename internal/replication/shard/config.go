@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+// Config holds a Host's dependencies.
+type Config struct {
+	Cluster  *topology.Cluster
+	Node     topology.NodeID
+	FS       disk.FS
+	Executor disk.Executor
+	// Watermarks has GetWatermarkSize bytes. It must keep every store across restarts of the process, and must be
+	// zeroed whenever it may have missed one. It is no part of FS, and no copy of it is ever restored.
+	// If it is nil, every start counts as one after a reboot.
+	Watermarks []byte
+	// RankRow defines the indexes of the rows. Followers keep them too, so that any of them can lead at once.
+	RankRow rowtable.RankFunc
+	// ReadIncarnation returns the random number that a shard's rows have held since its creation, or 0, and
+	// whether the shard may have executed requests since.
+	ReadIncarnation func(getRow func(key string) (string, bool)) (incarnation uint64, hasServed bool)
+	// Random must not repeat its sequence after a restart: it supplies the recovery nonces.
+	Random *rand.Rand
+	Logger *slog.Logger
+	// Send transmits message, which is valid only during the call. Messages may be lost, duplicated
+	// or reordered.
+	Send   func(to topology.NodeID, message []byte)
+	Tuning Tuning
+}
+
+// Tuning holds the thresholds that simulations lower in order to reach rare paths. A zero field
+// selects its default.
+type Tuning struct {
+	// CheckpointBytes is the WAL growth that triggers a checkpoint at once. The default is 32 MiB.
+	CheckpointBytes int
+	// LogCacheBytes is the size of the applied entries that a replica keeps in memory. A follower
+	// that is further behind needs a snapshot. The default is 2 MiB.
+	LogCacheBytes int
+	// ChunkBytes is the size of one snapshot message. The default is 1 MiB.
+	ChunkBytes int
+	// ReplacementTimeout is the time without progress after which a member is replaced. The default is 15 s.
+	ReplacementTimeout time.Duration
+}
+
+func (tuning Tuning) applyDefaults() Tuning {
+	return Tuning{
+		CheckpointBytes:    cmp.Or(tuning.CheckpointBytes, 32<<20),
+		LogCacheBytes:      cmp.Or(tuning.LogCacheBytes, 2<<20),
+		ChunkBytes:         cmp.Or(tuning.ChunkBytes, 1<<20),
+		ReplacementTimeout: cmp.Or(tuning.ReplacementTimeout, 15*time.Second),
+	}
+}

@@ -1,0 +1,173 @@
+package shard
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// journal/election-timing.md derives these values.
+const (
+	// overdueTimeout is how late a leader's next message must be before the first-ranked follower campaigns.
+	overdueTimeout = 250 * time.Millisecond
+	// electionTimeout is the resulting silence if the leader sends only heartbeats, or is unknown.
+	electionTimeout = tickInterval + overdueTimeout
+	// messageGapDecay is the time in which a follower lowers the expected gap by tickInterval.
+	messageGapDecay = 10 * time.Second
+	// rankDelay separates the campaigns of successive ranks, so that votes do not split.
+	rankDelay      = 80 * time.Millisecond
+	electionJitter = 20 * time.Millisecond
+	// disconnectDelay lets the other follower notice a closed connection too.
+	disconnectDelay = 2 * time.Millisecond
+	// maxBackoffShift bounds the doubling of electionTimeout after elections that found no leader.
+	maxBackoffShift = 3
+)
+
+// election is the timer of a replica that does not lead. Times are Host.clock values.
+type election struct {
+	deadline time.Duration
+	// A follower ignores vote requests until leaseDeadline, which is one tick before the first campaign.
+	leaseDeadline time.Duration
+	lastContact   time.Duration
+	// messageGap is the longest recent time between two messages of a leader, at most tickInterval.
+	messageGap time.Duration
+	lastLeader memberID
+	// campaignCount is the number of terms that this replica has started since it last knew a leader.
+	campaignCount int
+}
+
+// hasElectionTimer is false while the replica awaits its own disk: a new term would only add to that wait.
+func (r *replica) hasElectionTimer() bool {
+	return r.phase <= phaseActive && r.role != raft.StateLeader && r.isLogDurable()
+}
+
+func (r *replica) recordLeaderContact(leader memberID) {
+	e, clock := &r.election, r.host.clock
+	gap := clock - e.lastContact
+	e.messageGap = min(max(gap, e.messageGap-gap/(messageGapDecay/tickInterval)), tickInterval)
+	timeout := e.messageGap + overdueTimeout
+	e.lastLeader, e.campaignCount, e.lastContact, e.leaseDeadline = leader, 0, clock, clock+timeout-tickInterval
+	r.setElectionTimer(timeout)
+}
+
+// resetElectionTimer waits for a full timeout. The backoff lets an election finish on disks whose
+// fsync takes longer than electionTimeout.
+func (r *replica) resetElectionTimer() {
+	failedCount := max(r.election.campaignCount-1, 0)
+	r.setElectionTimer(electionTimeout << min(failedCount, maxBackoffShift))
+}
+
+// cancelBackoff leaves at most an ordinary timeout. It is for an election that is known to have failed,
+// in which no vote is waiting for a slow disk.
+func (r *replica) cancelBackoff() {
+	if r.isBackingOff() {
+		previous := r.election.deadline
+		r.setElectionTimer(electionTimeout)
+		r.election.deadline = min(r.election.deadline, previous)
+	}
+}
+
+func (r *replica) isBackingOff() bool { return r.election.campaignCount > 1 }
+
+// repeatVoteRequests keeps a lost request or vote from costing the whole backoff. The term must be durable.
+func (r *replica) repeatVoteRequests() {
+	last := r.log.getLast()
+	for _, voter := range r.state.membership.listVoters() {
+		if voter != r.id {
+			r.sendEnvelope(&envelope{To: voter, Raft: &raftMessage{Type: raftpb.MsgVote, Term: r.hardState.Term, LogTerm: last.Term, Index: last.Index}})
+		}
+	}
+}
+
+func (r *replica) setElectionTimer(delay time.Duration) {
+	jitter := time.Duration(r.host.config.Random.Int64N(int64(electionJitter)))
+	r.election.deadline = r.host.clock + delay + time.Duration(r.getRank())*rankDelay + jitter
+}
+
+// getRank counts the voters, other than the last leader, that should lead in preference to this one.
+func (r *replica) getRank() (rank int) {
+	for _, voter := range r.state.membership.listVoters() {
+		if voter != r.election.lastLeader && r.getPreference(voter) < r.getPreference(r.id) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// getPreference orders members for leadership, lowest first: around the site's ring from the preferred
+// node, with drained nodes last.
+func (r *replica) getPreference(member memberID) int {
+	const ringSize = 1 << 16
+	preference := (member.getNode().GetIndex() - r.shard.GetIndex() + ringSize) % ringSize
+	if r.host.isDrained(member.getNode()) {
+		preference += ringSize
+	}
+	return preference
+}
+
+// recordSentMessage gives an election a full timeout from when its request or vote leaves this node.
+func (r *replica) recordSentMessage(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgVote || (message.GetType() == raftpb.MsgVoteResp && !message.GetReject()) {
+		r.resetElectionTimer()
+	}
+}
+
+func (r *replica) canCampaign() bool {
+	hasRecovered := r.phase == phaseActive && r.reachesEvidence(r.log.getLast())
+	if failpoint.IsEnabled("campaign_while_behind") {
+		hasRecovered = r.raft != nil
+	}
+	// Raft would count the votes of the applied membership.
+	return hasRecovered && !r.host.isShuttingDown && r.newest.hasVoter(r.id) && r.state.membership.Version == r.newest.Version
+}
+
+// handleElectionTimeout polls the other members, which is also how a replica that was removed while it
+// was away finds out, and starts a pre-vote if it may.
+func (r *replica) handleElectionTimeout() {
+	r.setElectionTimer(tickInterval)
+	r.repeatPoll()
+	if r.canCampaign() {
+		_ = r.raft.Campaign() // Cannot fail.
+		r.drainReady()
+	} else {
+		r.forgetLeader()
+	}
+}
+
+// ReportDisconnect says that a node has closed its connection, as it does when its process ends. Its
+// followers campaign without waiting for the timeout. A false report costs one failed pre-vote.
+func (h *Host) ReportDisconnect(now time.Duration, node topology.NodeID) {
+	h.advanceClock(now)
+	for _, r := range h.replicas {
+		if r.role == raft.StateFollower && r.leader != 0 && r.leader.getNode() == node {
+			r.election.leaseDeadline = h.clock
+			r.setElectionTimer(disconnectDelay)
+		}
+	}
+}
+
+func (r *replica) admitVoteRequest(candidate memberID, message *raftMessage) bool {
+	candidateLast := position{Term: message.LogTerm, Index: message.Index}
+	if !r.isElectable(candidateLast) && !failpoint.IsEnabled("vote_ignores_target") {
+		return false
+	}
+	// Followers are not ticked, so the library's lease lasts until it is told to forget the leader.
+	if message.Term > r.hardState.Term && (r.host.clock >= r.election.leaseDeadline || candidate == r.leader) {
+		if r.leader != 0 && candidateLast.isBefore(r.log.getLast()) {
+			r.election.deadline = r.host.clock // The candidate cannot win, so the rank delay would gain nothing.
+		}
+		r.forgetLeader()
+	}
+	return true
+}
+
+func (r *replica) forgetLeader() {
+	if r.raft != nil {
+		_ = r.raft.ForgetLeader() // Cannot fail.
+		r.drainReady()
+	}
+}

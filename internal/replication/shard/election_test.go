@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+func TestElectionTimeoutFollowsMessageGaps(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	pauseLeader := func(duration time.Duration) (electionCount uint64) {
+		before := s.countElections()
+		s.nodes[0].isPaused = true
+		s.runFor(duration)
+		s.nodes[0].resume()
+		s.runFor(200 * time.Millisecond)
+		return s.countElections() - before
+	}
+	s.runFor(messageGapDecay)
+	if count := pauseLeader(200*time.Millisecond) + pauseLeader(310*time.Millisecond); count != 0 {
+		t.Fatalf("electionCount=%d for a leader that has stalled before, expected 0", count)
+	}
+	s.runFor(messageGapDecay)
+	if count := pauseLeader(310 * time.Millisecond); count != 1 {
+		t.Errorf("electionCount=%d for a leader that was punctual, expected 1", count)
+	}
+}
+
+func TestFollowerWithLongerLogSkipsItsRankDelay(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.isDropped = func(from, to topology.NodeID, _ *envelope) bool { return from == 0 && to == 1 }
+	s.waitForCommit(time.Second, 0)
+	s.nodes[0].crash()
+	s.waitForCommit(electionTimeout+rankDelay/2, 0)
+}
+
+// A leader that abandons a hand-over too early appends entries that make the successor lose its election.
+func TestHandOverOutlastsSlowDisks(t *testing.T) {
+	for seed := range uint64(8) {
+		s := newTestSite(t, seed, newTestCluster(3, 0, 3))
+		s.startAll()
+		s.runFor(time.Second)
+		for _, node := range s.nodes {
+			node.maxDiskDelay = 150 * time.Millisecond
+		}
+		s.runFor(2 * time.Second)
+		before := s.countElections()
+		s.setDrained(0, true)
+		s.runFor(3 * time.Second)
+		if count := s.countElections() - before; count != 1 || s.findLeader(0) == s.nodes[0] {
+			t.Errorf("seed=%d: electionCount=%d, expected 1 and a new leader", seed, count)
+		}
+	}
+}

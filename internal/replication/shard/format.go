@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage"
+)
+
+//go:generate go tool msgp -file format.go -io=false -tests=false -unexported
+//msgp:tuple hardState image checkpoint witnessRecord watermark
+//msgp:vartuple logRecord
+//msgp:replace topology.ShardID with:uint32
+//msgp:replace memberID with:uint64
+
+// diskVersion is the first byte of a WAL record and of a checkpoint.
+const diskVersion = 2
+
+// blob is declared here so that the array limit of message.go does not apply to it.
+type blob []byte
+
+// hardState is Raft's persistent state. Commit may lag on disk.
+type hardState struct {
+	Term, Vote, Commit uint64
+}
+
+// logRecord is one replica's write to the WAL. Entries replace any others at or above their indexes.
+type logRecord struct {
+	// Epoch identifies the replica. It is drawn whenever a replica is created empty, which orphans the
+	// records of its predecessor.
+	Epoch uint64
+	// Sequence numbers the records of an epoch from 1.
+	Sequence  uint64
+	HardState hardState
+	Entries   []entry
+	// Runs and Newest are nil if they have not changed.
+	Runs   runTable
+	Newest *membership
+	// Witnessed is set, with no other field, in a record that belongs to no replica.
+	Witnessed []witnessRecord
+}
+
+// witnessRecord is what a shard's leaders have reported to this node.
+type witnessRecord struct {
+	Shard    topology.ShardID
+	Evidence evidence
+}
+
+// watermark describes the last write of a replica on which an output may depend. See watermark.go.
+type watermark struct {
+	Incarnation     uint64
+	HasServed       bool
+	Member          memberID
+	RunID, Sequence uint64
+	Committed       position
+}
+
+// image is a replica's applied state, apart from the contents of the record log.
+type image struct {
+	Applied        position
+	Membership     membership
+	RecordLength   int64
+	RecordChecksum uint32
+	// Rows is a batch that puts every row.
+	Rows []byte
+}
+
+// checkpoint is the payload of a replica's checkpoint file. It supersedes the WAL up to Log.Sequence.
+type checkpoint struct {
+	Identity string
+	Shard    topology.ShardID
+	Member   memberID
+	// Newest is the newest committed membership heard of. If it proves that Member was removed, the
+	// checkpoint is a tombstone.
+	Newest membership
+	Image  image
+	// Log holds the entries after the image.
+	Log logRecord
+}
+
+// appendEncoding appends the encoding of value to buffer.
+func appendEncoding(buffer []byte, value msgp.Marshaler) []byte {
+	buffer, err := value.MarshalMsg(buffer)
+	if err != nil {
+		panic(err) // The generated marshalers of this package's types have no failing path.
+	}
+	return buffer
+}
+
+func encodeForDisk(buffer []byte, value msgp.Marshaler) []byte {
+	return appendEncoding(append(buffer, diskVersion), value)
+}
+
+// diskValue is a WAL record or a checkpoint.
+type diskValue interface {
+	msgp.Unmarshaler
+	getEntries() []entry
+}
+
+func (record *logRecord) getEntries() []entry { return record.Entries }
+func (saved *checkpoint) getEntries() []entry { return saved.Log.Entries }
+
+func decodeFromDisk(data []byte, value diskValue) error {
+	if len(data) == 0 || data[0] == 0 || data[0] > diskVersion {
+		return fmt.Errorf("%w: %T does not start with a version from 1 to %d", storage.ErrUnsupportedVersion, value, diskVersion)
+	}
+	_, err := value.UnmarshalMsg(data[1:])
+	if err == nil && data[0] == 1 {
+		err = migrateMembershipChanges(value.getEntries())
+	}
+	if err != nil {
+		return fmt.Errorf("%w: decode %T: %w", storage.ErrCorrupt, value, err)
+	}
+	return nil
+}
+
+// migrateMembershipChanges converts the raftpb.ConfChange entries of version 1, which otherwise only lacks
+// trailing fields.
+func migrateMembershipChanges(entries []entry) (err error) {
+	for index := range entries {
+		if current := &entries[index]; current.IsMembershipChange {
+			change := &raftpb.ConfChange{}
+			if err = proto.Unmarshal(current.Data, change); err != nil {
+				return err
+			}
+			if current.Data, err = proto.Marshal(change.AsV2()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

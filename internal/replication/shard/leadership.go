@@ -1,0 +1,169 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+const (
+	maxInflightBatches = 4
+	// With bulkBytes in flight, a smaller batch waits for their commit. Each batch rewrites the rows of its
+	// pools on every replica, so small ones lower the throughput. journal/cpu-per-response.md has the measurements.
+	bulkBytes = 64 << 10
+)
+
+// Leadership is the right to write to one shard during one Raft term. Writes go into an open batch,
+// which Propose seals as one atomic log entry.
+//
+// A Leadership can end during any call on its Host. Its methods then stay safe to call, but nothing
+// more commits through it, so any result derived from it since its last committed batch is void.
+type Leadership struct {
+	replica            *replica
+	term               uint64
+	hasEnded           bool
+	earliestReturnTime time.Duration
+
+	open           *batch
+	inflight       []*batch // Oldest first.
+	spareBatches   []*batch
+	committedCount uint64
+
+	// isPaced is set while a batch waits for the next paced flush.
+	isPaced bool
+}
+
+func (r *replica) beginLeadership() {
+	r.leadership = &Leadership{replica: r, term: r.hardState.Term, open: newBatch()}
+	r.host.refreshLeaderships()
+	r.logger.Info("leadership began", "term", r.hardState.Term)
+}
+
+func (r *replica) endLeadership() {
+	if r.leadership == nil {
+		return
+	}
+	r.logger.Info("leadership ended", "term", r.leadership.term)
+	r.leadership.hasEnded = true
+	r.leadership = nil
+	r.host.refreshLeaderships()
+}
+
+// GetShard returns the shard that is led.
+func (l *Leadership) GetShard() topology.ShardID { return l.replica.shard }
+
+// GetTerm returns the Raft term, which is higher than that of any earlier Leadership of the shard.
+func (l *Leadership) GetTerm() uint64 { return l.term }
+
+// PostponeLeadershipReturn keeps the shard from its preferred node at least until the given time. Other hand-overs are unaffected.
+func (l *Leadership) PostponeLeadershipReturn(until time.Duration) {
+	l.earliestReturnTime = max(l.earliestReturnTime, until)
+}
+
+// GetRows returns the committed rows, which change as batches commit. The caller must not modify them.
+func (l *Leadership) GetRows() *rowtable.Table { return l.replica.state.rows.Table }
+
+// PutRow copies a row into the open batch.
+func (l *Leadership) PutRow(key string, value []byte) {
+	l.open.data = appendOperation(l.open.data, operationPutRow, key, value)
+}
+
+// DeleteRow adds a row's deletion to the open batch.
+func (l *Leadership) DeleteRow(key string) {
+	l.open.data = appendOperation(l.open.data, operationDeleteRow, key, nil)
+}
+
+// PutRecord copies a record into the open batch. The key and the value are limited to 65,535 bytes each.
+func (l *Leadership) PutRecord(key string, value []byte) {
+	if max(len(key), len(value)) > math.MaxUint16 {
+		// Stopping this node is better than committing a batch that no replica can apply.
+		l.replica.host.setError(fmt.Errorf("record has keySize=%d and valueSize=%d, limit=%d", len(key), len(value), math.MaxUint16))
+	}
+	l.open.putRecord(key, value)
+}
+
+// GetRecord returns the latest value of key, committed or not. The value is valid until the next call
+// on the Leadership or its Host. An error also stops the Host.
+func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error) {
+	hash := xxhash.Sum64String(key)
+	if _, value, found = l.open.findRecord(hash, key); found || l.hasEnded {
+		return value, found, nil
+	}
+	for _, pending := range slices.Backward(l.inflight) {
+		if _, value, found = pending.findRecord(hash, key); found {
+			return value, true, nil
+		}
+	}
+	if value, found, err = l.replica.state.records.Get(key); err != nil {
+		err = l.replica.host.wrapShardError(l.replica.shard, err)
+		l.replica.host.setError(err)
+	}
+	return value, found, err
+}
+
+// CanPropose reports whether Propose may be called. It is false while the pipeline is full, batches are
+// being paced, the disk is behind, or the leader or the membership is changing. It can become true only
+// after Host.Advance or when the open batch grows.
+func (l *Leadership) CanPropose(now time.Duration) bool {
+	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.isWaitingForBulkCommit() || l.replica.host.log.isBacklogged() {
+		return false
+	}
+	log := &l.replica.host.log
+	l.isPaced = log.isPaced(len(l.open.data)) && !log.isPacedFlushDue(now)
+	return !l.isPaced
+}
+
+func (l *Leadership) isWaitingForBulkCommit() bool {
+	inflightBytes := 0
+	for _, pending := range l.inflight {
+		inflightBytes += len(pending.data)
+	}
+	return inflightBytes >= bulkBytes && len(l.open.data) < bulkBytes
+}
+
+func (l *Leadership) isBlocked() bool {
+	return l.hasEnded || l.replica.host.err != nil || l.replica.supervisor.isBlockingProposals()
+}
+
+// Propose seals the open batch, which may be empty, as batch number GetProposedCount()+1. Its commit also
+// proves that this Leadership was current at some instant after the call. If the leader or the membership
+// is changing, the call has no effect.
+func (l *Leadership) Propose() {
+	r := l.replica
+	if l.isBlocked() || r.raft.Propose(l.open.data) != nil { // The library copies the data.
+		return
+	}
+	r.drainReady()
+	l.inflight = append(l.inflight, l.open)
+	if spareCount := len(l.spareBatches); spareCount > 0 {
+		l.open, l.spareBatches = l.spareBatches[spareCount-1], l.spareBatches[:spareCount-1]
+	} else {
+		l.open = newBatch()
+	}
+}
+
+// commitBatch records that the oldest proposal has been applied.
+func (l *Leadership) commitBatch() {
+	oldest := l.inflight[0]
+	l.inflight = slices.Delete(l.inflight, 0, 1)
+	l.committedCount++
+	if cap(oldest.data) <= maxReusedBufferBytes {
+		oldest.reset()
+		l.spareBatches = append(l.spareBatches, oldest)
+	}
+}
+
+// GetProposedCount returns the number of the last proposed batch.
+func (l *Leadership) GetProposedCount() uint64 { return l.committedCount + uint64(len(l.inflight)) }
+
+// GetCommittedCount returns the number of the last batch that is durable on a quorum and applied here.
+func (l *Leadership) GetCommittedCount() uint64 { return l.committedCount }
+
+// GetOpenBatchSize returns the size of the open batch in bytes.
+func (l *Leadership) GetOpenBatchSize() int { return len(l.open.data) }

@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// witnessTimeout is the time for which a poll that has a quorum of witnesses waits for the others. The nearest ones
+// may have been cut off from the shard.
+const witnessTimeout = time.Second
+
+// recovery is the state of the rules by which a started replica rejoins its group. A disk may be old or empty, so the
+// replica needs positive evidence: its watermark, the other voters, or witnesses. spec/recovery.md has the rules
+// and their models, and journal/recovery-evidence.md the reasons.
+type recovery struct {
+	pollRound
+	// runID is the run that this process has continued or begun.
+	runID uint64
+
+	// target is the log position that ends phaseCatchingUp.
+	target position
+	// isLogLost means that in the last round no voter's log reached the evidence.
+	isLogLost bool
+
+	// hasRival means that the watermark or a witness knows another incarnation that has served.
+	hasRival bool
+	// isUnwitnessed is set for a disk of format 1, whose shard has not reported to any witness.
+	isUnwitnessed bool
+
+	// lastSender is polled as well. It may be the only member that an empty or a removed replica knows of.
+	lastSender memberID
+	// foreignSender is the last sender of another incarnation, and divergence the reason for phaseDiverged.
+	foreignSender memberID
+	divergence    string
+}
+
+// beginRecovery compares the replayed disk with the watermark.
+func (r *replica) beginRecovery() {
+	if r.phase == phaseRemoved {
+		return
+	}
+	r.readIncarnation()
+	loaded := r.host.loadWatermark(r.shard)
+	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed})
+	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
+	r.recovery.isUnwitnessed = len(r.runs) == 0
+	if r.matchesWatermark(loaded) {
+		failpoint.Count("watermark_matched")
+		r.isProven, r.watermark, r.recovery.runID = true, loaded, loaded.RunID
+		r.beginPollRound()
+		return
+	}
+	if loaded.Member == r.id {
+		failpoint.Count("disk_behind_watermark")
+		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "committed", loaded.Committed.Index)
+	}
+	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))
+}
+
+// completePollRound acts on the answers once they suffice. A later round replaces the target, which
+// is unreachable if its only holder has lost an unacknowledged suffix since.
+func (r *replica) completePollRound() {
+	r.restartSupersededRun()
+	if r.phase <= phaseCatchingUp && !r.recovery.isComplete && r.newest.hasMember(r.id) && r.isPollComplete() {
+		r.adoptAnswers(r.findLongestLog(r.hasAnswered))
+	}
+}
+
+func (r *replica) isPollComplete() bool {
+	haveAllAnswered := len(r.listSilentVoters()) == 0
+	if failpoint.IsEnabled("poll_one_voter") {
+		haveAllAnswered = len(r.recovery.answers) > 0
+	}
+	// Proven voters that are a quorum hold every committed change, so the membership is not a former one.
+	if r.hasPolledQuorum(r.hasProof) {
+		// A forgotten vote or acknowledgement may be known to just one voter. A learner has given none that counts.
+		isVoter := slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool { return polled.hasVoter(r.id) })
+		return haveAllAnswered || r.isProven || !isVoter
+	}
+	if failpoint.IsEnabled("recovery_without_witnesses") {
+		return haveAllAnswered
+	}
+	if !haveAllAnswered || r.recovery.hasRival || !r.haveWitnessesResponded() {
+		return false
+	}
+	r.recovery.witnessDeadline = cmp.Or(r.recovery.witnessDeadline, r.host.clock+witnessTimeout)
+	return len(r.listSilentWitnesses()) == 0 || r.host.clock >= r.recovery.witnessDeadline
+}
+
+// haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. Beside an
+// empty voter, drained witnesses are needed too, and creating a shard takes them all.
+func (r *replica) haveWitnessesResponded() bool {
+	lasts := []position{r.log.getLast()}
+	for _, voter := range r.listPolledVoters() {
+		if r.hasAnswered(voter) {
+			lasts = append(lasts, r.recovery.answers[voter].Last)
+		}
+	}
+	emptyCount := countMatches(lasts, func(last position) bool { return last.Index == 0 })
+	isCounted := func(id topology.NodeID) bool {
+		if (r.recovery.isUnwitnessed && emptyCount == 0) || failpoint.IsEnabled("empty_witness_counted") {
+			return r.hasWitnessResponded(id)
+		}
+		return r.recovery.witnessHasRecord[id] && emptyCount < len(lasts)
+	}
+	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool {
+		witnesses := r.witnesses.excludeVoters(polled.Voters)
+		if emptyCount == 0 {
+			witnesses = witnesses.excludeLocal(r.host.isDrained)
+		}
+		return !witnesses.hasReadQuorum(isCounted, r.hasWitnessResponded)
+	})
+}
+
+func (r *replica) adoptAnswers(longest position) {
+	r.recovery.target = slices.MaxFunc([]position{longest, r.newest.Position}, position.compare)
+	highestTerm := max(r.hardState.Term, r.committed.Term, r.recovery.target.Term)
+	for _, answer := range r.recovery.answers { // Computes a maximum, so the order is irrelevant.
+		highestTerm = max(highestTerm, answer.Term)
+	}
+	r.recovery.isComplete = true
+	wasPolling := r.phase == phasePolling
+	if wasPolling {
+		// The vote is spent, since this member may have cast it before the restart.
+		adopted := hardState{Term: highestTerm, Vote: uint64(r.id)}
+		if failpoint.IsEnabled("vote_not_spent") {
+			adopted.Vote = 0
+		}
+		r.phase = phaseCatchingUp
+		r.adoptTerm(adopted)
+		r.resetElectionTimer()
+	}
+	r.setLogLost(!r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast()))
+	r.checkCaughtUp()
+	if wasPolling && r.canCampaign() && r.getRank() == 0 {
+		r.election.deadline = r.host.clock // If there is a leader, its followers ignore the pre-vote.
+	}
+}
+
+func (r *replica) setLogLost(isLogLost bool) {
+	wasLogLost := r.recovery.isLogLost
+	if r.recovery.isLogLost = isLogLost; r.isHalted() && !wasLogLost {
+		failpoint.Count("committed_entries_lost")
+		r.host.saveEvidence(r.shard, r.getEvidence()) // A reboot would erase the watermark that it may have come from.
+		r.logger.Error("shard is halted because it has lost committed state", "reason", r.describeProblem())
+	}
+}
+
+// isHalted reports whether the shard cannot elect a leader before one of its nodes starts on another disk.
+func (r *replica) isHalted() bool {
+	return r.phase == phaseCatchingUp && r.recovery.isLogLost && r.leader == 0
+}
+
+// adoptTerm sets the term and the vote of next. Until they are durable, the replica's acknowledgements
+// and votes are deferred like any others.
+func (r *replica) adoptTerm(next hardState) {
+	r.hardState.Term, r.hardState.Vote = next.Term, next.Vote
+	r.writeLogRecord(nil)
+	r.restartRaft()
+}
+
+// isElectable reports whether this replica may help to elect a log that ends at last.
+func (r *replica) isElectable(last position) bool {
+	return r.reachesEvidence(last) && (r.phase == phaseActive || !last.isBefore(r.recovery.target))
+}
+
+// checkCaughtUp may use the in-memory log, because no vote, poll answer or watermark leaves before it is durable.
+func (r *replica) checkCaughtUp() {
+	if r.phase == phaseCatchingUp && r.isElectable(r.log.getLast()) {
+		r.phase, r.isProven = phaseActive, true
+		r.deferWatermark()
+		r.logger.Debug("replica has recovered", "term", r.hardState.Term, "last", r.log.getLast().Index)
+	}
+}

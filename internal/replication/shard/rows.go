@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+// rowTable is a replica's applied rows.
+type rowTable struct{ *rowtable.Table }
+
+func newRowTable(rankRow rowtable.RankFunc) rowTable { return rowTable{rowtable.New(rankRow)} }
+
+// encodePart overwrites buffer with a batch that puts the rows from rowOffset on. It ends with the row that reaches
+// targetSize.
+func (t rowTable) encodePart(buffer []byte, rowOffset, targetSize int) (data []byte, rowCount int) {
+	firstKey, found := t.GetKeyAt(rowOffset)
+	if !found {
+		return nil, 0
+	}
+	data = buffer[:0]
+	for key, value := range t.RangeRows(firstKey) {
+		data = appendOperation(data, operationPutRow, key, []byte(value))
+		if rowCount++; len(data) >= targetSize {
+			break
+		}
+	}
+	return data, rowCount
+}
+
+// getEncodedSize returns the total size of the parts. It must not run on the event loop.
+func (t rowTable) getEncodedSize() (size int) {
+	for key, value := range t.RangeRows("") {
+		size += getOperationSize(len(key), len(value))
+	}
+	return size
+}
+
+// putEncodedRows adds the rows of a batch that has no other operations.
+func (t rowTable) putEncodedRows(data []byte) error {
+	return rangeOperations(data, func(kind operationKind, key, value []byte) error {
+		if kind != operationPutRow {
+			return fmt.Errorf("image has an operation of kind=%d", kind)
+		}
+		t.Put(key, value)
+		return nil
+	})
+}
+
+func (t rowTable) rangeSorted(visit func(key string, value []byte)) {
+	for key, value := range t.RangeRows("") {
+		visit(key, []byte(value))
+	}
+}
+
+// CloneCommittedRows returns the applied rows of a replica that RangeAppliedIndexes visits, in constant time.
+func (h *Host) CloneCommittedRows(shard topology.ShardID) *rowtable.Table {
+	return h.findReplica(shard).state.rows.Clone()
+}

@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+)
+
+// A node cannot tell its own slowness from that of its peers. So each leader tells its followers their latency, and a node
+// takes the lowest that it is told, which omits the delays of any one observer. journal/slow-nodes.md derives the values.
+const (
+	// One latency is much higher than another if it is slowFactor times as high, and higher by slowMargin. The margin
+	// exceeds the wait for a paced flush.
+	slowFactor = 2
+	slowMargin = 12 * time.Millisecond
+	// stalledWriteFactor replaces slowFactor when a single write is compared with the longest of a window.
+	stalledWriteFactor = 4
+	// maxSuccessorLatency excludes sites in which all nodes are so slow that a window holds few independent samples.
+	maxSuccessorLatency = 60 * time.Millisecond
+	// confirmationDelay outlasts the age of a report, so that a slowdown of all nodes does not look like one of this node.
+	confirmationDelay = 280 * time.Millisecond
+	// A replica that has yielded or been deposed is not handed leadership for a backoff, which doubles each time. It
+	// starts again from its minimum after maxReturnBackoff without either.
+	minDeposedBackoff = time.Second
+	minYieldBackoff   = 4 * time.Second
+	maxReturnBackoff  = 256 * time.Second
+)
+
+// returnBackoff keeps leadership from a replica that has lost it. Times are Host.clock values.
+type returnBackoff struct {
+	duration, deadline time.Duration
+}
+
+func (b *returnBackoff) isActive(clock time.Duration) bool { return clock < b.deadline }
+
+func (b *returnBackoff) recordLoss(clock, minDuration time.Duration) {
+	if b.isActive(clock) {
+		return
+	}
+	if clock > b.deadline+maxReturnBackoff {
+		b.duration = 0
+	}
+	b.duration = min(max(2*b.duration, minDuration), maxReturnBackoff)
+	b.deadline = clock + b.duration
+}
+
+func isMuchHigher(latency, reference time.Duration) bool {
+	return latency > max(slowFactor*reference, reference+slowMargin)
+}
+
+// recordTickDelay counts a stall twice if it has skipped a tick. One stall, however long, then moves no quantile.
+func (h *Host) recordTickDelay(delay time.Duration) {
+	for range min(1+delay/tickInterval, 2) {
+		h.tickDelays.addSample(delay)
+	}
+}
+
+// selectLower ignores a summary that is unknown.
+func selectLower(left, right latencySummary) latencySummary {
+	if left.Median == 0 || right.Median == 0 {
+		return cmp.Or(left, right)
+	}
+	return latencySummary{Median: min(left.Median, right.Median), UpperQuartile: min(left.UpperQuartile, right.UpperQuartile)}
+}
+
+// getReportedLatency returns the lowest latency that the leaders of other shards measure for this node.
+func (h *Host) getReportedLatency() (lowest latencySummary, reportCount int) {
+	for _, r := range h.replicas {
+		if r.supervisor == nil && r.reportedLatency.Median > 0 && h.clock < r.election.lastContact+electionTimeout {
+			lowest = selectLower(lowest, r.reportedLatency)
+			reportCount++
+		}
+	}
+	return lowest, reportCount
+}
+
+func (r *replica) describeHealth() *nodeHealth {
+	h := r.host
+	latency, reportCount := h.getReportedLatency()
+	if reportCount < 2 {
+		// The only observer may be slow itself. Commits are a last resort, because a stalled node starts none.
+		for _, leadership := range h.leaderships {
+			latency = selectLower(latency, leadership.replica.supervisor.commits.getCurrentSummary())
+		}
+	}
+	return &nodeHealth{
+		Latency: latency, TickDelay: h.tickDelays.summary.UpperQuartile,
+		IsBackingOff: r.returnBackoff.isActive(h.clock), LeadershipCount: len(h.leaderships),
+	}
+}
+
+// measureLatencies must run after each append and each acknowledgement, before the clock advances.
+func (s *supervisor) measureLatencies() {
+	r := s.replica
+	lastIndex, ownIndex := r.log.getLast().Index, s.durableIndex
+	if r.state.records.IsBacklogged() {
+		ownIndex = r.state.applied.Index
+	}
+	s.ownWrites.recordProgress(r.host.clock, ownIndex, lastIndex)
+	s.commits.recordProgress(r.host.clock, min(r.hardState.Commit, ownIndex), lastIndex)
+	for _, member := range s.followerList {
+		member.writes.recordProgress(r.host.clock, member.match, lastIndex)
+	}
+}
+
+func (s *supervisor) getOwnMedianLatency() time.Duration {
+	h := s.replica.host
+	reported, _ := h.getReportedLatency()
+	return max(s.ownWrites.getCurrentSummary().Median, reported.Median, h.tickDelays.summary.Median)
+}
+
+// compareWithFollowers runs once per tick.
+func (s *supervisor) compareWithFollowers() {
+	s.ownWrites.handleTick()
+	s.commits.handleTick()
+	for _, member := range s.followerList {
+		member.writes.handleTick()
+		if member.fasterSince = cmp.Or(member.fasterSince, s.replica.host.now); !s.isMuchFaster(member) {
+			member.fasterSince = 0
+		}
+	}
+}
+
+func (s *supervisor) shouldYieldTo(candidate *follower) bool {
+	if s.ownWrites.currentWait >= electionTimeout {
+		// One write is as late as a failed leader. Reports would be out of date, and a backoff would cost more than it saves.
+		writes := &candidate.writes
+		return s.ownWrites.currentWait > stalledWriteFactor*slices.Max(writes.samples[:]) && writes.summary.UpperQuartile < maxSuccessorLatency
+	}
+	return candidate.fasterSince != 0 && s.replica.host.now-candidate.fasterSince >= confirmationDelay && !candidate.health.IsBackingOff
+}
+
+// isMuchFaster reports whether candidate's bad ticks are much better than this node's ordinary ones.
+func (s *supervisor) isMuchFaster(candidate *follower) bool {
+	measured := cmp.Or(candidate.health.Latency, candidate.writes.summary)
+	latency := max(measured.UpperQuartile, candidate.health.TickDelay)
+	return measured.Median > 0 && latency < maxSuccessorLatency && isMuchHigher(s.getOwnMedianLatency(), latency)
+}
+
+// isFitToLead compares the opposite quantiles to isMuchFaster, which leaves a range in which leadership stays where it is.
+func (s *supervisor) isFitToLead(candidate *follower) bool {
+	health := candidate.health
+	return !health.IsBackingOff && !isMuchHigher(max(health.Latency.UpperQuartile, health.TickDelay), s.getOwnMedianLatency())
+}
+
+// selectFasterSuccessor returns the much faster successor that leads the fewest shards, or 0.
+func (s *supervisor) selectFasterSuccessor() (selected memberID) {
+	for _, id := range s.listSuccessors() {
+		candidate := s.getFollower(id)
+		if s.shouldYieldTo(candidate) && (selected == 0 || candidate.health.LeadershipCount < s.getFollower(selected).health.LeadershipCount) {
+			selected = id
+		}
+	}
+	return selected
+}
+
+// yieldLeadership does not wait for the batches in flight, as the library's transfer would. Their calls are repeated.
+func (s *supervisor) yieldLeadership(successor memberID) {
+	r := s.replica
+	if s.handOver(successor) {
+		failpoint.Count("slow_leader_yields")
+		r.returnBackoff.recordLoss(r.host.clock, minYieldBackoff)
+		r.logger.Warn("yielding leadership because this node is slow", "to", r.host.getName(successor.getNode()),
+			"latency", s.getOwnMedianLatency(), "own_write_latency", max(s.ownWrites.summary.Median, s.ownWrites.currentWait),
+			"successor_latency", s.getFollower(successor).health.Latency.UpperQuartile, "backoff", r.returnBackoff.duration)
+	}
+	if s.handOverTarget == successor {
+		r.sendEnvelope(&envelope{To: successor, Raft: &raftMessage{Type: raftpb.MsgTimeoutNow, Term: r.hardState.Term}})
+	}
+}

@@ -1,0 +1,52 @@
+package shard
+
+import (
+	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+// state is the result of applying a replica's committed entries.
+type state struct {
+	applied    position
+	membership membership
+	rows       rowTable
+	records    *storage.RecordStore
+	// recordLength is the length of the record log as of applied. The store is longer if a snapshot
+	// transfer has fetched later records.
+	recordLength int64
+}
+
+func (s *state) applyBatch(data []byte) error {
+	return rangeOperations(data, func(kind operationKind, key, value []byte) error {
+		switch kind {
+		case operationPutRow:
+			s.rows.Put(key, value)
+		case operationDeleteRow:
+			s.rows.Delete(string(key))
+		case operationPutRecord:
+			s.recordLength += int64(len(key) + len(value) + storage.RecordOverhead)
+			if s.recordLength > s.records.GetLength() {
+				return s.records.Put(key, value)
+			}
+		}
+		return nil
+	})
+}
+
+// captureImage returns an image without Rows, and a clone of the rows for the caller to encode off the event loop.
+func (s *state) captureImage() (image, rowTable, error) {
+	checksum, err := s.records.GetChecksum(s.recordLength)
+	return image{
+		Applied:        s.applied,
+		Membership:     s.membership,
+		RecordLength:   s.recordLength,
+		RecordChecksum: checksum,
+	}, rowTable{s.rows.Clone()}, err
+}
+
+// restoreState returns the state that source describes, without its record store. It reads every row, so the
+// event loop must not call it for an image that has any.
+func restoreState(source *image, rankRow rowtable.RankFunc) (state, error) {
+	restored := state{applied: source.Applied, membership: source.Membership, rows: newRowTable(rankRow), recordLength: source.RecordLength}
+	return restored, restored.rows.putEncodedRows(source.Rows)
+}

@@ -1,0 +1,237 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// Values of ReplicaStatus.Role.
+const (
+	RoleLeader     = "leader"
+	RoleFollower   = "follower"
+	RoleCandidate  = "candidate"
+	RoleLearner    = "learner"
+	RoleRecovering = "recovering"
+)
+
+// ReplicaStatus describes one replica on this node.
+type ReplicaStatus struct {
+	Shard topology.ShardID
+	Role  string
+	Term  uint64
+	// Leader is meaningful only if HasLeader is true.
+	Leader    topology.NodeID
+	HasLeader bool
+	Voters    []topology.NodeID
+	Learners  []topology.NodeID
+	// HealthyVoterCount counts, on a leader, the Voters that have made progress within stallTimeout.
+	HealthyVoterCount int
+	// OutgoingVoters are the previous Voters while the membership is joint.
+	OutgoingVoters []topology.NodeID
+	// PendingVoters are the voters after the log's last membership change, or nil if that is known to have committed.
+	PendingVoters []topology.NodeID
+	// Problem says why the replica cannot take the place of another voter, or is "".
+	Problem string
+	// CanVouch means that Vouch would succeed. IsHalted means that no voter holds all committed entries. IsStalled
+	// means that the replica leads but commits nothing, or that its disk completes no write.
+	CanVouch, IsHalted, IsStalled        bool
+	LastIndex, CommitIndex, AppliedIndex uint64
+}
+
+// Counters are cumulative since the Host was created.
+type Counters struct {
+	// Fsyncs counts the WAL's writes.
+	Fsyncs uint64
+	// Elections counts the terms that this node has campaigned in.
+	Elections          uint64
+	Checkpoints        uint64
+	SnapshotsInstalled uint64
+	// MembershipChanges counts the changes applied, summed over replicas.
+	MembershipChanges uint64
+	// Rebuilds counts the damaged replicas and WALs that were left to peers to restore.
+	Rebuilds uint64
+}
+
+// GetCounters returns the cumulative counters.
+func (h *Host) GetCounters() Counters {
+	counters := h.counters
+	counters.Fsyncs = h.log.wal.GetSyncCount()
+	return counters
+}
+
+// GetLeader returns the leader that this node's replica of shard follows or is, and its term.
+func (h *Host) GetLeader(shard topology.ShardID) (leader topology.NodeID, term uint64, found bool) {
+	if r := h.findReplica(shard); r != nil && r.leader != 0 {
+		return r.leader.getNode(), r.hardState.Term, true
+	}
+	return 0, 0, false
+}
+
+// IsHalted reports ReplicaStatus.IsHalted of this node's replica of shard, if it has one.
+func (h *Host) IsHalted(shard topology.ShardID) bool {
+	r := h.findReplica(shard)
+	return r != nil && r.isHalted()
+}
+
+// GetStatus describes every replica, ordered by shard.
+func (h *Host) GetStatus() (statuses []ReplicaStatus) {
+	for _, r := range h.replicas {
+		if r.isOutsideGroup() {
+			continue
+		}
+		status := ReplicaStatus{
+			Shard:          r.shard,
+			Role:           r.describeRole(),
+			Term:           r.hardState.Term,
+			Voters:         listNodes(r.newest.Voters),
+			Learners:       listNodes(r.newest.Learners),
+			OutgoingVoters: listNodes(r.newest.Outgoing),
+			Problem:        r.describeProblem(),
+			CanVouch:       r.checkVouch() == nil,
+			IsHalted:       r.isHalted(),
+			IsStalled:      h.isDiskStalled() || r.isCommitStalled(),
+			LastIndex:      r.log.getLast().Index,
+			CommitIndex:    r.hardState.Commit,
+			AppliedIndex:   r.state.applied.Index,
+		}
+		if pending := r.listPendingMemberships(); len(pending) > 0 && pending[len(pending)-1].Version > r.newest.Version {
+			status.PendingVoters = listNodes(pending[len(pending)-1].Voters)
+		}
+		if r.supervisor != nil {
+			status.HealthyVoterCount = r.supervisor.countHealthyVoters()
+		}
+		status.Leader, _, status.HasLeader = h.GetLeader(r.shard)
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// RangeCommittedRows visits the applied rows of this node's replica of shard in key order, and returns the
+// log index that they reflect. A value is valid only during its visit.
+func (h *Host) RangeCommittedRows(shard topology.ShardID, visit func(key string, value []byte)) (appliedIndex uint64, found bool) {
+	r := h.findReplica(shard)
+	if r == nil || r.phase > phaseActive {
+		return 0, false
+	}
+	r.state.rows.rangeSorted(visit)
+	return r.state.applied.Index, true
+}
+
+// RangeAppliedIndexes visits every replica's applied index, ordered by shard, without allocating.
+func (h *Host) RangeAppliedIndexes(visit func(shard topology.ShardID, appliedIndex uint64)) {
+	for _, r := range h.replicas {
+		if r.phase <= phaseActive {
+			visit(r.shard, r.state.applied.Index)
+		}
+	}
+}
+
+// isOutsideGroup also holds for an empty replica that another incarnation has left behind.
+func (r *replica) isOutsideGroup() bool {
+	if r.phase == phasePolling {
+		return r.log.getLast().Index == 0 && !r.newest.hasMember(r.id) && r.hasPolledQuorum(r.hasProof)
+	}
+	return r.phase == phaseRemoved || (r.phase == phaseRetiring && r.newest.hasRemoved(r.checkpointer.successor))
+}
+
+func (r *replica) describeRole() string {
+	switch {
+	case r.phase != phaseActive:
+		return RoleRecovering
+	case r.role == raft.StateLeader:
+		return RoleLeader
+	case r.role != raft.StateFollower:
+		return RoleCandidate
+	case r.state.membership.hasVoter(r.id):
+		return RoleFollower
+	}
+	return RoleLearner
+}
+
+// countHealthyVoters returns the lower count of a joint membership.
+func (s *supervisor) countHealthyVoters() int {
+	healthyCount := len(s.replica.newest.Voters)
+	for _, voters := range s.replica.newest.listVoterSets() {
+		healthyCount = min(healthyCount, countMatches(voters, func(id memberID) bool { return s.getTimeWithoutProgress(id) < stallTimeout }))
+	}
+	return healthyCount
+}
+
+func (r *replica) isCommitStalled() bool {
+	return r.supervisor != nil && r.supervisor.stalledTicks >= int(stallTimeout/tickInterval)
+}
+
+func (r *replica) describeProblem() string {
+	last := r.log.getLast()
+	switch {
+	case r.phase == phaseDiverged:
+		return "diverged: " + r.recovery.divergence + "; keep a copy of the data directory, then start this node with an empty one"
+	case r.host.isDiskStalled():
+		return fmt.Sprintf("stalled: the disk has completed no write for timeout=%v", stallTimeout)
+	case r.phase == phaseRetiring:
+		return "creating an empty replica"
+	case r.isCommitStalled():
+		return fmt.Sprintf("stalled: this leader has committed nothing for timeout=%v; check its followers", stallTimeout)
+	case r.isHalted():
+		return fmt.Sprintf("halted: term=%d index=%d was committed, but no voter holds it, and this log ends at term=%d index=%d; "+
+			"start the shard's nodes on their latest data directories", r.committed.Term, r.committed.Index, last.Term, last.Index)
+	case r.phase == phasePolling || r.checkVouch() == nil:
+		return r.describeWait()
+	case r.download != nil:
+		return fmt.Sprintf("fetching a snapshot: record_bytes=%d so far", r.state.records.GetLength())
+	case r.phase == phaseCatchingUp:
+		target := r.recovery.target.extendTo(r.committed)
+		return fmt.Sprintf("waiting for a leader to extend this log from term=%d index=%d to term=%d index=%d",
+			last.Term, last.Index, target.Term, target.Index)
+	case r.watermark.Member == 0:
+		return "syncing the recovered log"
+	case !r.state.membership.hasVoter(r.id):
+		return "waiting to be promoted to a voter"
+	case r.newest.isJoint() && !slices.Contains(r.newest.Outgoing, r.id) && r.role != raft.StateLeader:
+		return fmt.Sprintf("waiting for most of witnesses=%v to save this promotion; until then the shard also needs two of voters=%v",
+			r.host.listNames(r.witnesses.excludeVoters(r.newest.Outgoing).excludeLocal(r.host.isDrained).local), r.host.listNames(listNodes(r.newest.Outgoing)))
+	}
+	return ""
+}
+
+// describeWait says what a recovering replica lacks, and what the operator can do.
+func (r *replica) describeWait() string {
+	h, silent := r.host, r.listSilentVoters()
+	var description string
+	switch foreign := r.recovery.foreignSender; {
+	case slices.Contains(silent, foreign):
+		return fmt.Sprintf("voter=%s holds another incarnation of this shard; one of the two nodes has the wrong data directory", h.getName(foreign.getNode()))
+	case len(silent) > 0:
+		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
+	case r.recovery.hasRival:
+		description = "another incarnation of this shard has served; start the nodes on the right data directories"
+	case r.phase == phasePolling:
+		description = fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them", h.listNames(r.listSilentWitnesses()))
+	default:
+		description = fmt.Sprintf("waiting for a voter whose log reaches index=%d; start the nodes on their latest data directories", r.recovery.target.Index)
+	}
+	if r.checkVouch() == nil {
+		description += fmt.Sprintf(", or run `escrowd cluster vouch --site %s`, which can oversell if a disk was wiped, restored or damaged",
+			h.config.Cluster.Sites[r.shard.GetSiteIndex()].Name)
+	}
+	return description
+}
+
+// getName falls back to the id of a node that this node's configuration does not list yet.
+func (h *Host) getName(id topology.NodeID) string {
+	if node := h.config.Cluster.GetNode(id); node != nil {
+		return node.Name
+	}
+	return fmt.Sprint(id)
+}
+
+func (h *Host) listNames(nodes []topology.NodeID) (names []string) {
+	for _, node := range nodes {
+		names = append(names, h.getName(node))
+	}
+	return names
+}

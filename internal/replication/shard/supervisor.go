@@ -1,0 +1,232 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+)
+
+// responsiveTimeout is the silence after which a leader no longer counts on a follower.
+const responsiveTimeout = 3 * tickInterval
+
+// supervisor is a leader's view of its followers. It hands leadership over (hand_over.go, slow_node.go), repairs the
+// membership (repair.go), reports to witnesses (witness_report.go) and serves snapshots (snapshot_sender.go).
+// Times are Host.clock values.
+type supervisor struct {
+	replica   *replica
+	followers map[memberID]*follower
+	// followerList holds the values of followers, for the loops that run in every Advance.
+	followerList []*follower
+	// durableIndex is the last index that this node has synced in this term, or 0.
+	durableIndex uint64
+	// previous holds the indexes at the previous tick.
+	previous logIndexes
+	// stalledTicks counts the consecutive ticks at which there were entries to apply and none had been.
+	stalledTicks       int
+	ownWrites, commits latencyMeter
+
+	handOverTarget   memberID // 0 if there is no hand-over.
+	handOverDeadline time.Duration
+	nextHandOver     time.Duration
+
+	// pending is the result of the last membership change in the log, which may have been applied since.
+	pending  membership
+	nextPing time.Duration
+
+	reporter reporter
+	upload   *upload
+}
+
+type logIndexes struct {
+	applied, commit, last uint64
+}
+
+type follower struct {
+	lastResponse time.Duration
+	// lastProgress is when the follower last had the whole log, or had synced or fetched more of it. Responses
+	// alone do not show that its disk works.
+	lastProgress time.Duration
+	chunkOffset  int64
+	isProven     bool
+	nextProbe    time.Duration
+	match        uint64
+	isDeclining  bool
+	// currentTicks counts the consecutive ticks at which the follower was responsive and had the
+	// entries that were committed one tick earlier.
+	currentTicks int
+	writes       latencyMeter
+	// health is from the follower's last heartbeat response.
+	health nodeHealth
+	// fasterSince is the value of Host.now since which isMuchFaster has held, or 0.
+	fasterSince time.Duration
+}
+
+func newSupervisor(r *replica) *supervisor {
+	last := r.log.getLast().Index
+	s := &supervisor{replica: r, followers: map[memberID]*follower{}, previous: logIndexes{commit: last, last: last}}
+	s.findPendingChange()
+	return s
+}
+
+func (s *supervisor) findPendingChange() {
+	if pending := s.replica.listPendingMemberships(); len(pending) > 0 {
+		s.pending = pending[len(pending)-1]
+	}
+}
+
+// getFollower starts a member's timeouts at the first call for it.
+func (s *supervisor) getFollower(id memberID) *follower {
+	if s.followers[id] == nil {
+		s.followers[id] = &follower{lastResponse: s.replica.host.clock, lastProgress: s.replica.host.clock}
+		s.followerList = append(s.followerList, s.followers[id])
+	}
+	return s.followers[id]
+}
+
+func (s *supervisor) getTimeWithoutProgress(id memberID) time.Duration {
+	if id == s.replica.id {
+		return 0
+	}
+	return s.replica.host.clock - s.getFollower(id).lastProgress
+}
+
+func (s *supervisor) isResponsive(id memberID) bool {
+	return id == s.replica.id || s.replica.host.clock-s.getFollower(id).lastResponse < responsiveTimeout
+}
+
+func (s *supervisor) recordChunkRequest(from memberID, request *chunkRequest) {
+	if sender := s.followers[from]; sender != nil && request.Offset != sender.chunkOffset {
+		sender.chunkOffset, sender.lastProgress = request.Offset, s.replica.host.clock
+	}
+}
+
+// admitResponse records a response of the current term, and reports whether Raft may see it.
+func (s *supervisor) admitResponse(received *envelope) bool {
+	r, from, message := s.replica, received.From, received.Raft
+	if !r.state.membership.hasMember(from) {
+		return false
+	}
+	sender := s.getFollower(from)
+	sender.lastResponse, sender.isProven = r.host.clock, received.IsProven
+	if sender.match >= s.previous.last {
+		sender.lastProgress = r.host.clock
+	}
+	switch {
+	case message.Type == raftpb.MsgHeartbeatResp:
+		sender.isDeclining, sender.health = message.Reject, message.getHealth()
+		if sender.match < s.previous.last {
+			// While probing, the library resends a full append for each response, and a follower that
+			// resumes answers all the heartbeats of its pause at once.
+			if r.host.clock < sender.nextProbe {
+				return false
+			}
+			sender.nextProbe = r.host.clock + tickInterval/2
+			r.probedFollower = from // An append from before the heartbeat may have been lost.
+		}
+	case message.Type != raftpb.MsgAppResp:
+	case message.Index > r.log.getLast().Index:
+		return false
+	case message.Reject && message.Index <= sender.match:
+		return false // The follower has lost entries. Resending cannot help; it will raise the term.
+	case message.Reject:
+		r.probedFollower = from
+	default:
+		// Raft would take it for a repeat of durableIndex, and while probing would resend all that follows.
+		isRedundant := message.Index > s.durableIndex && sender.match >= s.durableIndex
+		if message.Index > sender.match {
+			sender.match, sender.lastProgress = message.Index, r.host.clock
+		}
+		if failpoint.IsEnabled("commit_before_leader_fsync") {
+			return true
+		}
+		// An entry must not commit before it is on this disk: a follower that acknowledged it and then
+		// lost its own disk learns of it only from this node. acknowledgeOwnWrite supplies the rest.
+		message.Index = min(message.Index, s.durableIndex)
+		return message.Index > 0 && !isRedundant
+	}
+	return true
+}
+
+// acknowledgeOwnWrite steps the leader's own acknowledgement, and those of followers that awaited it.
+func (s *supervisor) acknowledgeOwnWrite(own *raftpb.Message) {
+	r := s.replica
+	if own.GetTerm() != r.hardState.Term {
+		return
+	}
+	previous := s.durableIndex
+	s.durableIndex = own.GetIndex()
+	r.stepRaft(own)
+	for _, id := range r.state.membership.listMembers() {
+		if member := s.followers[id]; member != nil && member.match > previous {
+			held := raftMessage{Type: raftpb.MsgAppResp, Term: own.GetTerm(), Index: min(member.match, s.durableIndex)}
+			r.stepRaft(held.decode(id, r.id))
+		}
+	}
+}
+
+func (s *supervisor) isChangingMembership() bool {
+	return s.pending.Version > s.replica.state.membership.Version
+}
+
+// isBlockingProposals holds during a membership change, so that every batch is committed by a quorum of
+// the membership that precedes it in the log. Recovery relies on that.
+func (s *supervisor) isBlockingProposals() bool {
+	return s.handOverTarget != 0 || s.isChangingMembership()
+}
+
+// getRetainedIndex returns the index above which responsive followers still need the log.
+func (s *supervisor) getRetainedIndex() uint64 {
+	retained := uint64(math.MaxUint64)
+	compacted := s.replica.log.compacted.Index
+	for id, member := range s.followers { // Computes a minimum, so the order is irrelevant.
+		if member.match >= compacted && s.isResponsive(id) {
+			retained = min(retained, member.match)
+		}
+	}
+	if s.upload != nil && s.upload.index >= compacted {
+		retained = min(retained, s.upload.index)
+	}
+	return retained
+}
+
+func (s *supervisor) handleTick() {
+	r := s.replica
+	if r.host.isDiskStalled() {
+		r.restartRaft() // While it leads, no follower campaigns, and other shards choose no fallback broker.
+		return
+	}
+	s.measureProgress()
+	s.compareWithFollowers()
+	s.expireUpload()
+	r.compactLog()
+	s.checkHandOver()
+	if r.leadership != nil {
+		s.reportToWitnesses()
+	}
+	if r.leadership != nil && !s.isBlockingProposals() && r.host.isReplicated() && !r.host.isShuttingDown {
+		s.repairMembership()
+	}
+}
+
+func (s *supervisor) measureProgress() {
+	r := s.replica
+	for _, id := range r.state.membership.listMembers() {
+		if id != r.id {
+			member := s.getFollower(id)
+			countTick(&member.currentTicks, s.isResponsive(id) && member.match >= s.previous.commit)
+		}
+	}
+	indexes := logIndexes{applied: r.state.applied.Index, commit: r.hardState.Commit, last: r.log.getLast().Index}
+	countTick(&s.stalledTicks, indexes.applied == s.previous.applied && indexes.applied < indexes.last)
+	s.previous = indexes
+}
+
+// countTick maintains the number of consecutive ticks at which a condition held.
+func countTick(tickCount *int, isHolding bool) {
+	if *tickCount++; !isHolding {
+		*tickCount = 0
+	}
+}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+func (n *testNode) vouch() (err error) {
+	canVouch := n.host.GetStatus()[0].CanVouch
+	n.runOnLoop(n.host, func() { err = n.host.Vouch(0) })
+	if canVouch != (err == nil) {
+		n.site.t.Errorf("node=%d has canVouch=%t, but err=%v", n.id, canVouch, err)
+	}
+	return err
+}
+
+func (n *testNode) requireVouch() {
+	n.site.t.Helper()
+	if err := n.vouch(); err != nil {
+		n.site.t.Fatal(err)
+	}
+}
+
+func (n *testNode) requireVouchError(expected string) {
+	n.site.t.Helper()
+	if err := n.vouch(); err == nil || !strings.Contains(err.Error(), expected) {
+		n.site.t.Fatalf("err=%v, expected it to contain %q", err, expected)
+	}
+}
+
+func TestVouchEndsTheWait(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.nodes[0].crash()
+	s.nodes[1].restartWith(s.nodes[1].fs)
+	s.runFor(2 * time.Second)
+	if problem := s.nodes[1].host.GetStatus()[0].Problem; !strings.Contains(problem, "escrowd cluster vouch --site fra") {
+		t.Errorf("problem=%q does not name the command", problem)
+	}
+	s.nodes[1].requireVouch()
+	s.waitForCommit(time.Second, 0)
+	s.nodes[0].start()
+	s.requireSteadyState(5 * time.Second)
+}
+
+func TestVouchWithoutEffectIsAnError(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.nodes[1].requireVouchError("not waiting")
+	oldDisks := []*disk.MemoryFS{s.nodes[1].fs.Clone(), s.nodes[2].fs.Clone()}
+	s.runFor(time.Second)
+	for _, node := range s.nodes {
+		node.kill()
+	}
+	for index, expected := range []string{"no quorum", "was committed"} {
+		s.nodes[1+index].fs = oldDisks[index]
+		s.nodes[1+index].start()
+		s.runFor(time.Second)
+		s.nodes[1].requireVouchError(expected)
+	}
+	s.nodes[1].restartWith(disk.NewMemoryFS())
+	s.nodes[2].restartWith(disk.NewMemoryFS())
+	s.runFor(time.Second)
+	s.nodes[1].requireVouchError("empty disk")
+}
+
+func TestReplicaThatContradictsAVouchedDiskKeepsItsFiles(t *testing.T) {
+	for _, downtime := range []time.Duration{500 * time.Millisecond, 4 * time.Second} {
+		checkDivergedReplica(t, downtime)
+	}
+}
+
+func checkDivergedReplica(t *testing.T, downtime time.Duration) {
+	s := startSiteWithOneCopy(t)
+	s.model.shards[0] = nil // The operator accepts the loss.
+	s.model.isDivergenceAllowed = true
+	s.nodes[1].requireVouch()
+	s.runFor(downtime)
+	node := s.nodes[0]
+	node.start()
+	recordLength := node.host.findReplica(0).state.recordLength
+	s.waitUntil(2*time.Second, "node 0 reports the divergence", func() bool { return strings.HasPrefix(node.host.GetStatus()[0].Problem, "diverged") })
+	s.waitForCommit(time.Second, 0)
+	s.runFor(2 * time.Second) // Node 1 recovers the other shards.
+	node.restartWith(node.fs)
+	if names, _ := node.fs.List(); !slices.Contains(names, getRecordsName(0)) || node.host.findReplica(0).state.recordLength < recordLength {
+		t.Errorf("the diverged replica lost records: names=%q", names)
+	}
+	node.restartWith(disk.NewMemoryFS())
+	s.requireSteadyState(5 * time.Second)
+}
+
+func TestVouchCountsNoVoterThatHasFailedSinceItAnswered(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.nodes[0].crash()
+	s.nodes[1].restartWith(s.nodes[1].fs)
+	s.runFor(time.Second)
+	s.nodes[2].crash()
+	s.runFor(2 * time.Second)
+	s.nodes[1].requireVouchError("no quorum")
+}
+
+func TestVouchCountsNoVoterWithAHungDisk(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	s.nodes[0].crash()
+	s.nodes[1].restartWith(s.nodes[1].fs)
+	s.runFor(time.Second)
+	// The write that hangs is another shard's, so the log of shard 0 is durable.
+	hung := s.nodes[2]
+	hung.maxDiskDelay = time.Hour
+	hung.runOnLoop(hung.host, func() { hung.host.findReplica(1).writeLogRecord(nil) })
+	s.runFor(stallTimeout + 2*maxAnswerAge)
+	s.nodes[1].requireVouchError("no quorum")
+}
+
+func TestDamagedDiskIsNotVouchedFor(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.nodes[0].crash()
+	s.nodes[1].crash()
+	corruptFile(t, s.nodes[1].fs, "shard-0.checkpoint")
+	s.nodes[1].start()
+	s.runFor(time.Second)
+	s.nodes[1].requireVouchError("damaged")
+}

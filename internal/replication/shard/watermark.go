@@ -1,0 +1,71 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// Config.Watermarks has a slot for each shard of the site. A slot holds two copies of a watermark, so that a process
+// which is killed during a store leaves one of them intact. A copy is a checksum and a MessagePack tuple.
+const (
+	watermarkChecksumSize = 4
+	watermarkCopySize     = 64
+	watermarkSlotSize     = 2 * watermarkCopySize
+)
+
+// GetWatermarkSize returns the size of a node's Config.Watermarks.
+func GetWatermarkSize(cluster *topology.Cluster, node topology.NodeID) int {
+	return cluster.Sites[node.GetSiteIndex()].ShardCount * watermarkSlotSize
+}
+
+func (h *Host) getWatermarkSlot(shard topology.ShardID) []byte {
+	return h.config.Watermarks[shard.GetIndex()*watermarkSlotSize:][:watermarkSlotSize]
+}
+
+// loadWatermark returns the zero watermark if the slot holds none.
+func (h *Host) loadWatermark(shard topology.ShardID) watermark {
+	for stored := range slices.Chunk(h.getWatermarkSlot(shard), watermarkCopySize) {
+		var loaded watermark
+		payload := stored[watermarkChecksumSize:]
+		if _, err := loaded.UnmarshalMsg(payload); err == nil && binary.LittleEndian.Uint32(stored) == uint32(xxhash.Sum64(payload)) {
+			return loaded
+		}
+	}
+	return watermark{}
+}
+
+// matchesWatermark reports whether the replayed disk holds every write that loaded covers.
+func (r *replica) matchesWatermark(loaded watermark) bool {
+	return loaded.Member == r.id && loaded.RunID == r.runs.getID(r.id) &&
+		(r.sequence >= loaded.Sequence || failpoint.IsEnabled("watermark_matches_old_disk"))
+}
+
+// deferWatermark stores a watermark of the writes so far once they are durable, and before any later output leaves.
+func (r *replica) deferWatermark() {
+	if r.isProven || failpoint.IsEnabled("watermark_before_catch_up") {
+		r.deferOutput(deferredOutput{watermark: watermark{Member: r.id, RunID: r.recovery.runID, Sequence: r.sequence}})
+	}
+}
+
+// storeCommittedPosition precedes the responses to the batches that have just been applied.
+func (r *replica) storeCommittedPosition() {
+	if r.watermark.Member != 0 && r.state.applied.Index > r.watermark.Committed.Index {
+		r.storeWatermark(r.watermark)
+	}
+}
+
+func (r *replica) storeWatermark(next watermark) {
+	next.Incarnation, next.HasServed, next.Committed = r.incarnation, r.hasServed, r.watermark.Committed.extendTo(r.state.applied)
+	r.watermark = next
+	slot := r.host.getWatermarkSlot(r.shard)
+	payload := slot[watermarkChecksumSize:watermarkCopySize]
+	r.host.log.buffer = appendEncoding(r.host.log.buffer[:0], &r.watermark)
+	copy(payload, r.host.log.buffer)
+	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
+	copy(slot[watermarkCopySize:], slot)
+}

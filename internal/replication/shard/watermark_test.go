@@ -1,0 +1,236 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+func (s *testSite) requireNoLeader(duration time.Duration) {
+	s.t.Helper()
+	for end := s.now + duration; s.now < end; s.runFor(10 * time.Millisecond) {
+		if s.findLeader(0) != nil {
+			s.t.Fatalf("shard 0 has a leader\n%s", s.describe())
+		}
+	}
+}
+
+func TestTwoOfThreeServeAfterProcessCrashes(t *testing.T) {
+	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		for _, gap := range []time.Duration{0, 7 * time.Second} {
+			for absent := range 3 {
+				t.Run(fmt.Sprintf("order=%v,gap=%v,absent=%d", order, gap, absent), func(t *testing.T) {
+					s := startTestSite(t, 3, 0)
+					for _, index := range order {
+						s.nodes[index].kill()
+						s.runFor(gap)
+					}
+					s.nodes[(absent+1)%3].start()
+					s.runFor(gap)
+					s.nodes[(absent+2)%3].start()
+					s.waitForCommit(time.Second, 0)
+					s.startAll()
+					s.requireSteadyState(5 * time.Second)
+				})
+			}
+		}
+	}
+}
+
+// commitWithoutNode2 leaves acknowledged batches on nodes 0 and 1 alone, and stops both.
+func (s *testSite) commitWithoutNode2() {
+	s.isDropped = isolateNode(2)
+	s.waitForCommit(2*time.Second, 0)
+	s.runFor(time.Second)
+	s.nodes[0].kill()
+	s.nodes[1].kill()
+	s.isDropped = nil
+}
+
+func TestOldDiskDoesNotMatchTheWatermark(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	node, oldDisk := s.nodes[1], s.nodes[1].fs.Clone()
+	// Node 1 acknowledges one batch, and never learns that it has committed.
+	s.isDropped = isolateNode(2)
+	s.nodes[0].runOnLoop(s.nodes[0].host, func() { s.nodes[0].writers[0].write(s.random) })
+	s.waitUntil(time.Second, "the batch commits", func() bool { return len(s.nodes[0].writers[0].pending) == 0 })
+	s.nodes[0].kill()
+	node.kill()
+	s.isDropped, node.fs = nil, oldDisk
+	for range 2 { // The first start must not leave a proof for the second.
+		node.start()
+		s.requireNoLeader(2 * time.Second)
+		node.kill()
+	}
+	s.writeInterval = 10 * time.Millisecond
+	s.startAll()
+	s.requireSteadyState(5 * time.Second)
+}
+
+// moveToAnotherMachine restarts the node on a copy of its disk, and returns the machine that it leaves.
+func (n *testNode) moveToAnotherMachine() machine {
+	n.kill()
+	former := machine{n.fs.Clone(), n.watermarks}
+	n.restartWith(n.fs)
+	return former
+}
+
+func TestWatermarkOfAFormerMachineIsNoProof(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	node := s.nodes[1]
+	former := node.moveToAnotherMachine()
+	s.requireSteadyState(3 * time.Second)
+	s.commitWithoutNode2()
+	node.fs, node.watermarks = former.fs, former.watermarks
+	s.nodes[2].kill() // It must have saved the later run.
+	s.nodes[2].start()
+	node.start()
+	s.requireNoLeader(3 * time.Second)
+	s.startAll()
+	s.requireSteadyState(5 * time.Second)
+}
+
+// The WAL holds a membership with an older run table than a later record's.
+func TestProofSurvivesRestartsAfterAMembershipChange(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(3, 1, 3))
+	s.tuning = Tuning{}
+	s.startAll()
+	s.runFor(time.Second)
+	s.setDrained(2, true)
+	s.waitForVoters(5*time.Second, 0, 1, 3)
+	s.runFor(time.Second)
+	s.nodes[3].moveToAnotherMachine()
+	for restartIndex := range 3 {
+		s.runFor(time.Second)
+		for _, index := range []int{0, 1, 3} {
+			s.nodes[index].kill()
+			s.nodes[index].start()
+			if !s.nodes[index].host.findReplica(0).isProven {
+				t.Fatalf("node=%d has no proof at restartIndex=%d", index, restartIndex)
+			}
+		}
+	}
+}
+
+func TestPausedProcessOfAReplacedMachineIsIgnored(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	paused := s.nodes[1]
+	paused.isPaused = true
+	replacement := s.addNode(paused.id)
+	s.nodes = []*testNode{s.nodes[0], replacement, s.nodes[2]}
+	replacement.start()
+	s.requireSteadyState(5 * time.Second)
+	s.commitWithoutNode2()
+	s.nodes[1] = paused
+	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == 1 }
+	paused.resume()
+	term := s.nodes[2].host.GetStatus()[0].Term
+	paused.runOnLoop(paused.host, func() {
+		paused.host.findReplica(0).sendEnvelope(&envelope{To: makeMemberID(0, 2), Raft: &raftMessage{Type: raftpb.MsgHeartbeat, Term: term + 1}})
+	})
+	s.runFor(tickInterval)
+	if status := s.nodes[2].host.GetStatus()[0]; status.Term != term {
+		t.Errorf("node 2 has followed the superseded process: status=%+v", status)
+	}
+	s.isDropped = nil
+	s.requireNoLeader(3 * time.Second)
+	s.startAll()
+	s.requireSteadyState(5 * time.Second)
+}
+
+func TestHaltOutlivesTheWatermarks(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	for _, node := range s.nodes {
+		node.kill()
+		node.fs = disk.NewMemoryFS()
+	}
+	s.startAll()
+	s.runFor(time.Second)
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	s.startAll()
+	s.requireNoLeader(3 * time.Second)
+}
+
+func TestWipedSparesReportAHalt(t *testing.T) {
+	s := startTestSite(t, 3, 3)
+	s.replaceFounders()
+	for _, node := range s.nodes[3:] {
+		node.kill()
+		node.fs = disk.NewMemoryFS()
+	}
+	s.startAll()
+	s.waitUntil(2*time.Second, "node 3 reports the halt", func() bool { return s.nodes[3].host.IsHalted(0) })
+}
+
+func TestMembershipNamesTheRunsOfItsMembers(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.setDrained(2, true)
+	s.waitForVoters(5*time.Second, 0, 1, 3)
+	member := s.nodes[1].host.findReplica(0)
+	if saved := s.nodes[0].host.findReplica(0).newest.Runs.getID(member.id); saved != member.recovery.runID {
+		t.Errorf("the membership has runID=%#x for node 1, expected %#x", saved, member.recovery.runID)
+	}
+}
+
+func TestWatermarksHaltASiteOnTheWrongDisks(t *testing.T) {
+	for _, name := range []string{"wiped", "restored"} {
+		t.Run(name, func(t *testing.T) {
+			s := startTestSite(t, 3, 0)
+			var otherDisks []*disk.MemoryFS
+			for _, node := range s.nodes {
+				otherDisks = append(otherDisks, map[string]*disk.MemoryFS{"wiped": disk.NewMemoryFS(), "restored": node.fs.Clone()}[name])
+			}
+			swapDisks := func() {
+				for index, node := range s.nodes {
+					node.kill()
+					node.fs, otherDisks[index] = otherDisks[index], node.fs
+				}
+				s.startAll()
+			}
+			s.waitForCommit(time.Second, 0)
+			swapDisks()
+			s.requireNoLeader(3 * time.Second)
+			for _, node := range s.nodes {
+				if status := node.host.GetStatus()[0]; !status.IsHalted || status.CanVouch {
+					t.Errorf("node=%d has status=%+v, expected a halted shard", node.id, status)
+				}
+			}
+			swapDisks()
+			s.requireSteadyState(3 * time.Second)
+		})
+	}
+}
+
+func TestInterruptedStoreLeavesAWatermark(t *testing.T) {
+	r := startTestSite(t, 3, 0).nodes[0].host.findReplica(0)
+	slot, previous := r.host.getWatermarkSlot(r.shard), r.watermark
+	before := slices.Clone(slot)
+	r.state.applied = position{Term: math.MaxUint64, Index: math.MaxUint64}
+	r.storeWatermark(watermark{Member: math.MaxUint64, RunID: math.MaxUint64, Sequence: math.MaxUint64})
+	after := slices.Clone(slot)
+	for storedCount := range len(slot) + 1 {
+		copy(slot, before)
+		copy(slot, after[:storedCount])
+		if loaded := r.host.loadWatermark(r.shard); loaded != r.watermark && (loaded != previous || storedCount >= watermarkCopySize) {
+			t.Fatalf("storedCount=%d: watermark=%+v", storedCount, loaded)
+		}
+	}
+}
+
+func TestRebootedLearnerDoesNotWaitForTheVoterThatItReplaces(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[2].crash()
+	s.waitUntil(17*time.Second, "node 3 has a replica", func() bool { return s.nodes[3].host.findReplica(topology.ShardID(0)) != nil })
+	s.nodes[3].restartWith(disk.NewMemoryFS())
+	s.waitForVoters(5*time.Second, 0, 1, 3)
+}

@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// witness is this node's durable record of other nodes' shards. It contradicts replicas that agree with each other on
+// an old state: former members, or restored copies.
+type witness struct {
+	records []witnessRecord
+	// writtenOffset is the sharedLog offset after the last write of a record.
+	writtenOffset int
+	responses     []deferredWitnessResponse
+}
+
+type deferredWitnessResponse struct {
+	offset   int
+	to       topology.NodeID
+	envelope *envelope
+}
+
+func (w *witness) getEvidence(shard topology.ShardID) evidence {
+	for _, record := range w.records {
+		if record.Shard == shard {
+			return record.Evidence
+		}
+	}
+	return evidence{}
+}
+
+// HasWitnessRecord reports whether a leader of shard has reported a commit to this node.
+func (h *Host) HasWitnessRecord(shard topology.ShardID) bool {
+	return h.witness.getEvidence(shard).Committed.Index > 0
+}
+
+func (w *witness) restoreRecords(records []witnessRecord) {
+	for _, record := range records {
+		w.records = append(slices.DeleteFunc(w.records, func(known witnessRecord) bool { return known.Shard == record.Shard }), record)
+	}
+}
+
+func (h *Host) saveWitnessRecords(records []witnessRecord) {
+	if len(records) > 0 {
+		h.witness.writtenOffset = h.log.appendRecord(&logRecord{Witnessed: records})
+	}
+}
+
+func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
+	switch r := h.findReplica(shard); {
+	case message.IsResponse && r != nil && r.phase <= phaseActive:
+		r.receiveWitnessResponse(from, message)
+	case message.IsResponse || !h.config.Cluster.HasShard(shard) || shard.GetSiteIndex() != from.GetSiteIndex():
+	default:
+		h.serveWitnessRequest(from, shard, message)
+	}
+}
+
+// saveEvidence adds reported to this node's record of shard, and returns the result.
+func (h *Host) saveEvidence(shard topology.ShardID, reported evidence) evidence {
+	saved := h.witness.getEvidence(shard)
+	known := saved.merge(reported)
+	if known.Committed != saved.Committed && len(reported.Membership.Voters) > 0 {
+		known.Membership = reported.Membership // A higher version at a lower index is of an abandoned fork.
+	}
+	if known.Committed != saved.Committed || known.Incarnation != saved.Incarnation {
+		changed := []witnessRecord{{Shard: shard, Evidence: known}}
+		h.witness.restoreRecords(changed)
+		h.saveWitnessRecords(changed)
+	}
+	return known
+}
+
+func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {
+	known := h.saveEvidence(shard, request.Evidence)
+	if r := h.findReplica(shard); r != nil && r.phase != phaseDiverged {
+		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
+	}
+	response := &envelope{Shard: shard, Witness: &witnessMessage{IsResponse: true, Nonce: request.Nonce, Evidence: known}}
+	if self := h.config.Node; self.GetSiteIndex() != shard.GetSiteIndex() {
+		response.Witness.IsDeselected = !slices.Contains(selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex()), self)
+	}
+	if h.witness.writtenOffset <= h.log.durableOffset || failpoint.IsEnabled("witness_responds_before_fsync") {
+		h.sendEnvelope(from, response)
+	} else if !h.isDiskStalled() {
+		h.witness.responses = append(h.witness.responses, deferredWitnessResponse{offset: h.witness.writtenOffset, to: from, envelope: response})
+	}
+}
+
+func (h *Host) releaseWitnessResponses() {
+	h.witness.responses = slices.DeleteFunc(h.witness.responses, func(response deferredWitnessResponse) bool {
+		isDurable := response.offset <= h.log.durableOffset
+		if isDurable {
+			h.sendEnvelope(response.to, response.envelope)
+		}
+		return isDurable
+	})
+}

@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const (
+	// reportInterval bounds what a restored shard can lose without a witness knowing.
+	reportInterval = time.Second
+	// reportRefreshInterval is the period at which even an idle shard reports, for witnesses that have lost their disks.
+	reportRefreshInterval = 30 * time.Second
+)
+
+// reporter is the state of a leader's reports to its witnesses. Times are Host.clock values.
+type reporter struct {
+	nextReport, nextRefresh time.Duration
+	// savedIndexes holds the committed index that each witness has confirmed.
+	savedIndexes map[topology.NodeID]uint64
+}
+
+// getWitnesses omits the voters, which know more than a report says. Incoming voters count as witnesses of their
+// joint membership.
+func (s *supervisor) getWitnesses() witnessSet {
+	return s.replica.witnesses.excludeVoters(s.replica.state.membership.listVoterSets()[0])
+}
+
+func (s *supervisor) reportToWitnesses() {
+	r, reporter := s.replica, &s.reporter
+	if r.host.clock >= reporter.nextRefresh {
+		reporter.nextRefresh, reporter.savedIndexes = r.host.clock+reportRefreshInterval, map[topology.NodeID]uint64{}
+	}
+	if r.host.clock < reporter.nextReport && !r.state.membership.isJoint() && !r.host.isShuttingDown {
+		return
+	}
+	for _, node := range s.getWitnesses().listAll() {
+		if reporter.savedIndexes[node] < r.state.applied.Index {
+			reporter.nextReport = r.host.clock + reportInterval
+			r.sendWitnessRequest(node, r.getEvidence())
+		}
+	}
+}
+
+func (reporter *reporter) recordResponse(from topology.NodeID, savedIndex uint64) {
+	if reporter.savedIndexes != nil {
+		reporter.savedIndexes[from] = max(reporter.savedIndexes[from], savedIndex)
+	}
+}
+
+func (s *supervisor) haveWitnessesSavedMembership() bool {
+	return s.getWitnesses().excludeLocal(s.replica.host.isDrained).hasWriteQuorum(func(node topology.NodeID) bool {
+		return s.reporter.savedIndexes[node] >= s.replica.state.membership.Position.Index
+	})
+}

@@ -1,0 +1,328 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+// replaceFounders moves every replica from nodes 0 to 2 to the first three spares.
+func (s *testSite) replaceFounders() {
+	s.t.Helper()
+	for index := range 3 {
+		s.setDrained(index, true)
+	}
+	s.waitForVoters(20*time.Second, 3, 4, 5)
+	s.runFor(5 * time.Second)
+}
+
+func separateFounders(from, to topology.NodeID, _ *envelope) bool { return (from < 3) != (to < 3) }
+
+// requireOneGroup starts the former founders, first cut off from the current members. The model fails the test if
+// they elect a leader.
+func (s *testSite) requireOneGroup() {
+	s.t.Helper()
+	current := s.nodes[3].host.findReplica(0)
+	s.isDropped = separateFounders
+	s.startAll()
+	s.runFor(20 * time.Second)
+	s.isDropped = nil
+	s.waitUntil(2*time.Second, "the former founders have learned of their removal", func() bool {
+		return !slices.ContainsFunc(s.nodes[:3], func(node *testNode) bool {
+			r := node.host.findReplica(0)
+			return r.id.getGeneration() == 0 && r.phase != phaseRemoved
+		})
+	})
+	if s.nodes[3].host.findReplica(0) != current || current.phase != phaseActive {
+		s.t.Errorf("a current replica was emptied or stopped\n%s", s.describe())
+	}
+	s.waitForCommit(2*time.Second, 0)
+}
+
+func TestFormerFoundersFormNoSecondGroup(t *testing.T) {
+	// Node 0 is killed (k) or paused (p) before the move. The others are wiped (w) or restored (r), and rebooted.
+	for _, states := range []string{"www", "rrr", "rww", "kww", "krr", "krw", "pww", "prr"} {
+		t.Run(states, func(t *testing.T) {
+			s := startTestSite(t, 3, 3)
+			s.writeInterval = 50 * time.Millisecond
+			disks := make([]*disk.MemoryFS, 3)
+			for index, state := range states {
+				switch node := s.nodes[index]; state {
+				case 'k':
+					node.kill()
+				case 'p':
+					node.isPaused = true
+				case 'r':
+					disks[index] = node.fs.Clone()
+				case 'w':
+					disks[index] = disk.NewMemoryFS()
+				}
+			}
+			s.replaceFounders()
+			for index, fs := range disks {
+				if fs != nil {
+					s.nodes[index].crash()
+					s.nodes[index].fs = fs
+				}
+			}
+			s.requireOneGroup()
+		})
+	}
+}
+
+// Node 1 is a former voter and node 0 the one current voter that has lost writes. Node 2 has missed everything.
+func TestOnlyWitnessOfAFourNodeSiteIsRequired(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[2].kill()
+	oldDisks := []*disk.MemoryFS{s.nodes[0].fs.Clone(), s.nodes[1].fs.Clone()}
+	s.setDrained(1, true)
+	s.waitForVoters(5*time.Second, 0, 2, 3)
+	s.waitForCommit(time.Second, 0)
+	s.nodes[3].kill()
+	for index, fs := range oldDisks {
+		s.nodes[index].restartWith(fs)
+	}
+	s.nodes[2].start()
+	s.requireNoLeader(3 * time.Second)
+}
+
+func TestWipedFoundersWaitForDrainedWitnesses(t *testing.T) {
+	s := startTestSite(t, 3, 3)
+	s.replaceFounders()
+	for index, node := range s.nodes[:3] {
+		node.crash()
+		node.fs = disk.NewMemoryFS()
+		s.setDrained(index, false)
+		s.setDrained(index+3, true)
+	}
+	s.requireOneGroup()
+	s.requireSteadyState(20 * time.Second)
+}
+
+func TestWipedWitnessesDoNotConfirmWipedVoters(t *testing.T) {
+	s := startTestSite(t, 3, 3)
+	s.nodes[5].crash()
+	for _, node := range s.nodes[:5] {
+		node.restartWith(disk.NewMemoryFS())
+	}
+	s.requireNoLeader(3 * time.Second)
+	if problem := s.nodes[0].host.GetStatus()[0].Problem; !strings.Contains(problem, "witnesses=[fra-5]") {
+		t.Errorf("problem=%q does not name the witness", problem)
+	}
+}
+
+func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(6, 0, 3))
+	var staleResponses []func()
+	s.isDropped = func(from, to topology.NodeID, sent *envelope) bool {
+		if node := s.nodes[to]; sent.Witness != nil && sent.Witness.IsResponse && sent.Shard == 0 && sent.Witness.Evidence.Committed.Index == 0 {
+			staleResponses = append(staleResponses, func() { node.deliverFrom(from, sent) })
+		}
+		return false
+	}
+	s.startAll()
+	s.runFor(2 * time.Second)
+	oldDisks := []*disk.MemoryFS{s.nodes[0].fs.Clone(), s.nodes[1].fs.Clone(), s.nodes[2].fs.Clone()}
+	s.runFor(reportInterval + 2*tickInterval)
+	for _, node := range s.nodes[:3] {
+		node.crash()
+	}
+	// The records must outlive the WAL segments that they were first written to.
+	checkpointCount := s.nodes[4].host.GetCounters().Checkpoints
+	s.waitUntil(time.Minute, "the witnesses have written checkpoints", func() bool { return s.nodes[4].host.GetCounters().Checkpoints >= checkpointCount+9 })
+	s.isDropped = separateFounders
+	for index, node := range s.nodes {
+		if index < len(oldDisks) {
+			node.fs = oldDisks[index]
+		}
+		node.restartWith(node.fs)
+	}
+	for _, deliver := range staleResponses {
+		deliver()
+	}
+	s.requireNoLeader(2 * time.Second)
+	s.isDropped = nil
+	s.requireNoLeader(2 * time.Second)
+	if status := s.nodes[0].host.GetStatus()[0]; !status.IsHalted {
+		t.Errorf("status=%+v, expected a halted shard", status)
+	}
+}
+
+func TestWitnessesThatSparesDisplaceStillHaltARestoredShard(t *testing.T) {
+	s := startTestSite(t, 6, 0)
+	oldDisks := []*disk.MemoryFS{s.nodes[0].fs.Clone(), s.nodes[1].fs.Clone(), s.nodes[2].fs.Clone()}
+	s.runFor(2 * reportInterval)
+	for index, fs := range oldDisks {
+		s.nodes[index].crash()
+		s.nodes[index].fs = fs
+	}
+	s.editNodes(func([]topology.Node) []topology.Node { return newTestCluster(6, 5, 3).Sites[0].Nodes })
+	for _, id := range s.cluster.ListNodes()[6:] {
+		s.addNode(id)
+	}
+	s.startAll()
+	s.requireNoLeader(2 * time.Second)
+}
+
+func TestEmptyReplicaThatItsGroupDoesNotListHasNoStatus(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[3].deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: makeMemberID(9, 3), PollRequest: &pollRequest{}})
+	s.runFor(time.Second)
+	if statuses := s.nodes[3].host.GetStatus(); s.nodes[3].host.findReplica(0) == nil || len(statuses) > 0 {
+		t.Errorf("statuses=%+v, expected a replica that readiness does not wait for", statuses)
+	}
+}
+
+func TestJointMembershipWaitsForWitnesses(t *testing.T) {
+	s := startTestSite(t, 3, 3)
+	s.nodes[4].maxDiskDelay, s.nodes[5].maxDiskDelay = time.Hour, time.Hour
+	s.setDrained(2, true)
+	s.waitForJointMembership()
+	s.runFor(5 * time.Second)
+	s.waitForVoters(0, 0, 1, 2, 3)
+	s.waitForCommit(tickInterval, 0)
+	if problem := s.nodes[3].host.GetStatus()[0].Problem; !strings.Contains(problem, "witnesses=[fra-4 fra-5]") {
+		t.Errorf("problem=%q does not name the witnesses", problem)
+	}
+	s.nodes[4].maxDiskDelay = time.Millisecond
+	s.nodes[4].restartWith(s.nodes[4].fs)
+	s.waitForVoters(time.Second, 0, 1, 3)
+}
+
+func TestMessageForAHigherMemberIDDeletesNothing(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	current := s.nodes[1].host.findReplica(0)
+	s.nodes[1].deliverEnvelope(&envelope{From: makeMemberID(7, 3), To: makeMemberID(9, 1), PollRequest: &pollRequest{}})
+	s.runFor(time.Second)
+	if s.nodes[1].host.findReplica(0) != current {
+		t.Error("the replica was replaced")
+	}
+}
+
+// Without witnesses, a site that boots on empty disks cannot be told from a new one.
+func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	node, originalDisk, secondDisk := s.nodes[1], s.nodes[1].fs, s.nodes[0].fs
+	s.model = newModel(t)
+	for _, wiped := range s.nodes {
+		wiped.restartWith(disk.NewMemoryFS())
+	}
+	s.runFor(4 * time.Second)
+	s.model.isDivergenceAllowed = true
+	node.restartWith(originalDisk)
+	expected := node.host.GetStatus()[0].LastIndex
+	s.runFor(2 * time.Second)
+	if status := node.host.GetStatus()[0]; status.LastIndex != expected || !strings.Contains(status.Problem, "another incarnation") {
+		t.Errorf("status=%+v, expected lastIndex=%d and a report", status, expected)
+	}
+
+	// With two original disks back, an empty third node must not keep the incarnation of its watermark.
+	s.model = newModel(t)
+	s.nodes[0].restartWith(secondDisk)
+	s.nodes[2].kill()
+	s.nodes[2].fs = disk.NewMemoryFS()
+	s.nodes[2].start()
+	s.requireSteadyState(5 * time.Second)
+}
+
+func TestMembershipOfAnotherIncarnationDeletesNothing(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	current, sender := s.nodes[1].host.findReplica(0), makeMemberID(7, 3)
+	foreign := membership{Version: 9, Position: position{Term: 9, Index: 1 << 20}, Voters: []memberID{sender}, Incarnation: 2}
+	s.nodes[1].deliverEnvelope(&envelope{From: sender, To: current.id, PollRequest: &pollRequest{Newest: foreign}})
+	s.runFor(time.Second)
+	if s.nodes[1].host.findReplica(0) != current {
+		t.Error("the replica was replaced")
+	}
+}
+
+func TestReplayKeepsTheIncarnationOfAMembership(t *testing.T) {
+	host := startTestSite(t, 3, 0).nodes[0].host
+	empty := host.newCheckpoint(0, makeMemberID(0, 0))
+	empty.Newest.Incarnation = 1
+	r, learned := newReplica(host, empty), membership{Version: 1, Voters: empty.Newest.Voters, Incarnation: 2}
+	if err := r.replayRecord(&logRecord{Newest: &learned}); err != nil || r.newest.Incarnation != learned.Incarnation {
+		t.Errorf("membership=%+v err=%v, expected incarnation=%d", r.newest, err, learned.Incarnation)
+	}
+}
+
+func TestIncarnationWaitsWhereAnotherHasServed(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	var firstDisks []*disk.MemoryFS
+	for _, node := range s.nodes {
+		node.crash()
+		firstDisks, node.fs = append(firstDisks, node.fs), disk.NewMemoryFS()
+	}
+	s.model = newModel(t)
+	s.startAll()
+	s.runFor(time.Second)
+	s.model.isDivergenceAllowed = true
+	for index, node := range s.nodes {
+		node.kill()
+		node.fs = firstDisks[index]
+	}
+	s.startAll()
+	s.requireNoLeader(3 * time.Second)
+	if status := s.nodes[0].host.GetStatus()[0]; !status.CanVouch || !strings.Contains(status.Problem, "another incarnation") {
+		t.Errorf("status=%+v, expected it to name the other incarnation", status)
+	}
+}
+
+func TestWitnessSelection(t *testing.T) {
+	cluster := newTestCluster(9, 3, 3)
+	cluster.Sites = append(cluster.Sites, newTestCluster(3, 3, 3).Sites[0])
+	nodes := cluster.Sites[0].Nodes
+	nodes[9].Drained, nodes[9].PeerAddress = true, ""
+	nodes[10].Drained = true
+	nodes[5].Host = nodes[4].Host
+	cluster.Sites[1].Nodes[1].Drained = true
+	expected := witnessSet{local: []topology.NodeID{11, 6, 7, 8, 0, 1, 2}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 3)}}
+	expected.substitutes = []topology.NodeID{5, 10, topology.MakeNodeID(1, 1), topology.MakeNodeID(1, 4), topology.MakeNodeID(1, 5)}
+	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
+		t.Errorf("witnesses=%v, expected %v", selected, expected)
+	}
+}
+
+func TestWitnessQuorumsIntersect(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := []topology.NodeID{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}[:rapid.IntRange(2, 10).Draw(t, "count")]
+		localCount := rapid.IntRange(2, len(nodes)).Draw(t, "localCount")
+		set := witnessSet{local: nodes[:localCount], remote: nodes[localCount:]}
+		drawQuorum := func(isQuorum func(func(topology.NodeID) bool) bool) (quorum []topology.NodeID) {
+			order := rapid.Permutation(nodes).Draw(t, "order")
+			for !isQuorum(func(id topology.NodeID) bool { return slices.Contains(quorum, id) }) {
+				quorum = order[:len(quorum)+1]
+			}
+			return quorum
+		}
+		written := drawQuorum(set.hasWriteQuorum)
+		read := drawQuorum(func(isMember func(topology.NodeID) bool) bool { return set.hasReadQuorum(isMember, isMember) })
+		if !slices.ContainsFunc(read, func(id topology.NodeID) bool { return slices.Contains(written, id) }) {
+			t.Fatalf("read=%v and written=%v of set=%v are disjoint", read, written, set)
+		}
+	})
+}
+
+func TestWitnessRecordLeavesAnAbandonedFork(t *testing.T) {
+	host := startTestSite(t, 3, 1).nodes[3].host
+	known := host.witness.getEvidence(0)
+	report := func(term, indexOffset uint64, version uint32) evidence {
+		return evidence{
+			Incarnation: known.Incarnation, HasServed: true,
+			Committed:  position{Term: term, Index: known.Committed.Index + indexOffset},
+			Membership: membership{Version: version, Voters: []memberID{1, 2, 3}},
+		}
+	}
+	host.saveEvidence(0, report(9, 5, 3))
+	expected := report(2, 50, 1)
+	if saved := host.saveEvidence(0, expected); saved.Committed != expected.Committed || saved.Membership.Version != 1 {
+		t.Errorf("committed=%v version=%d, expected %v and 1", saved.Committed, saved.Membership.Version, expected.Committed)
+	}
+}

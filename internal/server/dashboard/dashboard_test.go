@@ -1,0 +1,151 @@
+package dashboard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/poolview"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
+)
+
+func TestOnlyReversibleFaultsReachSupervisor(t *testing.T) {
+	var sent []devcluster.Fault
+	dashboard := New(Config{DevCluster: &DevCluster{SendFault: func(_ context.Context, fault devcluster.Fault) error {
+		sent = append(sent, fault)
+		return nil
+	}}})
+	for _, body := range []string{
+		``, `null`, `{"action":"wipe","nodes":["fra-0"]}`, `{"action":"copy"}`, `{"action":"restore"}`, `{"action":"kill"}`,
+		`{"action":"pause","path":"/backup"}`, `{"action":"pause","action":"wipe"}`, `{"action":"pause","Action":"wipe"}`,
+	} {
+		if err := dashboard.ApplyFault([]byte(body)); err == nil {
+			t.Errorf("body=%s was accepted", body)
+		}
+	}
+	body := []byte(`{"action":"pause","nodes":["fra-0"]}`)
+	if err := dashboard.ApplyFault(body); err != nil || !reflect.DeepEqual(sent, []devcluster.Fault{{Action: "pause", Nodes: []string{"fra-0"}}}) {
+		t.Errorf("got err=%v and sent=%+v", err, sent)
+	}
+	if err := New(Config{}).ApplyFault(body); !errors.Is(err, ErrNotDevCluster) {
+		t.Errorf("got err=%v outside a dev cluster", err)
+	}
+}
+
+func TestViewersShareOneRequestPerNode(t *testing.T) {
+	cluster := apitest.NewCluster(4, "fra")
+	var requestCount atomic.Int64
+	for index, handle := range []http.HandlerFunc{
+		func(output http.ResponseWriter, _ *http.Request) {
+			_ = json.MarshalWrite(output, Report{Node: "fra-0", IsReady: true, Links: make([]LinkSummary, 1), Replicas: []ReplicaReport{
+				{Shard: topology.MakeShardID(0, 0), IsLeader: true, VoterCount: 3},
+				{Shard: topology.MakeShardID(0, 1), IsLeader: true, VoterCount: 2},
+				{Shard: topology.MakeShardID(0, 2), IsLeader: true, VoterCount: 3, Problem: "halted"},
+			}})
+		},
+		func(http.ResponseWriter, *http.Request) { <-t.Context().Done() },
+		func(output http.ResponseWriter, _ *http.Request) { output.WriteHeader(http.StatusUnauthorized) },
+		func(output http.ResponseWriter, _ *http.Request) { fmt.Fprint(output, `{"node":"fra-3","links":[]}`) },
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(output http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			handle(output, request)
+		}))
+		t.Cleanup(server.Close)
+		cluster.Sites[0].Nodes[index].ClientAddress = server.Listener.Addr().String()
+	}
+	dashboard := New(Config{GetCluster: func() *topology.Cluster { return cluster }})
+
+	startedAt := time.Now()
+	expectedStates := []string{stateReady, stateSilent, stateFailed, stateFailed}
+	var overview Overview
+	for states := []string{}; !slices.Equal(states, expectedStates); {
+		if time.Since(startedAt) > fetchTimeout {
+			t.Fatalf("got states=%q: expected %q", states, expectedStates)
+		}
+		var viewers sync.WaitGroup
+		for range 20 {
+			viewers.Go(func() { dashboard.GetOverview("fra-0", "") })
+		}
+		viewers.Wait()
+		overview, states = dashboard.GetOverview("fra-0", ""), nil
+		for _, node := range overview.Sites[0].Nodes {
+			states = append(states, node.State)
+		}
+	}
+	if count, maxCount := requestCount.Load(), 4+3*int64(time.Since(startedAt)/minRoundInterval); count > maxCount {
+		t.Errorf("got requestCount=%d: expected at most %d", count, maxCount)
+	}
+	expectedProblems := []Problem{
+		{"fra/1", "fra-0", "serving with 2 of 3 voters"}, {"fra/2", "fra-0", "halted"}, {"fra/3", "", "no node that reports is its leader"},
+	}
+	if !slices.Equal(overview.Problems, expectedProblems) {
+		t.Errorf("got problems=%q: expected %q", overview.Problems, expectedProblems)
+	}
+}
+
+func TestRatesNeedTwoRecentReportsOfOneProcess(t *testing.T) {
+	now := time.Now()
+	current := &Report{Counters: Counters{StartedAtMillis: 1, UptimeSeconds: 100}}
+	for name, test := range map[string]struct {
+		previous   Counters
+		isMeasured bool
+	}{
+		"consecutive": {Counters{StartedAtMillis: 1, UptimeSeconds: 99}, true},
+		"restarted":   {Counters{StartedAtMillis: 0, UptimeSeconds: 99}, false},
+		"long gap":    {Counters{StartedAtMillis: 1, UptimeSeconds: 10}, false},
+	} {
+		source := reportSource{previous: &Report{Counters: test.previous}, current: current, receivedAt: now}
+		if isMeasured := source.getObservation(now).previous != nil; isMeasured != test.isMeasured {
+			t.Errorf("%s: got isMeasured=%t", name, isMeasured)
+		}
+	}
+}
+
+func TestWaitsAreWeightedByRate(t *testing.T) {
+	var sum rates
+	if wait := sum.findWait(0.5); wait != nil {
+		t.Errorf("got wait=%+v without calls", wait)
+	}
+	start := Counters{Waits: []WaitBucket{{0.001, 0}, {0.1, 0}}}
+	sum.addInterval(&start, &Counters{UptimeSeconds: 1, CallCount: 60, Waits: []WaitBucket{{0.001, 60}, {0.1, 60}}})
+	sum.addInterval(&start, &Counters{UptimeSeconds: 2, CallCount: 80, Waits: []WaitBucket{{0.001, 0}, {0.1, 70}}})
+	for quantile, expected := range map[float64]Wait{0.5: {1, false}, 0.9: {100, false}, 0.99: {100, true}} {
+		if wait := sum.findWait(quantile); *wait != expected {
+			t.Errorf("quantile=%v: got wait=%+v, expected %+v", quantile, *wait, expected)
+		}
+	}
+}
+
+func TestLargeClusterIsScannedRarelyAndRankedByRecentSales(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var scanCount atomic.Int64
+		ranking := poolRanking{listPools: func() ([]poolview.PoolStatus, bool) {
+			pools := make([]poolview.PoolStatus, 20_000)
+			pools[1] = poolview.PoolStatus{Name: "sold-earlier", Allocated: 1000}
+			pools[2] = poolview.PoolStatus{Name: "selling", Allocated: scanCount.Add(1)}
+			return pools, true
+		}}
+		var scan *poolScan
+		for range 300 {
+			scan = ranking.getScan(200)
+			time.Sleep(time.Second)
+		}
+		if first, second := scan.pools[0].Name, scan.pools[1].Name; scanCount.Load() != 2 || first != "selling" || second != "sold-earlier" {
+			t.Errorf("got scanCount=%d in 300 s, and the order %q, %q", scanCount.Load(), first, second)
+		}
+	})
+}

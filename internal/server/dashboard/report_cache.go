@@ -1,0 +1,177 @@
+package dashboard
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const (
+	// minRoundInterval is just below the page's polling interval.
+	minRoundInterval = 900 * time.Millisecond
+	// roundTimeout bounds a caller's wait. A slower report is used by the next round.
+	roundTimeout = 500 * time.Millisecond
+	// silenceTimeout is the age of an unanswered request at which its node counts as silent.
+	silenceTimeout = 1200 * time.Millisecond
+	// fetchTimeout is long so that a paused node's accept queue fills slowly.
+	fetchTimeout = 10 * time.Second
+	// maxRateInterval keeps an average over a long gap from being shown as a current rate.
+	maxRateInterval = 5 * time.Second
+	maxReportSize   = 1 << 20
+)
+
+// reportCache reads every node's Report from its client address, with at most one request per node
+// in flight. The peer network would hide exactly the nodes that a cut makes interesting.
+type reportCache struct {
+	credentials *credentials.Store
+
+	mutex          sync.Mutex
+	sources        map[string]*reportSource
+	roundStartedAt time.Time
+}
+
+// reportSource is the connection to one node, and its latest reports.
+type reportSource struct {
+	transport *http.Transport
+	// requestedAt is zero unless a request is in flight.
+	requestedAt       time.Time
+	receivedAt        time.Time
+	previous, current *Report
+	err               error
+}
+
+// observation is the current knowledge of one node.
+type observation struct {
+	// report is nil if the node is silent, or if err is set.
+	report *Report
+	// previous is nil unless it is a valid base for rates.
+	previous *Report
+	err      error
+}
+
+// observeNodes returns an observation for each node name. authorization is the caller's verified
+// header, which every node of the cluster accepts.
+func (cache *reportCache) observeNodes(cluster *topology.Cluster, authorization string) map[string]observation {
+	select {
+	case <-cache.startRound(cluster, authorization):
+	case <-time.After(roundTimeout):
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	observations := make(map[string]observation, len(cache.sources))
+	for name, source := range cache.sources {
+		observations[name] = source.getObservation(time.Now())
+	}
+	return observations
+}
+
+// startRound returns a channel that closes when the requests that it started have ended.
+func (cache *reportCache) startRound(cluster *topology.Cluster, authorization string) <-chan struct{} {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	now, done := time.Now(), make(chan struct{})
+	if now.Sub(cache.roundStartedAt) < minRoundInterval {
+		close(done)
+		return done
+	}
+	cache.roundStartedAt = now
+	var fetches sync.WaitGroup
+	for _, site := range cluster.Sites {
+		for _, node := range site.Nodes {
+			if node.IsRemoved() {
+				continue
+			}
+			source := cache.getSource(node.Name)
+			if !source.requestedAt.IsZero() {
+				continue
+			}
+			source.requestedAt = now
+			fetches.Go(func() {
+				report, err := fetchReport(source.transport, cache.formatURL(&node)+ReportPath, authorization)
+				if err == nil && (report.Node != node.Name || len(report.Links) != len(cluster.Sites)) {
+					report, err = nil, fmt.Errorf("got a report of node=%q with site_count=%d", report.Node, len(report.Links))
+				}
+				cache.mutex.Lock()
+				defer cache.mutex.Unlock()
+				source.previous, source.current, source.err = source.current, report, err
+				source.requestedAt, source.receivedAt = time.Time{}, time.Now()
+			})
+		}
+	}
+	go func() {
+		fetches.Wait()
+		close(done)
+	}()
+	return done
+}
+
+// getSource requires the mutex.
+func (cache *reportCache) getSource(nodeName string) *reportSource {
+	source := cache.sources[nodeName]
+	if source == nil {
+		source = &reportSource{transport: &http.Transport{IdleConnTimeout: fetchTimeout}}
+		// Each connection takes a new configuration, which follows a replaced certificate authority.
+		source.transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: fetchTimeout}, Config: cache.credentials.GetPeerConfig(nodeName)}
+			return dialer.DialContext(ctx, network, address)
+		}
+		cache.sources[nodeName] = source
+	}
+	return source
+}
+
+func (cache *reportCache) formatURL(node *topology.Node) string {
+	if cache.credentials != nil {
+		return "https://" + node.ClientAddress
+	}
+	return "http://" + node.ClientAddress
+}
+
+func fetchReport(transport *http.Transport, url, authorization string) (*Report, error) {
+	request, err := http.NewRequest(http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", authorization)
+	client := http.Client{
+		Transport: transport, Timeout: fetchTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s returned status=%d", url, response.StatusCode)
+	}
+	var report Report
+	if err := json.UnmarshalRead(io.LimitReader(response.Body, maxReportSize), &report); err != nil {
+		return nil, fmt.Errorf("GET %s: %w", url, err)
+	}
+	return &report, nil
+}
+
+func (source *reportSource) getObservation(now time.Time) observation {
+	isOverdue := !source.requestedAt.IsZero() && now.Sub(source.requestedAt) > silenceTimeout
+	if source.current == nil || isOverdue || now.Sub(source.receivedAt) > maxRateInterval {
+		return observation{err: source.err}
+	}
+	result, previous, current := observation{report: source.current}, source.previous, source.current
+	if previous != nil && previous.StartedAtMillis == current.StartedAtMillis && len(previous.Waits) == len(current.Waits) {
+		if seconds := current.UptimeSeconds - previous.UptimeSeconds; seconds > 0 && seconds <= maxRateInterval.Seconds() {
+			result.previous = previous
+		}
+	}
+	return result
+}

@@ -1,0 +1,112 @@
+package httpapi
+
+import (
+	_ "embed" // For the file below.
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+func (server *Server) handleGetCluster(exchange *exchange) {
+	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
+	document := client.Cluster{ID: cluster.ID, Node: formatNodeName(cluster, status.Node)}
+	scheme := "http://"
+	if server.credentials != nil {
+		scheme = "https://"
+	}
+	for _, site := range cluster.Sites {
+		document.Sites = append(document.Sites, client.Site{Name: site.Name, ShardCount: site.ShardCount})
+		for _, node := range site.Nodes {
+			if !node.IsRemoved() {
+				document.Nodes = append(document.Nodes, client.Node{
+					Name: node.Name, Site: site.Name, Host: node.Host, URL: scheme + node.ClientAddress, Drained: node.Drained,
+				})
+			}
+		}
+	}
+	for _, shard := range status.Shards {
+		document.Shards = append(document.Shards, client.Shard{
+			Name: cluster.FormatShard(shard.Shard), Site: cluster.Sites[shard.Shard.GetSiteIndex()].Name,
+			Index: shard.Shard.GetIndex(), Leader: formatNodeName(cluster, shard.Leader), Term: shard.Term,
+			LeaderMissing: shard.IsLeaderMissing,
+		})
+	}
+	for _, link := range status.Links {
+		document.Links = append(document.Links, client.Link{
+			From: document.Node, To: formatNodeName(cluster, link.Peer), Reachable: link.Reachable, Relayed: link.Relayed,
+			RoundTripMillis: float64(link.RoundTrip.Microseconds()) / 1000,
+		})
+	}
+	for _, replica := range status.Replicas {
+		var voters []string
+		for _, voter := range replica.Voters {
+			voters = append(voters, formatNodeName(cluster, voter))
+		}
+		document.Replicas = append(document.Replicas, client.Replica{
+			Shard: cluster.FormatShard(replica.Shard), Role: replica.Role, Term: replica.Term,
+			AppliedIndex: replica.AppliedIndex, Voters: voters, Problem: replica.Problem, CanVouch: replica.CanVouch,
+		})
+	}
+	if len(exchange.http.Request.Header.Peek(linestream.SubsetHeader)) > 0 {
+		offset := computeSubsetOffset(status.Node.GetIndex(), cluster.Sites[status.Node.GetSiteIndex()].ShardCount, server.subsetCount.Add(1)-1)
+		exchange.http.Response.Header.Set(linestream.SubsetHeader, strconv.Itoa(offset))
+	}
+	exchange.writeDocument(document)
+}
+
+// computeSubsetOffset spreads clients over a site's shards, however many of its nodes are their endpoints. Any number
+// of multiples of either irrational divide a circle almost evenly, and the two sequences are independent.
+func computeSubsetOffset(nodeIndex, shardCount int, clientIndex uint32) int {
+	_, fraction := math.Modf(float64(nodeIndex)*math.Sqrt2 + float64(clientIndex)*math.Phi)
+	return int(fraction * float64(shardCount))
+}
+
+// formatNodeName also names a node that its peers know but this node's configuration does not yet.
+func formatNodeName(cluster *topology.Cluster, id topology.NodeID) string {
+	if node := cluster.GetNode(id); node != nil {
+		return node.Name
+	}
+	return fmt.Sprintf("unknown-%d-%d", id.GetSiteIndex(), id.GetIndex())
+}
+
+func (server *Server) handleVouch(exchange *exchange) {
+	cluster := server.backend.GetCluster()
+	shards := cluster.ListShards()
+	index := slices.IndexFunc(shards, func(shard topology.ShardID) bool { return cluster.FormatShard(shard) == exchange.parameter })
+	if index < 0 {
+		server.reject(exchange, problemInvalidRequest, fmt.Sprintf("shard=%q is not in the cluster: expected SITE/INDEX", exchange.parameter))
+		return
+	}
+	if err := server.backend.Vouch(shards[index]); err != nil {
+		server.reject(exchange, problemVouchRefused, err.Error())
+		return
+	}
+	exchange.writeOutput(http.StatusNoContent, nil)
+}
+
+func (*Server) handleHealth(exchange *exchange) { exchange.writeHealth() }
+
+func (exchange *exchange) writeHealth() {
+	exchange.writeOutput(http.StatusOK, append(exchange.output[:0], `{"status":"ok"}`...))
+}
+
+func (server *Server) handleReadiness(exchange *exchange) {
+	if !server.backend.IsReady() {
+		exchange.writeProblem(problemNotReady, "the node is starting, recovering, stalled or stopping; GET /v1/cluster names the problem")
+		return
+	}
+	server.handleHealth(exchange)
+}
+
+func (*Server) handleDescription(exchange *exchange) {
+	exchange.writeFile("application/yaml", openAPIDocument)
+}

@@ -1,0 +1,176 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/valyala/fasthttp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/dashboard"
+)
+
+const (
+	contentTypeJSON      = "application/json"
+	contentTypeProblem   = "application/problem+json"
+	contentTypeJSONLines = "application/x-ndjson"
+
+	replayedHeader = "Idempotent-Replayed"
+)
+
+// exchange is one request, its response and their reusable buffers.
+type exchange struct {
+	http *fasthttp.RequestCtx
+	// parameter is the route's decoded path parameter.
+	parameter  string
+	query      url.Values
+	body       bytes.Buffer
+	bodyReader io.LimitedReader
+	// upload is nil unless the body exceeds smallBodySize.
+	upload   *upload
+	decoder  bodyDecoder
+	object   object
+	request  [1]protocol.Request
+	response [1]protocol.Response
+	output   []byte
+}
+
+var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
+
+// getBody returns the request body without the byte order mark that some editors save in a file.
+func (exchange *exchange) getBody() []byte {
+	return bytes.TrimPrefix(exchange.body.Bytes(), []byte("\ufeff"))
+}
+
+// parseBody returns the members of the request body.
+func (exchange *exchange) parseBody() *object {
+	exchange.decoder.parseBody(exchange.getBody(), &exchange.object)
+	return &exchange.object
+}
+
+// getIdempotencyKey returns the header's value, or nil if it is absent or empty.
+func (exchange *exchange) getIdempotencyKey() []byte {
+	if key := exchange.http.Request.Header.Peek("Idempotency-Key"); len(key) > 0 {
+		return key
+	}
+	return nil
+}
+
+// writeOutput responds with a JSON document that was appended to exchange.output[:0].
+func (exchange *exchange) writeOutput(status int, output []byte) {
+	response := &exchange.http.Response
+	response.SetStatusCode(status)
+	if status == http.StatusNoContent {
+		return
+	}
+	if status < http.StatusBadRequest {
+		response.Header.SetContentType(contentTypeJSON)
+	} else {
+		response.Header.SetContentType(contentTypeProblem)
+	}
+	switch status {
+	case http.StatusServiceUnavailable:
+		response.Header.Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		response.Header.Set("WWW-Authenticate", `Bearer realm="escrowd"`)
+	}
+	exchange.setBody(append(output, '\n'))
+}
+
+func (exchange *exchange) setBody(output []byte) {
+	if cap(output) <= maxBodySize {
+		exchange.output = output
+	}
+	if len(output) <= smallBodySize {
+		exchange.http.SetBody(output)
+	} else {
+		exchange.http.Response.SetBodyRaw(bytes.Clone(output)) // SetBody's buffer would stay with an idle connection.
+	}
+}
+
+// writeDocument responds with the JSON encoding of a document off the hot path.
+func (exchange *exchange) writeDocument(document any) {
+	output, err := json.Marshal(document, jsontext.AllowInvalidUTF8(true))
+	if err != nil {
+		panic(err) // Documents hold only strings, integers, finite floats and booleans.
+	}
+	exchange.writeOutput(http.StatusOK, output)
+}
+
+// writeFile responds with an embedded file.
+func (exchange *exchange) writeFile(contentType string, content []byte) {
+	header := &exchange.http.Response.Header
+	header.SetContentType(contentType)
+	header.Set("Content-Security-Policy", dashboard.ContentSecurityPolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-cache")
+	exchange.http.Response.SetBodyRaw(content)
+}
+
+func (exchange *exchange) writeProblem(problem *problem, detail string) {
+	exchange.writeOutput(problem.status, problem.appendDocument(exchange.output[:0], detail))
+}
+
+func (exchange *exchange) writeAnswer(request *protocol.Request, response *protocol.Response) {
+	if response.Replayed {
+		exchange.http.Response.Header.Set(replayedHeader, "true")
+	}
+	exchange.writeOutput(getStatusCode(request, response), appendAnswer(exchange.output[:0], request, response))
+}
+
+// writePoolRefusal responds with the problem for code, about the pool in the path.
+func (exchange *exchange) writePoolRefusal(code protocol.Code) {
+	exchange.writeAnswer(&protocol.Request{Pool: exchange.parameter}, &protocol.Response{Code: code})
+}
+
+func (exchange *exchange) setLineHeaders() {
+	exchange.http.SetContentType(contentTypeJSONLines)
+	exchange.http.Response.Header.Set("X-Accel-Buffering", "no") // nginx would otherwise delay heartbeats and results.
+}
+
+// writeLines responds with JSON Lines, which appendLines produces after the handler has returned.
+// The stream ends after the output of the first call that returns an error. Unless that is io.EOF,
+// the connection closes without the final chunk, which HTTP clients report as a failure.
+func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, error)) {
+	exchange.setLineHeaders()
+	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), appendLines: appendLines, handleEnd: func() {}}, -1)
+}
+
+type lineStream struct {
+	connection  net.Conn
+	appendLines func(output []byte) ([]byte, error)
+	buffer      []byte
+	unread      []byte
+	err         error
+	// handleEnd is called once, when the response has ended or its connection has failed.
+	handleEnd func()
+}
+
+func (stream *lineStream) Close() error {
+	stream.handleEnd()
+	return nil
+}
+
+func (stream *lineStream) Read(destination []byte) (int, error) {
+	for len(stream.unread) == 0 {
+		if stream.err != nil {
+			return 0, stream.err
+		}
+		stream.buffer, stream.err = stream.appendLines(stream.buffer[:0])
+		stream.unread = stream.buffer
+	}
+	// The timeout applies to each chunk, because a long export is not a slow reader.
+	if err := stream.connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	count := copy(destination, stream.unread)
+	stream.unread = stream.unread[count:]
+	return count, nil
+}

@@ -1,0 +1,55 @@
+package httpapi
+
+import (
+	"crypto/rand"
+	mathrand "math/rand/v2"
+	"net/http"
+	"regexp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+const (
+	idsPath    = "/v1/ids"
+	maxIDCount = 1000
+)
+
+// shardIDPattern matches an id in a path whose only unencoded slash precedes its shard number. Python's quote
+// leaves that slash as it is, and some proxies decode it. No route's suffix has a colon, so it is unambiguous.
+var shardIDPattern = regexp.MustCompile(`^(@|%40)[a-z0-9-]+/[0-9]+(:|%3[Aa])[^/]*$`)
+
+func (server *Server) handleIDs(exchange *exchange) {
+	cluster, shards := server.backend.GetCluster(), server.backend.ListFastShards()
+	server.writeIDs(exchange, func(string) string {
+		return "@" + cluster.FormatShard(shards[mathrand.IntN(len(shards))]) + ":" + rand.Text()
+	})
+}
+
+// writeIDs responds to POST /v1/ids. pool is "" if the request names none.
+func (front *frontend) writeIDs(exchange *exchange, makeID func(pool string) string) {
+	body, pool, count := exchange.parseBody(), "", int64(1)
+	if body.hasField(fieldPool) {
+		pool = body.takeName(fieldPool)
+	}
+	if body.hasField(fieldIDCount) {
+		count = body.takeInteger(fieldIDCount, 1, maxIDCount)
+	}
+	if err := body.finish(); err != nil {
+		front.reject(exchange, problemInvalidRequest, err.Error())
+		return
+	}
+	output := exchange.output[:0]
+	output = append(output, `{"ids":[`...)
+	for range count {
+		output = append(appendString(output, makeID(pool)), ',')
+	}
+	exchange.writeOutput(http.StatusOK, append(output[:len(output)-1], "]}"...))
+}
+
+// findIDError returns the reason why the backend found no home shard for the request's id, or nil.
+func (server *Server) findIDError(request *protocol.Request, response *protocol.Response) (err error) {
+	if response.Code == protocol.CodeInvalidRequest {
+		_, err = server.backend.GetCluster().GetHomeShard(request.ID)
+	}
+	return err
+}

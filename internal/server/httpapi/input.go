@@ -1,0 +1,78 @@
+package httpapi
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// pathParameterAliases maps a path parameter to the query parameter that can hold its value. Proxies
+// do not normalise a query.
+var pathParameterAliases = map[string]string{"id": "grant_id", "pool": "pool_name"}
+
+// admitInput rejects an API request with input that its handler would ignore. Without that input the
+// call can do more than was meant: a release without a quantity returns every unit.
+func (front *frontend) admitInput(exchange *exchange, route *route) bool {
+	if !route.isAPI {
+		return true
+	}
+	err := exchange.parseQuery(route)
+	if err == nil {
+		err = exchange.checkIdempotencyKeys()
+	}
+	if err == nil && !route.hasBody {
+		err = exchange.parseBody().finish()
+	}
+	if err != nil {
+		front.reject(exchange, problemInvalidRequest, err.Error())
+	}
+	return err == nil
+}
+
+// parseQuery sets exchange.query, and exchange.parameter if the query holds it.
+func (exchange *exchange) parseQuery(route *route) (err error) {
+	exchange.query = nil
+	if target := exchange.http.Request.Header.RequestURI(); bytes.IndexByte(target, '#') >= 0 {
+		return fmt.Errorf("target=%q has a fragment: encode # as %%23", formatExcerpt(target))
+	}
+	encoded := exchange.http.URI().QueryString()
+	if len(encoded) == 0 {
+		return nil
+	}
+	if exchange.query, err = url.ParseQuery(string(encoded)); err != nil {
+		return fmt.Errorf("query=%q is malformed: %w", formatExcerpt(encoded), err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(exchange.query)) {
+		switch values := exchange.query[name]; {
+		case !slices.Contains(route.queryNames, name):
+			return fmt.Errorf("unknown query parameter %.*s=%.*q", maxExcerptLength, name, maxExcerptLength, values[0])
+		case len(values) > 1:
+			return fmt.Errorf("duplicate query parameter %s=%.*q", name, maxExcerptLength, values[1])
+		}
+	}
+	alias := pathParameterAliases[route.parameterName]
+	if !exchange.query.Has(alias) {
+		return nil
+	}
+	name := exchange.query.Get(alias)
+	if exchange.parameter != protocol.NamePlaceholder {
+		return fmt.Errorf("query parameter %s=%.*q needs %q in the path, which has %s=%q",
+			alias, maxExcerptLength, name, protocol.NamePlaceholder, route.parameterName, exchange.parameter)
+	}
+	exchange.parameter = name
+	return validateName(alias, name)
+}
+
+func (exchange *exchange) checkIdempotencyKeys() error {
+	keys := exchange.http.Request.Header.PeekAll("Idempotency-Key")
+	for _, key := range keys {
+		if !bytes.Equal(key, keys[0]) {
+			return fmt.Errorf("header Idempotency-Key has the values %q and %q", formatExcerpt(keys[0]), formatExcerpt(key))
+		}
+	}
+	return nil
+}

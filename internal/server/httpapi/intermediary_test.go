@@ -1,0 +1,107 @@
+package httpapi
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+func TestHealthRoutesAcceptTheMethodsOfHealthChecks(t *testing.T) {
+	fixture := startFixture(t, answerSuccess)
+	for call, status := range map[string]int{
+		"OPTIONS /readyz": 200, "OPTIONS /healthz": 200, "HEAD /readyz": 200, "HEAD /healthz": 200, "OPTIONS /v1/pools": 405,
+	} {
+		fixture.sendCall(call, "").assertContains(t, status, "")
+	}
+}
+
+func TestAcceptListSelectsStreaming(t *testing.T) {
+	fixture := startFixture(t, answerSuccess)
+	for accept, expected := range map[string]string{
+		"application/x-ndjson, */*":                          contentTypeJSONLines,
+		"application/problem+json,Application/X-NDJSON":      contentTypeJSONLines,
+		"application/x-ndjson; charset=utf-8":                contentTypeJSONLines,
+		"application/x-ndjson, application/json":             contentTypeJSONLines,
+		"application/json;q=0.5, application/x-ndjson;q=0.9": contentTypeJSONLines,
+		"text/plain\nAccept: application/x-ndjson":           contentTypeJSONLines,
+		"application/json, application/x-ndjson":             contentTypeJSON,
+		"application/x-ndjson;q=0.5, application/json":       contentTypeJSON,
+		"application/x-ndjson;q=0":                           contentTypeJSON,
+		"application/x-ndjson;q=high, ;":                     contentTypeJSON,
+		"*/*":                                                contentTypeJSON,
+	} {
+		response := fixture.sendCall("POST /v1/batch", makeGrantBatch(1), strings.Split("Accept: "+accept, "\n")...)
+		if contentType := response.header.Get("Content-Type"); contentType != expected {
+			t.Errorf("Accept=%q gave contentType=%s, expected %s", accept, contentType, expected)
+		}
+	}
+}
+
+func TestStreamedResponseDisablesProxyBuffering(t *testing.T) {
+	if value := startFixture(t, answerSuccess).sendCall("GET /v1/pools/show/grants", "").header.Get("X-Accel-Buffering"); value != "no" {
+		t.Errorf("X-Accel-Buffering=%q, expected no", value)
+	}
+}
+
+func TestHTTP10ExportIsNotChunkedAndFailsVisibly(t *testing.T) {
+	for _, isComplete := range []bool{true, false} {
+		fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+			if !isComplete && request.Query.Shard.GetSiteIndex() == 1 {
+				return protocol.Response{Code: protocol.CodeHomeUnreachable}
+			}
+			return answerSuccess(request)
+		})
+		conn := dialAndSend(t, fixture.address, "GET /v1/pools/show/grants?partial=true HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK || response.TransferEncoding != nil || !strings.HasPrefix(string(body), "{") || (err == nil) != isComplete {
+			t.Errorf("isComplete=%t gave status=%d encoding=%v body=%s error=%v", isComplete, response.StatusCode, response.TransferEncoding, body, err)
+		}
+	}
+}
+
+func TestSharedNameIsAnAllowedHost(t *testing.T) {
+	fixture := startFixture(t, answerSuccess)
+	for host, status := range map[string]int{testSharedName: 201, strings.ToUpper(testSharedName) + ".:7400": 201, "other." + testSharedName: 403} {
+		fixture.sendCall("POST /v1/grants", validGrant, "Host: "+host).assertContains(t, status, "")
+	}
+}
+
+func TestNullMemberCountsAsOmitted(t *testing.T) {
+	fixture := startFixture(t, answerSuccess)
+	for _, test := range []struct {
+		call, body string
+		headers    []string
+		status     int
+		fragment   string
+	}{
+		{"POST /v1/grants", `{"id":"a","pool":"show","quantity":1,"ttl_ms":null}`, nil, 201, ""},
+		{"POST /v1/grants", `{"id":null,"pool":"show","quantity":1}`, []string{"Idempotency-Key: a"}, 201, ""},
+		{"PUT /v1/pools/show", `{"limit":1,"site_weights":null}`, nil, 201, ""},
+		{"POST /v1/ids", `{"pool":null,"count":null}`, nil, 200, ""},
+		{"POST /v1/grants/a/releases", `{"id":null,"quantity":null}`, nil, 200, ""},
+		{"POST /v1/batch", `{"requests":[{"op":"confirm","grant_id":"a","id":null,"pool":null,"quantity":null}]}`, nil, 200, `"status":200`},
+		{"POST /v1/grants", `{"id":"a","pool":"show","quantity":null}`, nil, 400, "quantity"},
+		{"POST /v1/grants", `{"id":"a","pool":"show","quantity":1,"ttl":null}`, nil, 400, "unknown field ttl"},
+		{"POST /v1/grants", `{"id":"a","pool":"show","quantity":1,"ttl_ms":null,"ttl_ms":5}`, nil, 400, "duplicate"},
+		{"POST /v1/grants/a/releases", `{"id":null,"quantity":1}`, nil, 400, "id is required"},
+		{"POST /v1/grants/a/releases", `{"quantity":null}`, []string{"Idempotency-Key: r"}, 400, "quantity=null"},
+		{"POST /v1/batch", `{"requests":[{"op":"release","grant_id":"a","id":"r","quantity":null}]}`, nil, 200, "quantity=null"},
+	} {
+		fixture.sendCall(test.call, test.body, test.headers...).assertContains(t, test.status, test.fragment)
+	}
+}
+
+func TestDescriptionNamesAServer(t *testing.T) {
+	if len(loadDescription(t).Servers) == 0 {
+		t.Error("the description has no servers, so a generated client has no base URL")
+	}
+}

@@ -1,0 +1,68 @@
+package httpapi
+
+import (
+	"cmp"
+	"crypto/tls"
+	"io"
+	"mime"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/escrowd/escrowd/internal/server/rawio"
+)
+
+// acceptsLines reports whether the Accept headers prefer JSON Lines to JSON. The first wins a tie, and wildcards
+// select neither.
+func (exchange *exchange) acceptsLines() bool {
+	bestType, bestQuality := contentTypeJSON, 0.0
+	for _, header := range exchange.http.Request.Header.PeekAll("Accept") {
+		for element := range strings.SplitSeq(string(header), ",") {
+			// A malformed element has no type, or quality 0.
+			mediaType, parameters, _ := mime.ParseMediaType(element)
+			quality, _ := strconv.ParseFloat(cmp.Or(parameters["q"], "1"), 64)
+			if (mediaType == contentTypeJSON || mediaType == contentTypeJSONLines) && quality > bestQuality {
+				bestType, bestQuality = mediaType, quality
+			}
+		}
+	}
+	return bestType == contentTypeJSONLines
+}
+
+// supportHTTP10 sends the streamed responses of handleRequest to HTTP/1.0 clients without chunks, which fasthttp
+// cannot. The end of the connection then ends the body, so a failure or a crash must reset it.
+func supportHTTP10(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandler {
+	return func(request *fasthttp.RequestCtx) {
+		handleRequest(request)
+		response, conn := &request.Response, request.Conn()
+		if !response.IsBodyStream() || request.Request.Header.IsHTTP11() || request.IsHead() {
+			return
+		}
+		socket := getSocket(conn)
+		socket.SetResetOnClose(true)
+		response.Header.Del(fasthttp.HeaderTransferEncoding)
+		response.SetConnectionClose()
+		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // A failure shows in the write.
+		_, err := response.Header.WriteTo(conn)
+		if err == nil {
+			_, err = io.Copy(conn, response.BodyStream())
+		}
+		if cmp.Or(err, response.CloseBodyStream()) == nil {
+			socket.SetResetOnClose(false)
+		} else {
+			_ = socket.Close() // Closing conn would send TLS's close_notify, which marks the body as complete.
+		}
+		request.HijackSetNoResponse(true)
+		request.Hijack(func(net.Conn) {})
+	}
+}
+
+func getSocket(conn net.Conn) *rawio.Conn {
+	if secured, isTLS := conn.(*tls.Conn); isTLS {
+		conn = secured.NetConn()
+	}
+	return conn.(*rawio.Conn)
+}

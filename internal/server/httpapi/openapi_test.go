@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+var exampleBodies = map[string]string{
+	"grant":      `{"id":"a","pool":"show","quantity":2,"ttl_ms":1000}`,
+	"makeIds":    `{"pool":"show","count":2}`,
+	"release":    `{"id":"r","quantity":1}`,
+	"createPool": `{"limit":10,"site_weights":{"fra":2}}`,
+	"applyFault": `{"action":"cut","sites":["fra","nyc"]}`,
+	"adjustPool": `{"id":"a","delta":-1}`,
+	"batch": `{"requests":[{"op":"grant","id":"a","pool":"show","quantity":1},{"op":"release","grant_id":"a"},` +
+		`{"op":"confirm","grant_id":"a"},{"op":"cancel","grant_id":"a"}]}`,
+}
+
+func loadDescription(t *testing.T) *openapi3.T {
+	description, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
+	if err == nil {
+		err = description.Validate(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return description
+}
+
+func TestDescriptionListsExactlyTheRoutes(t *testing.T) {
+	var described, served []string
+	for path, item := range loadDescription(t).Paths.Map() {
+		for method := range item.Operations() {
+			described = append(described, method+" "+path)
+		}
+	}
+	for _, route := range routes {
+		served = append(served, route.method+" "+route.pattern)
+	}
+	slices.Sort(described)
+	slices.Sort(served)
+	if !slices.Equal(described, served) {
+		t.Errorf("described=%q differs from served=%q", described, served)
+	}
+}
+
+// validateExample sends the route's example request, and validates it and its response.
+func validateExample(fixture *fixture, description *openapi3.T, route *route) (testResponse, error) {
+	item := description.Paths.Value(route.pattern)
+	operation := item.GetOperation(route.method)
+	parameters := map[string]string{"id": "a", "pool": "show", "shard": "fra%2F0", "file": "style.css"}
+	path := route.prefix + parameters[route.parameterName] + route.suffix
+	if route.method == http.MethodDelete {
+		path += "?force=true"
+	}
+	input := &openapi3filter.RequestValidationInput{
+		Request:    fixture.makeRequest(route.method+" "+path, strings.NewReader(exampleBodies[operation.OperationID]), "Content-Type: application/json"),
+		PathParams: parameters,
+		Route:      &routers.Route{Spec: description, Path: route.pattern, PathItem: item, Method: route.method, Operation: operation},
+		Options:    &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, IncludeResponseStatus: true},
+	}
+	if err := openapi3filter.ValidateRequest(fixture.t.Context(), input); err != nil {
+		return testResponse{}, err
+	}
+	response := fixture.sendRequest(input.Request)
+	return response, openapi3filter.ValidateResponse(fixture.t.Context(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: input, Status: response.status, Header: response.header,
+		Body: io.NopCloser(strings.NewReader(response.body)), Options: input.Options,
+	})
+}
+
+func TestSuccessesMatchDescription(t *testing.T) {
+	description := loadDescription(t)
+	for index := range routes {
+		route, fixture := &routes[index], startFixture(t, answerSuccess)
+		if response, err := validateExample(fixture, description, route); err != nil || response.status >= 300 && response.status != http.StatusUpgradeRequired {
+			t.Errorf("%s %s: got status=%d body=%s and err=%v", route.method, route.pattern, response.status, response.body, err)
+		}
+	}
+}
+
+func TestEveryRefusalMatchesDescriptionAndReplaysIdentically(t *testing.T) {
+	description := loadDescription(t)
+	for code := protocol.CodeOK; code <= protocol.CodeTimeout; code++ {
+		var isReplay atomic.Bool
+		fixture := startFixture(t, func(protocol.Request) protocol.Response {
+			return protocol.Response{Code: code, Replayed: isReplay.Swap(true)}
+		})
+		original, originalErr := validateExample(fixture, description, &routes[0])
+		replay, replayErr := validateExample(fixture, description, &routes[0])
+		if err := errors.Join(originalErr, replayErr); err != nil {
+			t.Errorf("code=%d: %v", code, err)
+		}
+		headers := original.header.Get("Idempotent-Replayed") + "," + replay.header.Get("Idempotent-Replayed")
+		if replay.status != original.status || replay.body != original.body || headers != ",true" {
+			t.Errorf("code=%d: replay=%+v differs from original=%+v", code, replay, original)
+		}
+	}
+}
+
+func TestValidationDetectsUndescribedMember(t *testing.T) {
+	description := loadDescription(t)
+	delete(description.Components.Schemas["Decision"].Value.Properties, "expires_at")
+	if _, err := validateExample(startFixture(t, answerSuccess), description, &routes[0]); err == nil {
+		t.Error("a body with an undescribed member passed")
+	}
+}

@@ -1,0 +1,146 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/poolview"
+)
+
+func (server *Server) handleCreatePool(exchange *exchange) {
+	request := parsePoolCreation(exchange.parseBody(), exchange.parameter, server.backend.GetCluster())
+	if server.answerRequest(exchange, request) == protocol.CodeOK {
+		server.view.RecordCreation()
+	}
+}
+
+func (server *Server) handleAdjustment(exchange *exchange) {
+	server.answerRequest(exchange, parseAdjustment(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey()))
+}
+
+func (server *Server) handleGetPool(exchange *exchange) {
+	status, code := server.view.GetPool(exchange.parameter)
+	if code != protocol.CodeOK {
+		exchange.writePoolRefusal(code)
+		return
+	}
+	exchange.writeOutput(http.StatusOK, appendPoolStatus(exchange.output[:0], &status))
+}
+
+func (server *Server) handleListPools(exchange *exchange) {
+	pools, complete := server.view.ListPools()
+	output := []byte(`{"pools":[`)
+	for index := range pools {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		output = appendPoolStatus(output, &pools[index])
+	}
+	output = strconv.AppendBool(append(output, `],"complete":`...), complete)
+	exchange.writeOutput(http.StatusOK, append(output, '}'))
+}
+
+func (server *Server) handleDeletePool(exchange *exchange) {
+	force, err := exchange.parseBooleanQuery("force")
+	if err != nil {
+		server.reject(exchange, problemInvalidRequest, err.Error())
+		return
+	}
+	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: exchange.parameter, Query: &protocol.Query{Force: force}}
+	if !force {
+		if code := server.checkDeletion(request.Pool); code != protocol.CodeOK {
+			exchange.writePoolRefusal(code)
+			return
+		}
+	}
+	if server.answerRequest(exchange, request) == protocol.CodeOK {
+		server.view.RecordDeletion(request.Pool)
+	}
+}
+
+// parseBooleanQuery returns false for a query parameter that is absent.
+func (exchange *exchange) parseBooleanQuery(name string) (bool, error) {
+	switch value := exchange.query.Get(name); {
+	case value == "true":
+		return true, nil
+	case value == "false" || !exchange.query.Has(name):
+		return false, nil
+	default:
+		return false, fmt.Errorf("%s=%.*q must be true or false", name, maxExcerptLength, value)
+	}
+}
+
+// checkDeletion rejects a deletion without force that cannot succeed, before it would drain the other
+// shards of their rights. The origin decides the rest, so a call that races this check is still safe.
+func (server *Server) checkDeletion(pool string) protocol.Code {
+	audit, code := server.view.AuditPool(pool)
+	switch {
+	case code != protocol.CodeOK:
+		return code
+	case audit.Totals.Deleted:
+		// The origin knows whether the deletion has finished.
+	case !audit.Complete:
+		// A partial sum proves nothing, because a silent shard's Allocated may be negative.
+		return protocol.CodeRightsUnreachable
+	case audit.Totals.Allocated > 0:
+		return protocol.CodePoolInUse
+	}
+	return protocol.CodeOK
+}
+
+func (server *Server) handleExport(exchange *exchange) {
+	allowPartial, err := exchange.parseBooleanQuery("partial")
+	if err != nil {
+		server.reject(exchange, problemInvalidRequest, err.Error())
+		return
+	}
+	export, code := server.view.StartExport(exchange.parameter, allowPartial)
+	if code != protocol.CodeOK {
+		exchange.writePoolRefusal(code)
+		return
+	}
+	exchange.writeLines(func(output []byte) ([]byte, error) {
+		grants, err := export.ReadGrants()
+		for index := range grants {
+			output = append(appendGrantStatus(output, grants[index].ID, &grants[index]), '\n')
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			problem := refusals[protocol.CodeHomeUnreachable].problem
+			output = append(problem.appendDocument(output, "the export is incomplete: "+err.Error()), '\n')
+		}
+		return output, err
+	})
+}
+
+func (server *Server) handleAudit(exchange *exchange) {
+	audit, code := server.view.AuditPool(exchange.parameter)
+	if audit.Totals.Deleted {
+		code = protocol.CodePoolNotFound
+	}
+	if code != protocol.CodeOK {
+		exchange.writePoolRefusal(code)
+		return
+	}
+	exchange.writeDocument(makeAuditDocument(server.backend.GetCluster(), &audit))
+}
+
+func makeAuditDocument(cluster *topology.Cluster, audit *poolview.Audit) client.Audit {
+	totals := audit.Totals
+	document := client.Audit{
+		Name: totals.Pool, Limit: totals.Limit, Allocated: totals.Allocated, Held: totals.Held, Free: totals.Free,
+		InFlight: audit.InFlight, Complete: audit.Complete, Balanced: audit.Balanced,
+	}
+	for _, part := range audit.Shards {
+		document.Shards = append(document.Shards, client.ShardAudit{
+			Shard: cluster.FormatShard(part.Shard), Site: cluster.Sites[part.Shard.GetSiteIndex()].Name,
+			Reachable: part.Reachable, Allocated: part.Counters.Allocated, Held: part.Counters.Held, Free: part.Counters.Free,
+		})
+	}
+	return document
+}

@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// problem is a kind of RFC 9457 problem document.
+type problem struct {
+	status int
+	code   string
+	// reason is set only for the code "unavailable".
+	reason string
+	// prefix is the document up to the value of its detail member.
+	prefix string
+}
+
+func newProblem(status int, code, reason string) *problem {
+	prefix := fmt.Sprintf(`{"type":"about:blank","title":%q,"status":%d,"code":%q,`, http.StatusText(status), status, code)
+	if reason != "" {
+		prefix += fmt.Sprintf(`"reason":%q,`, reason)
+	}
+	return &problem{status: status, code: code, reason: reason, prefix: prefix + `"detail":`}
+}
+
+func newUnavailableProblem(reason string) *problem {
+	return newProblem(http.StatusServiceUnavailable, "unavailable", reason)
+}
+
+func (problem *problem) appendDocument(output []byte, detail string) []byte {
+	return append(appendString(append(output, problem.prefix...), detail), '}')
+}
+
+// Problems that the server finds without a shard.
+var (
+	problemInvalidRequest   = newProblem(http.StatusBadRequest, "invalid_request", "")
+	problemUnauthorized     = newProblem(http.StatusUnauthorized, "unauthorized", "")
+	problemForbidden        = newProblem(http.StatusForbidden, "forbidden", "")
+	problemNotFound         = newProblem(http.StatusNotFound, "not_found", "")
+	problemMethodNotAllowed = newProblem(http.StatusMethodNotAllowed, "method_not_allowed", "")
+	problemRequestTimeout   = newProblem(http.StatusRequestTimeout, "request_timeout", "")
+	problemVouchRefused     = newProblem(http.StatusConflict, "vouch_refused", "")
+	problemUpgradeRequired  = newProblem(http.StatusUpgradeRequired, "upgrade_required", "")
+	problemTooLarge         = newProblem(http.StatusRequestEntityTooLarge, "too_large", "")
+	problemHeaderTooLarge   = newProblem(http.StatusRequestHeaderFieldsTooLarge, "too_large", "")
+	problemNotReady         = newProblem(http.StatusServiceUnavailable, "not_ready", "")
+	problemOverloaded       = newUnavailableProblem("overloaded")
+)
+
+const (
+	overloadedDetail   = "the node has too many requests in progress"
+	unauthorizedDetail = "header Authorization must hold a valid bearer token"
+)
+
+// refusal describes a protocol.Code other than CodeOK. Its detail is "id=ID" or "pool=POOL"
+// followed by the explanation, and so depends on nothing that a replay could change.
+type refusal struct {
+	problem     *problem
+	namesPool   bool
+	explanation string
+}
+
+var refusals = [...]refusal{
+	protocol.CodeSoldOut: {newProblem(http.StatusConflict, "sold_out", ""), false,
+		"was refused: the pool had too few unallocated units"},
+	protocol.CodeCancelled: {newProblem(http.StatusConflict, "cancelled", ""), false, "was cancelled"},
+	protocol.CodeExpired:   {newProblem(http.StatusConflict, "expired", ""), false, "expired before it was confirmed"},
+	protocol.CodeReleased:  {newProblem(http.StatusConflict, "released", ""), false, "was released before it was confirmed"},
+	protocol.CodeIDConflict: {newProblem(http.StatusUnprocessableEntity, "id_conflict", ""), false,
+		"was used with other parameters"},
+	protocol.CodeReleaseExceedsGrant: {newProblem(http.StatusUnprocessableEntity, "release_exceeds_grant", ""), false,
+		"has fewer units remaining than quantity"},
+	protocol.CodeLimitTooLarge: {problemInvalidRequest, true, "would exceed limit=9007199254740991 with this delta"},
+	protocol.CodeGrantNotFound: {newProblem(http.StatusNotFound, "grant_not_found", ""), false, "has no outcome"},
+	protocol.CodePoolNotFound:  {newProblem(http.StatusNotFound, "pool_not_found", ""), true, "does not exist"},
+	protocol.CodePoolExists:    {newProblem(http.StatusConflict, "pool_exists", ""), true, "was created with another limit"},
+	protocol.CodePoolDeleted: {newProblem(http.StatusConflict, "pool_deleted", ""), true,
+		"was deleted, and its name cannot be reused"},
+	protocol.CodePoolInUse: {newProblem(http.StatusConflict, "pool_in_use", ""), true,
+		"has allocated units; force=true deletes it regardless"},
+	protocol.CodeInvalidRequest: {problemInvalidRequest, false, "names a site that is not in the cluster"},
+	protocol.CodeUnsafeName: {problemInvalidRequest, false,
+		"must not have a segment '.' or '..', nor begin or end with a slash or a backslash, because proxies normalise paths"},
+	protocol.CodeRightsUnreachable: {newUnavailableProblem("rights_unreachable"), false,
+		"is undecided: the pool's remaining units may be on unreachable shards"},
+	protocol.CodeHomeUnreachable: {newUnavailableProblem("home_unreachable"), false, "depends on a shard that is unreachable"},
+	protocol.CodeOverloaded:      {problemOverloaded, false, "was not admitted: the node's queue is full"},
+	protocol.CodeTimeout:         {newUnavailableProblem("timeout"), false, "got no answer in time, and may have been decided"},
+}
+
+func appendPendingDeletion(output []byte, pool string, pendingSites []string) []byte {
+	output = refusals[protocol.CodeRightsUnreachable].problem.appendDocument(output, fmt.Sprintf(
+		"pool=%s is deleted, but pending_sites=%s may still sell it; the deletion finishes by itself once they are reachable",
+		pool, strings.Join(pendingSites, ",")))
+	output = append(output[:len(output)-1], `,"pending_sites":[`...)
+	for index, site := range pendingSites {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		output = appendString(output, site)
+	}
+	return append(output, "]}"...)
+}
+
+func appendRefusal(output []byte, request *protocol.Request, code protocol.Code) []byte {
+	refusal := &refusals[code]
+	subject, value := `"id=`, request.ID
+	switch {
+	case refusal.namesPool && request.Pool == "":
+		subject = `"the pool of id=`
+	case refusal.namesPool || request.ID == "":
+		subject, value = `"pool=`, request.Pool
+	case code == protocol.CodeIDConflict && request.ReleaseID != "":
+		value = request.ReleaseID
+	}
+	output = append(output, refusal.problem.prefix...)
+	output = append(output, subject...)
+	output = appendEscaped(output, value)
+	output = append(output, ' ')
+	output = append(output, refusal.explanation...)
+	return append(output, `"}`...)
+}

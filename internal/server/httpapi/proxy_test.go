@@ -1,0 +1,130 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+const cancelBatch = `{"requests":[{"op":"cancel","grant_id":"@fra/0:a"}]}`
+
+func TestProxyRefusesBrowsersAndNodeRoutes(t *testing.T) {
+	fixture := startProxyFixture(t, answerSuccess)
+	token := fixture.formatAuthorization(credentials.RoleAdmin)
+	for _, header := range []string{"Origin: https://shop.example", "Sec-Fetch-Site: cross-site", "Host: rebound.example"} {
+		fixture.sendCall("POST /v1/grants/a/cancel", "", token, header).assertContains(t, http.StatusForbidden, strings.Split(header, ":")[0])
+	}
+	fixture.sendCall("POST /v1/grants/a/cancel", "", token, "Host: "+testSharedName).assertContains(t, http.StatusOK, "")
+	for _, call := range []string{"POST /v1/shards/fra%2F0/vouch", "GET /v1/stream", "POST /dashboard/faults", "GET /metrics"} {
+		fixture.sendCall(call, "", token).assertContains(t, http.StatusNotFound, "this is a proxy")
+	}
+	fixture.sendCall("POST /v1/batch", strings.Repeat(" ", maxBodySize+1), token).assertContains(t, http.StatusRequestEntityTooLarge, "too_large")
+	fixture.sendCall("GET /healthz", "").assertContains(t, http.StatusOK, "ok")
+	if requests := fixture.takeRequests(); len(requests) > 0 {
+		t.Errorf("requests=%+v reached the backend", requests)
+	}
+}
+
+func TestProxyFollowsRevocation(t *testing.T) {
+	for call, body := range map[string]string{"POST /v1/grants/a/cancel": "", "POST /v1/batch": cancelBatch, "GET /v1/pools/show": ""} {
+		fixture := startProxyFixture(t, answerSuccess)
+		token := fixture.formatAuthorization(credentials.RoleSell)
+		fixture.sendCall(call, body, token).assertContains(t, http.StatusOK, "show")
+		if err := fixture.credentials.RevokeTokens(); err != nil {
+			t.Fatal(err)
+		}
+		fixture.sendCall(call, body, token).assertContains(t, http.StatusUnauthorized, unauthorizedDetail)
+		fixture.sendCall("POST /v1/ids", "", token).assertContains(t, http.StatusUnauthorized, unauthorizedDetail)
+	}
+}
+
+func TestProxyRetriesUndecidedCall(t *testing.T) {
+	var attemptCount atomic.Int64
+	fixture := startProxyFixture(t, func(request protocol.Request) protocol.Response {
+		if attemptCount.Add(1) < 3 {
+			return protocol.Response{Code: protocol.CodeHomeUnreachable}
+		}
+		return answerSuccess(request)
+	})
+	fixture.sendCall("POST /v1/grants/a/confirm", "", fixture.formatAuthorization(credentials.RoleSell)).assertContains(t, http.StatusOK, "confirmed")
+}
+
+func TestProxyWithoutNodesIsUnavailable(t *testing.T) {
+	t.Parallel()
+	fixture := startProxyFixture(t, answerSuccess)
+	fixture.sendCall("POST /v1/ids", "", fixture.formatAuthorization(credentials.RoleSell)).assertContains(t, http.StatusOK, "@fra/")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_ = fixture.node.server.Shutdown(ctx)
+	// Only the sell token has a client.
+	for _, role := range []credentials.Role{credentials.RoleSell, credentials.RoleAdmin} {
+		t.Run(role.String(), func(t *testing.T) {
+			t.Parallel()
+			fixture.sendCall("POST /v1/grants/a/cancel", "", fixture.formatAuthorization(role)).assertContains(t, http.StatusServiceUnavailable, "home_unreachable")
+		})
+	}
+}
+
+func TestProxyKeepsIncompleteExportVisible(t *testing.T) {
+	fixture := startProxyFixture(t, func(request protocol.Request) protocol.Response {
+		if request.Query.Shard.GetSiteIndex() > 0 {
+			return protocol.Response{Code: protocol.CodeHomeUnreachable}
+		}
+		return answerSuccess(request)
+	})
+	response, err := fixture.client.Do(fixture.makeRequest("GET /v1/pools/show/grants?partial=true", nil, fixture.formatAuthorization(credentials.RoleRead)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body, err := io.ReadAll(response.Body); err == nil || !strings.Contains(string(body), "the export is incomplete") {
+		t.Errorf("got body=%s and err=%v, expected a problem line and a read error", body, err)
+	}
+}
+
+func TestProxyBoundsBatchItems(t *testing.T) {
+	fixture := startProxyFixture(t, answerSuccess)
+	token := fixture.formatAuthorization(credentials.RoleSell)
+	fixture.sendCall("POST /v1/batch", cancelBatch, token).assertContains(t, http.StatusOK, "granted")
+	if !fixture.proxy.batchItems.TryAcquire(maxProxyBatchItems) {
+		t.Fatal("a completed batch still holds items")
+	}
+	fixture.sendCall("POST /v1/batch", cancelBatch, token).assertContains(t, http.StatusServiceUnavailable, "overloaded")
+}
+
+func TestUpstreamSetEvictsOnlyUnusedClients(t *testing.T) {
+	node := startFixture(t, answerSuccess) // Without credentials, it accepts every token.
+	set := newUpstreamSet(client.Config{Endpoints: []string{node.baseURL}}, slog.New(slog.DiscardHandler))
+	defer set.closeAll()
+	acquireUpstream := func(index int) (*upstream, error) { return set.acquireUpstream(fmt.Append(nil, "token-", index)) }
+	var upstreams []*upstream
+	for index := range maxUpstreamCount {
+		acquired, err := acquireUpstream(index)
+		if err != nil {
+			t.Fatal(err)
+		}
+		upstreams = append(upstreams, acquired)
+	}
+	if _, err := acquireUpstream(maxUpstreamCount); err == nil || !strings.Contains(string(convertClientError(err).Body), `"overloaded"`) {
+		t.Fatalf("got err=%v, expected overloaded", err)
+	}
+	upstreams[1].releaseReference()
+	if _, err := acquireUpstream(maxUpstreamCount); err != nil {
+		t.Fatal(err)
+	}
+	for index, isOpen := range []bool{true, false} {
+		if _, err := upstreams[index].client.GetCluster(t.Context()); (err == nil) != isOpen {
+			t.Errorf("client index=%d got err=%v, expected isOpen=%t", index, err, isOpen)
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/poolview"
+)
+
+// The bodies in this file are on the hot path, so they are appended without reflection.
+
+const timestampLayout = "2006-01-02T15:04:05.000Z"
+
+var (
+	outcomeNames = [...]string{
+		protocol.OutcomeGranted:   "granted",
+		protocol.OutcomeSoldOut:   "sold_out",
+		protocol.OutcomeCancelled: "cancelled",
+	}
+	stateNames = [...]string{
+		protocol.StateNone:      "none",
+		protocol.StateHeld:      "held",
+		protocol.StateConfirmed: "confirmed",
+		protocol.StateReleased:  "released",
+		protocol.StateExpired:   "expired",
+	}
+)
+
+// getStatusCode returns the HTTP status of a response.
+func getStatusCode(request *protocol.Request, response *protocol.Response) int {
+	switch operation := request.Operation; {
+	case response.Code != protocol.CodeOK:
+		return refusals[response.Code].problem.status
+	case operation == protocol.OperationGrant, operation == protocol.OperationAdjust,
+		operation == protocol.OperationCreatePool && !response.Replayed:
+		return http.StatusCreated
+	case operation == protocol.OperationDeletePool:
+		return http.StatusNoContent
+	default:
+		return http.StatusOK
+	}
+}
+
+// appendAnswer appends the body of a response. It does not read Replayed, and it reads only request
+// fields that a replay must repeat, so a replay is byte-identical.
+func appendAnswer(output []byte, request *protocol.Request, response *protocol.Response) []byte {
+	if response.Code != protocol.CodeOK {
+		if response.Report != nil {
+			return appendPendingDeletion(output, request.Pool, response.Report.PendingSites)
+		}
+		return appendRefusal(output, request, response.Code)
+	}
+	switch request.Operation {
+	case protocol.OperationGrant:
+		output = appendGrantDecision(output, request.ID, request.Pool, request.Quantity, protocol.OutcomeGranted)
+		output = appendExpiry(output, response.Grant.ExpiresAtMillis)
+	case protocol.OperationRelease:
+		output = appendInteger(output, `{"released":`, response.Released)
+		output = appendInteger(output, `,"remaining":`, response.Grant.Remaining)
+	case protocol.OperationAdjust:
+		output = appendString(append(output, `{"id":`...), request.ID)
+		output = appendString(append(output, `,"pool":`...), request.Pool)
+		output = appendInteger(output, `,"delta":`, request.Quantity)
+	case protocol.OperationCreatePool:
+		output = appendString(append(output, `{"name":`...), request.Pool)
+		output = appendInteger(output, `,"limit":`, request.Quantity)
+	case protocol.OperationDeletePool:
+		return output
+	default:
+		return appendGrantStatus(output, request.ID, &response.Grant)
+	}
+	return append(output, '}')
+}
+
+func appendGrantDecision(output []byte, id, pool string, quantity int64, outcome protocol.Outcome) []byte {
+	output = appendString(append(output, `{"id":`...), id)
+	output = appendString(append(output, `,"pool":`...), pool)
+	output = appendInteger(output, `,"quantity":`, quantity)
+	return append(append(append(output, `,"outcome":"`...), outcomeNames[outcome]...), '"')
+}
+
+func appendGrantStatus(output []byte, id string, grant *protocol.Grant) []byte {
+	output = appendGrantDecision(output, id, grant.Pool, grant.Quantity, grant.Outcome)
+	output = appendString(append(output, `,"state":`...), stateNames[grant.State])
+	output = appendInteger(output, `,"remaining":`, grant.Remaining)
+	if grant.State == protocol.StateHeld || grant.State == protocol.StateExpired {
+		output = appendExpiry(output, grant.ExpiresAtMillis)
+	}
+	return append(output, '}')
+}
+
+func appendExpiry(output []byte, expiresAtMillis int64) []byte {
+	if expiresAtMillis == 0 {
+		return output
+	}
+	output = append(output, `,"expires_at":"`...)
+	return append(time.UnixMilli(expiresAtMillis).UTC().AppendFormat(output, timestampLayout), '"')
+}
+
+func appendPoolStatus(output []byte, pool *poolview.PoolStatus) []byte {
+	output = appendString(append(output, `{"name":`...), pool.Name)
+	output = appendInteger(output, `,"limit":`, pool.Limit)
+	output = appendInteger(output, `,"allocated":`, pool.Allocated)
+	output = appendInteger(output, `,"held":`, pool.Held)
+	output = appendInteger(output, `,"available":`, pool.Available)
+	return append(strconv.AppendBool(append(output, `,"complete":`...), pool.Complete), '}')
+}
+
+func appendInteger(output []byte, prefix string, value int64) []byte {
+	return strconv.AppendInt(append(output, prefix...), value, 10)
+}
+
+func appendString(output []byte, text string) []byte {
+	// The only error is invalid UTF-8, in an excerpt of an invalid request. It becomes U+FFFD.
+	output, _ = jsontext.AppendQuote(output, text)
+	return output
+}
+
+// appendEscaped appends text as a part of a JSON string.
+func appendEscaped(output []byte, text string) []byte {
+	start := len(output)
+	output = appendString(output, text)
+	return slices.Delete(output[:len(output)-1], start, start+1)
+}

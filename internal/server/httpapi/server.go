@@ -1,0 +1,147 @@
+// Package httpapi serves the public HTTP API of one node.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/dashboard"
+	"github.com/escrowd/escrowd/internal/server/poolview"
+	"github.com/escrowd/escrowd/internal/server/rawio"
+)
+
+// Backend is the node behind the API. Its methods are called from many goroutines at once.
+type Backend interface {
+	poolview.Backend
+	// Execute blocks until responses[i] answers requests[i] for every i. It may keep the requests'
+	// strings and Query, but neither slice.
+	Execute(requests []protocol.Request, responses []protocol.Response)
+	// SubmitObserved returns at once. It uses submission until its last ObserveResponse.
+	SubmitObserved(submission *protocol.Submission)
+	GetNodeID() topology.NodeID
+	// ListFastShards returns the shards that new ids should name. It is never empty, and must not be modified.
+	ListFastShards() []topology.ShardID
+	IsReady() bool
+	IsOverloaded() bool
+	// AdmitRequest reports false, possibly after a delay, if the node is overloaded.
+	AdmitRequest() bool
+	GetStatus() protocol.NodeStatus
+	// Vouch declares this node's disk current for a stalled shard.
+	Vouch(shard topology.ShardID) error
+}
+
+// Config holds the parameters of a Server.
+type Config struct {
+	Backend Backend
+	Logger  *slog.Logger
+	// Credentials enables TLS and bearer tokens. If it is nil, the server has neither.
+	Credentials *credentials.Store
+	// DevCluster enables the dashboard's fault buttons. It is nil outside dev clusters.
+	DevCluster *dashboard.DevCluster
+}
+
+// Server is the HTTP server of one node.
+type Server struct {
+	*frontend
+	backend     Backend
+	credentials *credentials.Store
+	view        *poolview.View
+	dashboard   *dashboard.Dashboard
+	metrics     *metrics
+	pacer       *connectionPacer
+	logger      *slog.Logger
+	streams     streamSet
+	// subsetCount is the number of clients that have asked for a subset offset.
+	subsetCount atomic.Uint32
+}
+
+// NewServer returns a server that is not yet listening.
+func NewServer(config Config) *Server {
+	server := &Server{
+		backend:     config.Backend,
+		credentials: config.Credentials,
+		view:        poolview.New(config.Backend),
+		pacer:       newConnectionPacer(),
+		logger:      config.Logger,
+	}
+	server.dashboard = dashboard.New(dashboard.Config{
+		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
+	})
+	server.frontend = newFrontend(server.handleRequest, func(problem *problem) { server.metrics.countRejection(problem) }, config.Logger)
+	server.metrics = newMetrics(nodeCollector{config.Backend, config.Credentials}, &server.shedCounts)
+	return server
+}
+
+// Serve accepts connections from a TCP listener until Shutdown, and then returns nil. It adds TLS if the
+// server has credentials.
+func (server *Server) Serve(listener net.Listener) error {
+	socket := newBacklogMonitor(listener)
+	listener = rawio.NewRetryingListener(socket, server.logger)
+	if server.credentials != nil {
+		if err := socket.SetBacklog(server.pacer.coreCount * backlogPerCore); err != nil {
+			return err
+		}
+		waiter, err := newIdleWaiter(server.pacer.coreCount)
+		if err != nil {
+			return err
+		}
+		defer waiter.close()
+		config := server.credentials.GetServerConfig()
+		config.VerifyConnection = server.metrics.countHandshake
+		listener = tls.NewListener(&pacedListener{
+			Listener: listener, pacer: server.pacer, waitForIdleCore: waiter.waitForIdleCore, shedCounts: &server.shedCounts,
+		}, config)
+	}
+	return server.serveListener(listener, socket, server.logger)
+}
+
+// Shutdown closes the listener and waits until every request in progress is answered or ctx ends.
+func (server *Server) Shutdown(ctx context.Context) error {
+	server.streams.isDraining.Store(true)
+	return cmp.Or(server.http.ShutdownWithContext(ctx), server.streams.waitUntilDrained(ctx))
+}
+
+func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
+	exchange := exchangePool.Get().(*exchange)
+	exchange.http = request
+	route := server.findRoute(exchange)
+	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) && server.admitInput(exchange, route) {
+		route.handle(server, exchange)
+		startedAt := request.Time()
+		duration := time.Since(startedAt)
+		if stream, isStreamed := request.Response.BodyStream().(*lineStream); isStreamed {
+			stream.handleEnd = func() { server.metrics.observeDuration(route, time.Since(startedAt)) }
+		} else {
+			server.metrics.observeDuration(route, duration)
+		}
+		if route.role == credentials.RoleSell { // Anonymous callers must not be able to start the shedding.
+			server.pacer.observeAnswer(request, duration)
+		}
+	} else {
+		discardBody(request)
+	}
+	server.releaseBody(exchange)
+	exchange.http = nil
+	exchangePool.Put(exchange)
+}
+
+// admitLoad refuses a sale while the node is overloaded. It runs before the body is parsed, which
+// makes a refused batch far cheaper than a served one. Reads and administration still pass.
+func (server *Server) admitLoad(exchange *exchange, route *route) bool {
+	if route.role == credentials.RoleSell && !server.backend.AdmitRequest() {
+		server.shedCounts[shedRequestLimit].Add(1)
+		server.reject(exchange, problemOverloaded, overloadedDetail)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,191 @@
+package httpapi
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+const (
+	// maxUnwrittenEvents is the backlog at which a stream is no longer read, until its client reads. Calls
+	// in progress do not count: the node limits those by shard and pool, so that slow ones block no others.
+	maxUnwrittenEvents = 1024
+	maxTimeoutMillis   = maxTTLMillis
+)
+
+// stream serves one GET /v1/stream. This file reads its calls, and stream_writer.go writes their results.
+type stream struct {
+	server *Server
+	conn   *linestream.Conn
+	// authorization is the handshake's header. It is checked again for each read, since tokens can be revoked.
+	authorization []byte
+	// writerWakeup follows new events, and readerWakeup their removal.
+	writerWakeup, readerWakeup protocol.Wakeup
+
+	// Only the reader uses these.
+	decoder   bodyDecoder
+	nextIndex int64
+
+	mutex  sync.Mutex
+	events []streamEvent
+	// pendingCount is the number of calls that the backend has not completed.
+	pendingCount int
+	// silentTickCount runs while calls are pending and nothing is written, and idleTickCount while nothing is read.
+	silentTickCount, idleTickCount int
+	isEnded                        bool
+}
+
+// streamBatch is the valid calls of one read.
+type streamBatch struct {
+	protocol.Submission
+	stream      *stream
+	callIndexes []int64
+	// leaders names the node that decided each forwarded call.
+	leaders        []string
+	unwrittenCount int
+	startedAt      time.Time
+}
+
+var streamBatchPool = sync.Pool{New: func() any { return &streamBatch{} }}
+
+func newStream(server *Server, conn *linestream.Conn, authorization []byte) *stream {
+	return &stream{
+		server: server, conn: conn, authorization: authorization,
+		writerWakeup: make(protocol.Wakeup, 1), readerWakeup: make(protocol.Wakeup, 1),
+	}
+}
+
+// serveCalls returns when the connection has ended.
+func (stream *stream) serveCalls() {
+	var writer sync.WaitGroup
+	writer.Go(stream.writeEvents)
+	for stream.waitForRoom() {
+		lines, err := stream.conn.ReadLines()
+		if err != nil {
+			break
+		}
+		stream.handleLines(lines)
+	}
+	stream.endStream()
+	writer.Wait()
+}
+
+func (stream *stream) endStream() {
+	stream.mutex.Lock()
+	stream.isEnded = true
+	stream.mutex.Unlock()
+	stream.conn.Close()
+	stream.writerWakeup.Signal()
+	stream.readerWakeup.Signal()
+}
+
+// waitForRoom reports false if the stream has ended.
+func (stream *stream) waitForRoom() bool {
+	for {
+		stream.mutex.Lock()
+		hasRoom, isEnded := len(stream.events) < maxUnwrittenEvents, stream.isEnded
+		stream.idleTickCount = 0
+		stream.mutex.Unlock()
+		if hasRoom || isEnded {
+			return !isEnded
+		}
+		<-stream.readerWakeup
+	}
+}
+
+func (stream *stream) handleLines(lines []byte) {
+	server := stream.server
+	role, isAuthenticated := server.authenticate(stream.authorization)
+	switch {
+	case !isAuthenticated:
+		stream.rejectLines(lines, problemUnauthorized, unauthorizedDetail)
+	case server.streams.isDraining.Load():
+		stream.rejectLines(lines, refusals[protocol.CodeHomeUnreachable].problem, "the node is stopping")
+	case server.backend.IsOverloaded():
+		stream.rejectLines(lines, problemOverloaded, overloadedDetail)
+	default:
+		for lines = stream.submitLines(lines, role); len(lines) > 0 && stream.waitForRoom(); {
+			lines = stream.submitLines(lines, role)
+		}
+	}
+}
+
+func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
+
+// rejectLines gives all calls one result without parsing them, which keeps an overload's refusals cheap.
+func (stream *stream) rejectLines(lines []byte, problem *problem, detail string) {
+	callCount := 0
+	for line := range bytes.Lines(lines) {
+		if !isBlank(line) {
+			callCount++
+		}
+	}
+	if callCount > 0 {
+		stream.rejectCalls(callCount, problem, detail)
+	}
+}
+
+func (stream *stream) rejectCalls(callCount int, problem *problem, detail string) {
+	stream.server.metrics.rejections.WithLabelValues(formatResult(problem)).Add(float64(callCount))
+	if problem == problemOverloaded {
+		stream.server.shedCounts[shedRequestLimit].Add(uint64(callCount))
+	}
+	stream.addEvent(streamEvent{rejection: &streamRejection{stream.nextIndex, callCount, problem, detail}}, 0)
+	stream.nextIndex += int64(callCount)
+	stream.writerWakeup.Signal()
+}
+
+// submitLines starts the calls of up to maxBatchItems lines, and returns the other lines.
+func (stream *stream) submitLines(lines []byte, role credentials.Role) []byte {
+	batch := streamBatchPool.Get().(*streamBatch)
+	batch.Requests, batch.Timeouts, batch.callIndexes = batch.Requests[:0], batch.Timeouts[:0], batch.callIndexes[:0]
+	for lineCount := 0; len(lines) > 0 && lineCount < maxBatchItems; lineCount++ {
+		var line []byte
+		if line, lines, _ = bytes.Cut(lines, []byte("\n")); isBlank(line) {
+			continue
+		}
+		switch request, timeout, err := stream.decoder.parseStreamCall(line); {
+		case request.Operation != protocol.OperationGetGrant && role < credentials.RoleSell:
+			stream.rejectCalls(1, problemForbidden, formatForbiddenDetail(role, credentials.RoleSell))
+		case err != nil:
+			stream.rejectCalls(1, problemInvalidRequest, err.Error())
+		default:
+			batch.Requests, batch.Timeouts = append(batch.Requests, request), append(batch.Timeouts, timeout)
+			batch.callIndexes = append(batch.callIndexes, stream.nextIndex)
+			stream.nextIndex++
+		}
+	}
+	count := len(batch.Requests)
+	if count == 0 {
+		streamBatchPool.Put(batch)
+		return lines
+	}
+	batch.Responses, batch.leaders = slices.Grow(batch.Responses[:0], count)[:count], append(batch.leaders[:0], make([]string, count)...)
+	batch.stream, batch.Observer, batch.Wakeup = stream, batch, stream.writerWakeup
+	batch.unwrittenCount, batch.startedAt = count, time.Now()
+	stream.mutex.Lock()
+	stream.pendingCount += count
+	stream.mutex.Unlock()
+	stream.server.backend.SubmitObserved(&batch.Submission)
+	return lines
+}
+
+// parseStreamCall reads a batch item or a get, either of which may have a timeout.
+func (decoder *bodyDecoder) parseStreamCall(line []byte) (request protocol.Request, timeout time.Duration, err error) {
+	var item object
+	decoder.parseBody(line, &item)
+	if item.hasField(fieldTimeout) {
+		timeout = time.Duration(item.takeInteger(fieldTimeout, 1, maxTimeoutMillis)) * time.Millisecond
+	}
+	if string(item.takeText(fieldOp)) == "get" {
+		request = protocol.Request{Operation: protocol.OperationGetGrant, ID: item.takeName(fieldGrantID)}
+	} else {
+		request = parseBatchItem(&item)
+	}
+	return request, timeout, item.finish()
+}

@@ -1,0 +1,108 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/escrowd/escrowd/internal/base/linestream"
+)
+
+// streamTickInterval is the resolution of heartbeats. One ticker serves all streams, so that a busy
+// stream costs no timer.
+const streamTickInterval = heartbeatInterval / 2
+
+// streamSet holds the open streams of a server, which fasthttp neither counts nor drains.
+type streamSet struct {
+	count      atomic.Int64
+	isDraining atomic.Bool
+
+	mutex     sync.Mutex
+	members   map[*stream]struct{}
+	isTicking bool
+}
+
+func (server *Server) handleStream(exchange *exchange) {
+	upgrader := ws.Upgrader{Header: ws.HandshakeHeaderHTTP(http.Header{
+		linestream.NodeHeader: {formatNodeName(server.backend.GetCluster(), server.backend.GetNodeID())},
+	})}
+	var handshake bytes.Buffer
+	_, err := upgrader.Upgrade(struct {
+		io.Reader
+		io.Writer
+	}{bytes.NewReader(exchange.http.Request.Header.Header()), &handshake})
+	if err != nil {
+		exchange.http.Response.Header.Set("Upgrade", "websocket")
+		server.reject(exchange, problemUpgradeRequired, fmt.Sprintf("path=%s requires a WebSocket handshake: %v", linestream.Path, err))
+		return
+	}
+	authorization := bytes.Clone(exchange.http.Request.Header.Peek("Authorization"))
+	socket := exchange.http.Conn()
+	exchange.http.HijackSetNoResponse(true)
+	exchange.http.Hijack(func(source net.Conn) {
+		stream := newStream(server, linestream.NewConn(socket, source, ws.StateServerSide), authorization)
+		server.streams.addStream(stream)
+		defer server.streams.removeStream(stream)
+		_ = socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // A failure shows in the write.
+		if _, err := handshake.WriteTo(socket); err == nil {
+			stream.serveCalls()
+		}
+	})
+}
+
+func (set *streamSet) addStream(added *stream) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if !set.isTicking {
+		set.members, set.isTicking = map[*stream]struct{}{}, true
+		go func() {
+			for time.Sleep(streamTickInterval); set.tickStreams(); {
+				time.Sleep(streamTickInterval)
+			}
+		}()
+	}
+	set.members[added] = struct{}{}
+	set.count.Add(1)
+}
+
+func (set *streamSet) removeStream(removed *stream) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	delete(set.members, removed)
+	set.count.Add(-1)
+}
+
+// tickStreams reports false if no stream is left.
+func (set *streamSet) tickStreams() bool {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for member := range set.members {
+		member.handleTick()
+	}
+	set.isTicking = len(set.members) > 0
+	return set.isTicking
+}
+
+// waitUntilDrained closes the streams that remain when ctx ends.
+func (set *streamSet) waitUntilDrained(ctx context.Context) error {
+	for set.count.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if len(set.members) == 0 {
+		return nil
+	}
+	for member := range set.members {
+		member.conn.Close()
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,130 @@
+package httpapi
+
+import (
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const (
+	heartbeatTickCount = int(heartbeatInterval / streamTickInterval)
+	idleTickCount      = int(idleTimeout / streamTickInterval)
+)
+
+// streamEvent is one line to write: a rejection, or the progress of the request at index in batch.
+type streamEvent struct {
+	rejection *streamRejection
+	batch     *streamBatch
+	index     int
+	isParked  bool
+}
+
+// streamRejection is the result of consecutive calls that reached no shard.
+type streamRejection struct {
+	firstIndex int64
+	callCount  int
+	problem    *problem
+	detail     string
+}
+
+// ObserveParked wakes nobody: the notice leaves with the next result or tick.
+func (batch *streamBatch) ObserveParked(index int) {
+	batch.stream.addEvent(streamEvent{batch: batch, index: index, isParked: true}, 0)
+}
+
+func (batch *streamBatch) ObserveForwarded(index int, leader topology.NodeID) {
+	batch.leaders[index] = formatNodeName(batch.stream.server.backend.GetCluster(), leader)
+}
+
+func (batch *streamBatch) ObserveResponse(index int) {
+	batch.stream.addEvent(streamEvent{batch: batch, index: index}, 1)
+}
+
+func (stream *stream) addEvent(event streamEvent, completedCount int) {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	stream.events = append(stream.events, event)
+	stream.pendingCount -= completedCount
+}
+
+func (stream *stream) handleTick() {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if stream.idleTickCount++; stream.pendingCount > 0 {
+		stream.silentTickCount++
+	}
+	if stream.isWriteDue() || stream.isCloseDue() {
+		stream.writerWakeup.Signal()
+	}
+}
+
+// isWriteDue requires the mutex. A write without events is a heartbeat.
+func (stream *stream) isWriteDue() bool {
+	return len(stream.events) > 0 || stream.silentTickCount >= heartbeatTickCount
+}
+
+// isCloseDue requires the mutex.
+func (stream *stream) isCloseDue() bool {
+	return stream.pendingCount == 0 && (stream.idleTickCount >= idleTickCount || stream.server.streams.isDraining.Load())
+}
+
+func (stream *stream) writeEvents() {
+	var events []streamEvent
+	var output []byte
+	isClosing := false
+	for range stream.writerWakeup {
+		stream.mutex.Lock()
+		isWriteDue, isCloseDue, isEnded := stream.isWriteDue(), stream.isCloseDue(), stream.isEnded
+		if events, stream.events = stream.events, events[:0]; isWriteDue {
+			stream.silentTickCount = 0
+		}
+		stream.mutex.Unlock()
+		if isEnded {
+			return
+		}
+		stream.readerWakeup.Signal()
+		for unwritten := events; isWriteDue; isWriteDue = len(unwritten) > 0 {
+			for output = output[:0]; len(unwritten) > 0 && len(output) < linestream.FullMessageSize; unwritten = unwritten[1:] {
+				output = append(stream.server.appendStreamEvent(output, unwritten[0]), '\n')
+			}
+			if stream.conn.WriteMessage(output) != nil {
+				stream.endStream()
+				return
+			}
+		}
+		clear(events)
+		if isCloseDue && !isClosing {
+			isClosing = true
+			stream.conn.StartClose(ws.StatusGoingAway, "")
+		}
+	}
+}
+
+func (server *Server) appendStreamEvent(output []byte, event streamEvent) []byte {
+	if rejection := event.rejection; rejection != nil {
+		output = appendInteger(output, `{"index":`, rejection.firstIndex)
+		if rejection.callCount > 1 {
+			output = appendInteger(output, `,"count":`, int64(rejection.callCount))
+		}
+		output = appendInteger(output, `,"status":`, int64(rejection.problem.status))
+		return append(rejection.problem.appendDocument(append(output, `,"body":`...), rejection.detail), '}')
+	}
+	batch := event.batch
+	output = appendInteger(output, `{"index":`, batch.callIndexes[event.index])
+	if event.isParked {
+		return append(output, `,"status":102}`...)
+	}
+	if leader := batch.leaders[event.index]; leader != "" {
+		output = appendString(append(output, `,"leader":`...), leader)
+	}
+	output = server.appendResult(append(output, ','), &batch.Requests[event.index], &batch.Responses[event.index])
+	if batch.unwrittenCount--; batch.unwrittenCount == 0 {
+		server.metrics.streamDuration().Observe(time.Since(batch.startedAt).Seconds())
+		batch.stream = nil
+		streamBatchPool.Put(batch)
+	}
+	return output
+}

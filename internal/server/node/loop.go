@@ -1,0 +1,168 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/engine"
+	"github.com/escrowd/escrowd/internal/storage"
+)
+
+// reopenDelay keeps a disk that corrupts everything from causing a busy loop.
+const reopenDelay = 100 * time.Millisecond
+
+var packetPool = sync.Pool{New: func() any { return &protocol.Packet{} }}
+
+func (node *Node) openEngine() (err error) {
+	node.executor = &executor{node: node}
+	node.engine, err = engine.New(engine.Config{
+		Cluster: node.GetCluster(), Node: node.config.Node, FS: node.directory, Executor: node.executor, Watermarks: node.watermarks.Bytes,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
+		Send:     node.sendPacket,
+		ReadSite: node.startSiteRead,
+		Respond: func(token uint64, response *protocol.Response) {
+			node.completeOnLoop(node.pending.remove(token), response)
+		},
+	})
+	return err
+}
+
+func (node *Node) closeEngine() error {
+	node.executor.isStopped = true
+	node.failPendingRequests()
+	node.executor.running.Wait()
+	return node.engine.GetHost().Close()
+}
+
+// Run runs the event loop until ctx ends or the disk fails, and then closes the node. Corruption is
+// not fatal if there are other replicas: reopening discards the damaged one, which is then rebuilt.
+func (node *Node) Run(ctx context.Context) error {
+	defer node.close()
+	go node.reportMachineLoad()
+	for {
+		err := errors.Join(node.runEngine(ctx), node.closeEngine())
+		if !errors.Is(err, storage.ErrCorrupt) || node.GetCluster().ReplicaCount == 1 {
+			return err
+		}
+		node.config.Logger.Error("reopening the data directory to rebuild damaged state from peers", "error", err)
+		time.Sleep(reopenDelay)
+		if err := node.openEngine(); err != nil {
+			return err
+		}
+	}
+}
+
+// runEngine starts and returns as the owner of the loop.
+func (node *Node) runEngine(ctx context.Context) error {
+	defer node.timer.Stop()
+	node.turnErr, node.timerDeadline = nil, 0
+	for ctx.Err() == nil && node.turnErr == nil {
+		if node.runTurn() && node.inbox.release() {
+			node.waitForOwnership(ctx)
+		}
+	}
+	return node.turnErr
+}
+
+// waitForOwnership returns when another goroutine passes the loop on, or when the timer or the end of
+// ctx finds it idle.
+func (node *Node) waitForOwnership(ctx context.Context) {
+	for isOwner := false; !isOwner; {
+		select {
+		case <-node.inbox.handOff:
+			return
+		case <-node.timer.C:
+		case <-ctx.Done():
+		}
+		_, isOwner = node.inbox.add(func(queued *events) { queued.needsTurn = true })
+	}
+}
+
+// addAndRun queues an event, and handles it on the calling goroutine if the loop is idle. It reports
+// false if the loop has ended.
+func (node *Node) addAndRun(enqueue func(*events)) bool {
+	isAdded, isOwner := node.inbox.add(enqueue)
+	if isOwner && (!node.runTurn() || !node.inbox.release()) {
+		node.inbox.passOwnership()
+	}
+	return isAdded
+}
+
+// runTurn handles the queued events, and reports false if the engine has failed.
+func (node *Node) runTurn() bool {
+	defer node.signalWakeups()
+	node.inbox.swap(&node.turnEvents)
+	// Leases depend on this order: the clock is read after the events have arrived.
+	now, err := node.clock.readTime()
+	if node.turnErr = err; err != nil {
+		return false
+	}
+	node.handleEvents(now, &node.turnEvents)
+	node.turnEvents.reset()
+	if node.turnErr = node.engine.Advance(now); node.turnErr != nil {
+		return false
+	}
+	node.admissionLimit.Store(int64(min(maxPendingRequests, node.engine.GetAdmissionLimit())))
+	node.streamLimit.Store(int64(node.engine.GetStreamLimit()))
+	// A timer that is too early only causes an empty turn, so it is never moved back.
+	if next := node.engine.GetNextDeadline(); node.timerDeadline <= now.Monotonic || next < node.timerDeadline {
+		node.timerDeadline = next
+		node.timer.Reset(next - now.Monotonic - node.clock.getReadingAge())
+	}
+	return true
+}
+
+func (node *Node) handleEvents(now engine.Time, group *events) {
+	for _, callback := range group.callbacks {
+		callback()
+	}
+	for _, inbound := range group.packets {
+		if inbound.packet == nil {
+			node.engine.GetHost().ReportDisconnect(now.Monotonic, inbound.from)
+			continue
+		}
+		node.engine.Receive(now, inbound.from, inbound.packet)
+		inbound.packet.Reset()
+		packetPool.Put(inbound.packet)
+	}
+	for _, submitted := range group.submissions {
+		// The last answer returns the submission to its caller, so the slice is read first.
+		requests := submitted.requests
+		for index := range requests {
+			if token := node.pending.add(pendingRequest{submitted, index}); submitted.observed != nil {
+				node.engine.SubmitObserved(now, token, submitted.observed, index)
+			} else {
+				node.engine.Submit(now, token, &requests[index])
+			}
+		}
+	}
+}
+
+func (node *Node) sendPacket(to topology.NodeID, packet *protocol.Packet) {
+	node.sendBuffer, _ = packet.MarshalMsg(node.sendBuffer[:0]) // Fails only for types that packets do not contain.
+	node.transport.Send(to, node.sendBuffer)
+}
+
+// receivePacket runs on the transport's goroutines, which keeps decoding off the loop.
+func (node *Node) receivePacket(from topology.NodeID, payload []byte) {
+	packet := packetPool.Get().(*protocol.Packet)
+	if _, err := packet.UnmarshalMsg(payload); err != nil {
+		node.config.Logger.Error("dropping a packet that cannot be decoded", "peer", node.GetCluster().GetNode(from).Name, "error", err)
+		return
+	}
+	node.addAndRun(func(queued *events) {
+		if queued.packetBytes < maxQueuedPacketBytes {
+			queued.packetBytes += len(payload)
+			queued.packets = append(queued.packets, inboundPacket{from, packet})
+		}
+	})
+}
+
+func (node *Node) reportDisconnect(peer topology.NodeID) {
+	node.inbox.addAndWake(func(queued *events) { queued.packets = append(queued.packets, inboundPacket{from: peer}) })
+}

@@ -1,0 +1,77 @@
+package poolview
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// exportShardCount is the number of shards read at once. It bounds an export's memory.
+const exportShardCount = 16
+
+// Export iterates over the granted ids of one pool. It holds no resource, and it has at most one
+// page outstanding per shard, so a slow reader slows the scan.
+type Export struct {
+	backend      Backend
+	allowPartial bool
+	pending      []protocol.Request
+	// missingShards names the shards that did not list all their grants.
+	missingShards []string
+}
+
+// StartExport checks that the pool exists and that every shard answers, so that most failures come
+// before the first byte of output. With allowPartial, shards that do not answer are skipped, and are
+// reported only after the grants of all others.
+func (view *View) StartExport(pool string, allowPartial bool) (*Export, protocol.Code) {
+	audit, code := view.AuditPool(pool)
+	switch {
+	case code != protocol.CodeOK:
+		return nil, code
+	case audit.Totals.Deleted:
+		return nil, protocol.CodePoolNotFound
+	case !audit.Complete && !allowPartial:
+		return nil, protocol.CodeHomeUnreachable
+	}
+	export := &Export{backend: view.backend, allowPartial: allowPartial}
+	for _, part := range audit.Shards {
+		if part.Reachable {
+			export.pending = append(export.pending, protocol.Request{Operation: protocol.OperationListGrants, Pool: pool, Query: &protocol.Query{Shard: part.Shard}})
+		} else {
+			export.addMissingShard(part.Shard)
+		}
+	}
+	return export, protocol.CodeOK
+}
+
+func (export *Export) addMissingShard(shard topology.ShardID) {
+	export.missingShards = append(export.missingShards, export.backend.GetCluster().FormatShard(shard))
+}
+
+// ReadGrants returns the next grants, which may be none. After the last ones it returns io.EOF, or
+// an error that names the missing shards.
+func (export *Export) ReadGrants() ([]protocol.Grant, error) {
+	if len(export.missingShards) > 0 && (!export.allowPartial || len(export.pending) == 0) {
+		return nil, fmt.Errorf("shards=%s did not list all their grants", strings.Join(export.missingShards, ","))
+	}
+	if len(export.pending) == 0 {
+		return nil, io.EOF
+	}
+	count := min(len(export.pending), exportShardCount)
+	requests := export.pending[:count]
+	export.pending = export.pending[count:]
+	var grants []protocol.Grant
+	for index, response := range executeWithin(export.backend, 2*remoteTimeout, requests...) {
+		if response.Code != protocol.CodeOK {
+			export.addMissingShard(requests[index].Query.Shard)
+			continue
+		}
+		grants = append(grants, response.Report.Grants...)
+		if cursor := response.Report.NextCursor; cursor != "" {
+			export.pending = append(export.pending, makeNextPageRequest(requests[index], cursor))
+		}
+	}
+	return grants, nil
+}

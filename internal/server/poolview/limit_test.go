@@ -1,0 +1,79 @@
+package poolview
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+func (cluster *testCluster) cutOriginSite(pool string) {
+	for _, shard := range listSiteShards(cluster.layout, cluster.layout.GetOrigin(pool).GetSiteIndex()) {
+		cluster.setUnreachable(shard, true)
+	}
+}
+
+func TestIncompleteReadHasLastKnownLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		known    []protocol.KnownLimit
+		expected int64
+	}{
+		"never adjusted":       {[]protocol.KnownLimit{{Limit: 600}, {Limit: 600}}, 600},
+		"newer and lower":      {[]protocol.KnownLimit{{Version: 1, Limit: 700}, {Version: 2, Limit: 500}, {Limit: 600}}, 500},
+		"unreported decreases": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: 10}, {Limit: 600, UnconfirmedBurns: 20}}, 570},
+		"reported decrease":    {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: 10}, {Version: 1, Limit: 590}}, 590},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+				cluster.cutOriginSite("show")
+				for index, known := range test.known {
+					cluster.setCounters(cluster.selectRemoteShard("show", index), protocol.PoolCounters{Pool: "show", Allocated: 1, Free: 50, KnownLimit: known})
+				}
+				shardCount := int64(len(test.known))
+				expected := PoolStatus{Name: "show", Limit: test.expected, Allocated: shardCount, Available: 50 * shardCount}
+				for name, read := range readers {
+					if status := read(New(cluster.makeBackend(0))); status != expected {
+						t.Errorf("%s: got status=%+v: expected %+v", name, status, expected)
+					}
+				}
+				if audit, _ := New(cluster.makeBackend(0)).AuditPool("show"); audit.Totals.Limit != test.expected {
+					t.Errorf("audit: got limit=%d: expected %d", audit.Totals.Limit, test.expected)
+				}
+			})
+		})
+	}
+}
+
+func TestDeletedPoolStaysDeletedWithoutItsOrigin(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+		cluster.cutOriginSite("show")
+		cluster.setCounters(cluster.selectRemoteShard("show", 1), protocol.PoolCounters{Pool: "show", Free: 5, Deleted: true})
+		view := New(cluster.makeBackend(0))
+		_, statusCode := view.GetPool("show")
+		_, exportCode := view.StartExport("show", true)
+		if pools, _ := view.ListPools(); len(pools) > 0 || statusCode != protocol.CodePoolNotFound || exportCode != protocol.CodePoolNotFound {
+			t.Errorf("got pools=%+v, status code=%d and export code=%d", pools, statusCode, exportCode)
+		}
+	})
+}
+
+func TestSiteIsReadWithoutItsFirstShard(t *testing.T) {
+	for name, read := range readers {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, 6, func(t *testing.T, cluster *testCluster) {
+				cluster.cutOriginSite("show")
+				shard := cluster.selectRemoteShard("show", 3)
+				cluster.setUnreachable(topology.MakeShardID(shard.GetSiteIndex(), 0), true)
+				cluster.setCounters(shard, protocol.PoolCounters{Pool: "show", Free: 5, KnownLimit: protocol.KnownLimit{Limit: 600}})
+				view := New(cluster.makeBackend(0))
+				for end := time.Now().Add(3 * remoteTimeout); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+					read(view)
+				}
+				if status, expected := read(view), (PoolStatus{Name: "show", Limit: 600, Available: 5}); status != expected {
+					t.Errorf("got status=%+v: expected %+v", status, expected)
+				}
+			})
+		})
+	}
+}

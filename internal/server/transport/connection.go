@@ -1,0 +1,176 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// protocolVersion covers the handshake, the frames and the payloads inside them.
+const protocolVersion = 3
+
+var protocolMagic = [4]byte{'E', 'S', 'C', 'P'}
+
+// hello is the first message in each direction, after the TLS handshake if there is one.
+type hello struct {
+	Magic       [4]byte
+	Version     uint32
+	ClusterHash uint64
+	// LayoutHash covers what id routing depends on. Nodes that disagree on it could decide one id twice.
+	LayoutHash  uint64
+	Source      topology.NodeID
+	Destination topology.NodeID
+}
+
+// connection is the stack of layers on one TCP connection. Both ends send on it.
+type connection struct {
+	socket *queuedSocket
+	// link is socket, under emulation if there is any.
+	link net.Conn
+	// stream is link, under TLS if there is any.
+	stream net.Conn
+}
+
+func (transport *Transport) newConnection(conn net.Conn) (*connection, error) {
+	socket, err := newQueuedSocket(conn.(*net.TCPConn))
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	var link net.Conn = socket
+	if transport.emulator != nil {
+		link = transport.emulator.WrapConn(socket, transport.node.GetSiteIndex())
+	}
+	return &connection{socket: socket, link: link, stream: link}, nil
+}
+
+func (connection *connection) writeFrame(header frameHeader, payload []byte) (frameSize int) {
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	*buffer = appendFrame(*buffer, header, payload)
+	connection.socket.setCorked(true)
+	_, _ = connection.stream.Write(*buffer) // The reader handles a broken connection.
+	connection.socket.setCorked(false)
+	return len(*buffer)
+}
+
+// closeGracefully lets the kernel deliver what it has accepted.
+func (connection *connection) closeGracefully() { _ = connection.link.Close() }
+
+// discardAndClose also drops the kernel's send buffer, so that no stale backlog follows a heal.
+func (connection *connection) discardAndClose() {
+	_ = connection.socket.tcp.SetLinger(0)
+	connection.closeGracefully()
+}
+
+// runHandshake closes the connection if handshake fails or ctx ends first.
+func (connection *connection) runHandshake(ctx context.Context, handshake func() error) error {
+	stop := context.AfterFunc(ctx, connection.discardAndClose)
+	err := handshake()
+	if !stop() {
+		return fmt.Errorf("handshake: %w", ctx.Err())
+	}
+	if err != nil {
+		connection.closeGracefully()
+		return fmt.Errorf("handshake: %w", err)
+	}
+	return nil
+}
+
+// initiateHandshake is the dialler's side: hello, the acceptor's hello, and a confirmation byte.
+func (transport *Transport) initiateHandshake(connection *connection, peerID topology.NodeID) error {
+	if transport.credentials != nil {
+		connection.stream = tls.Client(connection.link, transport.credentials.GetPeerConfig(transport.getNode(peerID).Name))
+	}
+	if err := transport.writeHello(connection, peerID); err != nil {
+		return err
+	}
+	var received hello
+	if err := binary.Read(connection.stream, binary.LittleEndian, &received); err != nil {
+		return err
+	}
+	if err := transport.checkHello(received); err != nil {
+		return err
+	}
+	if received.Source != peerID {
+		return fmt.Errorf("node id=%#x answered, expected id=%#x", received.Source, peerID)
+	}
+	_, err := connection.stream.Write([]byte{0})
+	return err
+}
+
+// answerHandshake is the acceptor's side. It returns the authenticated peer.
+func (transport *Transport) answerHandshake(connection *connection) (*peer, error) {
+	if transport.credentials != nil {
+		connection.stream = tls.Server(connection.link, transport.credentials.GetPeerConfig(""))
+	}
+	var received hello
+	if err := binary.Read(connection.stream, binary.LittleEndian, &received); err != nil {
+		return nil, err
+	}
+	// Answering before checking lets the dialler log the cause of a mismatch too.
+	if err := errors.Join(transport.writeHello(connection, received.Source), transport.checkHello(received)); err != nil {
+		return nil, err
+	}
+	source := transport.getPeer(received.Source)
+	if source == nil {
+		return nil, fmt.Errorf("node id=%#x is removed, or not in this node's configuration", received.Source)
+	}
+	if secured, isTLS := connection.stream.(*tls.Conn); isTLS {
+		if err := credentials.VerifyPeerName(secured.ConnectionState(), transport.getNode(source.id).Name); err != nil {
+			return nil, err
+		}
+	}
+	// A node that resumes from a pause accepts dials that were abandoned long ago. They never confirm,
+	// so they cannot replace a live connection.
+	_, err := io.ReadFull(connection.stream, make([]byte, 1))
+	return source, err
+}
+
+func (transport *Transport) writeHello(connection *connection, destination topology.NodeID) error {
+	message := transport.hello
+	message.Destination = destination
+	return binary.Write(connection.stream, binary.LittleEndian, message)
+}
+
+func (transport *Transport) checkHello(received hello) error {
+	switch expected := transport.hello; {
+	case received.Magic != expected.Magic:
+		return fmt.Errorf("magic=%q is not the peer protocol, or only one side uses TLS", received.Magic[:])
+	case received.Version != expected.Version:
+		return fmt.Errorf("the peer speaks version=%d, expected version=%d", received.Version, expected.Version)
+	case received.ClusterHash != expected.ClusterHash:
+		return errors.New("the peer has another cluster_id")
+	case received.LayoutHash != expected.LayoutHash:
+		return errors.New("the peer's configuration has other sites, shards, founding hosts or replicas")
+	case received.Destination != transport.node:
+		return fmt.Errorf("the peer addressed node id=%#x, but this is id=%#x", received.Destination, transport.node)
+	}
+	return nil
+}
+
+func buildHello(cluster *topology.Cluster, node topology.NodeID) hello {
+	layout := xxhash.New()
+	fmt.Fprint(layout, cluster.ReplicaCount)
+	for _, site := range cluster.Sites {
+		fmt.Fprintf(layout, "\n%q", site.Name)
+		for _, founder := range site.Nodes[:site.ShardCount] {
+			fmt.Fprintf(layout, " %q", founder.Host)
+		}
+	}
+	return hello{
+		Magic:       protocolMagic,
+		Version:     protocolVersion,
+		ClusterHash: xxhash.Sum64String(cluster.ID),
+		LayoutHash:  layout.Sum64(),
+		Source:      node,
+	}
+}

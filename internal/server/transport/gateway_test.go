@@ -1,0 +1,146 @@
+package transport
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const largeSiteSize = 16
+
+func newLargeNetwork(t *testing.T, siteCount int) *testNetwork {
+	t.Parallel()
+	return newTestNetwork(t, networkOptions{siteCount: siteCount, nodesPerSite: largeSiteSize, roundTrip: testRoundTrip})
+}
+
+// requestFromSite sends a request to every node of site 1 at once, and returns the number answered.
+func (network *testNetwork) requestFromSite(from topology.NodeID, timeout time.Duration) (answeredCount int) {
+	var requests sync.WaitGroup
+	answers := make(chan struct{}, largeSiteSize)
+	for index := range largeSiteSize {
+		requests.Go(func() {
+			if _, isAnswered := network.tryRequest(from, topology.MakeNodeID(1, index), timeout); isAnswered {
+				answers <- struct{}{}
+			}
+		})
+	}
+	requests.Wait()
+	return len(answers)
+}
+
+func (network *testNetwork) countConnections(from topology.NodeID, siteIndex int) (connectionCount int) {
+	for _, link := range network.nodes[from].GetLinks() {
+		if link.Peer.GetSiteIndex() == siteIndex && link.Reachable && !link.Relayed {
+			connectionCount++
+		}
+	}
+	return connectionCount
+}
+
+func TestHealNeedsFewConnections(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	requireAllAnswers := func(stage string) {
+		answeredCount := network.requestFromSite(localNode, healLimit)
+		// The other site dials this node too, and a cut adds the few peers that were being dialled.
+		const limit = 2*gatewaysPerSite - 1 + int(demandLifetime/extraGatewayInterval) + 1 + bypassBurst
+		if connectionCount := network.countConnections(localNode, 1); answeredCount != largeSiteSize || connectionCount > limit {
+			t.Errorf("%s: answeredCount=%d and connectionCount=%d, expected %d and at most %d", stage, answeredCount, connectionCount, largeSiteSize, limit)
+		}
+	}
+	requireAllAnswers("at the start")
+	network.cutLink(0, 1)
+	if answeredCount := network.requestFromSite(localNode, 4*time.Second); answeredCount != 0 {
+		t.Fatalf("answeredCount=%d during the cut", answeredCount)
+	}
+	network.links.HealAll()
+	requireAllAnswers("after the heal")
+}
+
+func TestSilentGatewayIsBypassed(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	destination := remoteNode + largeSiteSize/2
+	network.requireResponse(localNode, destination, testTimeout)
+
+	// After this frame, the next request would carry an acknowledgement and need none.
+	network.nodes[remoteNode].Send(localNode, []byte("from the gateway"))
+	time.Sleep(testRoundTrip)
+
+	// Like a pause, this stops the gateway's handshakes, its reader and its acknowledgements.
+	network.requireNoError(network.listeners[remoteNode].Close())
+	blocked := network.nodes[remoteNode].getPeer(localNode)
+	blocked.mutex.Lock()
+	defer blocked.mutex.Unlock()
+	t.Log("first response through the second gateway:", network.requireResponse(localNode, destination, time.Second))
+}
+
+func TestSlowGatewayIsAvoided(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	destination := remoteNode + largeSiteSize/2
+	network.requireResponse(localNode, destination, testTimeout)
+	network.waitUntil("both gateways are connected", func() bool { return network.countConnections(localNode, 1) >= gatewaysPerSite })
+	network.requireResponse(localNode, destination, testTimeout)
+
+	stalled := network.nodes[remoteNode].getPeer(destination)
+	stalled.mutex.Lock()
+	time.AfterFunc(2*slowAllowance, stalled.mutex.Unlock)
+	network.nodes[localNode].Send(destination, []byte("blocks the gateway's reader"))
+	network.requireResponse(localNode, destination, testTimeout)
+
+	local := network.nodes[localNode]
+	local.getPeer(remoteNode + 1).slowUntil.Store(0) // A busy machine may have delayed its frames too.
+	if gateway := local.selectGateway(local.getNow(), local.sites[1]); gateway.id != remoteNode+1 {
+		t.Errorf("gateway=%#x, expected the second one", gateway.id)
+	}
+}
+
+func TestGatewayThatDoesNotDeliverIsBypassed(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	destination := remoteNode + largeSiteSize/2
+	network.requireResponse(localNode, destination, testTimeout)
+	network.nodes[remoteNode].getPeer(destination).closePermanently()
+	t.Log("first response on a direct connection:", network.requireResponse(localNode, destination, healLimit))
+}
+
+func TestSiteIsReachedWithoutItsGateways(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	for index := range topology.NodeID(largeSiteSize / 2) {
+		network.nodes[remoteNode+index].Close()
+	}
+	t.Log("first response:", network.requireResponse(localNode, remoteNode+largeSiteSize/2, healLimit))
+}
+
+func TestFailedLinkIsRelayedToEveryNode(t *testing.T) {
+	network := newLargeNetwork(t, 3).startAllNodes()
+	network.requestFromSite(localNode, testTimeout)
+	network.cutLink(0, 1)
+	if answeredCount := network.requestFromSite(localNode, healLimit); answeredCount != largeSiteSize {
+		t.Errorf("answeredCount=%d, expected %d", answeredCount, largeSiteSize)
+	}
+}
+
+func TestCutOffSiteCausesFewRelayedFrames(t *testing.T) {
+	network := newLargeNetwork(t, 3).startAllNodes()
+	network.cutLink(0, 1)
+	network.cutLink(2, 1)
+	startTime := time.Now()
+	network.requestFromSite(localNode, 3*time.Second)
+	limit := searchBurst + uint64(time.Since(startTime).Seconds()*float64(searchRate))
+	if relayedCount := network.sumCounters().MessagesRelayed; relayedCount == 0 || relayedCount > limit {
+		t.Errorf("MessagesRelayed=%d, expected 1 to %d", relayedCount, limit)
+	}
+}
+
+func TestBypassIsRepeatedAfterACut(t *testing.T) {
+	network := newLargeNetwork(t, 2).startAllNodes()
+	destination := remoteNode + largeSiteSize/2
+	network.requireResponse(localNode, destination, testTimeout)
+	network.nodes[remoteNode].getPeer(destination).closePermanently()
+	network.nodes[remoteNode+1].getPeer(destination).closePermanently()
+	network.cutLink(0, 1)
+	const cutDuration = 2 * demandLifetime
+	heal := time.AfterFunc(cutDuration, network.links.HealAll)
+	defer heal.Stop()
+	t.Log("first response after the heal:", network.requireResponse(localNode, destination, cutDuration+2*healLimit)-cutDuration)
+}

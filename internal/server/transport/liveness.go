@@ -1,0 +1,179 @@
+package transport
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// Every frame is acknowledged by the next frame in the other direction, or by an empty one if there
+// is none within two ticks. A frame that carries an acknowledgement needs none, so a request and its
+// response cost no extra frame. If the response is lost, the requester sees the silence.
+const (
+	tickInterval = 50 * time.Millisecond
+	// freshEchoLifetime covers a delayed acknowledgement, and ends well before a cut is detected.
+	freshEchoLifetime = 3 * tickInterval
+	// silenceAllowance is added to the round trip before a peer counts as silent. Traffic then
+	// takes another path.
+	silenceAllowance = 250 * time.Millisecond
+	// A gateway that adds slowAllowance to one round trip is avoided for slowHoldTime, unless the other is slow too.
+	slowAllowance = 75 * time.Millisecond
+	slowHoldTime  = 30 * time.Second
+	// redialDelay and disconnectDelay count from the silence timeout. A silent connection stays in
+	// use until it is replaced or disconnected, because a peer that is short of CPU looks the same.
+	redialDelay     = 250 * time.Millisecond
+	disconnectDelay = 2 * time.Second
+	// handshakeRoundTrips covers the TCP, TLS and hello exchanges.
+	handshakeRoundTrips = 3
+	// assumedRoundTrip applies to another site until it has been measured.
+	assumedRoundTrip = 100 * time.Millisecond
+)
+
+// liveness is the part of a peer that detects silence. The peer's mutex guards it.
+type liveness struct {
+	isAwaitingAck bool
+	// silence is counted in ticks, not read from the clock, so a local pause does not add to it.
+	silence time.Duration
+
+	owesAck, isAckDue bool
+	freshEchoDeadline time.Duration
+	// clockOffset is the peer's last timestamp minus the local time of its arrival.
+	clockOffset uint32
+	// roundTrip is 0 until it has been measured.
+	roundTrip time.Duration
+}
+
+func toTimestamp(now time.Duration) uint32 { return uint32(now.Microseconds()) }
+
+// stampHeader requires the mutex.
+func (peer *peer) stampHeader(now time.Duration, header *frameHeader) {
+	header.timestamp = toTimestamp(now)
+	header.echo = header.timestamp + peer.clockOffset
+	if now < peer.freshEchoDeadline {
+		header.flags |= flagFreshEcho
+	}
+	// Nothing above the transport would notice that a gateway, and not the destination, has stopped.
+	needsForwarding := header.source != header.destination && header.destination != peer.id
+	if peer.owesAck && !needsForwarding {
+		header.flags |= flagAck
+	} else {
+		peer.isAwaitingAck = true
+	}
+	peer.owesAck, peer.isAckDue = false, false
+}
+
+// beginDelivery records the arrival of a frame. The caller decrements deliveryCount afterwards.
+func (peer *peer) beginDelivery(now time.Duration, source *connection, header frameHeader) {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	peer.needsTick.Store(true)
+	peer.deliveryCount.Add(1)
+	peer.clearSilence()
+	peer.clockOffset = header.timestamp - toTimestamp(now)
+	peer.freshEchoDeadline = now + freshEchoLifetime
+	peer.owesAck = peer.owesAck || header.flags&flagAck == 0
+	if header.flags&flagFreshEcho != 0 {
+		peer.site.confirmLink()
+		peer.recordRoundTrip(now, time.Duration(toTimestamp(now)-header.echo)*time.Microsecond)
+	}
+	// After simultaneous dials the higher id follows the lower one, so that TCP's own
+	// acknowledgements are piggybacked too.
+	if peer.transport.node > peer.id && (source == peer.dialled || source == peer.accepted) {
+		peer.current = source
+	}
+}
+
+// recordProgress keeps both ends from mistaking the transfer of a large frame for silence.
+func (peer *peer) recordProgress() {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	peer.needsTick.Store(true)
+	peer.clearSilence()
+	peer.owesAck = true
+}
+
+// clearSilence requires the mutex.
+func (peer *peer) clearSilence() {
+	peer.isAwaitingAck, peer.silence = false, 0
+	if peer.isSilent.Load() {
+		peer.isSilent.Store(false)
+		if peer.wasConnected.Load() {
+			peer.transport.logger.Info("peer answers again", "peer", peer.getName())
+		}
+	}
+}
+
+// recordRoundTrip follows a lower sample at once and a higher one slowly, because queueing and pauses
+// only ever add to a sample. It requires the mutex.
+func (peer *peer) recordRoundTrip(now, sample time.Duration) {
+	if sample > connectTimeout {
+		return // The frame waited for a pause or a cut to end.
+	}
+	if peer.roundTrip > 0 && sample > peer.roundTrip {
+		if sample > peer.roundTrip+slowAllowance {
+			peer.markSlow(now)
+		}
+		sample = peer.roundTrip + (sample-peer.roundTrip)/8
+	}
+	peer.roundTrip = sample
+	peer.site.roundTrip.Store(int64(sample))
+}
+
+// getSilenceTimeout requires the mutex.
+func (peer *peer) getSilenceTimeout() time.Duration {
+	roundTrip := cmp.Or(peer.roundTrip, time.Duration(peer.site.roundTrip.Load()))
+	if peer.current == nil && peer.isHandshaking {
+		roundTrip *= handshakeRoundTrips
+	}
+	return silenceAllowance + roundTrip
+}
+
+func (peer *peer) advanceTimers(now time.Duration) {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	isDelivering := peer.deliveryCount.Load() > 0
+	if isDelivering {
+		// Back-pressure stops the reader, which is not a failure of the link for either end.
+		peer.owesAck = true
+	} else if peer.isAwaitingAck {
+		peer.advanceSilence()
+	}
+	if peer.current == nil {
+		peer.owesAck = false
+	}
+	if peer.owesAck && peer.isAckDue {
+		peer.writeFrame(now, frameHeader{}, nil)
+	}
+	peer.isAckDue = peer.owesAck
+	peer.expirePendingFrames(now)
+	peer.startDialling(now)
+
+	isUndecided := peer.isAwaitingAck && (peer.current != nil || !peer.isSilent.Load())
+	peer.needsTick.Store(isDelivering || isUndecided || peer.owesAck || len(peer.pending) > 0)
+}
+
+// advanceSilence requires the mutex.
+func (peer *peer) advanceSilence() {
+	peer.silence += tickInterval
+	timeout := peer.getSilenceTimeout()
+	if peer.silence > timeout+disconnectDelay {
+		peer.closeConnections((*connection).discardAndClose)
+	}
+	if peer.silence <= timeout || peer.isSilent.Swap(true) {
+		return
+	}
+	peer.site.silentPeerCount.Add(1)
+	if peer.allowAbsenceLog() {
+		peer.transport.logger.Info("peer is silent", "peer", peer.getName(), "timeout", timeout)
+	}
+}
+
+func (peer *peer) getStatus(now time.Duration) (status protocol.LinkStatus, isKnown bool) {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	isDirect := peer.hasWorkingConnection()
+	isRelayed := !isDirect && (now < peer.forwardedUntil || int64(now) < peer.site.relayedUntil.Load())
+	status = protocol.LinkStatus{Peer: peer.id, Reachable: isDirect || isRelayed, Relayed: isRelayed, RoundTrip: peer.roundTrip}
+	return status, isDirect || (peer.isSilent.Load() && now < peer.demandDeadline)
+}

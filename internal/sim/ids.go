@@ -1,8 +1,0 @@
-package sim
-
-import "github.com/escrowd/escrowd/internal/topology"
-
-// MakeShardID returns an unused request id that names its home shard.
-func (simulator *Simulator) MakeShardID(home topology.ShardID) string {
-	return simulator.makePrefixedID("@" + simulator.cluster.FormatShard(home) + ":")
-}

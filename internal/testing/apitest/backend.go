@@ -1,0 +1,147 @@
+// Package apitest provides a scripted node for the tests of the HTTP API and its clients.
+package apitest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// Backend implements httpapi.Backend with a function in place of the shards.
+type Backend struct {
+	Cluster *topology.Cluster
+	Node    topology.NodeID
+	// Answer is called concurrently. It may block to imitate a slow or unreachable shard.
+	Answer func(protocol.Request) protocol.Response
+	// Observe, unless it is nil, precedes Answer for a request from a stream.
+	Observe func(submission *protocol.Submission, index int)
+	// IsFull makes the backend overloaded.
+	IsFull atomic.Bool
+}
+
+// NewCluster returns a layout with shardCount shards and nodes in each site. Nodes have no addresses.
+func NewCluster(shardCount int, siteNames ...string) *topology.Cluster {
+	cluster := &topology.Cluster{ID: "test", ReplicaCount: 3}
+	for _, siteName := range siteNames {
+		site := topology.Site{Name: siteName, ShardCount: shardCount}
+		for index := range shardCount {
+			name := fmt.Sprintf("%s-%d", siteName, index)
+			site.Nodes = append(site.Nodes, topology.Node{Name: name, Host: name})
+		}
+		cluster.Sites = append(cluster.Sites, site)
+	}
+	return cluster
+}
+
+// Listen gives a node a client address on loopback.
+func Listen(t testing.TB, node *topology.Node) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	node.ClientAddress, node.PeerAddress = listener.Addr().String(), "127.0.0.1:1"
+	return listener
+}
+
+// Server is the part of httpapi.Server that Serve uses.
+type Server interface {
+	Serve(net.Listener) error
+	Shutdown(context.Context) error
+}
+
+// Serve runs server until the test ends.
+func Serve(t testing.TB, server Server, listener net.Listener) {
+	var running sync.WaitGroup
+	running.Go(func() { _ = server.Serve(listener) }) // A failure shows in the test's requests.
+	t.Cleanup(func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), 100*time.Millisecond)
+		defer cancel()
+		_ = server.Shutdown(ctx) // Tests may leave requests blocked.
+		listener.Close()
+		running.Wait()
+	})
+}
+
+// Execute answers the requests in order.
+func (backend *Backend) Execute(requests []protocol.Request, responses []protocol.Response) {
+	for index, request := range requests {
+		responses[index] = backend.Answer(request)
+	}
+}
+
+// Submit answers the requests concurrently.
+func (backend *Backend) Submit(requests []protocol.Request, responses []protocol.Response, completed chan<- int) {
+	for index, request := range requests {
+		go func() {
+			responses[index] = backend.Answer(request)
+			completed <- index
+		}()
+	}
+}
+
+// SubmitObserved responds to the requests concurrently.
+func (backend *Backend) SubmitObserved(submission *protocol.Submission) {
+	observer, wakeup := submission.Observer, submission.Wakeup
+	for index, request := range submission.Requests {
+		go func() {
+			if backend.Observe != nil {
+				backend.Observe(submission, index)
+			}
+			submission.Responses[index] = backend.Answer(request)
+			observer.ObserveResponse(index)
+			wakeup.Signal()
+		}()
+	}
+}
+
+// GetCluster returns backend.Cluster.
+func (backend *Backend) GetCluster() *topology.Cluster { return backend.Cluster }
+
+// ListFastShards returns the shard with the node's index.
+func (backend *Backend) ListFastShards() []topology.ShardID {
+	return []topology.ShardID{topology.MakeShardID(backend.Node.GetSiteIndex(), backend.Node.GetIndex())}
+}
+
+// IsReady returns true.
+func (*Backend) IsReady() bool { return true }
+
+// AdmitRequest returns true unless IsFull is set.
+func (backend *Backend) AdmitRequest() bool { return !backend.IsOverloaded() }
+
+// IsOverloaded returns IsFull.
+func (backend *Backend) IsOverloaded() bool { return backend.IsFull.Load() }
+
+// GetNodeID returns backend.Node.
+func (backend *Backend) GetNodeID() topology.NodeID { return backend.Node }
+
+// GetStatus reports every shard at its preferred node, one link and one replica.
+func (backend *Backend) GetStatus() protocol.NodeStatus {
+	status := protocol.NodeStatus{
+		Node:     backend.Node,
+		Links:    []protocol.LinkStatus{{Peer: backend.Node, Reachable: true, RoundTrip: time.Millisecond}},
+		Replicas: []protocol.ReplicaStatus{{Role: "leader", Term: 1, Voters: []topology.NodeID{backend.Node}}},
+		Counters: protocol.Counters{PeerMessagesSent: 7},
+	}
+	for _, shard := range backend.Cluster.ListShards() {
+		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: shard.GetPreferredNode(), Term: 1})
+	}
+	return status
+}
+
+// Vouch accepts only the shard that the node prefers.
+func (backend *Backend) Vouch(shard topology.ShardID) error {
+	if shard.GetPreferredNode() != backend.Node {
+		return errors.New("the shard is not stalled on this node")
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+package devcluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	mathrand "math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/transport/emulation"
+)
+
+// Defaults for a new cluster.
+const (
+	DefaultSiteCount    = 5
+	DefaultNodesPerSite = 3
+	DefaultBasePort     = 7400
+	DefaultRoundTrip    = 80 * time.Millisecond
+)
+
+const (
+	linksFileName = "links"
+	portsPerNode  = 2
+)
+
+var siteNames = []string{"fra", "iad", "sfo", "sin", "gru", "lhr", "nrt", "syd"}
+
+// Options describe a cluster. A zero value means the stored one if Directory holds a cluster already,
+// and the default otherwise.
+type Options struct {
+	Directory string
+	// IsTemporary says that the caller deletes the data after Stop. Stop then deletes the nodes'
+	// watermarks, which are outside Directory.
+	IsTemporary bool
+	// Executable is the escrowd binary that the nodes run. The default is the running one.
+	Executable   string
+	SiteCount    int
+	NodesPerSite int
+	// ReplicaCount defaults to 3, or to 1 if NodesPerSite is below 3.
+	ReplicaCount int
+	// BasePort is the first client port. The peer ports follow the last client port.
+	BasePort int
+	// RoundTrip is called for each pair of distinct site indexes.
+	RoundTrip func(siteA, siteB int) time.Duration
+	Logger    *slog.Logger
+}
+
+// prepareDirectory creates or resumes the configuration and the link table, with every link healed.
+func prepareDirectory(options Options) (*config.File, *emulation.Table, error) {
+	configPath, linksPath := filepath.Join(options.Directory, config.FileName), filepath.Join(options.Directory, linksFileName)
+	file, err := config.Load(configPath)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
+		file = &config.File{Path: configPath}
+		file.Cluster, err = buildLayout(options)
+		options.BasePort = cmp.Or(options.BasePort, DefaultBasePort)
+		if options.RoundTrip == nil {
+			options.RoundTrip = func(int, int) time.Duration { return DefaultRoundTrip }
+		}
+	} else if err == nil {
+		err = checkResumable(file, linksPath, options)
+	}
+	if err == nil && options.BasePort != 0 {
+		err = assignPorts(file.Cluster, options.BasePort)
+	}
+	if err == nil {
+		err = checkPortsAreFree(file.Cluster)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	links, err := emulation.Create(linksPath, len(file.Cluster.Sites))
+	if err != nil {
+		return nil, nil, err
+	}
+	links.HealAll()
+	if options.RoundTrip != nil {
+		for siteA := range file.Cluster.Sites {
+			for siteB := range siteA {
+				roundTrip := options.RoundTrip(siteA, siteB)
+				if err := validateRoundTrip(roundTrip); err != nil {
+					return nil, nil, err
+				}
+				links.SetRoundTrip(siteA, siteB, roundTrip)
+			}
+		}
+	}
+	return file, links, file.Save()
+}
+
+func buildLayout(options Options) (*topology.Cluster, error) {
+	siteCount, nodesPerSite := cmp.Or(options.SiteCount, DefaultSiteCount), cmp.Or(options.NodesPerSite, DefaultNodesPerSite)
+	if maxNodeCount := math.MaxUint16 / portsPerNode; siteCount < 1 || nodesPerSite < 1 || siteCount > maxNodeCount/nodesPerSite {
+		return nil, fmt.Errorf("sites=%d and nodes-per-site=%d must be positive, with at most %d nodes in all", siteCount, nodesPerSite, maxNodeCount)
+	}
+	cluster := &topology.Cluster{ID: "dev-" + rand.Text(), ReplicaCount: cmp.Or(options.ReplicaCount, config.DefaultReplicaCount)}
+	if options.ReplicaCount == 0 && nodesPerSite < cluster.ReplicaCount {
+		cluster.ReplicaCount = 1
+		options.Logger.Warn("using replicas=1 because a site has fewer than 3 nodes; a node's share is unavailable while it is down",
+			"nodes_per_site", nodesPerSite)
+	}
+	for siteIndex := range siteCount {
+		site := topology.Site{Name: "site" + strconv.Itoa(siteIndex), ShardCount: nodesPerSite}
+		if siteIndex < len(siteNames) {
+			site.Name = siteNames[siteIndex]
+		}
+		for index := range nodesPerSite {
+			name := fmt.Sprintf("%s-%d", site.Name, index)
+			site.Nodes = append(site.Nodes, topology.Node{Name: name, Host: name})
+		}
+		cluster.Sites = append(cluster.Sites, site)
+	}
+	return cluster, nil
+}
+
+func checkResumable(file *config.File, linksPath string, options Options) error {
+	if _, err := os.Stat(linksPath); err != nil {
+		return fmt.Errorf("%s does not belong to a dev cluster: %w", file.Path, err)
+	}
+	checkOption := func(name string, requested, stored int) error {
+		if requested == 0 || requested == stored {
+			return nil
+		}
+		return fmt.Errorf("%s=%d differs from %s=%d of the cluster in %s; omit it, or use another directory",
+			name, requested, name, stored, options.Directory)
+	}
+	return cmp.Or(
+		checkOption("sites", options.SiteCount, len(file.Cluster.Sites)),
+		checkOption("nodes-per-site", options.NodesPerSite, file.Cluster.Sites[0].ShardCount),
+		checkOption("replicas", options.ReplicaCount, file.Cluster.ReplicaCount),
+	)
+}
+
+func listActiveNodes(cluster *topology.Cluster) []topology.NodeID {
+	return slices.DeleteFunc(cluster.ListNodes(), func(id topology.NodeID) bool { return cluster.GetNode(id).IsRemoved() })
+}
+
+func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func assignPorts(cluster *topology.Cluster, basePort int) error {
+	ids := listActiveNodes(cluster)
+	if maxBasePort := math.MaxUint16 + 1 - portsPerNode*len(ids); basePort < 1 || basePort > maxBasePort {
+		return fmt.Errorf("base-port=%d must be from 1 to %d for %d nodes", basePort, maxBasePort, len(ids))
+	}
+	for index, id := range ids {
+		node := cluster.GetNode(id)
+		node.ClientAddress, node.PeerAddress = formatAddress(basePort+index), formatAddress(basePort+len(ids)+index)
+	}
+	return nil
+}
+
+func checkPortsAreFree(cluster *topology.Cluster) error {
+	ids := listActiveNodes(cluster)
+	for _, id := range ids {
+		node := cluster.GetNode(id)
+		if err := cmp.Or(checkAddressIsFree(node.ClientAddress), checkAddressIsFree(node.PeerAddress)); err != nil {
+			return fmt.Errorf("node=%s: %w; the cluster needs %d consecutive free ports, so choose another --base-port",
+				node.Name, err, portsPerNode*len(ids))
+		}
+	}
+	return nil
+}
+
+func checkAddressIsFree(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// FindFreePorts returns the first of portCount consecutive loopback ports that are free now. A
+// cluster needs two per node.
+func FindFreePorts(portCount int) (basePort int, err error) {
+	// The range ends below the ephemeral ports, which outgoing connections could take at any time.
+	const firstPort, endPort, attemptCount = 26000, 32768, 50
+	if portCount >= endPort-firstPort {
+		return 0, fmt.Errorf("portCount=%d must be below %d", portCount, endPort-firstPort)
+	}
+	for range attemptCount {
+		basePort, err = firstPort+mathrand.N(endPort-firstPort-portCount), nil
+		for offset := 0; err == nil && offset < portCount; offset++ {
+			err = checkAddressIsFree(formatAddress(basePort + offset))
+		}
+		if err == nil {
+			return basePort, nil
+		}
+	}
+	return 0, fmt.Errorf("found no portCount=%d consecutive free ports: %w", portCount, err)
+}

@@ -1,0 +1,130 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/escrowd/escrowd/internal/testing/history"
+	"github.com/escrowd/escrowd/internal/testing/workload"
+)
+
+const (
+	readBackBatchSize   = 1000
+	readBackConcurrency = 16
+	readBackBackoff     = 250 * time.Millisecond
+)
+
+type replay struct {
+	attemptIndex int
+	operation    history.Operation
+}
+
+// ReadBack sends every grant, release and confirm of the run again, and adds the answers to the
+// history. That shows whether each acknowledged answer survived, and decides the unanswered ones. It
+// fails if a batch stays undecided for timeout.
+func (generator *Generator) ReadBack(ctx context.Context, timeout time.Duration) error {
+	// The traffic's connections closed with its context.
+	driver := newHTTPDriver(generator.config.Target)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readBackConcurrency)
+	batches := make([][]replay, len(driver.pools))
+	flushBatch := func(site uint8) {
+		batch := batches[site]
+		batches[site] = nil
+		group.Go(func() error { return generator.replayUntilDecided(ctx, driver, site, batch, timeout) })
+	}
+	for index := 0; index < len(generator.config.Plan.Attempts) && ctx.Err() == nil; index++ {
+		attempt := &generator.config.Plan.Attempts[index]
+		batch := &batches[attempt.Site]
+		*batch = append(*batch, replay{index, history.OperationGrant})
+		if generator.hasFollowUp[index] && attempt.FollowUp != workload.FollowUpAbandon {
+			*batch = append(*batch, replay{index, followUpOperations[attempt.FollowUp]})
+		}
+		if len(*batch) >= readBackBatchSize-1 {
+			flushBatch(attempt.Site)
+		}
+	}
+	for site := range batches {
+		flushBatch(uint8(site))
+	}
+	return group.Wait()
+}
+
+func (generator *Generator) replayUntilDecided(ctx context.Context, driver *httpDriver, site uint8, batch []replay, timeout time.Duration) error {
+	for giveUpAt := time.Now().Add(timeout); len(batch) > 0; {
+		var reason string
+		if batch, reason = generator.replayBatch(ctx, driver, site, batch); len(batch) == 0 {
+			break
+		}
+		if time.Now().After(giveUpAt) {
+			id := generator.getID(batch[0].attemptIndex)
+			return fmt.Errorf("read back: %v of id=%s is undecided after timeout=%v: %s", batch[0].operation, id, timeout, reason)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(readBackBackoff):
+		}
+	}
+	return nil
+}
+
+// replayBatch sends one batch. It returns the undecided items, and the reason for one of them.
+func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver, site uint8, batch []replay) (undecided []replay, reason string) {
+	attempts := generator.config.Plan.Attempts
+	body := []byte(`{"requests":[`)
+	for _, item := range batch {
+		attempt := &attempts[item.attemptIndex]
+		body = append(append(append(body, `{"op":"`...), item.operation.String()...), `",`...)
+		if item.operation == history.OperationGrant {
+			body = append(driver.appendGrantMembers(body, generator.getID(item.attemptIndex), attempt), "},"...)
+		} else {
+			body = append(append(append(body, `"grant_id":"`...), generator.getID(item.attemptIndex)...), `"},`...)
+		}
+	}
+	var request fasthttp.Request
+	var response fasthttp.Response
+	request.Header.SetMethod(http.MethodPost)
+	request.Header.SetRequestURI("/v1/batch")
+	request.Header.SetContentType("application/json")
+	request.SetBodyRaw(append(body[:len(body)-1], "]}"...))
+
+	start := generator.GetElapsed()
+	err := driver.exchange(ctx, try{site: site, nodeIndex: rand.IntN(len(driver.pools[site]))}, &request, &response)
+	end := generator.GetElapsed()
+	var answer struct {
+		Results []struct {
+			Status   int            `json:"status"`
+			Replayed bool           `json:"replayed"`
+			Body     jsontext.Value `json:"body"`
+		} `json:"results"`
+	}
+	if err == nil && (json.Unmarshal(response.Body(), &answer) != nil || len(answer.Results) != len(batch)) {
+		err = fmt.Errorf("the batch got status=%d body=%.200q", response.StatusCode(), response.Body())
+	}
+	if err != nil {
+		undecided, reason = batch, err.Error()
+	}
+	for index, item := range batch {
+		attempt := &attempts[item.attemptIndex]
+		call := makeCall(attempt, item.operation)
+		call.Start, call.End = start, end
+		if err == nil {
+			result := &answer.Results[index]
+			call.Replayed = result.Replayed
+			if itemReason := driver.decodeAnswer(&call, generator.getID(item.attemptIndex), result.Status, result.Body); itemReason != "" {
+				undecided, reason = append(undecided, item), itemReason
+			}
+		}
+		generator.recordCall(item.attemptIndex, &call)
+	}
+	return undecided, reason
+}

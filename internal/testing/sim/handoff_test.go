@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// resale is a pool whose units are granted at home and requested in buyerSite. Neither site has the origin.
+type resale struct {
+	*scenario
+	home      topology.ShardID
+	buyerSite int
+	buyers    []*Call
+	isStopped bool
+}
+
+func newResale(t *testing.T, limit int64) *resale {
+	scenario := newCheckout(t, limit)
+	originSite := scenario.GetCluster().GetOrigin(showPool).GetSiteIndex()
+	return &resale{scenario: scenario, home: topology.MakeShardID((originSite+1)%3, 0), buyerSite: (originSite + 2) % 3}
+}
+
+// startBuyers requests one unit per interval until stopBuyers.
+func (resale *resale) startBuyers(interval time.Duration) {
+	if !resale.isStopped {
+		resale.buyers = append(resale.buyers, resale.SubmitUntilFinal(resale.buyerSite, makeGrant(resale.MakeID(resale.buyerSite), 1), nil))
+		resale.Schedule(interval, func() { resale.startBuyers(interval) })
+	}
+}
+
+// stopBuyers returns the requests that were granted.
+func (resale *resale) stopBuyers() []*Call {
+	resale.isStopped = true
+	resale.WaitForAnswers(resale.buyers...)
+	return selectCalls(resale.buyers, protocol.CodeOK)
+}
+
+func (resale *resale) hasHandoff() bool {
+	return len(resale.committed.getShard(resale.home).ledger.GetLoadedHandoffs()) > 0
+}
+
+// waitForHandoff returns the target of the first handoff that home commits.
+func (resale *resale) waitForHandoff() topology.ShardID {
+	resale.t.Helper()
+	resale.WaitUntil("home has committed a handoff", 5*time.Second, resale.hasHandoff)
+	resale.require(resale.hasHandoff(), "home has no handoff")
+	return topology.ShardID(resale.committed.getShard(resale.home).ledger.GetLoadedHandoffs()[0].Row.Target)
+}
+
+// releaseAll releases every grant at once, and checks that each returns one unit.
+func (scenario *scenario) releaseAll(grants []*Call) {
+	scenario.t.Helper()
+	var releases []*Call
+	for _, grant := range grants {
+		id := grant.Request.ID
+		releases = append(releases, scenario.SubmitUntilFinal(scenario.getHome(id).GetSiteIndex(), makeRelease(id, "", 0), nil))
+	}
+	scenario.WaitForAnswers(releases...)
+	for _, release := range releases {
+		scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
+	}
+}
+
+// grantAll grants one unit to each of grantCount ids of one shard.
+func (scenario *scenario) grantAll(home topology.ShardID, grantCount int) (grants []*Call) {
+	for range grantCount {
+		grants = append(grants, scenario.SubmitUntilFinal(home.GetSiteIndex(), makeGrant(scenario.MakeHomedID(home), 1), nil))
+	}
+	scenario.WaitForAnswers(grants...)
+	return grants
+}
+
+func TestHandoffTakesEffectOnceDespiteFault(t *testing.T) {
+	t.Parallel()
+	for faultName, injectFault := range map[string]func(resale *resale, target topology.ShardID){
+		"cut":          func(resale *resale, _ topology.ShardID) { resale.Partition(resale.ListSiteNodes(resale.buyerSite)) },
+		"home crash":   func(resale *resale, _ topology.ShardID) { resale.Crash(resale.GetLeader(resale.home)) },
+		"target crash": func(resale *resale, target topology.ShardID) { resale.Crash(resale.GetLeader(target)) },
+	} {
+		for _, test := range []struct{ isExpiry, isApplied bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+			t.Run(fmt.Sprintf("%s %+v", faultName, test), func(t *testing.T) {
+				resale := newResale(t, 1)
+				id, homeSite := resale.MakeHomedID(resale.home), resale.home.GetSiteIndex()
+				resale.expectCode(protocol.CodeOK, homeSite, makeHold(id, 1, 2*time.Second))
+				resale.startBuyers(5 * time.Millisecond)
+				expectedState := protocol.StateExpired
+				if !test.isExpiry {
+					expectedState = protocol.StateReleased
+					resale.Schedule(1200*time.Millisecond, func() { resale.SubmitUntilFinal(homeSite, makeRelease(id, "", 0), nil) })
+				}
+				target := resale.waitForHandoff()
+				resale.WaitUntil("the target has applied the handoff", time.Second, func() bool {
+					account := resale.committed.getShard(target).ledger.GetPool(showPool)
+					return !test.isApplied || (account != nil && account.GetRow().Lender != 0)
+				})
+				resale.require(resale.hasHandoff(), "the handoff ended before the fault")
+				injectFault(resale, target)
+				confirm := resale.SubmitUntilFinal(homeSite, protocol.Request{Operation: protocol.OperationConfirm, ID: id}, nil)
+				resale.RunFor(2 * time.Second)
+				resale.Heal()
+				resale.WaitForAnswers(confirm)
+				resale.RunFor(progressDelay)
+
+				grants, grant := resale.stopBuyers(), resale.readGrant(id)
+				resale.require(confirm.Response.Code != protocol.CodeOK, "%v, expected a refusal", confirm)
+				resale.require(grant.State == expectedState, "grant=%+v, expected state=%d", grant, expectedState)
+				resale.require(len(grants) == 1 && !resale.hasHandoff(), "grants=%v, expected one and no handoff", grants)
+				resale.expectUnits(1, 0)
+				resale.finish()
+			})
+		}
+	}
+}
+
+func TestMassReleaseAtShardsWithMoreGrantsThanCount(t *testing.T) {
+	const seatCount = 60
+	resale := newResale(t, seatCount)
+	grants := resale.grantAll(resale.home, seatCount)
+	resale.startBuyers(2 * time.Millisecond)
+	resale.RunFor(time.Second)
+	resale.releaseAll(grants)
+	resale.RunFor(time.Second)
+	grants = resale.stopBuyers()
+	retained := resale.committed.getShard(resale.home).ledger.GetPool(showPool).GetCount()
+	resale.require(len(grants) == seatCount && retained > seatCount/2, "grantCount=%d, and home has count=%d", len(grants), retained)
+	resale.releaseAll(grants)
+	resale.expectUnits(0, 0)
+	resale.finish()
+}
+
+func TestRetriesOfLockedIDDoNotBlockShard(t *testing.T) {
+	const retryCount, otherPool = 5000, "other"
+	resale := newResale(t, 1)
+	id, homeSite := resale.grantAll(resale.home, 1)[0].Request.ID, resale.home.GetSiteIndex()
+	resale.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: otherPool, Quantity: 3000})
+	resale.startBuyers(5 * time.Millisecond)
+	resale.RunFor(time.Second)
+	resale.SubmitUntilFinal(homeSite, makeRelease(id, "", 0), nil)
+	resale.waitForHandoff()
+	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+	resale.isStopped = true
+
+	hold := makeHold(resale.MakeHomedID(resale.home), 1, 500*time.Millisecond)
+	hold.Pool = otherPool
+	resale.expectCode(protocol.CodeOK, homeSite, hold)
+	var retries []*Call
+	for range retryCount {
+		retries = append(retries, resale.Submit(resale.GetLeader(resale.home), makeRelease(id, "", 0), nil))
+	}
+	resale.RunFor(2500 * time.Millisecond)
+	resale.require(resale.GetTotals(otherPool).Held == 0, "the hold in pool=%q has not expired", otherPool)
+	// The router's own timeout would answer too, but would leave the calls queued at the shard.
+	resale.WaitForAnswers(retries...)
+	for _, retry := range retries {
+		code := retry.Response.Code
+		resale.require(code == protocol.CodeRightsUnreachable || code == protocol.CodeOverloaded, "%v, expected the shard's own 503", retry)
+	}
+}
+
+func TestConcurrentHugeRaisesDoNotOverflowFloor(t *testing.T) {
+	// The sum of the deltas exceeds 2^63.
+	const raiseCount, delta = 1100, protocol.MaxUnits - 10
+	scenario := newCheckout(t, 1)
+	origin := scenario.GetCluster().GetOrigin(showPool)
+	buyerSite := (origin.GetSiteIndex() + 1) % 3
+	scenario.grantAll(origin, 1)
+	buyerShard := scenario.GetCluster().GetBroker(showPool, buyerSite)
+	scenario.expectCode(protocol.CodeSoldOut, buyerSite, makeGrant(scenario.MakeHomedID(buyerShard), 1))
+	var raises []*Call
+	for range raiseCount {
+		raises = append(raises, scenario.SubmitUntilFinal(origin.GetSiteIndex(), makeAdjustment(scenario.MakeHomedID(origin), delta), nil))
+	}
+	scenario.WaitUntil("a raise has succeeded", time.Second, func() bool {
+		return slices.ContainsFunc(raises, func(raise *Call) bool { return raise.Response.Code == protocol.CodeOK })
+	})
+	scenario.expectCode(protocol.CodeOK, buyerSite, makeGrant(scenario.MakeHomedID(buyerShard), 1))
+	scenario.WaitForAnswers(raises...)
+	refusedCount := len(selectCalls(raises, protocol.CodeLimitTooLarge))
+	scenario.require(refusedCount == raiseCount-1, "refusedCount=%d, expected %d", refusedCount, raiseCount-1)
+}
+
+func TestReleasesAndBuyersOfOneTurnAreMatched(t *testing.T) {
+	const seatCount = 4000
+	resale := newResale(t, seatCount)
+	grants := resale.grantAll(resale.home, seatCount)
+	resale.expectCode(protocol.CodeSoldOut, resale.home.GetSiteIndex(), makeGrant(resale.MakeHomedID(resale.home), 1))
+	leader := resale.GetLeader(resale.home)
+	var calls []*Call
+	for _, grant := range grants {
+		calls = append(calls, resale.Submit(leader, makeRelease(grant.Request.ID, "", 0), nil),
+			resale.Submit(leader, makeGrant(resale.MakeHomedID(resale.home), 1), nil))
+	}
+	resale.WaitForAnswers(calls...)
+	matchedCount := resale.GetStatus(leader).Counters.MatchedReleases
+	resale.require(matchedCount == seatCount, "matchedCount=%d, expected %d", matchedCount, seatCount)
+	resale.expectUnits(seatCount, 0)
+}

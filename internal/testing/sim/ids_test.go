@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+func TestNamedShardDecidesItsIDs(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 100_000)
+	scenario.waitForQuiescence()
+	for _, shard := range scenario.GetCluster().ListShards() {
+		// These ids differ only in their shard.
+		grant, expectedFree := makeGrant("@"+scenario.GetCluster().FormatShard(shard)+":order", 1), scenario.GetFreeUnits(shard, showPool)-1
+		for siteIndex := range 2 {
+			call := scenario.expectCode(protocol.CodeOK, siteIndex, grant)
+			scenario.require(call.Response.Replayed == (siteIndex == 1) && scenario.GetFreeUnits(shard, showPool) == expectedFree, "%v, expected free=%d", call, expectedFree)
+		}
+	}
+	scenario.finish()
+}
+
+func TestFastShardsFollowLeadership(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{6}}, 100)
+	listFastShards := func(node topology.NodeID) []topology.ShardID {
+		return scenario.nodes[node].process.engine.ListFastShards()
+	}
+	scenario.RunFor(5 * time.Second)
+	scenario.require(slices.Equal(listFastShards(1), []topology.ShardID{1}), "shards=%v, expected the one that the node leads", listFastShards(1))
+
+	scenario.Drain(1)
+	scenario.RunFor(10 * time.Second)
+	leader := scenario.GetLeader(1)
+	scenario.require(len(listFastShards(leader)) == 2 && slices.Contains(listFastShards(leader), 1), "the new leader has shards=%v", listFastShards(leader))
+	scenario.require(len(listFastShards(1)) == 6, "a node without replicas has shards=%v, expected all", listFastShards(1))
+
+	scenario.Partition([]topology.NodeID{1})
+	scenario.submitOnce(1, makeGrant(scenario.MakeShardID(4), 1))
+	scenario.require(!slices.Contains(listFastShards(1), 4), "shards=%v include an unreachable one", listFastShards(1))
+	scenario.finish()
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const healthyPool = "healthy"
+
+// The expiries write 25 MB while slow disks keep the pipeline of batches full.
+func TestMassExpiryOnSlowDisksCommits(t *testing.T) {
+	const holdCount, groupSize = 30000, 2000
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 10_000_000)
+	home, padding := topology.MakeShardID(0, 0), strings.Repeat("x", 240)
+	for range holdCount / groupSize {
+		var calls []*Call
+		for len(calls) < groupSize {
+			if id := scenario.MakeID(0) + padding; scenario.getHome(id) == home {
+				calls = append(calls, scenario.Submit(scenario.GetLeader(home), makeHold(id, 1, 10*time.Second), nil))
+			}
+		}
+		scenario.WaitForAnswers(calls...)
+	}
+	scenario.expectUnits(holdCount, holdCount)
+	for _, node := range scenario.ListSiteNodes(0) {
+		scenario.Kill(node)
+	}
+	scenario.RunFor(20 * time.Second)
+	for _, node := range scenario.ListSiteNodes(0) {
+		scenario.nodes[node].diskLatency = 30 * time.Millisecond
+		scenario.Start(node)
+	}
+	scenario.RunFor(10 * time.Second)
+	scenario.expectUnits(0, 0)
+}
+
+// blockedPool is two sites of one node each, with a cut between them. The holds of showPool at buyerShard are
+// overdue, but took units that were released beyond the cut, so their expiries wait until heal is called.
+type blockedPool struct {
+	*scenario
+	buyerShard topology.ShardID
+	holds      []*Call
+	heal       func()
+}
+
+func newBlockedPool(t *testing.T, holdCount int) *blockedPool {
+	scenario := newScenario(t, Config{ShardCounts: []int{1, 1}, ReplicaCount: 1, MinRoundTrip: 30 * time.Millisecond, MaxRoundTrip: 31 * time.Millisecond}, int64(holdCount))
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: healthyPool, Quantity: 30000})
+	origin := scenario.GetCluster().GetOrigin(showPool)
+	buyerSite := 1 - origin.GetSiteIndex()
+	blocked := &blockedPool{scenario: scenario, buyerShard: topology.MakeShardID(buyerSite, 0)}
+	submitHolds := func(groupCount int) {
+		for range groupCount {
+			for range 12 {
+				blocked.holds = append(blocked.holds, scenario.Submit(scenario.GetLeader(blocked.buyerShard), makeHold(scenario.MakeID(buyerSite), 1, 15*time.Second), nil))
+			}
+			scenario.RunFor(10 * time.Millisecond)
+		}
+	}
+	grants := scenario.grantAll(origin, holdCount)
+	submitHolds(100)
+	for group := range slices.Chunk(grants, 6) {
+		for _, grant := range group {
+			scenario.Submit(scenario.GetLeader(origin), makeRelease(grant.Request.ID, "", 0), nil)
+		}
+		submitHolds(1)
+	}
+	submitHolds(100)
+	scenario.RunFor(time.Second)
+	blocked.holds, blocked.heal = selectCalls(blocked.holds, protocol.CodeOK), scenario.Partition(scenario.ListSiteNodes(buyerSite))
+	scenario.RunFor(20 * time.Second)
+	scenario.expectUnits(int64(holdCount), int64(holdCount))
+	return blocked
+}
+
+// requireHealthyPool checks that a hold in another pool is granted at its first attempt, and expires on time.
+func (blocked *blockedPool) requireHealthyPool() {
+	blocked.t.Helper()
+	node, hold := blocked.GetLeader(blocked.buyerShard), makeHold(blocked.MakeHomedID(blocked.buyerShard), 1, time.Second)
+	hold.Pool = healthyPool
+	process := blocked.nodes[node].process
+	pendingCount, limit := len(process.pendingCalls), process.engine.GetAdmissionLimit()
+	blocked.require(pendingCount < limit, "pendingCount=%d has reached the node's admission limit=%d", pendingCount, limit)
+	call := blocked.submitOnce(node, hold)
+	blocked.require(call.Response.Code == protocol.CodeOK, "%v, expected ok", call)
+	blocked.RunFor(2 * time.Second)
+	blocked.require(blocked.GetTotals(healthyPool).Held == 0, "the hold in pool=%q has not expired", healthyPool)
+}
+
+func TestBlockedExpiriesDoNotDelayOtherPools(t *testing.T) {
+	blocked := newBlockedPool(t, 5000)
+	blocked.requireHealthyPool()
+	blocked.heal()
+	blocked.RunFor(5 * time.Second)
+	blocked.expectUnits(0, 0)
+}
+
+// Every response for seconds is slow. That is no queue, so admission control must not react to it.
+func TestBlockedCallsDoNotShedOtherPools(t *testing.T) {
+	blocked := newBlockedPool(t, 700)
+	for _, hold := range blocked.holds {
+		blocked.Submit(blocked.GetLeader(blocked.buyerShard), protocol.Request{Operation: protocol.OperationConfirm, ID: hold.Request.ID}, nil)
+		blocked.RunFor(5 * time.Millisecond)
+	}
+	blocked.requireHealthyPool()
+}

@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+const (
+	// outageSettlingTime lets earlier calls time out and holds expire, so that nothing competes for the units.
+	outageSettlingTime = 8 * time.Second
+	// hungDiskDetectionTime is the time from a write after which a node with a hung disk counts as failed.
+	hungDiskDetectionTime = 3 * time.Second
+)
+
+// Heal ends every fault and starts every node. From progressDelay later, it is a violation if a call
+// gets a retryable answer (guarantee 5), so no fault may follow.
+func (simulator *Simulator) Heal() {
+	simulator.healRunningNodes()
+	simulator.progressFrom = simulator.now + progressDelay
+	for _, id := range simulator.cluster.ListNodes() {
+		simulator.ResumeDisk(id)
+		simulator.Start(id)
+	}
+}
+
+// healRunningNodes ends every fault, but leaves stopped nodes and hung disks as they are.
+func (simulator *Simulator) healRunningNodes() {
+	simulator.traceEvent("heal all")
+	simulator.network.healLinks()
+	for _, id := range simulator.cluster.ListNodes() {
+		node := simulator.nodes[id]
+		// The latest reading of any wall clock lets every hold expire within its TTL.
+		node.clock.wallOffset = simulator.maxWallOffset
+		simulator.RestoreSpeed(id)
+		simulator.SetDiskFaults(id, disk.Faults{})
+		if node.process != nil && node.process.isStopping {
+			node.stopProcess()
+		}
+		simulator.Resume(id)
+	}
+}
+
+// checkProgressDuringOutage checks guarantee 5 while some nodes are unavailable: the shards with a quorum must
+// commit, and one request must get all the units that they hold.
+func (simulator *Simulator) checkProgressDuringOutage() {
+	simulator.healRunningNodes()
+	var detectionTime time.Duration
+	if simulator.countNodes(simulator.cluster.ListNodes(), func(node *node) bool { return node.isDiskHung }) > 0 {
+		detectionTime = hungDiskDetectionTime
+		for _, id := range simulator.cluster.ListShards() {
+			simulator.submitWrite(id)
+		}
+	}
+	simulator.RunFor(detectionTime)
+	simulator.expectCommits(simulator.cluster.ListShards(), "it has a quorum", simulator.hasQuorum)
+	simulator.RunFor(outageSettlingTime - detectionTime)
+	// This check runs alongside the requests, so that it does not give those more time.
+	waitForCommits := simulator.expectCommits(simulator.cluster.ListShards(), "it has long had a quorum", simulator.hasQuorum)
+	simulator.requestReachableUnits()
+	waitForCommits()
+	simulator.checkVouching()
+}
+
+// checkVouching vouches for each shard whose running replicas are all intact. It must then commit if a majority of
+// its voters is available. So it must if any replica has accepted the vouch, unless a disk hangs unnoticed.
+func (simulator *Simulator) checkVouching() {
+	var expected []topology.ShardID
+	for _, id := range simulator.cluster.ListShards() {
+		running := slices.DeleteFunc(simulator.ListSiteNodes(id.GetSiteIndex()), func(node topology.NodeID) bool {
+			_, found := simulator.nodes[node].findReplica(id)
+			return !found
+		})
+		if simulator.countNodes(running, func(node *node) bool { return node.isIntact(id) }) < len(running) {
+			continue
+		}
+		isAccepted := false
+		for _, node := range running {
+			isAccepted = simulator.Vouch(node, id) == nil || isAccepted
+		}
+		isFounded := simulator.getGroup(id).status.AppliedIndex > 0 // A vouch never creates a shard.
+		if isFounded && simulator.hasMajority(id, (*node).isIntact) || isAccepted && simulator.countNodes(running, (*node).isAvailable) == len(running) {
+			expected = append(expected, id)
+		}
+	}
+	simulator.WaitForCommits("an operator has vouched", expected...)
+}
+
+// WaitForCommits advances the simulation until each shard has committed a new write. It is a violation if that
+// takes longer than progressDelay; reason then says why it was expected.
+func (simulator *Simulator) WaitForCommits(reason string, ids ...topology.ShardID) {
+	simulator.expectCommits(ids, reason, func(topology.ShardID) bool { return true })()
+}
+
+// expectCommits starts WaitForCommits for the shards that satisfy isExpected throughout.
+func (simulator *Simulator) expectCommits(ids []topology.ShardID, reason string, isExpected func(topology.ShardID) bool) (waitForCommits func()) {
+	pendingCount, deadline, failureCount := len(ids), simulator.now+progressDelay, simulator.countFatalErrors()
+	var pollShard func(id topology.ShardID, write *Call)
+	pollShard = func(id topology.ShardID, write *Call) {
+		hasLeader := simulator.hasLeadership(id)
+		switch {
+		case !isExpected(id) || simulator.countFatalErrors() > failureCount:
+			pendingCount--
+		// A new shard executes no request until other shards have registered it.
+		case write != nil && write.IsFinal(), hasLeader && !simulator.isRegistered(id):
+			simulator.statistics["check: commit because "+reason]++
+			pendingCount--
+		case simulator.now >= deadline:
+			simulator.reportViolation("shard %s has committed nothing for timeout=%v, although %s%s", formatID(id), progressDelay, reason, simulator.describeReplicas(id))
+		default:
+			if hasLeader && (write == nil || write.End != 0 || write.node != simulator.GetLeader(id)) {
+				write = simulator.submitWrite(id)
+			}
+			simulator.Schedule(pollInterval, func() { pollShard(id, write) })
+		}
+	}
+	for _, id := range ids {
+		pollShard(id, nil)
+	}
+	return func() { simulator.runUntil(progressDelay, func() bool { return pendingCount == 0 }) }
+}
+
+// submitWrite sends a shard's leader a request that needs a commit, and no other shard.
+func (simulator *Simulator) submitWrite(id topology.ShardID) *Call {
+	return simulator.Submit(simulator.GetLeader(id), protocol.Request{Operation: protocol.OperationCancel, ID: simulator.MakeHomedID(id)}, nil)
+}
+
+// countFatalErrors lets a check of progress notice that a node has read a corrupt record, which is a new fault.
+func (simulator *Simulator) countFatalErrors() uint64 {
+	return simulator.statistics["fault: "+fatalErrorFault]
+}
+
+// describeReplicas returns one line for each node of a shard's site.
+func (simulator *Simulator) describeReplicas(id topology.ShardID) string {
+	var lines strings.Builder
+	for _, nodeID := range simulator.ListSiteNodes(id.GetSiteIndex()) {
+		node, entry := simulator.nodes[nodeID], simulator.cluster.GetNode(nodeID)
+		fmt.Fprintf(&lines, "\n%s host=%s isDrained=%v isAvailable=%v isIntact=%v isProven=%v",
+			entry.Name, entry.Host, entry.Drained, node.isAvailable(), node.isIntact(id), node.isProven(id))
+		if status, found := node.findReplica(id); found {
+			fmt.Fprintf(&lines, " %+v", status)
+		}
+	}
+	return lines.String()
+}
+
+func (simulator *Simulator) requestReachableUnits() {
+	for _, pool := range simulator.listLivePools() {
+		serving, failureCount := simulator.listServingShards(), simulator.countFatalErrors()
+		var reachableUnits int64
+		for _, id := range serving {
+			reachableUnits += simulator.GetFreeUnits(id, pool)
+		}
+		if reachableUnits == 0 || simulator.err != nil {
+			continue
+		}
+		home := drawElement(simulator.random, serving)
+		request := protocol.Request{Operation: protocol.OperationGrant, ID: simulator.MakeHomedID(home), Pool: pool, Quantity: reachableUnits}
+		call := simulator.Submit(simulator.GetLeader(home), request, nil)
+		simulator.runUntil(maxResponseTime, func() bool { return call.End != 0 })
+		simulator.statistics["check: progress during an outage"]++
+		if call.Response.Code != protocol.CodeOK && simulator.countFatalErrors() == failureCount {
+			simulator.reportViolation("no progress during an outage: %v, although shards=%v hold the units", call, formatIDs(serving))
+		}
+	}
+}
+
+func (simulator *Simulator) listServingShards() []topology.ShardID {
+	return slices.DeleteFunc(simulator.cluster.ListShards(), func(id topology.ShardID) bool {
+		return !simulator.hasLeadership(id) || !simulator.isRegistered(id) ||
+			!simulator.hasMajority(id, func(*node, topology.ShardID) bool { return true })
+	})
+}
+
+func (simulator *Simulator) isRegistered(id topology.ShardID) bool {
+	return simulator.committed.getShard(id).ledger.GetIdentity().IsRegistered
+}
+
+func (simulator *Simulator) hasLeadership(id topology.ShardID) bool {
+	process := simulator.nodes[simulator.GetLeader(id)].process
+	return process != nil &&
+		slices.ContainsFunc(process.engine.GetHost().GetLeaderships(), func(led *shard.Leadership) bool { return led.GetShard() == id })
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+func TestEndgameSellsEveryScatteredSeat(t *testing.T) {
+	t.Parallel()
+	const seatCount, seatsPerShard = 600, 3
+	scenario := newScenario(t, Config{ShardCounts: slices.Repeat([]int{40}, 5)}, seatCount)
+	// A release leaves its units at the shard that granted them.
+	var grants, releases []*Call
+	for _, shard := range scenario.GetCluster().ListShards() {
+		grants = append(grants, scenario.SubmitUntilFinal(shard.GetSiteIndex(), makeGrant(scenario.MakeHomedID(shard), seatsPerShard), nil))
+	}
+	scenario.WaitForAnswers(grants...)
+	scenario.waitForQuiescence()
+	for _, grant := range grants {
+		releases = append(releases, scenario.SubmitUntilFinal(grant.node.GetSiteIndex(), makeRelease(grant.Request.ID, "", 0), nil))
+	}
+	scenario.WaitForAnswers(releases...)
+	for _, shard := range scenario.GetCluster().ListShards() {
+		free := scenario.GetFreeUnits(shard, showPool)
+		scenario.require(free == seatsPerShard, "shard %s has free=%d, expected %d", formatID(shard), free, seatsPerShard)
+	}
+
+	const messageCounter = "event: rebalance message"
+	scenario.Heal()
+	scenario.RunFor(progressDelay)
+	messagesBefore := scenario.GetStatistics()[messageCounter]
+	calls := scenario.runArrivals(2*time.Millisecond, time.Second, func() *Call {
+		siteIndex := scenario.drawSite()
+		return scenario.SubmitUntilFinal(siteIndex, makeGrant(scenario.MakeID(siteIndex), drawUniform[int64](scenario.GetRandom(), 1, 6)), nil)
+	})
+	scenario.expectUnits(seatCount, 0)
+	t.Logf("callCount=%d messagesPerSeat=%.1f p50=%v max=%v", len(calls),
+		float64(scenario.GetStatistics()[messageCounter]-messagesBefore)/seatCount, getWaitQuantile(calls, 0.5), getWaitQuantile(calls, 1))
+	scenario.finish()
+}
+
+func TestTwoRequestsForFourShareSixUnits(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: slices.Repeat([]int{3}, 2+int(seed%2))}, 6)
+		calls := []*Call{
+			scenario.Submit(scenario.drawSiteNode(0), makeGrant(scenario.MakeID(0), 4), nil),
+			scenario.Submit(scenario.drawSiteNode(1), makeGrant(scenario.MakeID(1), 4), nil),
+		}
+		scenario.WaitForAnswers(calls...)
+		scenario.require(len(selectCalls(calls, protocol.CodeOK)) == 1 && len(selectCalls(calls, protocol.CodeSoldOut)) == 1 &&
+			getWaitQuantile(calls, 1) < time.Second, "calls=%v, expected one grant and one refusal within 1s", calls)
+		scenario.finish()
+	}
+}
+
+func TestSteadyReleasesDoNotStarveRefusals(t *testing.T) {
+	t.Parallel()
+	const seatCount, releaseInterval = 200, 20 * time.Millisecond
+	scenario := newScenario(t, Config{ShardCounts: []int{4, 4, 4}}, seatCount)
+	var grants, releases []*Call
+	for range seatCount {
+		grants = append(grants, scenario.SubmitUntilFinal(0, makeGrant(scenario.MakeID(0), 1), nil))
+	}
+	scenario.WaitForAnswers(grants...)
+	scenario.Heal()
+	scenario.RunFor(progressDelay)
+
+	for index, grant := range grants {
+		scenario.Schedule(time.Duration(index)*releaseInterval, func() {
+			releases = append(releases, scenario.SubmitUntilFinal(0, makeRelease(grant.Request.ID, "", 0), nil))
+		})
+	}
+	buyers := scenario.runArrivals(time.Millisecond, seatCount*releaseInterval+time.Second, func() *Call {
+		return scenario.SubmitUntilFinal(1, makeGrant(scenario.MakeID(1), 1), nil)
+	})
+	scenario.WaitForAnswers(releases...)
+	scenario.expectUnits(seatCount, 0)
+	refusals := selectCalls(buyers, protocol.CodeSoldOut)
+	t.Logf("refusals: p50=%v p99=%v max=%v; releases: p50=%v max=%v", getWaitQuantile(refusals, 0.5), getWaitQuantile(refusals, 0.99),
+		getWaitQuantile(refusals, 1), getWaitQuantile(releases, 0.5), getWaitQuantile(releases, 1))
+	refusalP90 := getWaitQuantile(refusals, 0.9)
+	scenario.require(refusalP90 < localWait, "refusalP90=%v, expected under %v", refusalP90, localWait)
+	scenario.require(getWaitQuantile(refusals, 1) < time.Second, "a refusal waited %v, expected under 1s", getWaitQuantile(refusals, 1))
+	scenario.finish()
+}

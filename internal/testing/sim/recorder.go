@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/history"
+)
+
+const (
+	// maxLinearizedCalls is the size of the largest history that Porcupine is given.
+	maxLinearizedCalls = 400
+	// linearizationTimeout is real time. A search that reaches it is counted, and proves nothing.
+	linearizationTimeout = time.Second
+)
+
+var operationNames = map[protocol.Operation]string{
+	protocol.OperationGrant: "grant", protocol.OperationGetGrant: "read", protocol.OperationConfirm: "confirm",
+	protocol.OperationRelease: "release", protocol.OperationCancel: "cancel", protocol.OperationAdjust: "adjust",
+	protocol.OperationCreatePool: "create", protocol.OperationDeletePool: "delete",
+	protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
+}
+
+// codeNames uses the problem codes of the HTTP API, which history.ParseProblemCode reads.
+var codeNames = map[protocol.Code]string{
+	0: "unanswered", protocol.CodeOK: "ok", protocol.CodeSoldOut: "sold_out", protocol.CodeCancelled: "cancelled",
+	protocol.CodeExpired: "expired", protocol.CodeReleased: "released", protocol.CodeIDConflict: "id_conflict",
+	protocol.CodeReleaseExceedsGrant: "release_exceeds_grant", protocol.CodeLimitTooLarge: "limit_too_large",
+	protocol.CodeGrantNotFound: "grant_not_found", protocol.CodePoolNotFound: "pool_not_found",
+	protocol.CodePoolExists: "pool_exists", protocol.CodePoolDeleted: "pool_deleted", protocol.CodePoolInUse: "pool_in_use",
+	protocol.CodeInvalidRequest: "invalid_request", protocol.CodeRightsUnreachable: "rights_unreachable",
+	protocol.CodeHomeUnreachable: "home_unreachable", protocol.CodeOverloaded: "overloaded", protocol.CodeTimeout: "timeout",
+}
+
+var historyOperations = map[protocol.Operation]history.Operation{
+	protocol.OperationGrant: history.OperationGrant, protocol.OperationGetGrant: history.OperationRead,
+	protocol.OperationConfirm: history.OperationConfirm, protocol.OperationRelease: history.OperationRelease,
+	protocol.OperationCancel: history.OperationCancel, protocol.OperationAdjust: history.OperationAdjust,
+	protocol.OperationCreatePool: history.OperationCreate, protocol.OperationDeletePool: history.OperationDelete,
+}
+
+var historyOutcomes = map[protocol.Outcome]history.Result{
+	protocol.OutcomeGranted: history.ResultOK, protocol.OutcomeSoldOut: history.ResultSoldOut, protocol.OutcomeCancelled: history.ResultCancelled,
+}
+
+var historyStates = map[protocol.State]history.State{
+	protocol.StateHeld: history.StateHeld, protocol.StateConfirmed: history.StateConfirmed,
+	protocol.StateReleased: history.StateReleased, protocol.StateExpired: history.StateExpired,
+}
+
+// recorder keeps every call of a run for the history checker.
+type recorder struct {
+	calls []*Call
+	// firstCalls holds the first call of each request id.
+	firstCalls map[string]*Call
+	// poolsByID holds the pools that grants and adjustments with each id have named.
+	poolsByID        map[string][]string
+	pendingCount     int
+	generatedIDCount int
+	audits           []history.Audit
+	// numbers maps ids, release ids and pool names to the checker's numbers. "" is 0.
+	numbers map[string]uint32
+}
+
+func newRecorder() recorder {
+	return recorder{firstCalls: map[string]*Call{}, poolsByID: map[string][]string{}, numbers: map[string]uint32{"": 0}}
+}
+
+func (recorder *recorder) addCall(call *Call) {
+	call.token = uint64(len(recorder.calls))
+	recorder.calls = append(recorder.calls, call)
+	recorder.pendingCount++
+	if recorder.firstCalls[call.Request.ID] == nil {
+		recorder.firstCalls[call.Request.ID] = call
+	}
+	if request := &call.Request; isClaim(request) && !slices.Contains(recorder.poolsByID[request.ID], request.Pool) {
+		recorder.poolsByID[request.ID] = append(recorder.poolsByID[request.ID], request.Pool)
+	}
+}
+
+func (recorder *recorder) getNumber(name string) uint32 {
+	number, found := recorder.numbers[name]
+	if !found {
+		number = uint32(len(recorder.numbers))
+		recorder.numbers[name] = number
+	}
+	return number
+}
+
+func (simulator *Simulator) convertCall(call *Call) history.Call {
+	recorder, request, response := &simulator.recorder, &call.Request, call.Response
+	converted := history.Call{
+		Operation: historyOperations[request.Operation], Start: call.Start, End: call.End,
+		ID: uint64(recorder.getNumber(request.ID)), Pool: recorder.getNumber(request.Pool), ReleaseID: recorder.getNumber(request.ReleaseID),
+		Quantity: request.Quantity, TTL: time.Duration(request.TTLMillis) * time.Millisecond, Force: request.Query != nil && request.Query.Force,
+		Replayed: response.Replayed,
+	}
+	switch {
+	case response.Code == 0:
+	case response.Code.IsRetryable():
+		converted.Result = history.ResultUnavailable
+	case response.Code == protocol.CodePoolNotFound && request.ID != "" && simulator.hasDeletionDuring(call):
+		// Outcomes last as long as their pool, so an earlier copy of the call may have taken effect.
+		converted.Result = history.ResultUnavailable
+	case response.Code != protocol.CodeOK:
+		converted.Result = history.ParseProblemCode(codeNames[response.Code])
+	case request.Operation == protocol.OperationGetGrant:
+		converted.Outcome, converted.State = historyOutcomes[response.Grant.Outcome], historyStates[response.Grant.State]
+		converted.Result, converted.Remaining = history.ResultOK, response.Grant.Remaining
+	case request.Operation == protocol.OperationRelease:
+		converted.Result, converted.Released, converted.Remaining = history.ResultOK, response.Released, response.Grant.Remaining
+	default:
+		converted.Result = history.ResultOK
+	}
+	response.Replayed = false
+	encoded, _ := response.MarshalMsg(nil) // Fails only for types that a response does not contain.
+	converted.BodyHash = crc32.ChecksumIEEE(encoded)
+	return converted
+}
+
+// CheckHistory gives every call so far to the history checker, and to Porcupine if there are few.
+func (simulator *Simulator) CheckHistory() {
+	if simulator.err != nil {
+		return
+	}
+	var calls []history.Call
+	for _, call := range simulator.recorder.calls {
+		if _, isChecked := historyOperations[call.Request.Operation]; isChecked {
+			calls = append(calls, simulator.convertCall(call))
+			simulator.traceEvent("history id=%d pool=%d %v", calls[len(calls)-1].ID, calls[len(calls)-1].Pool, call)
+		}
+	}
+	// A hold may be granted on the slowest wall clock and expire on the fastest.
+	options := history.Options{EarlyExpiry: 2*simulator.maxWallOffset + time.Millisecond}
+	if err := history.Check(calls, simulator.recorder.audits, options).GetError(); err != nil {
+		simulator.reportViolation("%w", err)
+	} else if len(calls) <= maxLinearizedCalls {
+		result := history.CheckLinearizable(calls, options, linearizationTimeout)
+		simulator.statistics[fmt.Sprintf("check: Porcupine %s", result)]++
+		if result == porcupine.Illegal {
+			simulator.reportViolation("the history of callCount=%d is not linearizable", len(calls))
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// With no watermark and no witness record left, the site creates its shards again, and only the pins stop them.
+func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
+	grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 100))
+	nodes, gateway := scenario.ListSiteNodes(0), topology.MakeNodeID(1, 1)
+	var restores []func()
+	for _, node := range nodes {
+		scenario.Crash(node)
+		restores = append(restores, scenario.BackUpDisk(node))
+		scenario.WipeDisk(node)
+	}
+	for _, witness := range scenario.ListSiteNodes(1) {
+		scenario.WipeDisk(witness)
+		scenario.Start(witness)
+		scenario.RunFor(3 * time.Second)
+	}
+	for range 4 { // Each start raises the term that the other site's routes remember.
+		for _, node := range nodes {
+			scenario.Kill(node)
+			scenario.Start(node)
+		}
+		retry := scenario.submitOnce(gateway, grant.Request)
+		scenario.require(retry.Response.Code == protocol.CodeHomeUnreachable, "%v, expected home_unreachable", retry)
+		scenario.RunFor(2 * time.Second)
+	}
+	problem := scenario.GetStatus(nodes[0]).Replicas[0].Problem
+	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a pin", problem)
+
+	for _, restore := range restores {
+		restore()
+	}
+	for _, node := range nodes {
+		scenario.Start(node)
+	}
+	scenario.RunFor(2 * time.Second)
+	retry := scenario.submitOnce(gateway, grant.Request)
+	scenario.require(retry.Response.Code == protocol.CodeOK && retry.Response.Replayed, "%v, expected a replay", retry)
+}
+
+func TestPinOfARecreatedClusterDoesNotHaltTheOriginalForGood(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
+	grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 1))
+	leader := scenario.GetLeader(0)
+	contraryPin := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, PinnedIncarnation: 2}
+	scenario.network.sendPacket(topology.MakeNodeID(1, 0), leader, &protocol.Packet{Envelopes: []protocol.Envelope{contraryPin}})
+	scenario.RunFor(time.Second)
+	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the pin did not halt the shard")
+	scenario.Kill(leader)
+	scenario.Start(leader)
+	scenario.expectCode(protocol.CodeOK, 0, grant.Request)
+}

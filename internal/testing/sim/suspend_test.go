@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
+)
+
+// suspendNodes pauses nodes and stops their monotonic clocks, but not their wall clocks, until resume.
+func (scenario *scenario) suspendNodes(ids []topology.NodeID) (resume func()) {
+	suspendedAt := scenario.GetTime()
+	for _, id := range ids {
+		scenario.Pause(id)
+	}
+	return func() {
+		for _, id := range ids {
+			scenario.nodes[id].clock.baseTime += scenario.GetTime() - suspendedAt
+			scenario.Resume(id)
+		}
+	}
+}
+
+// leasedSellOut is a pool that one grant at the origin has sold out, and a shard in another site that holds its bound.
+type leasedSellOut struct {
+	*scenario
+	origin, holder topology.ShardID
+	grantID        string
+}
+
+func newLeasedSellOut(t *testing.T, seed uint64) *leasedSellOut {
+	t.Helper()
+	const shardCount = 3
+	sale := &leasedSellOut{scenario: newScenario(t, Config{Seed: seed, ShardCounts: []int{shardCount, shardCount}}, 1)}
+	sale.origin = sale.GetCluster().GetOrigin(showPool)
+	sale.holder = topology.MakeShardID(1-sale.origin.GetSiteIndex(), int(seed%shardCount))
+	sale.grantID = sale.MakeHomedID(sale.origin)
+	sale.expectCode(protocol.CodeOK, sale.origin.GetSiteIndex(), makeGrant(sale.grantID, 1))
+	sale.expectCode(protocol.CodeSoldOut, sale.holder.GetSiteIndex(), makeGrant(sale.MakeHomedID(sale.holder), 1))
+	return sale
+}
+
+func (sale *leasedSellOut) releaseGrant() {
+	sale.expectCode(protocol.CodeOK, sale.origin.GetSiteIndex(), makeRelease(sale.grantID, "refund", 1))
+}
+
+func (sale *leasedSellOut) submitGrantAtHolder() *Call {
+	return sale.Submit(sale.GetLeader(sale.holder), makeGrant(sale.MakeHomedID(sale.holder), 1), nil)
+}
+
+func (sale *leasedSellOut) requireNoRefusalAtHolder() {
+	sale.t.Helper()
+	refusals := selectCalls(sale.runArrivals(20*time.Millisecond, lease.Duration, sale.submitGrantAtHolder), protocol.CodeSoldOut)
+	sale.require(len(refusals) == 0, "refusalCount=%d after the release, expected 0", len(refusals))
+}
+
+func TestSuspendedSiteDoesNotRefuseFromOldLeases(t *testing.T) {
+	t.Parallel()
+	// The seeds spread the suspend over a renewal period, so that some find lease grants in flight.
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			sale := newLeasedSellOut(t, seed)
+			sale.submitGrantAtHolder()
+			sale.RunFor(time.Duration(seed+1) * 10 * time.Millisecond)
+			suspended := sale.ListSiteNodes(sale.holder.GetSiteIndex())
+			resume := sale.suspendNodes(suspended)
+			sale.RunFor(lease.Duration + time.Second)
+			sale.releaseGrant()
+			sale.Partition(suspended)
+			resume()
+			sale.requireNoRefusalAtHolder()
+			sale.finish()
+		})
+	}
+}
+
+func TestWallClockJumpDoesNotExpireGrantedLeases(t *testing.T) {
+	t.Parallel()
+	sale := newLeasedSellOut(t, 0)
+	grantorNodes := sale.ListSiteNodes(sale.origin.GetSiteIndex())
+	sale.Partition(grantorNodes)
+	for _, id := range grantorNodes {
+		sale.SetWallOffset(id, time.Minute)
+	}
+	sale.releaseGrant()
+	sale.requireNoRefusalAtHolder()
+	sale.finish()
+}
+
+func TestRefusalsResumeAfterAWallClockJump(t *testing.T) {
+	t.Parallel()
+	sale := newLeasedSellOut(t, 0)
+	for _, id := range sale.GetCluster().ListNodes() {
+		sale.SetWallOffset(id, time.Minute)
+	}
+	for _, call := range sale.runArrivals(20*time.Millisecond, time.Second, sale.submitGrantAtHolder) {
+		sale.require(call.Response.Code == protocol.CodeSoldOut && call.GetWait() < 500*time.Millisecond, "%v, expected sold_out within 500ms", call)
+	}
+	sale.finish()
+}

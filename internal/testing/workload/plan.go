@@ -1,0 +1,96 @@
+package workload
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+)
+
+// AllSites is the Part.Site that selects the attempts of every site.
+const AllSites = -1
+
+// Part selects the attempts that one load machine sends: those from Site whose sequence number
+// is Index modulo Count.
+type Part struct {
+	Site, Index, Count int
+	// IsByShard puts the index of an id's home shard in place of the sequence number.
+	IsByShard bool
+}
+
+// Whole is the Part that selects every attempt.
+var Whole = Part{Site: AllSites, Count: 1}
+
+// Includes reports whether the part selects the item of a site that has the given sequence number.
+func (part Part) Includes(site int, sequence uint64) bool {
+	return (part.Site == AllSites || part.Site == site) && sequence%uint64(part.Count) == uint64(part.Index)
+}
+
+// Plan holds the attempts of one part, and what an ideal central counter, which answers at once and
+// never fails, does with the attempts of all parts.
+type Plan struct {
+	Attempts []Attempt
+	Pools    []IdealPool
+}
+
+// IdealPool describes a pool under the ideal central counter.
+type IdealPool struct {
+	Limit int64
+	// Sold is the units that are granted and not returned once every hold has ended.
+	Sold int64
+	// SoldOutAt is the arrival of the first refused attempt, or deadline.Never.
+	SoldOutAt time.Duration
+	// IsHot is set unless the pool is ordinary: it stays under 80% allocated and refuses nobody.
+	IsHot bool
+}
+
+// getReturnDelay returns the time from a grant to the return of its units, or deadline.Never.
+func (attempt *Attempt) getReturnDelay() time.Duration {
+	switch {
+	case attempt.FollowUp == FollowUpAbandon || attempt.TTL > 0 && attempt.FollowUpDelay >= attempt.TTL:
+		return attempt.TTL
+	case attempt.FollowUp == FollowUpRelease:
+		return attempt.FollowUpDelay
+	}
+	return deadline.Never
+}
+
+// MakePlan draws every attempt of the workload and keeps those of part. The draws do not depend on
+// part, so the parts of any split add up to the same traffic.
+func (workload *Workload) MakePlan(part Part) *Plan {
+	return workload.MakeFilteredPlan(func(attempt Attempt) bool { return part.Includes(int(attempt.Site), attempt.Sequence) })
+}
+
+// MakeFilteredPlan draws every attempt of the workload and keeps those that isIncluded accepts.
+func (workload *Workload) MakeFilteredPlan(isIncluded func(Attempt) bool) *Plan {
+	type pendingReturn struct {
+		sequence uint64
+		pool     uint32
+		units    int64
+	}
+	var returns deadline.Queue[pendingReturn]
+	plan, free := &Plan{}, workload.ListLimits()
+	for _, limit := range free {
+		plan.Pools = append(plan.Pools, IdealPool{Limit: limit, SoldOutAt: deadline.Never})
+	}
+	for attempt := range workload.generateAttempts() {
+		for returned, isDue := returns.PopDue(attempt.Arrival); isDue; returned, isDue = returns.PopDue(attempt.Arrival) {
+			free[returned.pool] += returned.units
+		}
+		pool := &plan.Pools[attempt.Pool]
+		if attempt.HasSeats = free[attempt.Pool] >= attempt.Quantity; attempt.HasSeats {
+			free[attempt.Pool] -= attempt.Quantity
+			if delay := attempt.getReturnDelay(); delay == deadline.Never {
+				pool.Sold += attempt.Quantity
+			} else {
+				returns.Set(pendingReturn{attempt.Sequence, attempt.Pool, attempt.Quantity}, attempt.Arrival+delay)
+			}
+		} else {
+			pool.SoldOutAt = min(pool.SoldOutAt, attempt.Arrival)
+		}
+		pool.IsHot = pool.IsHot || !attempt.HasSeats || free[attempt.Pool]*5 <= pool.Limit
+		if isIncluded(attempt) {
+			plan.Attempts = append(plan.Attempts, attempt)
+		}
+	}
+	return plan
+}

@@ -1,0 +1,137 @@
+package main
+
+import "slices"
+
+const (
+	catalogPath = "tests/failpointcheck/catalog.go"
+	// seedsTest suits only what many seeds find, because any change to the code changes what each seed does.
+	seedsTest = "TestSeeds"
+)
+
+// entry assigns a failpoint or a rare path to a top-level test. A name may have several entries.
+type entry struct {
+	name string
+	// packagePath is relative to the directory internal.
+	packagePath string
+	test        string
+}
+
+type catalog struct{ failpoints, rarePaths []entry }
+
+func (all catalog) listEntries() []entry { return slices.Concat(all.failpoints, all.rarePaths) }
+
+// failpoints lists each argument of failpoint.IsEnabled, with a test that must fail when it is enabled.
+var failpoints = []entry{
+	// Conservation and ids (spec/conservation.md)
+	{"announce_before_commit", "testing/sim", seedsTest},
+	{"response_before_commit", "testing/sim", seedsTest},
+	{"duplicate_transfer_credited", "testing/sim", seedsTest},
+	{"id_has_two_home_shards", "testing/sim", seedsTest},
+	{"release_applied_twice", "testing/sim", seedsTest},
+	{"held_counted_twice", "testing/sim", seedsTest},
+	{"late_duplicate_takes_effect", "testing/sim", "TestLateCopyOfRejectedCallHasNoEffect"},
+	{"missing_fsync", "testing/sim", seedsTest},
+	{"checkpoint_before_records_sync", "testing/sim", seedsTest},
+
+	// The bound (spec/sold-out.md)
+	{"bound_without_origin", "testing/sim", seedsTest},
+	{"origin_leases_before_creation", "testing/sim", seedsTest},
+	{"mint_outside_origin", "testing/sim", seedsTest},
+	{"raise_ignores_floor", "testing/sim", seedsTest},
+	{"release_ignores_floor", "testing/sim", seedsTest},
+	{"match_leaves_units", "testing/sim", seedsTest},
+	{"site_counted_twice", "escrow/lease", "TestFallbackBrokerReplacesThePrimaryInTheSum"},
+
+	// Lease holders
+	{"older_version_accepted", "escrow/lease", "TestReorderedOlderLeaseIsIgnored"},
+	{"recreated_input_accepts_old_lease", "escrow/lease", "TestRecreatedInputIgnoresLeasesForEarlierSubscriptions"},
+	{"lease_for_other_term_accepted", "escrow/lease", "TestLeaseForAnotherTermIsIgnored"},
+	{"lease_timed_from_receipt", "escrow/lease", "TestDelayedLeaseExpiresFirstAtAHolderWithASlowClock"},
+	{"no_drift_margin", "escrow/lease", "TestDelayedLeaseExpiresFirstAtAHolderWithASlowClock"},
+	{"broker_acks_before_its_holders", "escrow/lease", "TestBrokerAcksOnlyTheBarriersThatItsHoldersHaveAcked"},
+	{"broker_acks_latest_version", "escrow/lease", "TestBrokerAcksOnlyTheBarriersThatItsHoldersHaveAcked"},
+
+	// Lease grantors
+	{"derived_lease_outlives_input", "escrow/lease", "TestDerivedLeaseExpiresWithItsInput"},
+	{"new_holder_term_replaces_old", "testing/sim", seedsTest},
+	{"ack_ends_lease_of_deposed_broker", "escrow/lease", "TestAckEndsOnlyEarlierPoolLevelHoldersOfItsShard"},
+	{"ack_ends_lease_of_later_term", "escrow/lease", "TestAckEndsOnlyEarlierPoolLevelHoldersOfItsShard"},
+	{"ack_for_earlier_term_accepted", "escrow/lease", "TestBarrierNeedsAnAckOfItsVersionAndTerm"},
+	{"ack_below_barrier_accepted", "escrow/lease", "TestBarrierNeedsAnAckOfItsVersionAndTerm"},
+	{"lease_of_uncommitted_count", "escrow/allocator", "TestLeaderWithoutQuorumRenewsNoLease"},
+	{"lease_without_new_commit", "escrow/allocator", "TestLeaderWithoutQuorumRenewsNoLease"},
+	{"floor_ignores_invalidation", "testing/sim", seedsTest},
+	{"lease_grant_keeps_slack", "testing/sim", seedsTest},
+	{"slack_measured_from_last_floor", "testing/sim", seedsTest},
+	{"withdrawn_invalidation_adds_slack", "escrow/lease", "TestWithdrawnPublicationAddsNoSlack"},
+	{"new_leader_does_not_wait", "testing/sim", seedsTest},
+	{"sole_holder_ignores_second_holder", "escrow/lease", "TestOnlyASoleHolderOfThePreviousTermIsInherited"},
+	{"sole_holder_ignores_predecessors", "escrow/lease", "TestOnlyASoleHolderOfThePreviousTermIsInherited"},
+	{"sole_holder_of_older_term_inherited", "escrow/lease", "TestOnlyASoleHolderOfThePreviousTermIsInherited"},
+	{"inherited_holder_does_not_block", "escrow/lease", "TestOnlyASoleHolderOfThePreviousTermIsInherited"},
+	{"barrier_ignores_predecessors", "escrow/lease", "TestBarrierWaitsForTheLeasesOfEarlierTerms"},
+	{"flag_cleared_before_predecessors_expire", "escrow/allocator", "TestLeaseBlocksReleasesAcrossTwoFailovers"},
+
+	// Handoffs (spec/handoff.md)
+	{"handoff_applied_twice", "escrow/allocator", "TestDuplicateHandoffGetsTheSavedDecision"},
+	{"rejection_not_saved", "escrow/allocator", "TestDuplicateHandoffGetsTheSavedDecision"},
+	{"handoff_lost_at_failover", "testing/sim", "TestHandoffTakesEffectOnceDespiteFault"},
+	{"home_frees_units_too", "testing/sim", seedsTest},
+	{"count_below_zero", "testing/sim", seedsTest},
+
+	// Recovery and membership (spec/recovery.md)
+	{"poll_one_voter", "replication/shard", "TestRestartWaitsForSilentVoter"},
+	{"poll_without_nonce", "replication/shard", "TestAnswersFromBeforeTheRestartAreIgnored"},
+	{"poll_answered_before_fsync", "replication/shard", "TestVoteRequestsAndPollAnswersWaitForTheFsync"},
+	{"pending_voters_not_polled", "replication/shard", "TestPollWaitsForThePendingVoters"},
+	{"answerer_ignores_pollers_membership", "replication/shard", "TestPolledVoterIgnoresTheVotersThatThePollOmits"},
+	{"lost_entries_keep_term", "replication/shard", "TestRestoredFollowerOfAnIdleShardCatchesUp"},
+	{"recreated_shard_registered", "testing/sim", "TestPinsHaltARecreatedSiteUntilItsDisksReturn"},
+	{"route_keeps_highest_term", "testing/sim", "TestPinsHaltARecreatedSiteUntilItsDisksReturn"},
+	{"superseded_run_admitted", "replication/shard", "TestPausedProcessOfAReplacedMachineIsIgnored"},
+	{"vote_not_spent", "replication/shard", "TestVoteOfTheAdoptedTermIsSpent"},
+	{"vote_ignores_target", "replication/shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},
+	{"campaign_while_behind", "replication/shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},
+	{"vote_request_before_fsync", "replication/shard", "TestVoteRequestsAndPollAnswersWaitForTheFsync"},
+	{"commit_before_leader_fsync", "replication/shard", "TestCommitWaitsForTheLeadersOwnFsync"},
+	{"watermark_matches_old_disk", "replication/shard", "TestOldDiskDoesNotMatchTheWatermark"},
+	{"watermark_before_catch_up", "replication/shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},
+	{"later_run_ignored", "replication/shard", "TestWatermarkOfAFormerMachineIsNoProof"},
+	{"membership_without_runs", "replication/shard", "TestMembershipNamesTheRunsOfItsMembers"},
+	{"evidence_ignored", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
+	{"recovery_without_witnesses", "replication/shard", "TestFormerFoundersFormNoSecondGroup"},
+	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
+	{"empty_witness_counted", "replication/shard", "TestWipedWitnessesDoNotConfirmWipedVoters"},
+	{"witness_responds_before_fsync", "replication/shard", "TestJointMembershipWaitsForWitnesses"},
+	{"membership_not_witnessed", "replication/shard", "TestJointMembershipWaitsForWitnesses"},
+	{"committed_membership_not_applied", "replication/shard", "TestElectionUsesAChangeThatOnlyTheFormerVoterKnowsToBeCommitted"},
+	{"former_voter_admitted", "replication/shard", "TestVoteRequestOfADemotedMemberIsIgnored"},
+	{"higher_member_id_empties_replica", "replication/shard", "TestMessageForAHigherMemberIDDeletesNothing"},
+	{"incarnation_ignored", "replication/shard", "TestReplicaOfAnotherIncarnationStaysApart"},
+	{"voters_share_a_host", "replication/shard", "TestSwapKeepsVotersOnDistinctHosts"},
+}
+
+// rarePaths lists each argument of failpoint.Count, with a test that must reach it.
+var rarePaths = []entry{
+	{"refusal_from_held_lease", "testing/sim", seedsTest},
+	{"grant_waits_for_pending_release", "testing/sim", seedsTest},
+	{"leader_waits_for_earlier_leases", "testing/sim", seedsTest},
+	{"stalled_invalidation_withdrawn", "testing/sim", seedsTest},
+	{"lease_ack_repeated", "testing/sim", seedsTest},
+	{"lease_source_changed", "testing/sim", seedsTest},
+	{"transfer_from_fallback_broker", "testing/sim", seedsTest},
+	{"parked_call_redirected", "testing/sim", seedsTest},
+	{"uncommitted_response_dropped", "testing/sim", seedsTest},
+	{"late_duplicate_of_rejected_call", "testing/sim", seedsTest},
+	{"expiry_precedes_call", "testing/sim", seedsTest},
+	{"unforced_deletion_acquired_all_units", "testing/sim", seedsTest},
+	{"slow_leader_yields", "replication/shard", "TestLeaderWithSlowDiskYields"},
+	{"acknowledged_entries_missing", "testing/sim", seedsTest},
+	{"disk_behind_watermark", "testing/sim", seedsTest},
+	{"watermark_matched", "testing/sim", seedsTest},
+	{"committed_entries_lost", "replication/shard", "TestWatermarksHaltASiteOnTheWrongDisks"},
+	{"run_superseded", "replication/shard", "TestWatermarkOfAFormerMachineIsNoProof"},
+	{"former_voter_ignored", "replication/shard", "TestVoteRequestOfADemotedMemberIsIgnored"},
+	{"membership_committed_by_evidence", "replication/shard", "TestElectionUsesAChangeThatOnlyTheFormerVoterKnowsToBeCommitted"},
+	{"corrupt_wal_suffix_dropped", "replication/shard", "TestDamagedFileIsRebuiltFromPeers"},
+}

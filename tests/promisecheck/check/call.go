@@ -1,0 +1,89 @@
+package check
+
+import (
+	"math"
+	"net/http"
+	"slices"
+
+	"github.com/escrowd/escrowd/tests/promisecheck/record"
+)
+
+// never is later than every recorded time.
+const never = record.Time(math.MaxInt64)
+
+// call is a recorded call with its parsed body, and its interval widened by the clock tolerance.
+type call struct {
+	record.Call
+	body record.Body
+	// exportLines holds the body of a successful export.
+	exportLines []record.Body
+}
+
+// getOutcome returns the outcome that the response shows for the call's id, or "".
+func (call *call) getOutcome() string {
+	switch code := call.body.Code; {
+	case code == "sold_out" || code == "cancelled":
+		return code
+	case code == "expired" || code == "released" || call.body.Released > 0:
+		return "granted"
+	}
+	return call.body.Outcome
+}
+
+// getState returns the state that the response shows for the call's grant, or "".
+func (call *call) getState() string {
+	if code := call.body.Code; code == "expired" || code == "released" {
+		return code
+	}
+	return call.body.State
+}
+
+// showsRemaining reports whether body.Remaining was the grant's remaining units at some instant before End.
+func (call *call) showsRemaining() bool {
+	return call.getState() != "" || call.Operation == record.Release && call.IsSuccess()
+}
+
+// showsCurrentState is like showsRemaining, but the instant is also after Start.
+func (call *call) showsCurrentState() bool { return call.showsRemaining() && !call.IsReplayed }
+
+// isSaved reports whether every repeat of this write must get the same response.
+func (call *call) isSaved() bool { return call.IsSuccess() || call.Status == http.StatusConflict }
+
+func (call *call) getMidpoint() record.Time { return call.Start + (call.End-call.Start)/2 }
+
+// callList is ordered by End.
+type callList []*call
+
+// findFirst returns the matching call that ended first, or nil.
+func (calls callList) findFirst(matches func(*call) bool) *call {
+	if index := slices.IndexFunc(calls, matches); index >= 0 {
+		return calls[index]
+	}
+	return nil
+}
+
+func (calls callList) findOutcome(outcome string) *call {
+	return calls.findFirst(func(call *call) bool { return call.getOutcome() == outcome })
+}
+
+func (calls callList) findState(state string) *call {
+	return calls.findFirst(func(call *call) bool { return call.getState() == state })
+}
+
+// getFirstStart returns the earliest instant at which a call of the operation can have taken effect, or never.
+func (calls callList) getFirstStart(operation record.Operation) record.Time {
+	start := never
+	for _, call := range calls {
+		if call.Operation == operation {
+			start = min(start, call.Start)
+		}
+	}
+	return start
+}
+
+// isRejected reports whether the attempts of one write are known to have no effect.
+func (calls callList) isRejected() bool {
+	return calls.findFirst((*call).IsSuccess) == nil && slices.ContainsFunc(calls, func(call *call) bool {
+		return call.Status == http.StatusConflict || call.Status == http.StatusUnprocessableEntity
+	})
+}

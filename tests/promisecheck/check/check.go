@@ -1,0 +1,114 @@
+// Package check compares a record with the promises of the manual. It does no I/O.
+//
+// The checks bound what can have been true at each instant, and report only what no order of the concurrent and
+// undecided calls can explain.
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/escrowd/escrowd/tests/promisecheck/record"
+)
+
+// Promise names a guarantee.
+type Promise string
+
+// Promises.
+const (
+	NoOversell     Promise = "no oversell"
+	Durability     Promise = "acknowledged means saved"
+	OneOutcome     Promise = "one id, one outcome"
+	Lifecycle      Promise = "a grant changes only as requested"
+	TrueSoldOut    Promise = "sold_out is true"
+	Progress       Promise = "progress"
+	Expiry         Promise = "holds expire on time"
+	Reports        Promise = "audits and exports agree"
+	KnownResponses Promise = "responses are documented"
+)
+
+// Options holds the limits of a check.
+type Options struct {
+	// ProgressTimeout is the longest wait for a decision or an expiry while the cluster must be available.
+	ProgressTimeout time.Duration
+	// ClockTolerance is the largest difference between the clocks of any two clients or nodes.
+	ClockTolerance time.Duration
+	// IsPartial accepts a record that ends before its read-back.
+	IsPartial bool
+}
+
+// Report is the result of a check.
+type Report struct {
+	Violations                                            map[Promise][]string
+	CallCount, UndecidedCount, GrantedCount, SoldOutCount int
+	// LongestWait and LongestExpiryDelay count only the time in which the cluster had to be available.
+	LongestWait, LongestExpiryDelay time.Duration
+	// SlowestRecovery is zero if the record has no Recovery event.
+	SlowestRecovery record.Event
+}
+
+// checker holds a parsed record and the findings so far.
+type checker struct {
+	options Options
+	report  Report
+	events  map[record.EventKind][]record.Event
+	calls   []*call
+	// writes holds the attempts of each distinct write.
+	writes map[record.Request]callList
+	grants map[string]*grantHistory
+	pools  map[string]*poolHistory
+}
+
+// VerifyRecord runs every check. The record must hold all calls that were ever made on its pools.
+func VerifyRecord(input record.Record, options Options) Report {
+	checker := &checker{options: options, report: Report{Violations: map[Promise][]string{}, CallCount: len(input.Calls)}}
+	checker.indexRecord(input)
+	for _, attempts := range checker.writes {
+		checker.checkReplays(attempts)
+	}
+	for _, grant := range checker.grants {
+		checker.checkOutcome(grant)
+		checker.checkDurability(grant)
+		checker.checkLifecycle(grant)
+		checker.checkExpiry(grant)
+	}
+	for _, pool := range checker.pools {
+		checker.checkOversell(pool)
+		checker.checkSoldOut(pool)
+		checker.checkAudits(pool)
+		checker.checkExports(pool)
+	}
+	checker.checkProgress()
+	checker.findSlowestRecovery()
+	if checker.report.GrantedCount == 0 && !options.IsPartial {
+		checker.addViolation(Progress, "the record has no granted id")
+	}
+	return checker.report
+}
+
+func (checker *checker) addViolation(promise Promise, format string, arguments ...any) {
+	checker.report.Violations[promise] = append(checker.report.Violations[promise], fmt.Sprintf(format, arguments...))
+}
+
+// String gives the measurements, and a few violations of each promise.
+func (report Report) String() string {
+	const exampleCount = 3
+	var text strings.Builder
+	fmt.Fprintf(&text, "calls=%d undecided=%d granted=%d sold_out=%d longest_wait=%v expiry_delay=%v (documented: 2s each)",
+		report.CallCount, report.UndecidedCount, report.GrantedCount, report.SoldOutCount,
+		report.LongestWait.Round(time.Millisecond), report.LongestExpiryDelay.Round(time.Millisecond))
+	if report.SlowestRecovery.Kind != "" {
+		text.WriteString(" " + describeRecovery(report.SlowestRecovery))
+	}
+	for _, promise := range slices.Sorted(maps.Keys(report.Violations)) {
+		violations := slices.Sorted(slices.Values(report.Violations[promise]))
+		fmt.Fprintf(&text, "\n  violated %q, count=%d", promise, len(violations))
+		for _, violation := range violations[:min(len(violations), exampleCount)] {
+			text.WriteString("\n    " + violation)
+		}
+	}
+	return text.String()
+}

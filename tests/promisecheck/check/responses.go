@@ -1,0 +1,59 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/escrowd/escrowd/tests/promisecheck/record"
+)
+
+// decidedResponses lists the statuses and codes for a valid, authorized request on an existing pool.
+var decidedResponses = map[record.Operation][]string{
+	record.CreatePool: {"200", "201"},
+	record.Adjust:     {"201", "409 sold_out"},
+	record.Grant:      {"201", "409 sold_out", "409 cancelled", "422 id_conflict"},
+	record.Confirm:    {"200", "404 grant_not_found", "409 expired", "409 released", "409 cancelled", "409 sold_out"},
+	record.Release:    {"200", "404 grant_not_found", "422 release_exceeds_grant"},
+	record.Cancel:     {"200"},
+	record.GetGrant:   {"200", "404 grant_not_found"},
+	record.GetPool:    {"200"},
+	record.Audit:      {"200"},
+	record.Export:     {"200"},
+}
+
+var undecidedResponses = []string{"503 unavailable", "408 request_timeout"}
+
+// parseCall decodes the response, and reports it if the manual does not allow it.
+func (checker *checker) parseCall(recorded record.Call) *call {
+	parsed := &call{Call: recorded}
+	if recorded.Status == 0 {
+		return parsed
+	}
+	err := parsed.parseBody()
+	response := strings.TrimSpace(fmt.Sprint(parsed.Status, " ", parsed.body.Code))
+	switch {
+	case err != nil:
+		checker.addViolation(KnownResponses, "malformed body: %v: %v", err, parsed)
+	case parsed.body.Code == "pool_not_found":
+		checker.addViolation(Durability, "a created pool is missing: %v", parsed)
+	case !slices.Contains(decidedResponses[parsed.Operation], response) && !slices.Contains(undecidedResponses, response):
+		checker.addViolation(KnownResponses, "unexpected status or code: %v", parsed)
+	}
+	return parsed
+}
+
+func (call *call) parseBody() (err error) {
+	if call.Operation != record.Export || !call.IsSuccess() {
+		call.body, err = record.ParseBody(call.Body)
+		return err
+	}
+	for line := range strings.Lines(call.Body) {
+		body, err := record.ParseBody(line)
+		if err != nil {
+			return err
+		}
+		call.exportLines = append(call.exportLines, body)
+	}
+	return nil
+}

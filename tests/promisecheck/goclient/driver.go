@@ -1,0 +1,104 @@
+// Package goclient sends traffic through the public Go client. No other part of the promise check imports the product.
+package goclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/tests/promisecheck/record"
+	"github.com/escrowd/escrowd/tests/promisecheck/traffic"
+)
+
+const connectTimeout = 30 * time.Second
+
+// Driver has one Go client for each site.
+type Driver struct {
+	siteClients map[string]*client.Client
+}
+
+// Connect connects to every site of endpoints.
+func Connect(ctx context.Context, endpoints []traffic.Endpoint, credentials traffic.Credentials) (*Driver, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	siteURLs := map[string][]string{}
+	for _, endpoint := range endpoints {
+		siteURLs[endpoint.Site] = append(siteURLs[endpoint.Site], endpoint.URL)
+	}
+	driver := &Driver{map[string]*client.Client{}}
+	for site, urls := range siteURLs {
+		siteClient, err := client.Connect(ctx, client.Config{Endpoints: urls, Site: site, Token: credentials.Token, TLS: credentials.TLS.Clone()})
+		if err != nil {
+			driver.Close()
+			return nil, fmt.Errorf("connect the Go client to site=%s: %w", site, err)
+		}
+		driver.siteClients[site] = siteClient
+	}
+	return driver, nil
+}
+
+// GetName implements traffic.Driver.
+func (*Driver) GetName() string { return "go-client" }
+
+// SupportsOperation implements traffic.Driver.
+func (*Driver) SupportsOperation(operation record.Operation) bool { return senders[operation] != nil }
+
+// SendRequest implements traffic.Driver.
+func (driver *Driver) SendRequest(ctx context.Context, endpoint traffic.Endpoint, request record.Request) record.Response {
+	return senders[request.Operation](ctx, driver.siteClients[endpoint.Site], request)
+}
+
+// Close implements traffic.Driver.
+func (driver *Driver) Close() {
+	for _, siteClient := range driver.siteClients {
+		siteClient.Close()
+	}
+}
+
+var senders = map[record.Operation]func(context.Context, *client.Client, record.Request) record.Response{
+	record.Grant: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
+		ttl := time.Duration(request.TTLMillis) * time.Millisecond
+		grant, err := escrow.Grant(ctx, client.GrantRequest{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTL: ttl})
+		grant.State, grant.Remaining = "", 0 // The HTTP response has neither.
+		return encodeResponse(http.StatusCreated, convertGrant(grant), grant.Replayed, err)
+	},
+	record.Release: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
+		release, err := escrow.Release(ctx,
+			client.ReleaseRequest{GrantID: request.GrantID, ID: request.ID, Quantity: request.Quantity, All: request.Quantity == 0})
+		return encodeResponse(http.StatusOK, record.Body{Released: release.Released, Remaining: release.Remaining}, release.Replayed, err)
+	},
+	record.Confirm: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
+		return encodeGrant(escrow.Confirm(ctx, request.GrantID))
+	},
+	record.Cancel: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
+		return encodeGrant(escrow.Cancel(ctx, request.GrantID))
+	},
+	record.GetGrant: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
+		return encodeGrant(escrow.GetGrant(ctx, request.GrantID))
+	},
+}
+
+func convertGrant(grant client.Grant) record.Body {
+	return record.Body{
+		ID: grant.ID, Pool: grant.Pool, Quantity: grant.Quantity, Outcome: string(grant.Outcome),
+		State: string(grant.State), Remaining: grant.Remaining, ExpiresAt: grant.ExpiresAt,
+	}
+}
+
+func encodeGrant(grant client.Grant, err error) record.Response {
+	return encodeResponse(http.StatusOK, convertGrant(grant), grant.Replayed, err)
+}
+
+func encodeResponse(status int, body record.Body, isReplayed bool, err error) record.Response {
+	if problem, isProblem := errors.AsType[*client.Error](err); isProblem {
+		status, body, isReplayed = problem.Status, record.Body{Code: problem.Code, Reason: problem.Reason}, problem.Replayed
+	} else if err != nil {
+		return record.Response{Error: err.Error()}
+	}
+	encoded, _ := json.Marshal(body)
+	return record.Response{Status: status, Body: string(encoded), IsReplayed: isReplayed, IsReencoded: true}
+}

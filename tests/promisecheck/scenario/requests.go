@@ -1,0 +1,96 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/escrowd/escrowd/tests/promisecheck/record"
+	"github.com/escrowd/escrowd/tests/promisecheck/traffic"
+)
+
+const (
+	probePool      = "probe"
+	probePoolLimit = 1_000_000_000
+)
+
+func (run *run) createPool(pool string, limit int64) {
+	run.requireSuccess(run.client.CreatePool(run.ctx, pool, limit, run.getRequestTimeout()))
+}
+
+func (run *run) makeGrant(homeSite, pool string, quantity int64) record.Request {
+	return record.Request{Operation: record.Grant, GrantID: run.client.NewID(homeSite), Pool: pool, Quantity: quantity}
+}
+
+// buyUnits makes grantCount grants through a node, which must all succeed.
+func (run *run) buyUnits(nodeName, pool string, grantCount int, quantity int64) {
+	run.logAction("buy %d x %d of %s through %s", grantCount, quantity, pool, nodeName)
+	route := traffic.Route{Endpoint: run.listEndpoints(nodeName)[0]}
+	for range grantCount {
+		ctx, cancel := context.WithTimeout(run.ctx, run.getRequestTimeout())
+		response, err := run.client.SendUntilDecided(ctx, route, run.makeGrant(route.Endpoint.Site, pool, quantity))
+		cancel()
+		if err == nil && !response.IsSuccess() {
+			err = fmt.Errorf("expected a grant, got %s", response.Body)
+		}
+		run.requireSuccess(err)
+	}
+}
+
+// attemptGrants sends single attempts with new ids through each node for the duration, and counts those granted.
+func (run *run) attemptGrants(nodeNames []string, pool string, quantity int64, duration time.Duration) int64 {
+	run.logAction("attempt to buy %d of %s through %v", quantity, pool, nodeNames)
+	ctx, cancel := context.WithTimeout(run.ctx, duration)
+	defer cancel()
+	var attempts sync.WaitGroup
+	var grantedCount atomic.Int64
+	for endpoints := run.listEndpoints(nodeNames...); traffic.Sleep(ctx, 50*time.Millisecond) == nil; {
+		for _, endpoint := range endpoints {
+			attempts.Go(func() {
+				if run.client.SendOnce(ctx, traffic.Route{Endpoint: endpoint}, run.makeGrant(endpoint.Site, pool, quantity)).IsSuccess() {
+					grantedCount.Add(1)
+				}
+			})
+		}
+	}
+	attempts.Wait()
+	return grantedCount.Load()
+}
+
+// expectProgress records that the cluster must be available from now on. It returns when the load's open requests
+// have been decided, and every running node has served new ids of every site.
+func (run *run) expectProgress() {
+	// Ids hash to shards, so it takes several for each pair of nodes to reach every shard.
+	const probesPerPair = 2
+	// A proxy ignores the endpoint, so only the load uses the later drivers.
+	const probeDriverCount = 3
+	start := record.GetTime()
+	defer run.recorder.AddEvent(record.Available, start, run.lastAction)
+	ctx, cancel := context.WithTimeout(run.ctx, run.getRequestTimeout())
+	defer cancel()
+	var group errgroup.Group
+	for _, site := range run.sites {
+		for index := 0; index < site.ShardCount && !run.isOnOldBinary; index++ { // The old binary's ids cannot name a shard.
+			group.Go(func() error { return run.measureRecovery(ctx, start, site.Name, index) })
+		}
+	}
+	if run.load != nil {
+		group.Go(func() error { return run.load.WaitForOpenRequests(ctx) })
+	}
+	for _, endpoint := range run.listEndpoints(run.listNodes(running)...) {
+		for index, home := range run.cluster.ListNodes() {
+			for range probesPerPair {
+				group.Go(func() error {
+					route := traffic.Route{Endpoint: endpoint, DriverIndex: index % probeDriverCount, IsPinned: true}
+					_, err := run.client.SendUntilDecided(ctx, route, run.makeGrant(home.Site, probePool, 1))
+					return err
+				})
+			}
+		}
+	}
+	run.requireSuccess(group.Wait())
+}

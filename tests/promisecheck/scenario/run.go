@@ -1,0 +1,163 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/escrowd/escrowd/tests/promisecheck/check"
+	"github.com/escrowd/escrowd/tests/promisecheck/cluster"
+	"github.com/escrowd/escrowd/tests/promisecheck/goclient"
+	"github.com/escrowd/escrowd/tests/promisecheck/record"
+	"github.com/escrowd/escrowd/tests/promisecheck/traffic"
+)
+
+// Options configures the run of a scenario.
+type Options struct {
+	Binary, OldBinary string
+	Seed              uint64
+	// RoundCount is the length of the random scenarios.
+	RoundCount      int
+	OrdersPerSecond int
+	ProgressTimeout time.Duration
+}
+
+// run is one execution of a scenario. As in a test, a step that fails ends the script's goroutine.
+type run struct {
+	ctx      context.Context
+	options  Options
+	recorder record.Recorder
+	cluster  cluster.Cluster
+	// One of dev and deployment is set, and equals cluster.
+	dev           *cluster.Dev
+	deployment    *cluster.Deployment
+	proxies       *cluster.Proxies
+	sites         []cluster.Site
+	isOnOldBinary bool
+	nodeStates    map[string]nodeState
+	statusDriver  *traffic.HTTPDriver
+	client        *traffic.Client
+	load          *traffic.Load
+	lastAction    string
+	err           error
+}
+
+// Execute runs the scenario in an empty directory, and leaves record.jsonl and the cluster's files there.
+// The error describes a step that failed; the report is valid also then.
+func (scenario Scenario) Execute(ctx context.Context, directory string, options Options) (check.Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	run := &run{ctx: ctx, options: options, nodeStates: map[string]nodeState{}}
+	var script sync.WaitGroup
+	script.Go(func() {
+		run.startCluster(scenario, filepath.Join(directory, "cluster"))
+		scenario.script(run)
+		run.expectProgress()
+		run.stopLoad()
+		run.logAction("read back")
+		run.requireSuccess(run.client.ReadBack(ctx, run.recorder.GetRecord().Calls, run.getRequestTimeout()))
+	})
+	script.Wait()
+	cancel()
+	run.releaseResources()
+
+	result := run.recorder.GetRecord()
+	report := check.VerifyRecord(result, check.Options{ProgressTimeout: options.ProgressTimeout, IsPartial: run.err != nil})
+	return report, errors.Join(run.err, result.WriteFile(filepath.Join(directory, "record.jsonl")))
+}
+
+func (run *run) startCluster(scenario Scenario, directory string) {
+	run.logAction("create the cluster")
+	var credentials traffic.Credentials
+	var err error
+	run.sites, run.isOnOldBinary = scenario.sites, scenario.IsUpgrade
+	binary := run.options.Binary
+	if scenario.IsUpgrade {
+		binary = run.options.OldBinary
+	}
+	if scenario.sites == nil {
+		run.dev, err = cluster.StartDev(run.ctx, binary, directory)
+		run.requireSuccess(err)
+		run.cluster, run.sites = run.dev, cluster.DevSites
+		for _, node := range run.dev.ListNodes() {
+			run.nodeStates[node.Name] = running
+		}
+	} else {
+		run.deployment, err = cluster.CreateDeployment(run.ctx, binary, directory, scenario.sites)
+		run.requireSuccess(err)
+		run.cluster = run.deployment
+		credentials = run.readCredentials("admin")
+		run.startStoppedNodes()
+	}
+	run.statusDriver = traffic.NewHTTPDriver(credentials)
+	run.waitUntilReady()
+	endpoints := run.listEndpoints(run.listNodes(running)...)
+	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
+	run.requireSuccess(err)
+	if scenario.IsUpgrade { // The old binary has no stream.
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver)
+	} else {
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
+		run.startProxies(filepath.Dir(directory), endpoints, credentials)
+	}
+	run.createPool(probePool, probePoolLimit)
+}
+
+func (run *run) releaseResources() {
+	run.stopLoad()
+	if run.client != nil {
+		run.client.Close()
+	}
+	if run.proxies != nil {
+		run.err = errors.Join(run.err, run.proxies.Close())
+	}
+	if run.cluster != nil {
+		run.err = errors.Join(run.err, run.cluster.Close())
+	}
+}
+
+func (run *run) readCredentials(role string) traffic.Credentials {
+	credentials, err := traffic.ReadCredentials(run.deployment.GetCredentialPaths(role))
+	run.requireSuccess(err)
+	return credentials
+}
+
+// startLoad returns when orders are in every stage of their lifecycle.
+func (run *run) startLoad() {
+	run.logAction("start the load")
+	var err error
+	run.load, err = run.client.StartLoad(run.ctx, traffic.Workload{
+		PoolPrefix: "load", OrdersPerSecond: run.options.OrdersPerSecond, Seed: run.options.Seed, Timeout: run.getRequestTimeout(),
+	})
+	run.requireSuccess(err)
+	run.sleepFor(time.Second)
+}
+
+func (run *run) stopLoad() {
+	if run.load != nil {
+		run.load.Stop()
+		run.load = nil
+	}
+}
+
+// getRequestTimeout exceeds ProgressTimeout, so that the record of an abandoned request shows the violation.
+func (run *run) getRequestTimeout() time.Duration { return run.options.ProgressTimeout + 2*time.Second }
+
+func (run *run) sleepFor(duration time.Duration) {
+	run.requireSuccess(traffic.Sleep(run.ctx, duration))
+}
+
+func (run *run) logAction(format string, arguments ...any) {
+	run.lastAction = fmt.Sprintf(format, arguments...)
+	run.recorder.AddEvent(record.Action, record.GetTime(), run.lastAction)
+}
+
+func (run *run) requireSuccess(err error) {
+	if err != nil {
+		run.err = fmt.Errorf("after %q: %w", run.lastAction, err)
+		runtime.Goexit()
+	}
+}

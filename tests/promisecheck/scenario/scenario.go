@@ -1,0 +1,56 @@
+// Package scenario applies faults and operator actions to a local cluster under load, and checks the record.
+package scenario
+
+import "github.com/escrowd/escrowd/tests/promisecheck/cluster"
+
+// Scenario is a script for one new cluster. The script must leave the cluster available.
+type Scenario struct {
+	Name string
+	// IsShort puts the scenario in the set that CI runs.
+	IsShort bool
+	// IsUpgrade makes the cluster start on Options.OldBinary.
+	IsUpgrade bool
+	// sites is the layout of a cluster.Deployment, or nil for a cluster.Dev.
+	sites  []cluster.Site
+	script func(*run)
+}
+
+var (
+	twoSites       = []cluster.Site{{Name: "fra", ShardCount: 3}, {Name: "iad", ShardCount: 3}}
+	twoSitesSpares = []cluster.Site{{Name: "fra", ShardCount: 3, SpareCount: 3}, {Name: "iad", ShardCount: 3}}
+	sixNodes       = []cluster.Site{{Name: "fra", ShardCount: 6}}
+
+	// initialVoters hold the first replicas of shard fra/0. Except in sixNodes, they hold all shards of fra.
+	initialVoters = []string{"fra-0", "fra-1", "fra-2"}
+)
+
+// Catalog lists every scenario.
+var Catalog = []Scenario{
+	{Name: "random-operations", IsShort: true, sites: twoSitesSpares, script: applyRandomActions},
+	{Name: "random-single-site", sites: []cluster.Site{{Name: "fra", ShardCount: 4, SpareCount: 1}}, script: applyRandomActions},
+	{Name: "random-cuts", script: applyRandomActions},
+	{Name: "kills-and-pauses", IsShort: true, script: killAndPauseNodes},
+	{Name: "slow-nodes", IsShort: true, script: slowDownNodes},
+	{Name: "long-pause", script: pauseNodeForOneMinute},
+	{Name: "cuts", IsShort: true, script: cutLinks},
+	{Name: "single-disks", IsShort: true, sites: twoSites, script: replaceSingleDisks},
+	{Name: "restarts", IsShort: true, sites: twoSites, script: restartAndRebootNodes},
+	{Name: "credentials", sites: twoSites, script: renewCertificates},
+	{Name: "membership", IsShort: true, sites: twoSites, script: changeMembership},
+	{Name: "restarts-after-drain", IsShort: true, sites: twoSitesSpares, script: restartTwiceAfterDrain},
+	{Name: "dead-node-replaced", sites: twoSitesSpares, script: replaceDeadNodes},
+	{Name: "former-voters-stale", IsShort: true, sites: sixNodes, script: startStaleFormerVoters},
+	{Name: "former-voters-restored", sites: sixNodes, script: startRestoredFormerVoters},
+	{Name: "former-voters-wiped", IsShort: true, sites: sixNodes, script: startWipedFormerVoters},
+	{Name: "site-restored", IsShort: true, sites: twoSites, script: func(run *run) { restoreSite(run, run.stopNodes) }},
+	{Name: "site-restored-after-reboot", sites: twoSites, script: func(run *run) { restoreSite(run, run.powerOffNodes) }},
+	{Name: "site-unmounted", IsShort: true, sites: twoSites, script: func(run *run) { startSiteWithoutDisks(run, run.stopNodes) }},
+	{Name: "site-unmounted-after-reboot", sites: twoSites, script: func(run *run) { startSiteWithoutDisks(run, run.powerOffNodes) }},
+	{Name: "restart-with-dead-voter", IsShort: true, sites: twoSites, script: restartWithDeadVoter},
+	{Name: "partial-site-restart", sites: twoSites, script: restartSiteWithoutOneNode},
+	{Name: "dead-voter-returns", IsShort: true, sites: twoSites, script: startDeadVoterAfterCrash},
+	{Name: "site-reboot-with-dead-remote-node", sites: twoSites, script: rebootSiteWithDeadRemoteNode},
+	{Name: "site-vouch", IsShort: true, sites: twoSites, script: vouchForRebootedSite},
+	{Name: "upgrade-moved-replicas", IsUpgrade: true, sites: twoSitesSpares, script: upgradeWithMovedReplicas},
+	{Name: "upgrade-dead-voter", IsUpgrade: true, sites: twoSites, script: upgradeWithDeadVoter},
+}

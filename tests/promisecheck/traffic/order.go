@@ -1,0 +1,185 @@
+package traffic
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/escrowd/escrowd/tests/promisecheck/record"
+)
+
+// orderScripts are the lifecycles from which each order draws one.
+var orderScripts = []func(*order){
+	(*order).buyAndRelease,
+	(*order).raceReleases,
+	(*order).confirmHold,
+	(*order).raceConfirmWithExpiry,
+	(*order).raceConfirmWithRelease,
+	(*order).abandonHold,
+	(*order).raceCancelWithGrant,
+	(*order).reuseID,
+	(*order).adjustLimit,
+}
+
+// longTTL outlasts every run.
+const longTTL = 30 * 24 * time.Hour
+
+// order is the lifecycle of one grant id.
+type order struct {
+	ctx    context.Context
+	load   *Load
+	random *rand.Rand
+	route  Route
+	pool   loadPool
+	grant  record.Request
+}
+
+func (load *Load) runOrder(ctx context.Context, pool loadPool, random *rand.Rand) {
+	order := &order{ctx: ctx, load: load, random: random, pool: pool}
+	order.route = order.drawRoute()
+	order.grant = record.Request{Operation: record.Grant, GrantID: order.drawID(), Pool: pool.name, Quantity: 1 + random.Int64N(6)}
+	orderScripts[random.IntN(len(orderScripts))](order)
+}
+
+func (order *order) buyAndRelease() {
+	if order.sendGrant(0) {
+		order.sleepUpTo(time.Second)
+		order.sendRequest(order.makeRelease("partial", 1))
+		order.finishGrant()
+	}
+}
+
+func (order *order) raceReleases() {
+	if order.sendGrant(0) {
+		order.sleepUpTo(time.Second)
+		order.sendConcurrently(order.makeRelease("first", 2), order.makeRelease("first", 2), order.makeRelease("second", 3))
+		order.finishGrant()
+	}
+}
+
+func (order *order) confirmHold() {
+	if order.sendGrant(longTTL) {
+		order.sleepUpTo(time.Second)
+		if order.random.IntN(4) > 0 {
+			order.sendRequest(order.makeRequest(record.Confirm))
+		}
+		order.finishGrant()
+	}
+}
+
+func (order *order) raceConfirmWithExpiry() {
+	const ttl = 200 * time.Millisecond
+	if order.sendGrant(ttl) {
+		order.sleepUpTo(3 * ttl / 2)
+		order.sendRequest(order.makeRequest(record.Confirm))
+		order.sleepUpTo(3 * ttl)
+		order.finishGrant()
+	}
+}
+
+func (order *order) raceConfirmWithRelease() {
+	if order.sendGrant(time.Second) {
+		order.sendConcurrently(order.makeRequest(record.Confirm), order.makeRelease("all", 0), order.makeRequest(record.GetGrant))
+	}
+}
+
+func (order *order) abandonHold() {
+	if !order.sendGrant(time.Duration(1+order.random.IntN(1000)) * time.Millisecond) {
+		return
+	}
+	for isHeld(order.sendRequest(order.makeRequest(record.GetGrant))) {
+		order.sleepUpTo(time.Second)
+	}
+}
+
+func (order *order) raceCancelWithGrant() {
+	order.sendConcurrently(order.grant, order.makeRequest(record.Cancel))
+	order.sendRequest(order.makeRequest(record.GetGrant))
+}
+
+func (order *order) reuseID() {
+	conflicting := order.grant
+	conflicting.Quantity++
+	order.sendConcurrently(order.grant, order.grant, conflicting)
+	order.finishGrant()
+}
+
+func (order *order) adjustLimit() {
+	for _, delta := range []int64{-1, 1} {
+		adjustment := record.Request{Operation: record.Adjust, ID: order.drawID(), Pool: order.pool.name, Quantity: delta}
+		if !order.sendRequest(adjustment).IsSuccess() {
+			return
+		}
+	}
+}
+
+// finishGrant reads the grant, and returns the units of a small pool so that it keeps selling.
+func (order *order) finishGrant() {
+	order.sendRequest(order.makeRequest(record.GetGrant))
+	if !order.pool.isAmple {
+		order.sendRequest(order.makeRequest([]record.Operation{record.Release, record.Cancel}[order.random.IntN(2)]))
+	}
+}
+
+func (order *order) sendGrant(ttl time.Duration) (isGranted bool) {
+	order.grant.TTLMillis = ttl.Milliseconds()
+	return order.sendRequest(order.grant).IsSuccess()
+}
+
+// sendRequest waits for a decision, and sometimes repeats the request on another route.
+func (order *order) sendRequest(request record.Request) record.Response {
+	response := order.load.sendRequest(order.ctx, order.route, request)
+	if order.random.IntN(8) == 0 {
+		order.load.sendRequest(order.ctx, order.drawRoute(), request)
+	}
+	return response
+}
+
+func (order *order) sendConcurrently(requests ...record.Request) {
+	var group sync.WaitGroup
+	for _, request := range requests {
+		route := order.drawRoute()
+		group.Go(func() { order.load.sendRequest(order.ctx, route, request) })
+	}
+	group.Wait()
+}
+
+func (order *order) makeRequest(operation record.Operation) record.Request {
+	return record.Request{Operation: operation, GrantID: order.grant.GrantID}
+}
+
+func (order *order) makeRelease(id string, quantity int64) record.Request {
+	return record.Request{Operation: record.Release, GrantID: order.grant.GrantID, ID: id, Quantity: quantity}
+}
+
+func (order *order) drawRoute() Route { return order.load.client.GetRoute(order.random.Int()) }
+
+// drawID returns an id that is usually homed in the order's site. Two in five name a shard, unless their node is down.
+func (order *order) drawID() string {
+	switch client := order.load.client; order.random.IntN(10) {
+	case 0:
+		return client.NewID("") + " ü%?#/x" // Needs percent-encoding.
+	case 1:
+		return client.NewID(order.drawRoute().Endpoint.Site)
+	case 2, 3, 4, 5:
+		ctx, cancel := context.WithTimeout(order.ctx, hedgeDelay)
+		defer cancel()
+		if id, err := client.FetchID(ctx, order.route.Endpoint, order.random.IntN(2) == 0, order.pool.name); err == nil {
+			return id
+		}
+	}
+	return order.load.client.NewID(order.route.Endpoint.Site)
+}
+
+func (order *order) sleepUpTo(maxDuration time.Duration) {
+	_ = Sleep(order.ctx, time.Duration(order.random.Int64N(int64(maxDuration))))
+}
+
+func isHeld(response record.Response) bool { return getBody(response).State == "held" }
+
+// getBody ignores a malformed body, which the checks report from the record.
+func getBody(response record.Response) record.Body {
+	body, _ := record.ParseBody(response.Body)
+	return body
+}
