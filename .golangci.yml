@@ -8,6 +8,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - gocritic
     - intrange
@@ -22,6 +23,84 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      rules:
+        testing:
+          files:
+            - "$all"
+            - "!$test"
+            - "!**/internal/cli/**"
+            - "!**/internal/testing/**"
+            - "!**/benchmarks/**"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/testing, desc: only commands and tests use test tooling }
+        raft:
+          files:
+            - "$all"
+            - "!**/internal/replication/**"
+          deny:
+            - { pkg: go.etcd.io/raft, desc: only replication uses the Raft library }
+        base:
+          files:
+            - "**/internal/base/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/cluster, desc: a higher layer }
+            - { pkg: github.com/escrowd/escrowd/internal/storage, desc: a higher layer }
+            - { pkg: github.com/escrowd/escrowd/internal/escrow, desc: a higher layer }
+            - { pkg: github.com/escrowd/escrowd/internal/replication, desc: a higher layer }
+            - { pkg: github.com/escrowd/escrowd/internal/engine, desc: a higher layer }
+            - { pkg: github.com/escrowd/escrowd/internal/server, desc: a higher layer }
+        cluster-and-storage:
+          files:
+            - "**/internal/cluster/**"
+            - "**/internal/storage/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/escrow, desc: a higher layer }
+            - { pkg: github.com/escrowd/escrowd/internal/replication, desc: a higher layer }
+            - { pkg: github.com/escrowd/escrowd/internal/engine, desc: a higher layer }
+            - { pkg: github.com/escrowd/escrowd/internal/server, desc: a higher layer }
+        escrow:
+          files:
+            - "**/internal/escrow/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/replication, desc: not a lower layer }
+            - { pkg: github.com/escrowd/escrowd/internal/engine, desc: not a lower layer }
+            - { pkg: github.com/escrowd/escrowd/internal/server, desc: not a lower layer }
+        replication:
+          files:
+            - "**/internal/replication/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/escrow, desc: not a lower layer }
+            - { pkg: github.com/escrowd/escrowd/internal/engine, desc: not a lower layer }
+            - { pkg: github.com/escrowd/escrowd/internal/server, desc: not a lower layer }
+        engine:
+          files:
+            - "**/internal/engine/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/server, desc: a higher layer }
+        safety:
+          files:
+            - "**/internal/escrow/ledger/**"
+            - "**/internal/escrow/transfer/**"
+            - "!$test" # Exception: lease still imports broker.
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/escrow/broker, desc: safety must not depend on tuning policy }
+            - { pkg: github.com/escrowd/escrowd/internal/escrow/allocator, desc: safety must not depend on tuning policy }
+        client:
+          files:
+            - "**/client/*.go"
+            - "!$test" # Exception: client still imports cluster/protocol.
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/storage, desc: the client depends only on the public API }
+            - { pkg: github.com/escrowd/escrowd/internal/escrow, desc: the client depends only on the public API }
+            - { pkg: github.com/escrowd/escrowd/internal/replication, desc: the client depends only on the public API }
+            - { pkg: github.com/escrowd/escrowd/internal/engine, desc: the client depends only on the public API }
+            - { pkg: github.com/escrowd/escrowd/internal/server, desc: the client depends only on the public API }
     nolintlint:
       require-explanation: true
       require-specific: true

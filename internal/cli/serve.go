@@ -21,6 +21,7 @@ import (
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/server/node"
 	"github.com/escrowd/escrowd/internal/server/transport/emulation"
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
 )
 
 const (
@@ -110,7 +111,9 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 		if nodeConfig.Emulator, err = emulation.Open(options.emulatedLinksPath); err != nil {
 			return err
 		}
-		devCluster = dashboard.NewDevCluster(filepath.Dir(options.emulatedLinksPath), nodeConfig.Emulator)
+		devCluster = &dashboard.DevCluster{IsCut: nodeConfig.Emulator.IsCut, SendFault: func(ctx context.Context, fault dashboard.Fault) error {
+			return devcluster.SendFault(ctx, filepath.Dir(options.emulatedLinksPath), devcluster.Fault{Action: fault.Action, Nodes: fault.Nodes, Sites: fault.Sites})
+		}}
 	}
 	running, err := node.Open(nodeConfig)
 	if err != nil {

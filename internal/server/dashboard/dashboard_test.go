@@ -19,12 +19,11 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
 )
 
 func TestOnlyReversibleFaultsReachSupervisor(t *testing.T) {
-	var sent []devcluster.Fault
-	dashboard := New(Config{DevCluster: &DevCluster{SendFault: func(_ context.Context, fault devcluster.Fault) error {
+	var sent []Fault
+	dashboard := New(Config{DevCluster: &DevCluster{SendFault: func(_ context.Context, fault Fault) error {
 		sent = append(sent, fault)
 		return nil
 	}}})
@@ -37,7 +36,7 @@ func TestOnlyReversibleFaultsReachSupervisor(t *testing.T) {
 		}
 	}
 	body := []byte(`{"action":"pause","nodes":["fra-0"]}`)
-	if err := dashboard.ApplyFault(body); err != nil || !reflect.DeepEqual(sent, []devcluster.Fault{{Action: "pause", Nodes: []string{"fra-0"}}}) {
+	if err := dashboard.ApplyFault(body); err != nil || !reflect.DeepEqual(sent, []Fault{{Action: "pause", Nodes: []string{"fra-0"}}}) {
 		t.Errorf("got err=%v and sent=%+v", err, sent)
 	}
 	if err := New(Config{}).ApplyFault(body); !errors.Is(err, ErrNotDevCluster) {

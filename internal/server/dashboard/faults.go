@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
-
-	"github.com/escrowd/escrowd/internal/server/transport/emulation"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
 )
 
 const faultTimeout = 5 * time.Second
@@ -24,18 +21,11 @@ var allowedActions = []string{"cut", "heal", "pause", "resume"}
 // DevCluster is a node's access to the dev cluster that runs it.
 type DevCluster struct {
 	IsCut     func(fromSite, toSite int) bool
-	SendFault func(context.Context, devcluster.Fault) error
+	SendFault func(context.Context, Fault) error
 }
 
-// NewDevCluster connects to the supervisor that runs in directory.
-func NewDevCluster(directory string, links *emulation.Table) *DevCluster {
-	return &DevCluster{links.IsCut, func(ctx context.Context, fault devcluster.Fault) error {
-		return devcluster.SendFault(ctx, directory, fault)
-	}}
-}
-
-// faultRequest is deliberately not a devcluster.Fault, whose other fields name files.
-type faultRequest struct {
+// Fault is a fault that the page may request. It omits the supervisor's fields that name files.
+type Fault struct {
 	Action string   `json:"action"`
 	Nodes  []string `json:"nodes"`
 	Sites  []string `json:"sites"`
@@ -46,7 +36,7 @@ func (dashboard *Dashboard) ApplyFault(body []byte) error {
 	if dashboard.config.DevCluster == nil {
 		return ErrNotDevCluster
 	}
-	var request faultRequest
+	var request Fault
 	if err := json.Unmarshal(body, &request, json.RejectUnknownMembers(true)); err != nil {
 		return fmt.Errorf("body must be an object with action, and nodes or sites: %w", err)
 	}
@@ -55,5 +45,5 @@ func (dashboard *Dashboard) ApplyFault(body []byte) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), faultTimeout)
 	defer cancel()
-	return dashboard.config.DevCluster.SendFault(ctx, devcluster.Fault{Action: request.Action, Nodes: request.Nodes, Sites: request.Sites})
+	return dashboard.config.DevCluster.SendFault(ctx, request)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/dashboard"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
 )
 
 const testSharedName = "escrowd.default.svc.cluster.local"
@@ -58,7 +57,7 @@ func answerSuccess(request protocol.Request) protocol.Response {
 func startFixture(t testing.TB, answer func(protocol.Request) protocol.Response) *fixture {
 	return startConfiguredFixture(t, answer, Config{Logger: slog.New(slog.DiscardHandler), DevCluster: &dashboard.DevCluster{
 		IsCut:     func(int, int) bool { return false },
-		SendFault: func(context.Context, devcluster.Fault) error { return nil },
+		SendFault: func(context.Context, dashboard.Fault) error { return nil },
 	}})
 }
 
