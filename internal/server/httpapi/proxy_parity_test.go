@@ -138,6 +138,41 @@ func (response testResponse) formatComparable() string {
 	return fmt.Sprint(response.status, response.header, lines)
 }
 
+// parityCall is one HTTP request, to be sent to both a node and its proxy.
+type parityCall struct {
+	requestLine, body string
+	headers           []string
+	isForbidden       bool
+}
+
+func (fixture proxyFixture) drawCall(t *rapid.T, route *route) parityCall {
+	role := rapid.SampledFrom([]credentials.Role{credentials.RoleAdmin, route.role, credentials.RoleSell, credentials.RoleRead}).Draw(t, "role")
+	call := parityCall{route.method + " " + drawTarget(t, route), drawBody(t, route), []string{fixture.formatAuthorization(role)}, role < route.role}
+	if drawRareEvent(t, "hasInvalidToken") {
+		call.headers[0] = rapid.SampledFrom([]string{"Other: x", call.headers[0] + "x", strings.Replace(call.headers[0], "Bearer", "Basic", 1)}).Draw(t, "authorization")
+	}
+	if route.pattern == "/v1/batch" && rapid.Bool().Draw(t, "acceptsLines") {
+		call.headers = append(call.headers, "Accept: "+contentTypeJSONLines)
+	}
+	if drawRareEvent(t, "hasIdempotencyKey") {
+		call.headers = append(call.headers, "Idempotency-Key: "+rapid.SampledFrom([]string{"a", `"@fra/1:\"b"`}).Draw(t, "key"))
+		call.body = regexp.MustCompile(`"id":\n"[^"]*",`).ReplaceAllString(call.body, "")
+	}
+	return call
+}
+
+// compareResponses fails if the proxy's response differs from the node's.
+func (fixture proxyFixture) compareResponses(t rapid.TB, call parityCall) (isSuccess bool) {
+	expected, actual := fixture.node.sendCall(call.requestLine, call.body, call.headers...), fixture.sendCall(call.requestLine, call.body, call.headers...)
+	if call.isForbidden && actual.status == http.StatusBadRequest {
+		return false // A node checks the role before the input, and the proxy after it.
+	}
+	if actual.formatComparable() != expected.formatComparable() {
+		t.Fatalf("%s %s\nproxy: %s\nnode:  %s", call.requestLine, call.body, actual.formatComparable(), expected.formatComparable())
+	}
+	return actual.status < http.StatusMultipleChoices
+}
+
 func TestProxyRespondsLikeNode(t *testing.T) {
 	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" {
 		_ = seed.Set("1")
@@ -148,33 +183,14 @@ func TestProxyRespondsLikeNode(t *testing.T) {
 		if fixture.proxy.handlers[index] == nil {
 			continue
 		}
-		successCount := 0
-		t.Run(route.method+route.pattern, rapid.MakeCheck(func(t *rapid.T) {
-			role := rapid.SampledFrom([]credentials.Role{credentials.RoleAdmin, route.role, credentials.RoleSell, credentials.RoleRead}).Draw(t, "role")
-			call, body, headers := route.method+" "+drawTarget(t, route), drawBody(t, route), []string{fixture.formatAuthorization(role)}
-			if drawRareEvent(t, "hasInvalidToken") {
-				headers[0] = rapid.SampledFrom([]string{"Other: x", headers[0] + "x", strings.Replace(headers[0], "Bearer", "Basic", 1)}).Draw(t, "authorization")
+		calls := rapid.Custom(func(t *rapid.T) parityCall { return fixture.drawCall(t, route) })
+		t.Run(route.method+route.pattern, rapid.MakeCheck(func(t *rapid.T) { fixture.compareResponses(t, calls.Draw(t, "call")) }))
+		// Most drawn calls are invalid, so a small number of checks may include no success.
+		const maxCallCount = 1000
+		for seed := 1; !fixture.compareResponses(t, calls.Example(seed)); seed++ {
+			if seed == maxCallCount {
+				t.Fatalf("none of %d requests to %s %s succeeded", maxCallCount, route.method, route.pattern)
 			}
-			if route.pattern == "/v1/batch" && rapid.Bool().Draw(t, "acceptsLines") {
-				headers = append(headers, "Accept: "+contentTypeJSONLines)
-			}
-			if drawRareEvent(t, "hasIdempotencyKey") {
-				headers = append(headers, "Idempotency-Key: "+rapid.SampledFrom([]string{"a", `"@fra/1:\"b"`}).Draw(t, "key"))
-				body = regexp.MustCompile(`"id":\n"[^"]*",`).ReplaceAllString(body, "")
-			}
-			expected, actual := fixture.node.sendCall(call, body, headers...), fixture.sendCall(call, body, headers...)
-			if role < route.role && actual.status == http.StatusBadRequest {
-				return // A node checks the role before the input, and the proxy after it.
-			}
-			if actual.formatComparable() != expected.formatComparable() {
-				t.Fatalf("%s %s\nproxy: %s\nnode:  %s", call, body, actual.formatComparable(), expected.formatComparable())
-			}
-			if actual.status < http.StatusMultipleChoices {
-				successCount++
-			}
-		}))
-		if successCount == 0 {
-			t.Errorf("no request to %s %s succeeded", route.method, route.pattern)
 		}
 	}
 }
