@@ -91,19 +91,20 @@ func newRouter(engine *Engine) *router {
 
 // selectShard returns the shard that executes a request.
 func selectShard(cluster *topology.Cluster, request *protocol.Request) (shard topology.ShardID, isValid bool) {
-	switch request.Operation {
-	case protocol.OperationCreatePool, protocol.OperationMint:
+	properties := request.Operation.GetProperties()
+	if properties.RequiresQuery && request.Query == nil {
+		return 0, false
+	}
+	switch properties.Executor {
+	case protocol.ExecutorHome:
+		shard, err := cluster.GetHomeShard(request.ID)
+		return shard, err == nil && request.ID != ""
+	case protocol.ExecutorOrigin:
 		return cluster.GetOrigin(request.Pool), true
-	case protocol.OperationDeletePool:
-		return cluster.GetOrigin(request.Pool), request.Query != nil
-	case protocol.OperationReadPools, protocol.OperationListGrants, protocol.OperationReadSite:
-		if request.Query == nil {
-			return 0, false
-		}
+	case protocol.ExecutorQueriedShard:
 		return request.Query.Shard, cluster.HasShard(request.Query.Shard)
 	default:
-		shard, err := cluster.GetHomeShard(request.ID)
-		return shard, err == nil && request.ID != "" && request.Operation < protocol.OperationMint
+		return 0, false
 	}
 }
 

@@ -14,23 +14,23 @@ const MaxUnits = 1<<53 - 1
 // Operation selects what a Request does.
 type Operation uint8
 
-// Operations. The comment lists the Request fields that each one reads.
+// Operations. Their numbers are stored on disk. The comment lists the Request fields that each one reads.
 const (
-	OperationGrant      Operation = iota + 1 // ID, Pool, Quantity, TTLMillis (0 for no hold)
-	OperationGetGrant                        // ID
-	OperationConfirm                         // ID
-	OperationRelease                         // ID, ReleaseID ("" is the implicit id), Quantity (0 for all)
-	OperationCancel                          // ID
-	OperationAdjust                          // ID, Pool, Quantity (the signed delta)
-	OperationCreatePool                      // Pool, Quantity (the limit), Query.SiteWeights (optional)
-	OperationDeletePool                      // Pool, Query.Force
-	OperationReadPools                       // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
-	OperationListGrants                      // Query.Shard, Pool, Query.Cursor
-	OperationReadSite                        // Query.Shard, Query.Pools, Query.Cursor, Query.Force; answered by the shard's node
-	OperationMint                            // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
-	OperationHandoff                         // Internal to a shard: another shard's release.
-	OperationExpire                          // Internal to a shard: ID.
-	OperationUnclaim                         // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID.
+	OperationGrant      Operation = 1  // ID, Pool, Quantity, TTLMillis (0 for no hold)
+	OperationGetGrant   Operation = 2  // ID
+	OperationConfirm    Operation = 3  // ID
+	OperationRelease    Operation = 4  // ID, ReleaseID ("" is the implicit id), Quantity (0 for all)
+	OperationCancel     Operation = 5  // ID
+	OperationAdjust     Operation = 6  // ID, Pool, Quantity (the signed delta)
+	OperationCreatePool Operation = 7  // Pool, Quantity (the limit), Query.SiteWeights (optional)
+	OperationDeletePool Operation = 8  // Pool, Query.Force
+	OperationReadPools  Operation = 9  // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
+	OperationListGrants Operation = 10 // Query.Shard, Pool, Query.Cursor
+	OperationReadSite   Operation = 11 // Query.Shard, Query.Pools, Query.Cursor, Query.Force; answered by the shard's node
+	OperationMint       Operation = 12 // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
+	OperationHandoff    Operation = 13 // Internal to a shard: another shard's release.
+	OperationExpire     Operation = 14 // Internal to a shard: ID.
+	OperationUnclaim    Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID.
 )
 
 // Request is one validated operation. Executing it again is always safe.
@@ -63,31 +63,28 @@ type Query struct {
 // Code is the result of a Request.
 type Code uint8
 
-// Result codes.
+// Result codes. Their numbers are stored on disk.
 const (
-	CodeOK Code = iota + 1
-	CodeSoldOut
-	CodeCancelled
-	CodeExpired
-	CodeReleased // A hold was released whole before it was confirmed.
-	CodeIDConflict
-	CodeReleaseExceedsGrant
-	CodeLimitTooLarge // An adjustment would raise the limit above MaxUnits.
-	CodeGrantNotFound
-	CodePoolNotFound
-	CodePoolExists
-	CodePoolDeleted
-	CodePoolInUse
-	CodeInvalidRequest // The id names an unknown site, or the shard does not exist.
-	CodeUnsafeName     // A new id or pool name fails IsPathSafe.
-	CodeRightsUnreachable
-	CodeHomeUnreachable
-	CodeOverloaded
-	CodeTimeout
+	CodeOK                  Code = 1
+	CodeSoldOut             Code = 2
+	CodeCancelled           Code = 3
+	CodeExpired             Code = 4
+	CodeReleased            Code = 5 // A hold was released whole before it was confirmed.
+	CodeIDConflict          Code = 6
+	CodeReleaseExceedsGrant Code = 7
+	CodeLimitTooLarge       Code = 8 // An adjustment would raise the limit above MaxUnits.
+	CodeGrantNotFound       Code = 9
+	CodePoolNotFound        Code = 10
+	CodePoolExists          Code = 11
+	CodePoolDeleted         Code = 12
+	CodePoolInUse           Code = 13
+	CodeInvalidRequest      Code = 14 // The id names an unknown site, or the shard does not exist.
+	CodeUnsafeName          Code = 15 // A new id or pool name fails IsPathSafe.
+	CodeRightsUnreachable   Code = 16
+	CodeHomeUnreachable     Code = 17
+	CodeOverloaded          Code = 18
+	CodeTimeout             Code = 19
 )
-
-// IsRetryable reports whether the request is undecided, or not known to be decided.
-func (code Code) IsRetryable() bool { return code >= CodeRightsUnreachable }
 
 // Response answers a Request. A replayed Response equals the original in every field but Replayed.
 type Response struct {
@@ -107,23 +104,23 @@ type Response struct {
 // Outcome is the permanent decision for an id.
 type Outcome uint8
 
-// Outcomes.
+// Outcomes. Their numbers are stored on disk.
 const (
-	OutcomeGranted Outcome = iota + 1
-	OutcomeSoldOut
-	OutcomeCancelled
+	OutcomeGranted   Outcome = 1
+	OutcomeSoldOut   Outcome = 2
+	OutcomeCancelled Outcome = 3
 )
 
 // State is the current stage of a grant's lifecycle.
 type State uint8
 
-// States.
+// States. Their numbers are stored on disk.
 const (
-	StateNone State = iota
-	StateHeld
-	StateConfirmed
-	StateReleased
-	StateExpired
+	StateNone      State = 0
+	StateHeld      State = 1
+	StateConfirmed State = 2
+	StateReleased  State = 3
+	StateExpired   State = 4
 )
 
 // Grant describes an id. Pool is "" and Quantity is 0 if a cancel overtook the grant request.

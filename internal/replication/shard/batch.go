@@ -13,9 +13,9 @@ import (
 type operationKind byte
 
 const (
-	operationPutRow operationKind = iota + 1
-	operationDeleteRow
-	operationPutRecord
+	operationPutRow    operationKind = 1
+	operationDeleteRow operationKind = 2
+	operationPutRecord operationKind = 3
 )
 
 func appendOperation(data []byte, kind operationKind, key string, value []byte) []byte {

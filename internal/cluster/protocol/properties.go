@@ -1,0 +1,41 @@
+package protocol
+
+// Executor selects the shard that executes an operation.
+type Executor uint8
+
+// Executors.
+const (
+	ExecutorNone         Executor = iota // The operation is unknown, or an internal step that no client may start.
+	ExecutorHome                         // The home shard of Request.ID.
+	ExecutorOrigin                       // The origin of Request.Pool.
+	ExecutorQueriedShard                 // Query.Shard.
+)
+
+// OperationProperties describes an Operation, whose number implies nothing.
+type OperationProperties struct {
+	Executor      Executor
+	RequiresQuery bool
+}
+
+var operationProperties = [1 << 8]OperationProperties{
+	OperationGrant:      {Executor: ExecutorHome},
+	OperationGetGrant:   {Executor: ExecutorHome},
+	OperationConfirm:    {Executor: ExecutorHome},
+	OperationRelease:    {Executor: ExecutorHome},
+	OperationCancel:     {Executor: ExecutorHome},
+	OperationAdjust:     {Executor: ExecutorHome},
+	OperationCreatePool: {Executor: ExecutorOrigin},
+	OperationDeletePool: {Executor: ExecutorOrigin, RequiresQuery: true},
+	OperationMint:       {Executor: ExecutorOrigin},
+	OperationReadPools:  {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationListGrants: {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationReadSite:   {Executor: ExecutorQueriedShard, RequiresQuery: true},
+}
+
+// GetProperties returns the zero value for an operation that no client may start.
+func (operation Operation) GetProperties() OperationProperties { return operationProperties[operation] }
+
+var retryableCodes = [1 << 8]bool{CodeRightsUnreachable: true, CodeHomeUnreachable: true, CodeOverloaded: true, CodeTimeout: true}
+
+// IsRetryable reports whether the request is undecided, or not known to be decided.
+func (code Code) IsRetryable() bool { return retryableCodes[code] }
