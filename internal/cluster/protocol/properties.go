@@ -5,7 +5,7 @@ type Executor uint8
 
 // Executors.
 const (
-	ExecutorNone         Executor = iota // The operation is unknown, or an internal step that no client may start.
+	ExecutorNone         Executor = iota // The operation is unknown, or internal to a shard.
 	ExecutorHome                         // The home shard of Request.ID.
 	ExecutorOrigin                       // The origin of Request.Pool.
 	ExecutorQueriedShard                 // Query.Shard.
@@ -26,13 +26,14 @@ var operationProperties = [1 << 8]OperationProperties{
 	OperationAdjust:     {Executor: ExecutorHome},
 	OperationCreatePool: {Executor: ExecutorOrigin},
 	OperationDeletePool: {Executor: ExecutorOrigin, RequiresQuery: true},
+	OperationUnclaim:    {Executor: ExecutorHome, RequiresQuery: true},
 	OperationMint:       {Executor: ExecutorOrigin},
 	OperationReadPools:  {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationListGrants: {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationReadSite:   {Executor: ExecutorQueriedShard, RequiresQuery: true},
 }
 
-// GetProperties returns the zero value for an operation that no client may start.
+// GetProperties returns the zero value for an operation that is unknown, or internal to a shard.
 func (operation Operation) GetProperties() OperationProperties { return operationProperties[operation] }
 
 var retryableCodes = [1 << 8]bool{CodeRightsUnreachable: true, CodeHomeUnreachable: true, CodeOverloaded: true, CodeTimeout: true}
