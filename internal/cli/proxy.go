@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/server/proxy"
 )
 
 func newProxyCommand() *cobra.Command {
@@ -31,7 +31,7 @@ func newProxyCommand() *cobra.Command {
 	allowInsecure := command.Flags().Bool("insecure", false, "allow listening beyond loopback, where tokens cross the network in plaintext")
 	allowedHosts := command.Flags().StringSlice("allow-host", nil, "DNS `name` with dots by which callers reach the proxy; repeatable")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		config := httpapi.ProxyConfig{Endpoints: endpoints.urls, AllowedHosts: *allowedHosts, Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))}
+		config := proxy.Config{Endpoints: endpoints.urls, AllowedHosts: *allowedHosts, Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))}
 		if config.TLS, err = endpoints.loadTLSConfig(); err != nil {
 			return err
 		}
@@ -69,15 +69,15 @@ func listenLocally(address string, allowInsecure bool) (net.Listener, error) {
 	return net.ListenTCP("tcp", resolved)
 }
 
-func runProxy(ctx context.Context, config httpapi.ProxyConfig, listener net.Listener) error {
+func runProxy(ctx context.Context, config proxy.Config, listener net.Listener) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // As in runNode.
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
-	proxy := httpapi.NewProxy(config)
+	server := proxy.New(config)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return proxy.Serve(listener) })
+	group.Go(func() error { return server.Serve(listener) })
 	config.Logger.Info("serving", "address", listener.Addr().String(), "urls", config.Endpoints)
 	<-ctx.Done()
-	drainServer(proxy.Shutdown, config.Logger)
+	drainServer(server.Shutdown, config.Logger)
 	_ = listener.Close() // Shutdown may have preceded Serve.
 	return group.Wait()
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/server/proxy"
 )
 
 // startProxy returns the URL of a proxy in front of nodeURL.
@@ -17,7 +17,7 @@ func startProxy(t *testing.T, nodeURL string) string {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		if err := runProxy(t.Context(), httpapi.ProxyConfig{Endpoints: []string{nodeURL}, Logger: slog.New(slog.DiscardHandler)}, listener); err != nil {
+		if err := runProxy(t.Context(), proxy.Config{Endpoints: []string{nodeURL}, Logger: slog.New(slog.DiscardHandler)}, listener); err != nil {
 			t.Error(err)
 		}
 	})

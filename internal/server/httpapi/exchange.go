@@ -143,6 +143,17 @@ func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, er
 	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), appendLines: appendLines, handleEnd: func() {}}, -1)
 }
 
+// runAfterResponse calls action at once, unless the response is streamed after the handler has returned.
+func (exchange *exchange) runAfterResponse(action func()) {
+	stream, isStreamed := exchange.http.Response.BodyStream().(*lineStream)
+	if !isStreamed {
+		action()
+		return
+	}
+	previous := stream.handleEnd
+	stream.handleEnd = func() { previous(); action() }
+}
+
 type lineStream struct {
 	connection  net.Conn
 	appendLines func(output []byte) ([]byte, error)

@@ -34,25 +34,7 @@ type testResponse struct {
 	body   string
 }
 
-// answerSuccess answers as a cluster would whose every shard has 10 units of each pool, 4 of them allocated.
-func answerSuccess(request protocol.Request) protocol.Response {
-	grant := protocol.Grant{ID: "g", Pool: "show", Quantity: 2, Remaining: 2, Outcome: protocol.OutcomeGranted, State: protocol.StateConfirmed}
-	if request.TTLMillis != 0 {
-		grant.ExpiresAtMillis = 1_800_000_000_123
-	}
-	response := protocol.Response{Code: protocol.CodeOK, Grant: grant, Released: 1}
-	if query := request.Query; query != nil {
-		response.Report = &protocol.Report{Grants: []protocol.Grant{grant}}
-		pools := query.Pools
-		if len(pools) == 0 {
-			pools = []string{"show"}
-		}
-		for _, pool := range pools {
-			response.Report.Pools = append(response.Report.Pools, protocol.PoolCounters{Pool: pool, Limit: 10, Allocated: 4, Held: 1, Free: 6})
-		}
-	}
-	return response
-}
+var answerSuccess = apitest.RespondWithSuccess
 
 func startFixture(t testing.TB, answer func(protocol.Request) protocol.Response) *fixture {
 	return startConfiguredFixture(t, answer, Config{Logger: slog.New(slog.DiscardHandler), DevCluster: &dashboard.DevCluster{
@@ -93,35 +75,15 @@ func (fixture *fixture) takeRequests() []protocol.Request {
 	return requests
 }
 
-// makeRequest takes a call such as "GET /healthz", and headers such as "Accept: */*".
 func (fixture *fixture) makeRequest(call string, body io.Reader, headers ...string) *http.Request {
 	fixture.t.Helper()
-	method, path, _ := strings.Cut(call, " ")
-	request, err := http.NewRequestWithContext(fixture.t.Context(), method, fixture.baseURL+path, body)
-	if err != nil {
-		fixture.t.Fatal(err)
-	}
-	for _, header := range headers {
-		name, value, _ := strings.Cut(header, ": ")
-		if request.Header.Add(name, value); name == "Host" {
-			request.Host = value
-		}
-	}
-	return request
+	return apitest.MakeRequest(fixture.t, fixture.baseURL, call, body, headers...)
 }
 
 func (fixture *fixture) sendRequest(request *http.Request) testResponse {
 	fixture.t.Helper()
-	response, err := fixture.client.Do(request)
-	if err != nil {
-		fixture.t.Fatal(err)
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		fixture.t.Fatal(err)
-	}
-	return testResponse{response.StatusCode, response.Header, strings.TrimSuffix(string(body), "\n")}
+	response := apitest.SendRequest(fixture.t, fixture.client, request)
+	return testResponse{response.Status, response.Header, response.Body}
 }
 
 func (fixture *fixture) sendCall(call, body string, headers ...string) testResponse {
@@ -131,7 +93,5 @@ func (fixture *fixture) sendCall(call, body string, headers ...string) testRespo
 
 func (response testResponse) assertContains(t testing.TB, status int, fragment string) {
 	t.Helper()
-	if response.status != status || !strings.Contains(response.body, fragment) {
-		t.Errorf("got status=%d body=%.300s: expected status=%d and a body with %s", response.status, response.body, status, fragment)
-	}
+	apitest.Response{Status: response.status, Body: response.body}.AssertContains(t, status, fragment)
 }

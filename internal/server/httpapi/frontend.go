@@ -25,7 +25,7 @@ const (
 	reservedDescriptors = 1024
 )
 
-// frontend reads, routes and limits requests, for both a Server and a Proxy.
+// frontend reads, routes and limits requests, for both a Server and a Relay.
 type frontend struct {
 	http           *fasthttp.Server
 	countRejection func(*problem)

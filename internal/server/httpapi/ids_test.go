@@ -2,8 +2,11 @@ package httpapi
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 func TestNewIDsAreDistinctAndSaveNothing(t *testing.T) {
@@ -11,7 +14,7 @@ func TestNewIDsAreDistinctAndSaveNothing(t *testing.T) {
 	for body, expectedCount := range map[string]int{"": 1, "{}": 1, `{"pool":"show"}`: 1, `{"count":1000}`: 1000} {
 		response := fixture.sendCall("POST /v1/ids", body)
 		response.assertContains(t, http.StatusOK, `{"ids":["@fra/0:`)
-		ids := randomIDPattern.FindAllString(response.body, -1)
+		ids := regexp.MustCompile(`"@fra/[01]:[A-Z2-7]{26}"`).FindAllString(response.body, -1)
 		if slices.Sort(ids); len(slices.Compact(ids)) != expectedCount {
 			t.Errorf("body=%s got %.200s, expected %d distinct ids", body, response.body, expectedCount)
 		}
@@ -37,7 +40,7 @@ func TestOnlyTheSlashBeforeShardNumberMayBeUnencoded(t *testing.T) {
 }
 
 func TestIDWithoutHomeNamesTheCause(t *testing.T) {
-	fixture := startFixture(t, respondByHash)
+	fixture := startFixture(t, func(protocol.Request) protocol.Response { return protocol.Response{Code: protocol.CodeInvalidRequest} })
 	fixture.sendCall("GET /v1/grants/@fra/2:a", "").assertContains(t, http.StatusBadRequest, `shard=\"2\": expected a number from 0 to 1`)
 	fixture.sendCall("POST /v1/pools/show/adjustments", `{"id":"@lhr/0:a","delta":1}`).assertContains(t, http.StatusBadRequest, `site=\"lhr\"`)
 	fixture.sendCall("POST /v1/batch", `{"requests":[{"op":"cancel","grant_id":"@fra/01:a"}]}`).assertContains(t, http.StatusOK, `shard=\"01\"`)

@@ -27,6 +27,26 @@ type Backend struct {
 	IsFull atomic.Bool
 }
 
+// RespondWithSuccess responds as a cluster would whose every shard has 10 units of each pool, 4 of them allocated.
+func RespondWithSuccess(request protocol.Request) protocol.Response {
+	grant := protocol.Grant{ID: "g", Pool: "show", Quantity: 2, Remaining: 2, Outcome: protocol.OutcomeGranted, State: protocol.StateConfirmed}
+	if request.TTLMillis != 0 {
+		grant.ExpiresAtMillis = 1_800_000_000_123
+	}
+	response := protocol.Response{Code: protocol.CodeOK, Grant: grant, Released: 1}
+	if query := request.Query; query != nil {
+		response.Report = &protocol.Report{Grants: []protocol.Grant{grant}}
+		pools := query.Pools
+		if len(pools) == 0 {
+			pools = []string{"show"}
+		}
+		for _, pool := range pools {
+			response.Report.Pools = append(response.Report.Pools, protocol.PoolCounters{Pool: pool, Limit: 10, Allocated: 4, Held: 1, Free: 6})
+		}
+	}
+	return response
+}
+
 // NewCluster returns a layout with shardCount shards and nodes in each site. Nodes have no addresses.
 func NewCluster(shardCount int, siteNames ...string) *topology.Cluster {
 	cluster := &topology.Cluster{ID: "test", ReplicaCount: 3}

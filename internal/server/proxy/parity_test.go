@@ -1,9 +1,8 @@
-package httpapi
+package proxy
 
 import (
 	"flag"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -12,42 +11,21 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json/jsontext"
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
-
-// proxyFixture is a node with credentials, and a proxy in front of it.
-type proxyFixture struct {
-	*fixture
-	node        *fixture
-	proxy       *Proxy
-	credentials apitest.Credentials
-}
-
-func startProxyFixture(t *testing.T, respond func(protocol.Request) protocol.Response) proxyFixture {
-	created, logger := apitest.CreateCredentials(t), slog.New(slog.DiscardHandler)
-	node := startConfiguredFixture(t, respond, Config{Logger: logger, Credentials: created.Store})
-	node.baseURL, node.client.Transport = "https://"+node.address, &http.Transport{TLSClientConfig: created.TLS}
-	proxy, listener := NewProxy(ProxyConfig{Endpoints: []string{node.baseURL}, TLS: created.TLS, Logger: logger, AllowedHosts: []string{testSharedName}}), apitest.Listen(t, &topology.Node{})
-	apitest.Serve(t, proxy, listener)
-	address := listener.Addr().String()
-	return proxyFixture{&fixture{t: t, address: address, baseURL: "http://" + address, client: node.client}, node, proxy, created}
-}
-
-func (fixture proxyFixture) formatAuthorization(role credentials.Role) string {
-	return "Authorization: Bearer " + fixture.credentials.ReadToken(fixture.t, role)
-}
 
 // respondByHash makes the response depend on every field of a request, so a field that the proxy changes shows.
 func respondByHash(request protocol.Request) protocol.Response {
 	if _, err := apitest.NewCluster(2, "fra", "nyc").GetHomeShard(request.ID); err != nil {
 		return protocol.Response{Code: protocol.CodeInvalidRequest}
 	}
-	response := answerSuccess(request)
+	response := apitest.RespondWithSuccess(request)
 	if request.ID == "" && request.Operation != protocol.OperationCreatePool && request.Operation != protocol.OperationDeletePool {
 		return response
 	}
@@ -55,7 +33,7 @@ func respondByHash(request protocol.Request) protocol.Response {
 	request.Query, response.Report = nil, nil
 	hash := xxhash.Sum64String(fmt.Sprint(request, query))
 	// The proxy retries these two until its timeout.
-	if code := protocol.Code(hash >> 8 % uint64(2*len(refusals))); code > protocol.CodeOK && int(code) < len(refusals) &&
+	if code := protocol.Code(hash >> 8 % uint64(2*protocol.CodeTimeout)); code > protocol.CodeOK && code <= protocol.CodeTimeout &&
 		code != protocol.CodeHomeUnreachable && code != protocol.CodeTimeout {
 		response.Code = code
 	}
@@ -71,7 +49,7 @@ var (
 	parityIntegers = rapid.OneOf(rapid.StringMatching(`[1-9][0-9]{0,2}`), rapid.SampledFrom([]string{"1", "2", "9007199254740991", "0", "-1", "1.5", "null", `"1"`}))
 	// parityFields lists the body members of each route and of each batch operation.
 	parityFields = map[string][]string{
-		"/v1/grants": {"id", "pool", "quantity", "ttl_ms"}, "/v1/grants/{id}/releases": {"id", "quantity"}, idsPath: {"pool", "count"},
+		"/v1/grants": {"id", "pool", "quantity", "ttl_ms"}, "/v1/grants/{id}/releases": {"id", "quantity"}, "/v1/ids": {"pool", "count"},
 		"/v1/pools/{pool}": {"limit"}, "/v1/pools/{pool}/adjustments": {"id", "delta"},
 		"grant": {"id", "pool", "quantity", "ttl_ms"}, "release": {"grant_id", "id", "quantity"}, "confirm": {"grant_id"}, "cancel": {"grant_id"}, "get": {"grant_id"},
 	}
@@ -84,7 +62,8 @@ func drawObject(t *rapid.T, fieldNames []string, members ...string) string {
 	for _, name := range fieldNames {
 		value := parityIntegers.Draw(t, name)
 		if name == "id" || name == "pool" || name == "grant_id" {
-			value = string(appendString(nil, parityNames.Draw(t, name)))
+			quoted, _ := jsontext.AppendQuote(nil, parityNames.Draw(t, name)) // The names are valid UTF-8.
+			value = string(quoted)
 		}
 		if !drawRareEvent(t, "isAbsent") {
 			members = append(members, fmt.Sprintf("%q:\n%s", name, value))
@@ -96,12 +75,12 @@ func drawObject(t *rapid.T, fieldNames []string, members ...string) string {
 	return "{" + strings.Join(members, ",") + "}"
 }
 
-func drawBody(t *rapid.T, route *route) string {
+func drawBody(t *rapid.T, route httpapi.RelayedRoute) string {
 	switch {
-	case !route.hasBody && !drawRareEvent(t, "hasUnexpectedBody"):
+	case !route.HasBody && !drawRareEvent(t, "hasUnexpectedBody"):
 		return ""
-	case route.pattern != "/v1/batch":
-		return drawObject(t, parityFields[route.pattern])
+	case route.Pattern != "/v1/batch":
+		return drawObject(t, parityFields[route.Pattern])
 	}
 	items := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) string {
 		operation := rapid.SampledFrom([]string{"grant", "release", "confirm", "cancel", "get"}).Draw(t, "op")
@@ -110,18 +89,19 @@ func drawBody(t *rapid.T, route *route) string {
 	return `{"requests":[` + strings.Join(items, ",") + "]}"
 }
 
-func drawTarget(t *rapid.T, route *route) string {
-	target, query := route.prefix, url.Values{}
-	if route.parameterName != "" {
-		name := parityNames.Draw(t, route.parameterName)
+func drawTarget(t *rapid.T, route httpapi.RelayedRoute) string {
+	target, rest, _ := strings.Cut(route.Pattern, "{")
+	query := url.Values{}
+	if parameterName, suffix, found := strings.Cut(rest, "}"); found {
+		name := parityNames.Draw(t, parameterName)
 		if drawRareEvent(t, "isNameInQuery") {
-			query.Set(pathParameterAliases[route.parameterName], name)
+			query.Set(map[string]string{"id": "grant_id", "pool": "pool_name"}[parameterName], name)
 			name = protocol.NamePlaceholder
 		}
-		target += url.PathEscape(name) + route.suffix
+		target += url.PathEscape(name) + suffix
 	}
 	for _, name := range []string{"force", "partial"} {
-		if slices.Contains(route.queryNames, name) || drawRareEvent(t, "hasUnknownParameter") {
+		if slices.Contains(route.QueryNames, name) || drawRareEvent(t, "hasUnknownParameter") {
 			query.Set(name, rapid.SampledFrom([]string{"true", "false", "1"}).Draw(t, name))
 		}
 	}
@@ -129,13 +109,13 @@ func drawTarget(t *rapid.T, route *route) string {
 }
 
 // formatComparable omits what differs between any two calls: new ids, and the order of lines.
-func (response testResponse) formatComparable() string {
-	lines := strings.FieldsFunc(randomIDPattern.ReplaceAllString(response.body, "ID"), func(character rune) bool { return character == '\n' })
+func formatComparable(response apitest.Response) string {
+	lines := strings.FieldsFunc(randomIDPattern.ReplaceAllString(response.Body, "ID"), func(character rune) bool { return character == '\n' })
 	slices.Sort(lines)
 	for _, name := range []string{"Date", "Content-Length"} {
-		response.header.Del(name)
+		response.Header.Del(name)
 	}
-	return fmt.Sprint(response.status, response.header, lines)
+	return fmt.Sprint(response.Status, response.Header, lines)
 }
 
 // parityCall is one HTTP request, to be sent to both a node and its proxy.
@@ -145,14 +125,14 @@ type parityCall struct {
 	isForbidden       bool
 }
 
-func (fixture proxyFixture) drawCall(t *rapid.T, route *route) parityCall {
-	role := rapid.SampledFrom([]credentials.Role{credentials.RoleAdmin, route.role, credentials.RoleSell, credentials.RoleRead}).Draw(t, "role")
-	call := parityCall{route.method + " " + drawTarget(t, route), drawBody(t, route), []string{fixture.formatAuthorization(role)}, role < route.role}
+func (fixture *fixture) drawCall(t *rapid.T, route httpapi.RelayedRoute) parityCall {
+	role := rapid.SampledFrom([]credentials.Role{credentials.RoleAdmin, route.Role, credentials.RoleSell, credentials.RoleRead}).Draw(t, "role")
+	call := parityCall{route.Method + " " + drawTarget(t, route), drawBody(t, route), []string{fixture.formatAuthorization(role)}, role < route.Role}
 	if drawRareEvent(t, "hasInvalidToken") {
 		call.headers[0] = rapid.SampledFrom([]string{"Other: x", call.headers[0] + "x", strings.Replace(call.headers[0], "Bearer", "Basic", 1)}).Draw(t, "authorization")
 	}
-	if route.pattern == "/v1/batch" && rapid.Bool().Draw(t, "acceptsLines") {
-		call.headers = append(call.headers, "Accept: "+contentTypeJSONLines)
+	if route.Pattern == "/v1/batch" && rapid.Bool().Draw(t, "acceptsLines") {
+		call.headers = append(call.headers, "Accept: application/x-ndjson")
 	}
 	if drawRareEvent(t, "hasIdempotencyKey") {
 		call.headers = append(call.headers, "Idempotency-Key: "+rapid.SampledFrom([]string{"a", `"@fra/1:\"b"`}).Draw(t, "key"))
@@ -162,34 +142,30 @@ func (fixture proxyFixture) drawCall(t *rapid.T, route *route) parityCall {
 }
 
 // compareResponses fails if the proxy's response differs from the node's.
-func (fixture proxyFixture) compareResponses(t rapid.TB, call parityCall) (isSuccess bool) {
+func (fixture *fixture) compareResponses(t rapid.TB, call parityCall) (isSuccess bool) {
 	expected, actual := fixture.node.sendCall(call.requestLine, call.body, call.headers...), fixture.sendCall(call.requestLine, call.body, call.headers...)
-	if call.isForbidden && actual.status == http.StatusBadRequest {
+	if call.isForbidden && actual.Status == http.StatusBadRequest {
 		return false // A node checks the role before the input, and the proxy after it.
 	}
-	if actual.formatComparable() != expected.formatComparable() {
-		t.Fatalf("%s %s\nproxy: %s\nnode:  %s", call.requestLine, call.body, actual.formatComparable(), expected.formatComparable())
+	if formatComparable(actual) != formatComparable(expected) {
+		t.Fatalf("%s %s\nproxy: %s\nnode:  %s", call.requestLine, call.body, formatComparable(actual), formatComparable(expected))
 	}
-	return actual.status < http.StatusMultipleChoices
+	return actual.Status < http.StatusMultipleChoices
 }
 
 func TestProxyRespondsLikeNode(t *testing.T) {
 	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" {
 		_ = seed.Set("1")
 	}
-	fixture := startProxyFixture(t, respondByHash)
-	for index := range routes {
-		route := &routes[index]
-		if fixture.proxy.handlers[index] == nil {
-			continue
-		}
+	fixture := startFixture(t, respondByHash)
+	for _, route := range httpapi.ListRelayedRoutes() {
 		calls := rapid.Custom(func(t *rapid.T) parityCall { return fixture.drawCall(t, route) })
-		t.Run(route.method+route.pattern, rapid.MakeCheck(func(t *rapid.T) { fixture.compareResponses(t, calls.Draw(t, "call")) }))
+		t.Run(route.Method+route.Pattern, rapid.MakeCheck(func(t *rapid.T) { fixture.compareResponses(t, calls.Draw(t, "call")) }))
 		// Most drawn calls are invalid, so a small number of checks may include no success.
 		const maxCallCount = 1000
 		for seed := 1; !fixture.compareResponses(t, calls.Example(seed)); seed++ {
 			if seed == maxCallCount {
-				t.Fatalf("none of %d requests to %s %s succeeded", maxCallCount, route.method, route.pattern)
+				t.Fatalf("none of %d requests to %s %s succeeded", maxCallCount, route.Method, route.Pattern)
 			}
 		}
 	}

@@ -22,7 +22,7 @@ const (
 var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authenticate", replayedHeader}
 
 // relayRequest sends the call to a node over HTTP, and copies the response.
-func (*Proxy) relayRequest(exchange *exchange, route *route, upstream *upstream) {
+func (*Relay) relayRequest(exchange *exchange, route *route, upstream Upstream) {
 	header := http.Header{}
 	for _, name := range []string{"Accept", "Idempotency-Key"} {
 		if value := exchange.http.Request.Header.Peek(name); len(value) > 0 {
@@ -32,20 +32,16 @@ func (*Proxy) relayRequest(exchange *exchange, route *route, upstream *upstream)
 	ctx, cancel := context.WithCancel(context.Background())
 	timer := time.AfterFunc(relayTimeout, cancel)
 	// The transport may still read the request body after an early response.
-	response, err := upstream.client.SendRequest(ctx, route.method, exchange.formatTarget(route), header, bytes.Clone(exchange.body.Bytes()))
+	response, err := upstream.SendRequest(ctx, route.method, exchange.formatTarget(route), header, bytes.Clone(exchange.body.Bytes()))
 	if err != nil {
 		timer.Stop()
-		exchange.writeResponse(convertClientError(err))
+		exchange.writeResult(convertUpstreamError(err))
 		return
 	}
-	if response.StatusCode == http.StatusUnauthorized {
-		upstream.removeFromSet()
-	}
-	upstream.addReference()
-	exchange.copyResponse(response, timer, func() {
+	exchange.copyResponse(response, timer)
+	exchange.runAfterResponse(func() {
 		timer.Stop()
 		_ = response.Body.Close()
-		upstream.releaseReference()
 	})
 }
 
@@ -62,14 +58,13 @@ func (exchange *exchange) formatTarget(route *route) string {
 	return target
 }
 
-// copyResponse calls handleEnd once the body has been read. It streams a large body, so a node's failure
+// copyResponse streams a large body, so a node's failure
 // in the middle also ends the caller's connection without the final chunk.
-func (exchange *exchange) copyResponse(response *http.Response, timer *time.Timer, handleEnd func()) {
+func (exchange *exchange) copyResponse(response *http.Response, timer *time.Timer) {
 	if response.ContentLength >= 0 && response.ContentLength <= relayChunkSize {
-		defer handleEnd()
 		body, err := io.ReadAll(response.Body)
 		if err != nil {
-			exchange.writeResponse(convertClientError(err))
+			exchange.writeResult(convertUpstreamError(err))
 			return
 		}
 		exchange.http.Response.SetBodyRaw(body)
@@ -81,7 +76,6 @@ func (exchange *exchange) copyResponse(response *http.Response, timer *time.Time
 			count, err := response.Body.Read(output)
 			return output[:count], err
 		})
-		exchange.http.Response.BodyStream().(*lineStream).handleEnd = handleEnd
 	}
 	exchange.http.SetStatusCode(response.StatusCode)
 	for _, name := range relayedResponseHeaders {

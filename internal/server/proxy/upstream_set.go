@@ -1,4 +1,4 @@
-package httpapi
+package proxy
 
 import (
 	"context"
@@ -59,7 +59,7 @@ func newUpstreamSet(config client.Config, logger *slog.Logger) *upstreamSet {
 	return set
 }
 
-// acquireUpstream returns the connected upstream of token. The caller must call releaseReference.
+// acquireUpstream returns the connected upstream of token. The caller must call ReleaseReference.
 func (set *upstreamSet) acquireUpstream(token []byte) (*upstream, error) {
 	found := set.findOrAddUpstream(token)
 	if found == nil {
@@ -67,7 +67,7 @@ func (set *upstreamSet) acquireUpstream(token []byte) (*upstream, error) {
 	}
 	if err := found.ensureConnected(); err != nil {
 		found.removeFromSet()
-		found.releaseReference()
+		found.ReleaseReference()
 		return nil, err
 	}
 	return found, nil
@@ -126,7 +126,7 @@ func (set *upstreamSet) expireUpstreams() {
 }
 
 func (upstream *upstream) connectClient(lifetime context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(lifetime, proxyCallTimeout)
+	ctx, cancel := context.WithTimeout(lifetime, callTimeout)
 	defer cancel()
 	set, config := upstream.set, upstream.set.config
 	config.Token = upstream.token
@@ -139,7 +139,7 @@ func (upstream *upstream) connectClient(lifetime context.Context) (err error) {
 	context.AfterFunc(lifetime, upstream.client.Close)
 	upstream.client.NewID() // This opens the streams.
 	// Ids are made without a node, and a batch is split, so neither would get the 403 of a read token.
-	response, err := upstream.client.SendRequest(ctx, http.MethodPost, idsPath, nil, nil)
+	response, err := upstream.client.SendRequest(ctx, http.MethodPost, "/v1/ids", nil, nil)
 	if err != nil {
 		return err
 	}
@@ -161,14 +161,7 @@ func (upstream *upstream) removeFromSet() {
 	}
 }
 
-// addReference keeps the client open for work that outlasts the handler.
-func (upstream *upstream) addReference() {
-	upstream.set.mutex.Lock()
-	defer upstream.set.mutex.Unlock()
-	upstream.referenceCount++
-}
-
-func (upstream *upstream) releaseReference() {
+func (upstream *upstream) ReleaseReference() {
 	set := upstream.set
 	set.mutex.Lock()
 	defer set.mutex.Unlock()

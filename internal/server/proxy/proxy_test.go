@@ -1,7 +1,8 @@
-package httpapi
+package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,55 +15,60 @@ import (
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 const cancelBatch = `{"requests":[{"op":"cancel","grant_id":"@fra/0:a"}]}`
 
 func TestProxyRefusesBrowsersAndNodeRoutes(t *testing.T) {
-	fixture := startProxyFixture(t, answerSuccess)
+	var requestCount atomic.Int64
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+		requestCount.Add(1)
+		return apitest.RespondWithSuccess(request)
+	})
 	token := fixture.formatAuthorization(credentials.RoleAdmin)
 	for _, header := range []string{"Origin: https://shop.example", "Sec-Fetch-Site: cross-site", "Host: rebound.example"} {
-		fixture.sendCall("POST /v1/grants/a/cancel", "", token, header).assertContains(t, http.StatusForbidden, strings.Split(header, ":")[0])
+		fixture.sendCall("POST /v1/grants/a/cancel", "", token, header).AssertContains(t, http.StatusForbidden, strings.Split(header, ":")[0])
 	}
-	fixture.sendCall("POST /v1/grants/a/cancel", "", token, "Host: "+testSharedName).assertContains(t, http.StatusOK, "")
+	fixture.sendCall("POST /v1/grants/a/cancel", "", token, "Host: "+testSharedName).AssertContains(t, http.StatusOK, "")
 	for _, call := range []string{"POST /v1/shards/fra%2F0/vouch", "GET /v1/stream", "POST /dashboard/faults", "GET /metrics"} {
-		fixture.sendCall(call, "", token).assertContains(t, http.StatusNotFound, "this is a proxy")
+		fixture.sendCall(call, "", token).AssertContains(t, http.StatusNotFound, "this is a proxy")
 	}
-	fixture.sendCall("POST /v1/batch", strings.Repeat(" ", maxBodySize+1), token).assertContains(t, http.StatusRequestEntityTooLarge, "too_large")
-	fixture.sendCall("GET /healthz", "").assertContains(t, http.StatusOK, "ok")
-	if requests := fixture.takeRequests(); len(requests) > 0 {
-		t.Errorf("requests=%+v reached the backend", requests)
+	fixture.sendCall("POST /v1/batch", strings.Repeat(" ", 1<<20+1), token).AssertContains(t, http.StatusRequestEntityTooLarge, "too_large")
+	fixture.sendCall("GET /healthz", "").AssertContains(t, http.StatusOK, "ok")
+	if count := requestCount.Load(); count != 1 {
+		t.Errorf("requestCount=%d reached the backend, expected only the one with an allowed Host", count)
 	}
 }
 
 func TestProxyFollowsRevocation(t *testing.T) {
 	for call, body := range map[string]string{"POST /v1/grants/a/cancel": "", "POST /v1/batch": cancelBatch, "GET /v1/pools/show": ""} {
-		fixture := startProxyFixture(t, answerSuccess)
+		fixture := startFixture(t, apitest.RespondWithSuccess)
 		token := fixture.formatAuthorization(credentials.RoleSell)
-		fixture.sendCall(call, body, token).assertContains(t, http.StatusOK, "show")
+		fixture.sendCall(call, body, token).AssertContains(t, http.StatusOK, "show")
 		if err := fixture.credentials.RevokeTokens(); err != nil {
 			t.Fatal(err)
 		}
-		fixture.sendCall(call, body, token).assertContains(t, http.StatusUnauthorized, unauthorizedDetail)
-		fixture.sendCall("POST /v1/ids", "", token).assertContains(t, http.StatusUnauthorized, unauthorizedDetail)
+		fixture.sendCall(call, body, token).AssertContains(t, http.StatusUnauthorized, "valid bearer token")
+		fixture.sendCall("POST /v1/ids", "", token).AssertContains(t, http.StatusUnauthorized, "valid bearer token")
 	}
 }
 
 func TestProxyRetriesUndecidedCall(t *testing.T) {
 	var attemptCount atomic.Int64
-	fixture := startProxyFixture(t, func(request protocol.Request) protocol.Response {
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
 		if attemptCount.Add(1) < 3 {
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}
 		}
-		return answerSuccess(request)
+		return apitest.RespondWithSuccess(request)
 	})
-	fixture.sendCall("POST /v1/grants/a/confirm", "", fixture.formatAuthorization(credentials.RoleSell)).assertContains(t, http.StatusOK, "confirmed")
+	fixture.sendCall("POST /v1/grants/a/confirm", "", fixture.formatAuthorization(credentials.RoleSell)).AssertContains(t, http.StatusOK, "confirmed")
 }
 
 func TestProxyWithoutNodesIsUnavailable(t *testing.T) {
 	t.Parallel()
-	fixture := startProxyFixture(t, answerSuccess)
-	fixture.sendCall("POST /v1/ids", "", fixture.formatAuthorization(credentials.RoleSell)).assertContains(t, http.StatusOK, "@fra/")
+	fixture := startFixture(t, apitest.RespondWithSuccess)
+	fixture.sendCall("POST /v1/ids", "", fixture.formatAuthorization(credentials.RoleSell)).AssertContains(t, http.StatusOK, "@fra/")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	_ = fixture.node.server.Shutdown(ctx)
@@ -70,17 +76,17 @@ func TestProxyWithoutNodesIsUnavailable(t *testing.T) {
 	for _, role := range []credentials.Role{credentials.RoleSell, credentials.RoleAdmin} {
 		t.Run(role.String(), func(t *testing.T) {
 			t.Parallel()
-			fixture.sendCall("POST /v1/grants/a/cancel", "", fixture.formatAuthorization(role)).assertContains(t, http.StatusServiceUnavailable, "home_unreachable")
+			fixture.sendCall("POST /v1/grants/a/cancel", "", fixture.formatAuthorization(role)).AssertContains(t, http.StatusServiceUnavailable, "home_unreachable")
 		})
 	}
 }
 
 func TestProxyKeepsIncompleteExportVisible(t *testing.T) {
-	fixture := startProxyFixture(t, func(request protocol.Request) protocol.Response {
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
 		if request.Query.Shard.GetSiteIndex() > 0 {
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}
 		}
-		return answerSuccess(request)
+		return apitest.RespondWithSuccess(request)
 	})
 	response, err := fixture.client.Do(fixture.makeRequest("GET /v1/pools/show/grants?partial=true", nil, fixture.formatAuthorization(credentials.RoleRead)))
 	if err != nil {
@@ -92,18 +98,8 @@ func TestProxyKeepsIncompleteExportVisible(t *testing.T) {
 	}
 }
 
-func TestProxyBoundsBatchItems(t *testing.T) {
-	fixture := startProxyFixture(t, answerSuccess)
-	token := fixture.formatAuthorization(credentials.RoleSell)
-	fixture.sendCall("POST /v1/batch", cancelBatch, token).assertContains(t, http.StatusOK, "granted")
-	if !fixture.proxy.batchItems.TryAcquire(maxProxyBatchItems) {
-		t.Fatal("a completed batch still holds items")
-	}
-	fixture.sendCall("POST /v1/batch", cancelBatch, token).assertContains(t, http.StatusServiceUnavailable, "overloaded")
-}
-
 func TestUpstreamSetEvictsOnlyUnusedClients(t *testing.T) {
-	node := startFixture(t, answerSuccess) // Without credentials, it accepts every token.
+	node := startNode(t, nil, apitest.RespondWithSuccess) // Without credentials, it accepts every token.
 	set := newUpstreamSet(client.Config{Endpoints: []string{node.baseURL}}, slog.New(slog.DiscardHandler))
 	defer set.closeAll()
 	acquireUpstream := func(index int) (*upstream, error) { return set.acquireUpstream(fmt.Append(nil, "token-", index)) }
@@ -115,10 +111,10 @@ func TestUpstreamSetEvictsOnlyUnusedClients(t *testing.T) {
 		}
 		upstreams = append(upstreams, acquired)
 	}
-	if _, err := acquireUpstream(maxUpstreamCount); err == nil || !strings.Contains(string(convertClientError(err).Body), `"overloaded"`) {
+	if _, err := acquireUpstream(maxUpstreamCount); !errors.Is(err, client.ErrOverloaded) {
 		t.Fatalf("got err=%v, expected overloaded", err)
 	}
-	upstreams[1].releaseReference()
+	upstreams[1].ReleaseReference()
 	if _, err := acquireUpstream(maxUpstreamCount); err != nil {
 		t.Fatal(err)
 	}
