@@ -120,7 +120,7 @@ func (client *Client) SendRequest(ctx context.Context, method, target string, he
 		if err != nil {
 			return nil, err
 		}
-		response, err := client.http.Do(request)
+		response, err := client.connections.current.Load().calls.Do(request)
 		if err != nil {
 			return nil, err
 		}
@@ -186,7 +186,7 @@ func (client *Client) sendChecked(ctx context.Context, method, url, contentType 
 		return nil, err
 	}
 	request.Header.Set("Accept", cmp.Or(contentType, contentTypeJSON))
-	response, err := client.http.Do(request)
+	response, err := client.connections.current.Load().calls.Do(request)
 	if err != nil {
 		return nil, err
 	}

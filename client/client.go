@@ -12,7 +12,6 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -24,9 +23,6 @@ import (
 )
 
 const (
-	// maxHTTPConnections is per node, for the calls that do not use a stream.
-	maxHTTPConnections = 96
-	httpIdleTimeout    = 50 * time.Second
 	// layoutInterval is the longest time between two reads of the nodes. Results name new leaders sooner.
 	layoutInterval = 10 * time.Second
 )
@@ -44,6 +40,8 @@ type Config struct {
 	Token string
 	// TLS configures https connections. The default trusts the system's authorities.
 	TLS *tls.Config
+	// Connections replaces TLS for a program that reloads its CA file, or has many clients. Close leaves it open.
+	Connections *ConnectionPool
 	// ReturnOverload makes a call return ErrOverloaded at once, so that the caller can shed the load. By
 	// default it is retried, within the retry budget, until its context ends.
 	ReturnOverload bool
@@ -55,16 +53,14 @@ type Client struct {
 	endpoints       []string
 	token           string
 	site            string
-	tlsConfig       *tls.Config
 	returnsOverload bool
 	router          *router
 	contexts        contextStripes
 
-	http          *http.Client
-	httpNodeIndex atomic.Uint32
-	httpBudget    retryBudget
-	// probeTransport has its own connections, so that a probe never waits for a call to free one.
-	probeTransport *http.Transport
+	connections     *ConnectionPool
+	ownsConnections bool
+	httpNodeIndex   atomic.Uint32
+	httpBudget      retryBudget
 
 	// lifetime ends at Close.
 	lifetime    context.Context
@@ -78,16 +74,9 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{endpoints: endpoints, token: strings.TrimSpace(config.Token), site: config.Site, tlsConfig: cloneTLSConfig(config.TLS), returnsOverload: config.ReturnOverload}
-	transport := &http.Transport{
-		DialContext: (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext, TLSClientConfig: client.tlsConfig, TLSHandshakeTimeout: nodeConnectionTimeout,
-		MaxConnsPerHost: maxHTTPConnections, MaxIdleConnsPerHost: maxHTTPConnections, IdleConnTimeout: httpIdleTimeout, DisableCompression: true,
-	}
-	client.probeTransport = transport.Clone()
-	client.http = &http.Client{
-		Transport: transport,
-		// Following a redirect would turn a write into a GET, whose success says nothing about the write.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	client := &Client{endpoints: endpoints, token: strings.TrimSpace(config.Token), site: config.Site, connections: config.Connections, returnsOverload: config.ReturnOverload}
+	if client.connections == nil {
+		client.connections, client.ownsConnections = NewConnectionPool(config.TLS), true
 	}
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
 	if err := client.readFirstLayout(ctx); err != nil {
@@ -158,8 +147,9 @@ func (client *Client) Close() {
 	client.endLifetime()
 	client.background.Wait()
 	client.contexts.replaceContext(nil)
-	client.http.CloseIdleConnections()
-	client.probeTransport.CloseIdleConnections()
+	if client.ownsConnections {
+		client.connections.CloseIdleConnections()
+	}
 }
 
 // GetSite returns the site that MakeID and NewID use.

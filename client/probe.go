@@ -41,7 +41,7 @@ func (client *Client) probeNode(ctx context.Context, baseURL string, timeout tim
 	if err != nil {
 		return err
 	}
-	response, err := client.probeTransport.RoundTrip(request)
+	response, err := client.connections.current.Load().probes.RoundTrip(request)
 	if err != nil {
 		return err
 	}

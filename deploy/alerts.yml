@@ -1,5 +1,5 @@
-# Example Prometheus alerts for one cluster, scraped as job="escrowd". docs/monitoring.md describes the
-# metrics, and each runbook annotation names a section of docs/runbook.md.
+# Example Prometheus alerts for one cluster, scraped as job="escrowd", and its proxies, as job="escrowd-proxy".
+# docs/monitoring.md and docs/proxy.md describe the metrics, and each runbook annotation names a section of docs/runbook.md.
 groups:
   - name: escrowd
     rules:
@@ -120,3 +120,24 @@ groups:
         annotations:
           summary: "The data disk of {{ $labels.instance }} is over 80% full"
           runbook: full-disk
+
+  - name: escrowd-proxy
+    rules:
+      - alert: EscrowdProxyNotReady
+        expr: escrowd_proxy_ready == 0 or up{job="escrowd-proxy"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The proxy {{ $labels.instance }} is down or reaches no ready node"
+          runbook: proxy
+
+      # Nodes never see most of these calls, so their alerts do not cover them.
+      - alert: EscrowdProxyCallsFailing
+        expr: |
+          sum by (instance) (rate(escrowd_proxy_results_total{result=~"no_response|http_error|unavailable|home_unreachable|timeout|overloaded|unauthorized"}[2m]))
+            / sum by (instance) (rate(escrowd_proxy_results_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the calls through {{ $labels.instance }} fail"
+          runbook: proxy

@@ -69,6 +69,18 @@ tests:
         alertname: EscrowdGrantsSlow
         exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: The p99 wait for a grant is 995ms}}]
 
+  - name: only a proxy that cannot sell raises alerts
+    interval: 15s
+    input_series:
+      - {series: 'escrowd_proxy_ready{instance="a"}', values: 1x40}
+      - {series: 'escrowd_proxy_results_total{instance="a", result="sold_out"}', values: 0+100x40}
+      - {series: 'escrowd_proxy_ready{instance="b"}', values: 0x40}
+      - {series: 'escrowd_proxy_results_total{instance="b", result="no_response"}', values: 0+100x40}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="b"}', value: 2}]
+
   - name: each failure raises its alert
     interval: 15s
     input_series:

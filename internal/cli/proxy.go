@@ -1,48 +1,56 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"os"
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/server/proxy"
 )
+
+// monitorTimeout bounds a request to --listen-monitor.
+const monitorTimeout = 10 * time.Second
+
+type proxyOptions struct {
+	endpointFlags
+	address, monitorAddress string
+	allowInsecure           bool
+	allowedHosts            []string
+	shutdownDelay           time.Duration
+}
 
 func newProxyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "proxy",
 		Short: "Give an application in any language the Go client's path, over local HTTP",
 		Long: "Serve the id, grant, batch and pool calls of the HTTP API in plaintext, and send them on through the Go client " +
-			"with each caller's own token. Run one on each application host. On SIGINT or SIGTERM it finishes the requests in progress.",
+			"with each caller's own token. Run one on each application host. It reloads a changed --ca-file by itself. " +
+			"On SIGINT or SIGTERM it serves for --shutdown-delay or until a second signal, and then finishes the requests in progress.",
 		Args: cobra.NoArgs,
 	}
-	var endpoints endpointFlags
-	endpoints.addFlags(command.Flags())
-	address := command.Flags().String("listen", "127.0.0.1:7399", "loopback `address` to listen on")
-	allowInsecure := command.Flags().Bool("insecure", false, "allow listening beyond loopback, where tokens cross the network in plaintext")
-	allowedHosts := command.Flags().StringSlice("allow-host", nil, "DNS `name` with dots by which callers reach the proxy; repeatable")
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		config := proxy.Config{Endpoints: endpoints.urls, AllowedHosts: *allowedHosts, Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))}
-		if config.TLS, err = endpoints.loadTLSConfig(); err != nil {
-			return err
-		}
-		if err := checkEndpoints(command.Context(), endpoints.urls); err != nil {
-			return err
-		}
-		listener, err := listenLocally(*address, *allowInsecure)
-		if err != nil {
-			return err
-		}
-		return runProxy(command.Context(), config, listener)
+	var options proxyOptions
+	flags := command.Flags()
+	options.addFlags(flags)
+	flags.StringVar(&options.address, "listen", "127.0.0.1:7399", "loopback `address` to listen on")
+	flags.StringVar(&options.monitorAddress, "listen-monitor", "", "second `address`, such as :7398, that serves only /metrics, /healthz and /readyz")
+	flags.BoolVar(&options.allowInsecure, "insecure", false, "allow --listen beyond loopback, where tokens cross the network in plaintext")
+	flags.StringSliceVar(&options.allowedHosts, "allow-host", nil, "DNS `name` with dots by which callers reach the proxy; repeatable")
+	flags.DurationVar(&options.shutdownDelay, "shutdown-delay", 5*time.Second, "how long to keep serving after a signal, for an application that stops at the same time")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runProxy(command.Context(), options, slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)))
 	}
 	return command
 }
@@ -69,15 +77,72 @@ func listenLocally(address string, allowInsecure bool) (net.Listener, error) {
 	return net.ListenTCP("tcp", resolved)
 }
 
-func runProxy(ctx context.Context, config proxy.Config, listener net.Listener) error {
+func runProxy(ctx context.Context, options proxyOptions, logger *slog.Logger) error {
+	if options.shutdownDelay < 0 {
+		return fmt.Errorf("--shutdown-delay=%s must not be negative", options.shutdownDelay)
+	}
+	tlsConfig, err := options.loadTLSConfig()
+	if err := cmp.Or(err, checkEndpoints(ctx, options.urls)); err != nil {
+		return err
+	}
+	listener, err := listenLocally(options.address, options.allowInsecure)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // As in runNode.
+	stopSignals := make(chan os.Signal, 2)
+	signal.Notify(stopSignals, os.Interrupt, syscall.SIGTERM)
+	defer signal.Stop(stopSignals)
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
-	server := proxy.New(config)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Serve(listener) })
-	config.Logger.Info("serving", "address", listener.Addr().String(), "urls", config.Endpoints)
-	<-ctx.Done()
-	drainServer(server.Shutdown, config.Logger)
-	_ = listener.Close() // Shutdown may have preceded Serve.
-	return group.Wait()
+
+	server := proxy.New(proxy.Config{Endpoints: options.urls, TLS: tlsConfig, AllowedHosts: options.allowedHosts, Logger: logger})
+	monitor := &http.Server{Handler: server.GetMonitorHandler(), ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}
+	defer monitor.Close()
+	defer drainServer(server.Shutdown, logger)
+	serveErrors := make(chan error, 2)
+	if options.monitorAddress != "" {
+		monitorListener, err := net.Listen("tcp", options.monitorAddress)
+		if err != nil {
+			return fmt.Errorf("--listen-monitor=%q: %w", options.monitorAddress, err)
+		}
+		options.monitorAddress = monitorListener.Addr().String()
+		go func() { serveErrors <- monitor.Serve(monitorListener) }()
+	}
+	go func() { serveErrors <- server.Serve(listener) }()
+	if options.caFile != "" {
+		go options.watchCAFile(ctx, server, logger)
+	}
+	logger.Info("serving", "address", listener.Addr().String(), "monitor_address", options.monitorAddress, "urls", options.urls)
+	select {
+	case err := <-serveErrors:
+		return err
+	case <-ctx.Done():
+	}
+	server.MarkStopping()
+	logger.Info("stopping; a second signal ends the delay", "shutdown_delay", options.shutdownDelay.String())
+	waitForSecondSignal(stopSignals, options.shutdownDelay)
+	return nil
+}
+
+func (values *endpointFlags) watchCAFile(ctx context.Context, server *proxy.Proxy, logger *slog.Logger) {
+	config.WatchFiles(ctx, []string{values.caFile}, func() error {
+		tlsConfig, err := values.loadTLSConfig()
+		if err == nil {
+			server.SetTLS(tlsConfig)
+			logger.Info("CA file loaded", "path", values.caFile)
+		}
+		return err
+	}, func(err error) { logger.Error("CA file rejected; the previous one stays in force", "error", err) })
+}
+
+func waitForSecondSignal(signals <-chan os.Signal, timeout time.Duration) {
+	expiry := time.After(timeout)
+	for range 2 {
+		select {
+		case <-signals:
+		case <-expiry:
+			return
+		}
+	}
 }

@@ -127,7 +127,7 @@ func TestExamplesSellOut(t *testing.T) {
 	for name, example := range map[string]struct{ url, commandLine string }{
 		"go":                     {nodeURL, "go run ../../examples/checkout-go"},
 		"node":                   {nodeURL, "node ../../examples/checkout-node/checkout.js"},
-		"node through the proxy": {startProxy(t, nodeURL), "node ../../examples/checkout-node/checkout.js"},
+		"node through the proxy": {startProxyProcess(t, "--url", nodeURL).url, "node ../../examples/checkout-node/checkout.js"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Setenv("ESCROWD_URL", example.url)

@@ -44,7 +44,7 @@ func TestAlertsAndManualNameExportedMetrics(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, name := range namePattern.FindAllString(string(content), -1) {
-			if !regexp.MustCompile(`\b` + name + `\b`).MatchString(exported) {
+			if !strings.HasPrefix(name, "escrowd_proxy_") && !regexp.MustCompile(`\b`+name+`\b`).MatchString(exported) {
 				t.Errorf("%s names metric=%s, which is not exported", path, name)
 			}
 		}

@@ -49,9 +49,19 @@ type metrics struct {
 	fullHandshakes, resumedHandshakes prometheus.Counter
 }
 
-func newMetrics(collector nodeCollector, shedCounts *shedCounts) *metrics {
+// DurationBuckets are those of request durations, in seconds.
+var DurationBuckets = []float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5}
+
+// NewProcessRegistry returns a registry with the series that nodes and proxies have in common.
+func NewProcessRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector)
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+func newMetrics(collector nodeCollector, shedCounts *shedCounts) *metrics {
+	registry := NewProcessRegistry()
+	registry.MustRegister(collector)
 	factory := promauto.With(registry)
 	metrics := &metrics{
 		startedAt:  time.Now(),
@@ -78,7 +88,7 @@ func newMetrics(collector nodeCollector, shedCounts *shedCounts) *metrics {
 	}
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "escrowd_http_request_duration_seconds", Help: "Time from the request header to the end of the response.",
-		Buckets: []float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5},
+		Buckets: DurationBuckets,
 	}, []string{"method", "route"})
 	for _, route := range routes {
 		metrics.durations = append(metrics.durations, sync.OnceValue(func() prometheus.Observer {

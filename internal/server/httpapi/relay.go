@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
-	"golang.org/x/sync/semaphore"
+	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -19,7 +22,13 @@ import (
 type RelayConfig struct {
 	// AcquireUpstream is called for each request of the API. It must not keep token.
 	AcquireUpstream func(token []byte) (Upstream, error)
-	Logger          *slog.Logger
+	// ObserveResponse is called at the end of each response. method and route are "" for a request without a route.
+	ObserveResponse func(method, route string, status int, duration time.Duration)
+	// Monitor serves /metrics, /healthz and /readyz, without a token.
+	Monitor http.Handler
+	// Registry gets escrowd_shed_total.
+	Registry prometheus.Registerer
+	Logger   *slog.Logger
 	// AllowedHosts are the names with dots that a Host header may hold.
 	AllowedHosts []string
 }
@@ -27,8 +36,8 @@ type RelayConfig struct {
 // Relay is the HTTP server of a proxy. It has a node's routes, limits and parsers, and passes each valid call to an Upstream.
 type Relay struct {
 	*frontend
-	config     RelayConfig
-	batchItems *semaphore.Weighted
+	config        RelayConfig
+	handleMonitor fasthttp.RequestHandler
 	// handlers is indexed like routes, and is nil for a route that only a node serves.
 	handlers []relayHandler
 }
@@ -37,8 +46,9 @@ type relayHandler func(*Relay, *exchange, *route, Upstream)
 
 // NewRelay returns a relay that is not yet listening.
 func NewRelay(config RelayConfig) *Relay {
-	relay := &Relay{config: config, batchItems: semaphore.NewWeighted(maxProxyBatchItems)}
+	relay := &Relay{config: config, handleMonitor: fasthttpadaptor.NewFastHTTPHandler(config.Monitor)}
 	relay.frontend = newFrontend(relay.handleRequest, func(*problem) {}, config.Logger)
+	relay.shedCounts.registerMetrics(config.Registry)
 	for index := range routes {
 		relay.handlers = append(relay.handlers, selectRelayHandler(routes[index].pattern))
 	}
@@ -86,6 +96,9 @@ func ListRelayedRoutes() (relayed []RelayedRoute) {
 	return relayed
 }
 
+// GetConnectionLimit returns the number of connections above which a new one is refused.
+func (relay *Relay) GetConnectionLimit() int { return relay.connectionLimit }
+
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil.
 func (relay *Relay) Serve(listener net.Listener) error {
 	socket, logger := newBacklogMonitor(listener), relay.config.Logger
@@ -100,12 +113,22 @@ func (relay *Relay) Shutdown(ctx context.Context) error {
 func (relay *Relay) handleRequest(request *fasthttp.RequestCtx) {
 	exchange := exchangePool.Get().(*exchange)
 	exchange.http = request
-	if route := relay.findRoute(exchange); route == nil || !relay.admitCaller(exchange, route) || !relay.forwardRequest(exchange, route) {
+	route := relay.findRoute(exchange)
+	if route == nil || !relay.admitCaller(exchange, route) || !relay.forwardRequest(exchange, route) {
 		discardBody(request)
 	}
+	relay.observeResponse(exchange, route)
 	relay.releaseBody(exchange)
 	exchange.http = nil
 	exchangePool.Put(exchange)
+}
+
+func (relay *Relay) observeResponse(exchange *exchange, route *route) {
+	method, pattern, status, startedAt := "", "", exchange.http.Response.StatusCode(), exchange.http.Time()
+	if route != nil {
+		method, pattern = route.method, route.pattern
+	}
+	exchange.runAfterResponse(func() { relay.config.ObserveResponse(method, pattern, status, time.Since(startedAt)) })
 }
 
 // admitCaller responds to the requests that must not reach a node, and reports false for them.
@@ -115,12 +138,14 @@ func (relay *Relay) admitCaller(exchange *exchange, route *route) bool {
 	}
 	// The nodes cannot make this check, because they do not get the browser's headers.
 	switch originErr := exchange.checkOrigin(relay.isTrustedHost); {
-	case route.isHealthCheck():
-		exchange.writeHealth()
+	case originErr != nil && !route.isHealthCheck():
+		relay.reject(exchange, problemForbidden, originErr.Error())
+	case route.isHealthCheck() || route.pattern == "/metrics":
+		discardBody(exchange.http) // The adaptor would buffer a body of any size.
+		exchange.http.Request.ResetBody()
+		relay.handleMonitor(exchange.http)
 	case relay.handlers[route.index] == nil:
 		relay.reject(exchange, problemNotFound, fmt.Sprintf("route=%s is served only by nodes, and this is a proxy", route.pattern))
-	case originErr != nil:
-		relay.reject(exchange, problemForbidden, originErr.Error())
 	default:
 		return true
 	}
@@ -135,7 +160,7 @@ func (relay *Relay) isTrustedHost(host []byte) bool {
 func (relay *Relay) forwardRequest(exchange *exchange, route *route) bool {
 	upstream, err := relay.config.AcquireUpstream(parseBearerToken(exchange.http.Request.Header.Peek("Authorization")))
 	if err != nil {
-		exchange.writeResult(convertUpstreamError(err))
+		exchange.writeResult(relay.convertUpstreamError(err))
 		return false
 	}
 	defer exchange.runAfterResponse(upstream.ReleaseReference)

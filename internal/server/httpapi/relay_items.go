@@ -1,16 +1,10 @@
 package httpapi
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-)
-
-const (
-	// maxProxyBatchItems bounds the goroutines of batches. Single calls are bounded by their connections.
-	maxProxyBatchItems = 16 * maxBatchItems
 )
 
 // makeItemHandler returns the handler of a call that has an equivalent on the stream.
@@ -21,7 +15,12 @@ func makeItemHandler(parseCall callParser) relayHandler {
 			relay.reject(exchange, problemInvalidRequest, err.Error())
 			return
 		}
-		exchange.writeResult(sendItem(upstream, exchange.output[:0], &request, false))
+		sendItem, err := upstream.AdmitItem(makeItem(exchange.output[:0], &request, false))
+		if err != nil {
+			exchange.writeResult(relay.convertUpstreamError(err))
+			return
+		}
+		exchange.writeResult(relay.waitForResult(sendItem))
 	}
 }
 
@@ -31,20 +30,20 @@ func (relay *Relay) handleBatch(exchange *exchange, _ *route, upstream Upstream)
 	if batch == nil {
 		return
 	}
-	if !relay.batchItems.TryAcquire(int64(len(batch.requests))) {
-		relay.reject(exchange, problemOverloaded, fmt.Sprintf("the proxy's batches in progress would exceed %d items", maxProxyBatchItems))
-		batch.recycle()
-		return
-	}
 	responses := make([]Result, len(batch.requests))
 	batch.appendResult = func(output []byte, requestIndex int) []byte {
 		response := &responses[requestIndex]
 		return append(append(appendResultHeader(output, response.Status, response.Replayed), response.Body...), '}')
 	}
 	for index, request := range batch.requests {
+		sendItem, err := upstream.AdmitItem(makeItem(nil, &request, true))
+		if err != nil {
+			responses[index] = relay.convertUpstreamError(err)
+			batch.completed <- index
+			continue
+		}
 		go func() {
-			responses[index] = sendItem(upstream, nil, &request, true)
-			relay.batchItems.Release(1)
+			responses[index] = relay.waitForResult(sendItem)
 			batch.completed <- index
 		}()
 	}
@@ -65,11 +64,16 @@ func (relay *Relay) handleBatch(exchange *exchange, _ *route, upstream Upstream)
 	relay.writeOrderedResults(exchange, batch)
 }
 
-// sendItem returns a node's response to request, or else a problem of the relay's own. It encodes request in buffer.
-func sendItem(upstream Upstream, buffer []byte, request *protocol.Request, isInBatch bool) Result {
-	result, err := upstream.SendItem(Item{operationNames[request.Operation], request.ID, appendStreamCall(buffer, request), isInBatch})
+// makeItem encodes request in buffer.
+func makeItem(buffer []byte, request *protocol.Request, isInBatch bool) Item {
+	return Item{operationNames[request.Operation], request.ID, appendStreamCall(buffer, request), isInBatch}
+}
+
+// waitForResult returns a node's response, or else a problem of the relay's own.
+func (relay *Relay) waitForResult(sendItem ItemSender) Result {
+	result, err := sendItem()
 	if err != nil {
-		return convertUpstreamError(err)
+		return relay.convertUpstreamError(err)
 	}
 	return result
 }

@@ -22,7 +22,7 @@ const (
 var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authenticate", replayedHeader}
 
 // relayRequest sends the call to a node over HTTP, and copies the response.
-func (*Relay) relayRequest(exchange *exchange, route *route, upstream Upstream) {
+func (relay *Relay) relayRequest(exchange *exchange, route *route, upstream Upstream) {
 	header := http.Header{}
 	for _, name := range []string{"Accept", "Idempotency-Key"} {
 		if value := exchange.http.Request.Header.Peek(name); len(value) > 0 {
@@ -35,10 +35,10 @@ func (*Relay) relayRequest(exchange *exchange, route *route, upstream Upstream) 
 	response, err := upstream.SendRequest(ctx, route.method, exchange.formatTarget(route), header, bytes.Clone(exchange.body.Bytes()))
 	if err != nil {
 		timer.Stop()
-		exchange.writeResult(convertUpstreamError(err))
+		exchange.writeResult(relay.convertUpstreamError(err))
 		return
 	}
-	exchange.copyResponse(response, timer)
+	relay.copyResponse(exchange, response, timer)
 	exchange.runAfterResponse(func() {
 		timer.Stop()
 		_ = response.Body.Close()
@@ -60,11 +60,11 @@ func (exchange *exchange) formatTarget(route *route) string {
 
 // copyResponse streams a large body, so a node's failure
 // in the middle also ends the caller's connection without the final chunk.
-func (exchange *exchange) copyResponse(response *http.Response, timer *time.Timer) {
+func (relay *Relay) copyResponse(exchange *exchange, response *http.Response, timer *time.Timer) {
 	if response.ContentLength >= 0 && response.ContentLength <= relayChunkSize {
 		body, err := io.ReadAll(response.Body)
 		if err != nil {
-			exchange.writeResult(convertUpstreamError(err))
+			exchange.writeResult(relay.convertUpstreamError(err))
 			return
 		}
 		exchange.http.Response.SetBodyRaw(body)

@@ -13,13 +13,16 @@ type Upstream interface {
 	// CanSell reports whether the token has the role sell, or a higher one.
 	CanSell() bool
 	NewID(pool string) string
-	// SendItem returns a node's response of any status, or else an error.
-	SendItem(item Item) (Result, error)
-	// SendRequest is like SendItem for an HTTP call. target is the path and query.
+	// AdmitItem does not block. Unless it fails, the caller must call the sender once.
+	AdmitItem(item Item) (ItemSender, error)
+	// SendRequest returns a node's response of any status, or else an error. target is the path and query.
 	SendRequest(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error)
 	// ReleaseReference is called once, when the response has ended or its connection has failed.
 	ReleaseReference()
 }
+
+// ItemSender returns a node's response of any status, or else an error.
+type ItemSender func() (Result, error)
 
 // Item is one call of the stream API.
 type Item struct {
@@ -45,7 +48,7 @@ type RelayError struct{ Code, Reason, Detail string }
 func (err *RelayError) Error() string { return err.Code + ": " + err.Detail }
 
 // convertUpstreamError returns the result of a call that no node responded to.
-func convertUpstreamError(err error) Result {
+func (relay *Relay) convertUpstreamError(err error) Result {
 	kind, detail := refusals[protocol.CodeHomeUnreachable].problem, "the proxy got no response from a node: "+err.Error()
 	if cause, isProblem := errors.AsType[*RelayError](err); isProblem {
 		for _, candidate := range []*problem{problemInvalidRequest, problemUnauthorized, problemForbidden, problemOverloaded} {
@@ -53,6 +56,9 @@ func convertUpstreamError(err error) Result {
 				kind, detail = candidate, cause.Detail
 			}
 		}
+	}
+	if kind == problemOverloaded {
+		relay.shedCounts[shedRequestLimit].Add(1)
 	}
 	return Result{Status: kind.status, Body: kind.appendDocument(nil, detail)}
 }

@@ -3,7 +3,11 @@ package proxy
 import (
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -34,12 +38,12 @@ func (caller caller) sendCall(call, body string, headers ...string) apitest.Resp
 	return apitest.SendRequest(caller.t, caller.client, caller.makeRequest(call, strings.NewReader(body), headers...))
 }
 
-// testNode is one server that has the address of every node, in two sites of two shards.
 type testNode struct {
 	caller
 	server *httpapi.Server
 }
 
+// startNode returns one server that has the address of every node, in two sites of two shards.
 func startNode(t *testing.T, store *credentials.Store, respond responder) *testNode {
 	cluster, listener := apitest.NewCluster(2, "fra", "nyc"), apitest.Listen(t, &topology.Node{})
 	for _, site := range cluster.Sites {
@@ -47,8 +51,30 @@ func startNode(t *testing.T, store *credentials.Store, respond responder) *testN
 			site.Nodes[index].ClientAddress = listener.Addr().String()
 		}
 	}
+	return serveBackend(t, &apitest.Backend{Cluster: cluster, Answer: respond}, store, listener)
+}
+
+// startCluster returns one server without credentials for each node of cluster.
+func startCluster(t *testing.T, cluster *topology.Cluster) (nodes []*testNode) {
+	var listeners []net.Listener
+	for _, id := range cluster.ListNodes() {
+		listeners = append(listeners, apitest.Listen(t, cluster.GetNode(id)))
+	}
+	for index, id := range cluster.ListNodes() {
+		nodes = append(nodes, serveBackend(t, &apitest.Backend{Cluster: cluster, Node: id, Answer: apitest.RespondWithSuccess}, nil, listeners[index]))
+	}
+	return nodes
+}
+
+func (node *testNode) stopServer() {
+	if err := node.server.Shutdown(node.t.Context()); err != nil {
+		node.t.Fatal(err)
+	}
+}
+
+func serveBackend(t *testing.T, backend *apitest.Backend, store *credentials.Store, listener net.Listener) *testNode {
 	server := httpapi.NewServer(httpapi.Config{
-		Backend: &apitest.Backend{Cluster: cluster, Answer: respond}, Logger: slog.New(slog.DiscardHandler), Credentials: store,
+		Backend: backend, Logger: slog.New(slog.DiscardHandler), Credentials: store,
 	})
 	apitest.Serve(t, server, listener)
 	scheme := "http://"
@@ -58,9 +84,44 @@ func startNode(t *testing.T, store *credentials.Store, respond responder) *testN
 	return &testNode{caller{t: t, baseURL: scheme + listener.Addr().String()}, server}
 }
 
+// readMetric returns the value of a series, or 0 if it is not exported.
+func (caller caller) readMetric(series string, headers ...string) int {
+	_, rest, _ := strings.Cut(caller.sendCall("GET /metrics", "", headers...).Body, "\n"+series+" ")
+	text, _, _ := strings.Cut(rest, "\n")
+	value, _ := strconv.Atoi(text)
+	return value
+}
+
+type testProxy struct {
+	caller
+	proxy   *Proxy
+	logPath string
+}
+
+func startProxy(t *testing.T, config Config) *testProxy {
+	log, err := os.Create(filepath.Join(t.TempDir(), "proxy.log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { log.Close() })
+	config.Logger, config.AllowedHosts = slog.New(slog.NewTextHandler(log, nil)), []string{testSharedName}
+	proxy, listener, client := New(config), apitest.Listen(t, &topology.Node{}), &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS}}
+	apitest.Serve(t, proxy, listener)
+	t.Cleanup(client.CloseIdleConnections)
+	return &testProxy{caller{t, client, "http://" + listener.Addr().String()}, proxy, log.Name()}
+}
+
+func (proxy *testProxy) waitForLog(fragment string) {
+	proxy.t.Helper()
+	apitest.WaitUntil(proxy.t, "the log has "+fragment, func() bool {
+		content, _ := os.ReadFile(proxy.logPath) // A failure shows as a timeout.
+		return strings.Contains(string(content), fragment)
+	})
+}
+
 // fixture is a node with credentials, and a proxy in front of it.
 type fixture struct {
-	caller
+	*testProxy
 	node        *testNode
 	credentials apitest.Credentials
 }
@@ -68,11 +129,9 @@ type fixture struct {
 func startFixture(t *testing.T, respond responder) *fixture {
 	created := apitest.CreateCredentials(t)
 	node := startNode(t, created.Store, respond)
-	node.client = &http.Client{Transport: &http.Transport{TLSClientConfig: created.TLS}}
-	listener := apitest.Listen(t, &topology.Node{})
-	apitest.Serve(t, New(Config{Endpoints: []string{node.baseURL}, TLS: created.TLS, Logger: slog.New(slog.DiscardHandler), AllowedHosts: []string{testSharedName}}), listener)
-	t.Cleanup(node.client.CloseIdleConnections)
-	return &fixture{caller{t, node.client, "http://" + listener.Addr().String()}, node, created}
+	proxy := startProxy(t, Config{Endpoints: []string{node.baseURL}, TLS: created.TLS})
+	node.client = proxy.client
+	return &fixture{proxy, node, created}
 }
 
 func (fixture *fixture) formatAuthorization(role credentials.Role) string {

@@ -7,6 +7,11 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
@@ -24,27 +29,85 @@ type Config struct {
 
 // Proxy is one running proxy.
 type Proxy struct {
-	relay     *httpapi.Relay
-	upstreams *upstreamSet
+	logger      *slog.Logger
+	relay       *httpapi.Relay
+	monitor     *http.ServeMux
+	connections *client.ConnectionPool
+	upstreams   *upstreamSet
+	readiness   *readiness
+	metrics     *metrics
+	failures    failureLog
+	// A batch item costs a goroutine, and a single call also a connection.
+	batchLimiter, callLimiter *siteLimiter
+
+	// lifetime ends at the end of Shutdown.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	background  sync.WaitGroup
 }
 
-// New returns a proxy that is not yet listening.
+// New returns a proxy that is not yet listening. The caller must call Shutdown.
 func New(config Config) *Proxy {
-	upstreams := newUpstreamSet(client.Config{Endpoints: config.Endpoints, TLS: config.TLS, ReturnOverload: true}, config.Logger)
-	return &Proxy{upstreams: upstreams, relay: httpapi.NewRelay(httpapi.RelayConfig{
-		AllowedHosts: config.AllowedHosts, Logger: config.Logger,
-		AcquireUpstream: func(token []byte) (httpapi.Upstream, error) {
-			acquired, err := upstreams.acquireUpstream(token)
-			return acquired, convertClientError(err)
-		},
-	})}
+	proxy := &Proxy{logger: config.Logger, connections: client.NewConnectionPool(config.TLS), monitor: http.NewServeMux()}
+	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
+	proxy.upstreams = newUpstreamSet(proxy, config.Endpoints)
+	proxy.readiness = newReadiness(proxy.connections, config.Logger)
+	proxy.metrics = newMetrics(proxy)
+	proxy.monitor.Handle("/metrics", promhttp.HandlerFor(proxy.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}))
+	proxy.monitor.Handle("/healthz", httpapi.MakeHealthHandler(func() error { return nil }))
+	proxy.monitor.Handle("/readyz", httpapi.MakeHealthHandler(proxy.readiness.getError))
+	proxy.relay = httpapi.NewRelay(httpapi.RelayConfig{
+		AcquireUpstream: proxy.acquireUpstream, ObserveResponse: proxy.metrics.observeResponse,
+		Monitor: proxy.monitor, Registry: proxy.metrics.registry, AllowedHosts: config.AllowedHosts, Logger: config.Logger,
+	})
+	connectionLimit := proxy.relay.GetConnectionLimit()
+	proxy.batchLimiter, proxy.callLimiter = newSiteLimiter(maxBatchItems, maxBatchItems), newSiteLimiter(connectionLimit/2, connectionLimit/4)
+	proxy.runPeriodically(readinessInterval, func() { proxy.readiness.probeNodes(proxy.lifetime, proxy.upstreams.listURLs()) })
+	proxy.runPeriodically(failureLogInterval, func() { proxy.failures.writeRecords(proxy.logger) })
+	proxy.runPeriodically(upstreamIdleTimeout, proxy.upstreams.expireUpstreams)
+	return proxy
 }
+
+// runPeriodically calls action in the background, at once and after each interval.
+func (proxy *Proxy) runPeriodically(interval time.Duration, action func()) {
+	proxy.background.Go(func() {
+		for proxy.lifetime.Err() == nil {
+			action()
+			select {
+			case <-time.After(interval):
+			case <-proxy.lifetime.Done():
+			}
+		}
+	})
+}
+
+func (proxy *Proxy) acquireUpstream(token []byte) (httpapi.Upstream, error) {
+	acquired, err := proxy.upstreams.acquireUpstream(token)
+	if err != nil {
+		proxy.recordResult("connect", "", err)
+		return nil, convertClientError(err)
+	}
+	return acquired, nil
+}
+
+// SetTLS applies config to every later connection to a node.
+func (proxy *Proxy) SetTLS(config *tls.Config) { proxy.connections.SetTLS(config) }
+
+// GetMonitorHandler returns the handler of /metrics, /healthz and /readyz, for a listener that must accept no tokens.
+func (proxy *Proxy) GetMonitorHandler() http.Handler { return proxy.monitor }
 
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil.
 func (proxy *Proxy) Serve(listener net.Listener) error { return proxy.relay.Serve(listener) }
 
+// MarkStopping makes /readyz fail. Calls are served until Shutdown.
+func (proxy *Proxy) MarkStopping() { proxy.readiness.isStopping.Store(true) }
+
 // Shutdown closes the listener and waits until every request in progress has its response or ctx ends.
 func (proxy *Proxy) Shutdown(ctx context.Context) error {
-	defer proxy.upstreams.closeAll()
-	return proxy.relay.Shutdown(ctx)
+	err := proxy.relay.Shutdown(ctx)
+	proxy.endLifetime()
+	proxy.background.Wait()
+	proxy.failures.writeRecords(proxy.logger)
+	proxy.connections.CloseIdleConnections()
+	return err
 }

@@ -1,18 +1,12 @@
 package proxy
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
@@ -31,7 +25,7 @@ func TestProxyRefusesBrowsersAndNodeRoutes(t *testing.T) {
 		fixture.sendCall("POST /v1/grants/a/cancel", "", token, header).AssertContains(t, http.StatusForbidden, strings.Split(header, ":")[0])
 	}
 	fixture.sendCall("POST /v1/grants/a/cancel", "", token, "Host: "+testSharedName).AssertContains(t, http.StatusOK, "")
-	for _, call := range []string{"POST /v1/shards/fra%2F0/vouch", "GET /v1/stream", "POST /dashboard/faults", "GET /metrics"} {
+	for _, call := range []string{"POST /v1/shards/fra%2F0/vouch", "GET /v1/stream", "POST /dashboard/faults", "GET /"} {
 		fixture.sendCall(call, "", token).AssertContains(t, http.StatusNotFound, "this is a proxy")
 	}
 	fixture.sendCall("POST /v1/batch", strings.Repeat(" ", 1<<20+1), token).AssertContains(t, http.StatusRequestEntityTooLarge, "too_large")
@@ -69,14 +63,13 @@ func TestProxyWithoutNodesIsUnavailable(t *testing.T) {
 	t.Parallel()
 	fixture := startFixture(t, apitest.RespondWithSuccess)
 	fixture.sendCall("POST /v1/ids", "", fixture.formatAuthorization(credentials.RoleSell)).AssertContains(t, http.StatusOK, "@fra/")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_ = fixture.node.server.Shutdown(ctx)
+	fixture.node.stopServer()
 	// Only the sell token has a client.
 	for _, role := range []credentials.Role{credentials.RoleSell, credentials.RoleAdmin} {
 		t.Run(role.String(), func(t *testing.T) {
 			t.Parallel()
 			fixture.sendCall("POST /v1/grants/a/cancel", "", fixture.formatAuthorization(role)).AssertContains(t, http.StatusServiceUnavailable, "home_unreachable")
+			fixture.waitForLog("result=no_response")
 		})
 	}
 }
@@ -95,32 +88,5 @@ func TestProxyKeepsIncompleteExportVisible(t *testing.T) {
 	defer response.Body.Close()
 	if body, err := io.ReadAll(response.Body); err == nil || !strings.Contains(string(body), "the export is incomplete") {
 		t.Errorf("got body=%s and err=%v, expected a problem line and a read error", body, err)
-	}
-}
-
-func TestUpstreamSetEvictsOnlyUnusedClients(t *testing.T) {
-	node := startNode(t, nil, apitest.RespondWithSuccess) // Without credentials, it accepts every token.
-	set := newUpstreamSet(client.Config{Endpoints: []string{node.baseURL}}, slog.New(slog.DiscardHandler))
-	defer set.closeAll()
-	acquireUpstream := func(index int) (*upstream, error) { return set.acquireUpstream(fmt.Append(nil, "token-", index)) }
-	var upstreams []*upstream
-	for index := range maxUpstreamCount {
-		acquired, err := acquireUpstream(index)
-		if err != nil {
-			t.Fatal(err)
-		}
-		upstreams = append(upstreams, acquired)
-	}
-	if _, err := acquireUpstream(maxUpstreamCount); !errors.Is(err, client.ErrOverloaded) {
-		t.Fatalf("got err=%v, expected overloaded", err)
-	}
-	upstreams[1].ReleaseReference()
-	if _, err := acquireUpstream(maxUpstreamCount); err != nil {
-		t.Fatal(err)
-	}
-	for index, isOpen := range []bool{true, false} {
-		if _, err := upstreams[index].client.GetCluster(t.Context()); (err == nil) != isOpen {
-			t.Errorf("client index=%d got err=%v, expected isOpen=%t", index, err, isOpen)
-		}
 	}
 }

@@ -1,10 +1,16 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
@@ -13,29 +19,151 @@ import (
 // callTimeout exceeds a node's own timeout, whose response names the cause better.
 const callTimeout = 5 * time.Second
 
-func (upstream *upstream) CanSell() bool { return upstream.canSell }
+// upstream implements httpapi.Upstream with the Go client of one token.
+type upstream struct {
+	proxy *Proxy
+	token string
+	// The end of lifetime closes the client.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 
-func (upstream *upstream) NewID(pool string) string { return upstream.client.NewIDForPool(pool) }
+	// verifyToken sets client, canSell and isVerified.
+	verification        singleflight.Group
+	client              atomic.Pointer[client.Client]
+	canSell, isVerified atomic.Bool
+	// idSite holds the site of the last id, as a string.
+	idSite atomic.Value
 
-func (upstream *upstream) SendItem(item httpapi.Item) (httpapi.Result, error) {
+	// upstreamSet.mutex guards these.
+	referenceCount int
+	usedAt         time.Time
+}
+
+func newUpstream(proxy *Proxy, token string) *upstream {
+	lifetime, endLifetime := context.WithCancel(proxy.lifetime)
+	return &upstream{proxy: proxy, token: token, lifetime: lifetime, endLifetime: endLifetime}
+}
+
+// ensureVerified asks a node about the token at its first use, and after any node has refused it. Only a refusal
+// here closes the streams, because nodes disagree for as long as a tokens file is being distributed.
+func (upstream *upstream) ensureVerified() error {
+	if upstream.isVerified.Load() {
+		return nil
+	}
+	_, err, _ := upstream.verification.Do("", func() (any, error) { return nil, upstream.verifyToken() })
+	return err
+}
+
+// verifyToken uses the proxy's shared connections, so an invalid token causes no handshake.
+func (upstream *upstream) verifyToken() error {
+	ctx, cancel := context.WithTimeout(upstream.lifetime, callTimeout)
+	defer cancel()
+	connected, err := upstream.ensureClient(ctx)
+	if err != nil {
+		return err
+	}
+	// Ids are made without a node, and a batch is split, so neither would get the 403 of a read token.
+	response, err := connected.SendRequest(ctx, http.MethodPost, "/v1/ids", nil, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusUnauthorized {
+		refusal := &client.Error{}
+		return cmp.Or[error](json.UnmarshalRead(response.Body, refusal), refusal)
+	}
+	_, _ = io.Copy(io.Discard, response.Body) // An unread body would close the connection.
+	if upstream.canSell.Store(response.StatusCode != http.StatusForbidden); upstream.canSell.Load() {
+		connected.NewIDForPool("any") // This opens the streams.
+	}
+	upstream.isVerified.Store(true)
+	return nil
+}
+
+func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, error) {
+	if connected := upstream.client.Load(); connected != nil {
+		return connected, nil
+	}
+	proxy := upstream.proxy
+	connected, err := client.Connect(ctx, client.Config{
+		Endpoints: proxy.upstreams.listURLs(), Token: upstream.token, Connections: proxy.connections, ReturnOverload: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(upstream.lifetime, connected.Close)
+	upstream.idSite.Store(connected.GetSite())
+	upstream.client.Store(connected)
+	return connected, nil
+}
+
+func (upstream *upstream) CanSell() bool { return upstream.canSell.Load() }
+
+func (upstream *upstream) NewID(pool string) string {
+	connected := upstream.client.Load()
+	id := connected.NewIDForPool(pool)
+	site, _ := connected.GetHomeSite(id) // The id is valid.
+	if previous := upstream.idSite.Swap(site); previous != site {
+		upstream.proxy.logger.Warn("new ids belong to another site", "site", site, "previous_site", previous)
+	}
+	upstream.proxy.metrics.ids.WithLabelValues(site).Inc()
+	return id
+}
+
+func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, error) {
+	proxy, connected := upstream.proxy, upstream.client.Load()
+	limiter := proxy.callLimiter
+	if item.IsInBatch {
+		limiter = proxy.batchLimiter
+	}
+	site, err := connected.GetHomeSite(item.GrantID)
+	if err == nil {
+		err = limiter.acquireSlot(site, upstream.idSite.Load().(string), connected.GetSiteCount())
+	}
+	if err != nil {
+		proxy.recordResult(item.Operation, site, err)
+		return nil, convertClientError(err)
+	}
+	return func() (httpapi.Result, error) {
+		defer limiter.releaseSlot(site)
+		return upstream.sendItem(item, site)
+	}, nil
+}
+
+func (upstream *upstream) sendItem(item httpapi.Item, site string) (httpapi.Result, error) {
+	inProgress := upstream.proxy.metrics.callsInProgress.WithLabelValues(site)
+	inProgress.Inc()
+	defer inProgress.Dec()
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	response, err := upstream.client.SendItem(ctx, item.GrantID, item.Line)
-	if isTokenRefusal(response.Status) || errors.Is(err, client.ErrUnauthorized) {
-		upstream.removeFromSet()
+	response, err := upstream.client.Load().SendItem(ctx, item.GrantID, item.Line)
+	upstream.proxy.recordResult(item.Operation, site, err)
+	if errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrForbidden) {
+		upstream.isVerified.Store(false)
 	}
 	if response.Status == 0 {
 		return httpapi.Result{}, convertClientError(err)
 	}
-	return httpapi.Result(response), nil
+	return httpapi.Result{Status: response.Status, Replayed: response.Replayed, Body: response.Body}, nil
 }
 
 func (upstream *upstream) SendRequest(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
-	response, err := upstream.client.SendRequest(ctx, method, target, header, body)
-	if err == nil && response.StatusCode == http.StatusUnauthorized {
-		upstream.removeFromSet()
+	response, err := upstream.client.Load().SendRequest(ctx, method, target, header, body)
+	failure := err
+	switch {
+	case err != nil:
+	case response.StatusCode == http.StatusServiceUnavailable:
+		failure = &client.Error{Status: response.StatusCode, Code: client.ErrUnavailable.Code, Detail: method + " " + target}
+	case response.StatusCode == http.StatusUnauthorized:
+		failure = &client.Error{Status: response.StatusCode, Code: client.ErrUnauthorized.Code, Detail: method + " " + target}
+		upstream.isVerified.Store(false)
 	}
+	upstream.proxy.recordResult("request", "", failure)
 	return response, convertClientError(err)
+}
+
+func isTokenRefusal(status int) bool {
+	return status == http.StatusUnauthorized || status == http.StatusForbidden
 }
 
 // convertClientError marks the errors whose problem the caller gets unchanged.

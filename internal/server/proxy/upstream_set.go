@@ -1,71 +1,42 @@
 package proxy
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"net/http"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
-
-	"github.com/escrowd/escrowd/client"
 )
 
 const (
-	maxUpstreamCount = 64
-	// An upstream is closed after one to two upstreamIdleIntervals without a request.
-	upstreamIdleInterval = 5 * time.Minute
-	connectLogInterval   = 10 * time.Second
+	maxUpstreamCount = 1000
+	// An upstream is closed after one to two upstreamIdleTimeouts without a request.
+	upstreamIdleTimeout = 5 * time.Minute
+	// minEvictionIdleTime keeps more than maxUpstreamCount active tokens from evicting each other, which would
+	// open new streams for every call.
+	minEvictionIdleTime = time.Minute
 )
 
-var errTooManyTokens = &client.Error{
-	Code: client.ErrOverloaded.Code, Reason: client.ErrOverloaded.Reason, Detail: fmt.Sprintf("the proxy has requests in progress for %d other tokens", maxUpstreamCount),
-}
-
-// upstreamSet holds one Go client per token, because a stream is authenticated by its handshake.
+// upstreamSet holds one upstream per token, because a stream is authenticated by its handshake.
 type upstreamSet struct {
-	config     client.Config
-	logger     *slog.Logger
-	logLimiter rate.Sometimes
-	// lifetime ends at closeAll.
-	lifetime context.Context
-	closeAll context.CancelFunc
+	proxy     *Proxy
+	endpoints []string
 
 	mutex   sync.Mutex
 	byToken map[string]*upstream
+	// siteURLs outlasts the client that learned it.
+	siteURLs []string
 }
 
-type upstream struct {
-	set   *upstreamSet
-	token string
-	// ensureConnected sets client and canSell.
-	ensureConnected func() error
-	client          *client.Client
-	canSell         bool
-	closeClient     context.CancelFunc
-
-	// set.mutex guards these.
-	referenceCount int
-	usedAt         time.Time
+func newUpstreamSet(proxy *Proxy, endpoints []string) *upstreamSet {
+	return &upstreamSet{proxy: proxy, endpoints: endpoints, byToken: map[string]*upstream{}}
 }
 
-func newUpstreamSet(config client.Config, logger *slog.Logger) *upstreamSet {
-	set := &upstreamSet{config: config, logger: logger, logLimiter: rate.Sometimes{Interval: connectLogInterval}, byToken: map[string]*upstream{}}
-	set.lifetime, set.closeAll = context.WithCancel(context.Background())
-	go set.expireUpstreams()
-	return set
-}
-
-// acquireUpstream returns the connected upstream of token. The caller must call ReleaseReference.
+// acquireUpstream returns the upstream of a token that a node has accepted. The caller must call ReleaseReference.
 func (set *upstreamSet) acquireUpstream(token []byte) (*upstream, error) {
 	found := set.findOrAddUpstream(token)
 	if found == nil {
-		return nil, errTooManyTokens
+		return nil, makeOverloadError("the proxy has served limit=%d other tokens in the last %s", maxUpstreamCount, minEvictionIdleTime)
 	}
-	if err := found.ensureConnected(); err != nil {
+	if err := found.ensureVerified(); err != nil {
 		found.removeFromSet()
 		found.ReleaseReference()
 		return nil, err
@@ -73,87 +44,66 @@ func (set *upstreamSet) acquireUpstream(token []byte) (*upstream, error) {
 	return found, nil
 }
 
-// findOrAddUpstream adds a reference. It returns nil if the set is full and every upstream is in use.
+// findOrAddUpstream adds a reference. It returns nil if the set is full.
 func (set *upstreamSet) findOrAddUpstream(token []byte) *upstream {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	found := set.byToken[string(token)]
 	if found == nil {
-		if len(set.byToken) >= maxUpstreamCount && !set.evictOldestUpstream(0) {
+		if len(set.byToken) >= maxUpstreamCount && set.evictUpstreams(minEvictionIdleTime) == 0 {
 			return nil
 		}
-		lifetime, closeClient := context.WithCancel(set.lifetime)
-		added := &upstream{set: set, token: string(token), closeClient: closeClient}
-		added.ensureConnected = sync.OnceValue(func() error { return added.connectClient(lifetime) })
-		set.byToken[added.token], found = added, added
+		found = newUpstream(set.proxy, string(token))
+		set.byToken[found.token] = found
 	}
 	found.referenceCount++
 	found.usedAt = time.Now()
 	return found
 }
 
-// evictOldestUpstream closes the least recently used upstream without references, provided that it has been
-// unused for minIdleTime. It requires the mutex.
-func (set *upstreamSet) evictOldestUpstream(minIdleTime time.Duration) (isEvicted bool) {
-	var oldest *upstream
-	for _, candidate := range set.byToken {
-		if candidate.referenceCount == 0 && (oldest == nil || candidate.usedAt.Before(oldest.usedAt)) {
-			oldest = candidate
+// evictUpstreams requires the mutex.
+func (set *upstreamSet) evictUpstreams(minIdleTime time.Duration) (evictedCount int) {
+	cutoff := time.Now().Add(-minIdleTime)
+	for token, candidate := range set.byToken {
+		if candidate.referenceCount == 0 && candidate.usedAt.Before(cutoff) {
+			delete(set.byToken, token)
+			candidate.endLifetime()
+			evictedCount++
 		}
 	}
-	if oldest == nil || time.Since(oldest.usedAt) < minIdleTime {
-		return false
-	}
-	delete(set.byToken, oldest.token)
-	oldest.closeClient()
-	return true
+	return evictedCount
 }
 
 // expireUpstreams keeps the client of a retired token from polling the cluster forever.
 func (set *upstreamSet) expireUpstreams() {
-	for ticks := time.Tick(upstreamIdleInterval); ; {
-		select {
-		case <-set.lifetime.Done():
-			return
-		case <-ticks:
-		}
-		set.mutex.Lock()
-		for range len(set.byToken) {
-			set.evictOldestUpstream(upstreamIdleInterval)
-		}
-		set.mutex.Unlock()
-	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.evictUpstreams(upstreamIdleTimeout)
 }
 
-func (upstream *upstream) connectClient(lifetime context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(lifetime, callTimeout)
-	defer cancel()
-	set, config := upstream.set, upstream.set.config
-	config.Token = upstream.token
-	if upstream.client, err = client.Connect(ctx, config); err != nil {
-		if !errors.Is(err, client.ErrUnauthorized) {
-			set.logLimiter.Do(func() { set.logger.Warn("cannot connect to the cluster", "error", err) })
-		}
-		return err
-	}
-	context.AfterFunc(lifetime, upstream.client.Close)
-	upstream.client.NewID() // This opens the streams.
-	// Ids are made without a node, and a batch is split, so neither would get the 403 of a read token.
-	response, err := upstream.client.SendRequest(ctx, http.MethodPost, "/v1/ids", nil, nil)
-	if err != nil {
-		return err
-	}
-	upstream.canSell = !isTokenRefusal(response.StatusCode)
-	return response.Body.Close()
+func (set *upstreamSet) countUpstreams() int {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return len(set.byToken)
 }
 
-func isTokenRefusal(status int) bool {
-	return status == http.StatusUnauthorized || status == http.StatusForbidden
+// listURLs returns the endpoints, followed by the other nodes of the site that a client has learned of. A new
+// token and the readiness probe thus work for as long as the connected clients do.
+func (set *upstreamSet) listURLs() []string {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for _, candidate := range set.byToken {
+		if connected := candidate.client.Load(); connected != nil {
+			set.siteURLs = slices.DeleteFunc(connected.ListSiteURLs(), func(url string) bool { return slices.Contains(set.endpoints, url) })
+			break
+		}
+	}
+	return slices.Concat(set.endpoints, set.siteURLs)
 }
 
 // removeFromSet makes the token's next request connect again. The caller holds a reference.
 func (upstream *upstream) removeFromSet() {
-	set := upstream.set
+	set := upstream.proxy.upstreams
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if set.byToken[upstream.token] == upstream {
@@ -162,10 +112,10 @@ func (upstream *upstream) removeFromSet() {
 }
 
 func (upstream *upstream) ReleaseReference() {
-	set := upstream.set
+	set := upstream.proxy.upstreams
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if upstream.referenceCount--; upstream.referenceCount == 0 && set.byToken[upstream.token] != upstream {
-		upstream.closeClient()
+		upstream.endLifetime()
 	}
 }

@@ -1,9 +1,11 @@
 package apitest
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -52,6 +54,21 @@ func (created Credentials) GetTokenPath(role credentials.Role) string {
 // ReadToken returns the role's token.
 func (created Credentials) ReadToken(t testing.TB, role credentials.Role) string {
 	return strings.TrimSpace(string(readFile(t, created.GetTokenPath(role))))
+}
+
+// IssueSellTokens makes the store accept count more tokens, and returns them.
+func (created Credentials) IssueSellTokens(t testing.TB, count int) (tokens []string) {
+	t.Helper()
+	path := created.file.ResolvePath(created.file.Security.TokensFile)
+	content := readFile(t, path)
+	for index := range count {
+		tokens = append(tokens, fmt.Sprint("token-", index))
+		content = fmt.Appendf(content, "\n[[tokens]]\nname = %q\nrole = 'sell'\nsha256 = '%x'\n", tokens[index], sha256.Sum256([]byte(tokens[index])))
+	}
+	if err := errors.Join(os.WriteFile(path, content, 0o600), created.Store.Reload()); err != nil {
+		t.Fatal(err)
+	}
+	return tokens
 }
 
 // RevokeTokens makes the store refuse every token.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 )
 
 // Response is an HTTP response whose body has been read. Body has no final newline.
@@ -51,5 +52,15 @@ func (response Response) AssertContains(t testing.TB, status int, fragment strin
 	t.Helper()
 	if response.Status != status || !strings.Contains(response.Body, fragment) {
 		t.Errorf("got status=%d body=%.300s: expected status=%d and a body with %s", response.Status, response.Body, status, fragment)
+	}
+}
+
+// WaitUntil polls isMet, and fails the test if condition does not hold within 10 s.
+func WaitUntil(t testing.TB, condition string, isMet func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(10 * time.Second); !isMet(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", condition)
+		}
 	}
 }

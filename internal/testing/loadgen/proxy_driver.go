@@ -50,7 +50,7 @@ func newProxyDriver(ctx context.Context, config Config, siteRates []float64) (*p
 	return &proxyDriver{proxies}, err
 }
 
-// startProcess returns the address in the first line of the proxy's log.
+// startProcess returns the address in the proxy's log.
 func (process *proxyProcess) startProcess(ctx context.Context, target *Target, siteIndex int) (address string, err error) {
 	executable, err := os.Executable()
 	if err != nil {
@@ -72,11 +72,19 @@ func (process *proxyProcess) startProcess(ctx context.Context, target *Target, s
 			Address string `json:"address"`
 		}
 		if json.Unmarshal(lines.Bytes(), &entry) == nil && entry.Address != "" {
-			go func() { _, _ = io.Copy(os.Stderr, logReader) }()
+			go printWarnings(lines)
 			return entry.Address, nil
 		}
 	}
 	return "", fmt.Errorf("escrowd proxy exited with output=%q", lastLine)
+}
+
+func printWarnings(lines *bufio.Scanner) {
+	for lines.Scan() {
+		if line := lines.Text(); !strings.Contains(line, `"level":"INFO"`) {
+			fmt.Fprintln(os.Stderr, line)
+		}
+	}
 }
 
 // openStreams makes the proxy connect before the run.

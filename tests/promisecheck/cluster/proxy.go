@@ -31,7 +31,7 @@ func StartProxies(binary, logDirectory, caFile string, nodes []Node) (*Proxies, 
 	for site, urls := range nodeURLs {
 		address := fmt.Sprintf("127.0.0.1:%d", basePort+len(proxies.processes))
 		child, err := startProcess(filepath.Join(logDirectory, "proxy-"+site+".log"), binary,
-			"proxy", "--listen", address, "--url", strings.Join(urls, ","), "--ca-file", caFile)
+			"proxy", "--listen", address, "--url", strings.Join(urls, ","), "--ca-file", caFile, "--shutdown-delay=0")
 		if err != nil {
 			return nil, errors.Join(err, proxies.Close())
 		}

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxHTTPConnections is per node, for the calls that do not use a stream.
+	maxHTTPConnections = 96
+	httpIdleTimeout    = 50 * time.Second
+)
+
+// ConnectionPool holds a replaceable TLS configuration, and the connections of the calls that do not use a stream.
+// Clients with different tokens can share one. It is safe for concurrent use.
+type ConnectionPool struct {
+	current atomic.Pointer[transportSet]
+}
+
+// transportSet is immutable.
+type transportSet struct {
+	tlsConfig *tls.Config
+	calls     *http.Client
+	// probes has its own connections, so that a probe never waits for a call to free one.
+	probes *http.Transport
+}
+
+// NewConnectionPool returns an empty pool. A nil config trusts the system's authorities.
+func NewConnectionPool(config *tls.Config) *ConnectionPool {
+	pool := &ConnectionPool{}
+	pool.current.Store(newTransportSet(config))
+	return pool
+}
+
+func newTransportSet(config *tls.Config) *transportSet {
+	config = cloneTLSConfig(config)
+	transport := &http.Transport{
+		DialContext: (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext, TLSClientConfig: config, TLSHandshakeTimeout: nodeConnectionTimeout,
+		MaxConnsPerHost: maxHTTPConnections, MaxIdleConnsPerHost: maxHTTPConnections, IdleConnTimeout: httpIdleTimeout, DisableCompression: true,
+	}
+	return &transportSet{tlsConfig: config, probes: transport.Clone(), calls: &http.Client{
+		Transport: transport,
+		// Following a redirect would turn a write into a GET, whose success says nothing about the write.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+}
+
+// SetTLS applies config to every later connection, streams included. Open streams and calls in progress continue.
+func (pool *ConnectionPool) SetTLS(config *tls.Config) {
+	pool.current.Swap(newTransportSet(config)).closeIdleConnections()
+}
+
+// CloseIdleConnections closes the connections that no call is using.
+func (pool *ConnectionPool) CloseIdleConnections() { pool.current.Load().closeIdleConnections() }
+
+func (transports *transportSet) closeIdleConnections() {
+	transports.calls.CloseIdleConnections()
+	transports.probes.CloseIdleConnections()
+}
+
+// CheckReadiness returns nil if the node at baseURL is ready. It needs no token, and does not retry.
+func (pool *ConnectionPool) CheckReadiness(ctx context.Context, baseURL string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(baseURL, "/")+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := pool.current.Load().probes.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err := checkResponse(response, contentTypeJSON); err != nil {
+		return err
+	}
+	return decodeDocument(response, &struct{}{})
+}

@@ -1,0 +1,67 @@
+package proxy
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
+)
+
+// startCutFixture returns a fixture whose calls for nyc get no response until heal is called.
+func startCutFixture(t *testing.T) (_ *fixture, heal func()) {
+	healed := make(chan struct{})
+	return startFixture(t, func(request protocol.Request) protocol.Response {
+		if strings.HasPrefix(request.ID, "@nyc") {
+			<-healed
+		}
+		return apitest.RespondWithSuccess(request)
+	}), func() { close(healed) }
+}
+
+func formatCancelBatch(site string, itemCount int) string {
+	return `{"requests":[` + strings.Repeat(fmt.Sprintf(`,{"op":"cancel","grant_id":"@%s:a"}`, site), itemCount)[1:] + "]}"
+}
+
+func TestBatchesForUnreachableSiteDoNotBlockLocalOnes(t *testing.T) {
+	fixture, heal := startCutFixture(t)
+	token := fixture.formatAuthorization(credentials.RoleSell)
+	var callers sync.WaitGroup
+	for range maxBatchItems/1000 + 1 {
+		callers.Go(func() { fixture.sendCall("POST /v1/batch", formatCancelBatch("nyc", 1000), token) })
+	}
+	apitest.WaitUntil(t, "the excess is shed", func() bool { return fixture.readMetric(`escrowd_shed_total{reason="request_limit"}`) == 1000 })
+	assertBatchSucceeds := func(site string) {
+		if count := strings.Count(fixture.sendCall("POST /v1/batch", formatCancelBatch(site, 1000), token).Body, `"status":200`); count != 1000 {
+			t.Errorf("got successCount=%d of 1000 items for site=%s", count, site)
+		}
+	}
+	assertBatchSucceeds("fra")
+	heal()
+	callers.Wait()
+	assertBatchSucceeds("nyc")
+	fixture.waitForLog("home_site=nyc result=overloaded")
+	fixture.waitForLog("shedding load")
+}
+
+func TestSingleCallsForUnreachableSiteLeaveConnectionsFree(t *testing.T) {
+	fixture, heal := startCutFixture(t)
+	token, limiter := fixture.formatAuthorization(credentials.RoleSell), fixture.proxy.callLimiter
+	if limit := fixture.proxy.relay.GetConnectionLimit(); limiter.localLimit+limiter.remoteLimit >= limit {
+		t.Errorf("localLimit=%d and remoteLimit=%d can fill connectionLimit=%d", limiter.localLimit, limiter.remoteLimit, limit)
+	}
+	for range limiter.remoteLimit - 1 { // This saves thousands of connections.
+		_ = limiter.acquireSlot("nyc", "fra", 2)
+	}
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer heal()
+	callers.Go(func() { fixture.sendCall("POST /v1/grants/@nyc:a/cancel", "", token) })
+	apitest.WaitUntil(t, "the call waits", func() bool { return fixture.readMetric(`escrowd_proxy_calls_in_progress{home_site="nyc"}`) == 1 })
+	fixture.sendCall("POST /v1/grants/@nyc:b/cancel", "", token).AssertContains(t, http.StatusServiceUnavailable, "in progress for site=nyc")
+	fixture.sendCall("POST /v1/grants/@fra:b/cancel", "", token).AssertContains(t, http.StatusOK, "granted")
+}

@@ -1,0 +1,63 @@
+package proxy
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
+)
+
+func (fixture *fixture) countHandshakes(token string) int {
+	return fixture.node.readMetric(`escrowd_tls_handshakes_total{resumed="false"}`, "Authorization: Bearer "+token)
+}
+
+func TestEachTokenOpensOneStreamPerNode(t *testing.T) {
+	fixture := startFixture(t, apitest.RespondWithSuccess)
+	tokens := fixture.credentials.IssueSellTokens(t, 100)
+	for index := range 3 * len(tokens) {
+		for _, call := range []string{"POST /v1/grants/a/cancel", "GET /v1/pools/show"} {
+			fixture.sendCall(call, "", "Authorization: Bearer "+tokens[index%len(tokens)]).AssertContains(t, http.StatusOK, "show")
+		}
+	}
+	if count := fixture.countHandshakes(tokens[0]); count < len(tokens) || count > len(tokens)+10 {
+		t.Errorf("got handshakeCount=%d for tokenCount=%d", count, len(tokens))
+	}
+}
+
+func TestInvalidTokensCauseNoHandshakes(t *testing.T) {
+	fixture := startFixture(t, apitest.RespondWithSuccess)
+	for index := range 200 {
+		fixture.sendCall("POST /v1/ids", "", fmt.Sprint("Authorization: Bearer revoked-", index%50)).AssertContains(t, http.StatusUnauthorized, "valid bearer token")
+	}
+	if count := fixture.countHandshakes(fixture.credentials.ReadToken(t, credentials.RoleRead)); count == 0 || count > 10 {
+		t.Errorf("got handshakeCount=%d, expected 1 to 10", count)
+	}
+	if count := fixture.readMetric("escrowd_proxy_tokens"); count != 0 {
+		t.Errorf("invalid tokens left clientCount=%d", count)
+	}
+	fixture.waitForLog("result=unauthorized")
+}
+
+func TestFullSetEvictsOnlyIdleUpstreams(t *testing.T) {
+	set := startFixture(t, apitest.RespondWithSuccess).proxy.upstreams
+	var upstreams []*upstream
+	for index := range maxUpstreamCount {
+		upstreams = append(upstreams, set.findOrAddUpstream(fmt.Append(nil, index)))
+	}
+	inUse, recent, idle := upstreams[0], upstreams[1], upstreams[2]
+	set.mutex.Lock()
+	inUse.usedAt, idle.usedAt = inUse.usedAt.Add(-minEvictionIdleTime), idle.usedAt.Add(-minEvictionIdleTime)
+	set.mutex.Unlock()
+	recent.ReleaseReference()
+	if _, err := set.acquireUpstream([]byte("new")); !errors.Is(err, client.ErrOverloaded) {
+		t.Fatalf("got err=%v, expected ErrOverloaded", err)
+	}
+	idle.ReleaseReference()
+	if set.findOrAddUpstream([]byte("new")) == nil || idle.lifetime.Err() == nil || inUse.lifetime.Err() != nil || recent.lifetime.Err() != nil {
+		t.Error("expected that the new token replaces the idle one, and no other")
+	}
+}
