@@ -54,3 +54,16 @@ The second case passed half a line on.
 
 A stream fills every slot before the latency-based limit has seen one window. The new bound counts only the shards that the node leads,
 so calls that wait for another site use none of it. These runs do not establish 90% of the goodput in every second; that needs a core of its own.
+
+## Clients other than the Go client
+
+The Go client sends empty messages as keepalives and never an invalid frame, so its tests missed four faults.
+
+- **Pings did not count as activity.** With a ping every 20 or 90 s, streams closed after 122 s, or after nginx's default of 60 s.
+  All ten combinations of interval and path (direct, and both modes of both balancers) now last the 260 s of the run.
+- **Status 1009 was sent but not received.** Closing a socket with unread data resets it. The node now discards frames up to the
+  client's close frame. That also needs the writer to drop results after a close frame, since its error closed the socket.
+- **Text was not checked for UTF-8.** `utf8.Valid` runs on whole lines, which never end inside a character.
+- **Each stream kept the buffers of its largest write.** They now come from pools, which needs no timer. With 2,000 idle TLS streams
+  that had each sent 400 calls, a node's resident memory fell from 599 to 244 MB in one run each. What remains is 40 KiB of fixed
+  read buffers per stream and, presumably, `crypto/tls`'s record buffer, which has no API to shrink it.

@@ -11,7 +11,9 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
@@ -32,10 +34,17 @@ const (
 	writeTimeout = 10 * time.Second
 	// closeTimeout bounds the wait for the other end's close frame.
 	closeTimeout = 500 * time.Millisecond
+	// discardTimeout replaces closeTimeout while the rest of a rejected message precedes that frame.
+	discardTimeout = 10 * time.Second
 )
 
 // ErrLineTooLong ends a stream.
 var ErrLineTooLong = fmt.Errorf("a line exceeds %d bytes", MaxLineSize)
+
+var errInvalidUTF8 = errors.New("a text message is not valid UTF-8")
+
+// framePool holds *bytes.Buffer, so that an idle stream has no write buffer.
+var framePool = sync.Pool{New: func() any { return &bytes.Buffer{} }}
 
 // Conn is one end of a stream. One goroutine may read, and any may write.
 type Conn struct {
@@ -43,12 +52,14 @@ type Conn struct {
 	state    ws.State
 	messages wsutil.Reader
 	// input[partialStart:] is the beginning of a line that ReadLines has not returned.
-	input        []byte
-	partialStart int
-	isInMessage  bool
+	input               []byte
+	partialStart        int
+	isInMessage, isText bool
+	// hasInvalidLine is set once ReadLines has returned the last line before one that is not UTF-8.
+	hasInvalidLine bool
+	hasKeepalive   atomic.Bool
 
 	writeMutex  sync.Mutex
-	frame       bytes.Buffer
 	isCloseSent bool
 }
 
@@ -62,6 +73,63 @@ func NewConn(socket net.Conn, source io.Reader, state ws.State) *Conn {
 // ReadLines returns whole lines as soon as they have arrived, or nothing for an empty message. The
 // end of a message also ends a line. The result is valid until the next call.
 func (conn *Conn) ReadLines() ([]byte, error) {
+	lines, err := conn.readValidLines()
+	if err != nil && conn.state.ServerSide() {
+		conn.rejectInput(err)
+	}
+	return lines, err
+}
+
+// rejectInput sends the close status for err, if the client has caused it. It then reads up to the client's close
+// frame, because closing a socket with unread data resets it, and the client would see only that.
+func (conn *Conn) rejectInput(err error) {
+	switch _, isProtocolError := errors.AsType[ws.ProtocolError](err); {
+	case errors.Is(err, ErrLineTooLong):
+		conn.StartClose(ws.StatusMessageTooBig, err.Error())
+		conn.discardFrames()
+	case errors.Is(err, errInvalidUTF8):
+		conn.StartClose(ws.StatusInvalidFramePayloadData, err.Error())
+		conn.discardFrames()
+	case isProtocolError:
+		conn.StartClose(ws.StatusProtocolError, err.Error())
+		_, _ = io.Copy(io.Discard, conn.messages.Source) // The frame boundaries are unknown, so this ends at closeTimeout.
+	}
+}
+
+func (conn *Conn) discardFrames() {
+	_ = conn.socket.SetReadDeadline(time.Now().Add(discardTimeout)) // A failure shows in the read.
+	for conn.messages.Discard() == nil {
+		if header, err := conn.messages.NextFrame(); err != nil || header.OpCode == ws.OpClose {
+			_ = conn.messages.Discard()
+			return
+		}
+	}
+}
+
+// TakeKeepalive reports whether a ping or a pong has arrived since its last call. Any goroutine may call it.
+func (conn *Conn) TakeKeepalive() bool { return conn.hasKeepalive.Swap(false) }
+
+// readValidLines checks whole lines, since wsutil.Reader.CheckUTF8 runs a state machine for every byte.
+func (conn *Conn) readValidLines() ([]byte, error) {
+	if conn.hasInvalidLine {
+		return nil, errInvalidUTF8
+	}
+	lines, err := conn.readUncheckedLines()
+	if !conn.isText || utf8.Valid(lines) {
+		return lines, err
+	}
+	validSize := 0
+	for line := range bytes.Lines(lines) {
+		if !utf8.Valid(line) {
+			break
+		}
+		validSize += len(line)
+	}
+	conn.hasInvalidLine = true
+	return lines[:validSize], nil
+}
+
+func (conn *Conn) readUncheckedLines() ([]byte, error) {
 	conn.input = append(conn.input[:0], conn.input[conn.partialStart:]...)
 	conn.partialStart = 0
 	for !conn.isInMessage {
@@ -72,12 +140,11 @@ func (conn *Conn) ReadLines() ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		conn.isInMessage = header.OpCode.IsData()
+		conn.isInMessage, conn.isText = header.OpCode.IsData(), header.OpCode == ws.OpText
 	}
 	for conn.partialStart == 0 {
 		start := len(conn.input)
 		if start == cap(conn.input) {
-			conn.StartClose(ws.StatusMessageTooBig, ErrLineTooLong.Error())
 			return nil, ErrLineTooLong
 		}
 		count, err := conn.messages.Read(conn.input[start:cap(conn.input)])
@@ -97,6 +164,7 @@ func (conn *Conn) ReadLines() ([]byte, error) {
 }
 
 func (conn *Conn) handleControlFrame(header ws.Header, payload io.Reader) error {
+	conn.hasKeepalive.Store(true)
 	var reply bytes.Buffer
 	err := wsutil.ControlFrameHandler(&reply, conn.state)(header, payload)
 	if errors.Is(err, io.EOF) {
@@ -110,7 +178,7 @@ func (conn *Conn) handleControlFrame(header ws.Header, payload io.Reader) error 
 	return errors.Join(err, conn.writeEncodedFrame(header.OpCode, reply.Bytes()))
 }
 
-// WriteMessage sends whole lines in one write.
+// WriteMessage sends whole lines in one write. After a close frame it drops them.
 func (conn *Conn) WriteMessage(lines []byte) error { return conn.writeFrame(ws.OpText, lines) }
 
 // StartClose sends a close frame. ReadLines fails when the other end confirms it, or after closeTimeout.
@@ -135,9 +203,11 @@ func (conn *Conn) writeFrame(opCode ws.OpCode, payload []byte) error {
 	if header.Masked {
 		header.Mask = ws.NewMask()
 	}
-	conn.frame.Reset()
-	_ = ws.WriteFrame(&conn.frame, ws.Frame{Header: header, Payload: payload}) // A bytes.Buffer does not fail.
-	frame := conn.frame.Bytes()
+	buffer := framePool.Get().(*bytes.Buffer)
+	defer framePool.Put(buffer)
+	buffer.Reset()
+	_ = ws.WriteFrame(buffer, ws.Frame{Header: header, Payload: payload}) // A bytes.Buffer does not fail.
+	frame := buffer.Bytes()
 	if header.Masked {
 		ws.Cipher(frame[len(frame)-len(payload):], header.Mask, 0)
 	}
@@ -147,7 +217,7 @@ func (conn *Conn) writeFrame(opCode ws.OpCode, payload []byte) error {
 // writeEncodedFrame requires writeMutex.
 func (conn *Conn) writeEncodedFrame(opCode ws.OpCode, frame []byte) error {
 	if conn.isCloseSent {
-		return net.ErrClosed
+		return nil // An error would make the writer close the socket before the reader has emptied it.
 	}
 	conn.isCloseSent = opCode == ws.OpClose
 	if err := conn.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"syscall"
 	"time"
 
@@ -33,6 +34,8 @@ type frontend struct {
 	connectionLimit int
 	bodyBudget      bodyBudget
 	shedCounts      shedCounts
+	// unusedConnections is the set of net.Conn that have not begun a request.
+	unusedConnections sync.Map
 }
 
 func newFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*problem), logger *slog.Logger) *frontend {
@@ -40,6 +43,7 @@ func newFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*pro
 	front.http = &fasthttp.Server{
 		Handler:        supportHTTP10(handleRequest),
 		ErrorHandler:   front.handleReadError,
+		ConnState:      front.trackConnection,
 		Logger:         redactingLogger{logger},
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,

@@ -107,7 +107,7 @@ func (relay *Relay) Serve(listener net.Listener) error {
 
 // Shutdown closes the listener and waits until every request in progress has its response or ctx ends.
 func (relay *Relay) Shutdown(ctx context.Context) error {
-	return relay.http.ShutdownWithContext(ctx)
+	return relay.drainConnections(ctx)
 }
 
 func (relay *Relay) handleRequest(request *fasthttp.RequestCtx) {

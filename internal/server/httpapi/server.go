@@ -108,7 +108,7 @@ func (server *Server) Serve(listener net.Listener) error {
 // Shutdown closes the listener and waits until every request in progress is answered or ctx ends.
 func (server *Server) Shutdown(ctx context.Context) error {
 	server.streams.isDraining.Store(true)
-	return cmp.Or(server.http.ShutdownWithContext(ctx), server.streams.waitUntilDrained(ctx))
+	return cmp.Or(server.drainConnections(ctx), server.streams.waitUntilDrained(ctx))
 }
 
 func (server *Server) handleRequest(request *fasthttp.RequestCtx) {

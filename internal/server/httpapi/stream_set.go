@@ -41,6 +41,7 @@ func (server *Server) handleStream(exchange *exchange) {
 	}{bytes.NewReader(exchange.http.Request.Header.Header()), &handshake})
 	if err != nil {
 		exchange.http.Response.Header.Set("Upgrade", "websocket")
+		exchange.http.Response.Header.Set("Sec-WebSocket-Version", "13")
 		server.reject(exchange, problemUpgradeRequired, fmt.Sprintf("path=%s requires a WebSocket handshake: %v", linestream.Path, err))
 		return
 	}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -12,7 +13,17 @@ import (
 const (
 	heartbeatTickCount = int(heartbeatInterval / streamTickInterval)
 	idleTickCount      = int(idleTimeout / streamTickInterval)
+	// After shrinkTickCount ticks without a read, a stream frees its queue of events.
+	shrinkTickCount = int(time.Second / streamTickInterval)
 )
+
+// writerBuffers are borrowed for one write, so that an idle stream has none.
+type writerBuffers struct {
+	events []streamEvent
+	output []byte
+}
+
+var writerBufferPool = sync.Pool{New: func() any { return &writerBuffers{} }}
 
 // streamEvent is one line to write: a rejection, or the progress of the request at index in batch.
 type streamEvent struct {
@@ -53,6 +64,12 @@ func (stream *stream) addEvent(event streamEvent, completedCount int) {
 func (stream *stream) handleTick() {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
+	if stream.idleTickCount >= shrinkTickCount && len(stream.events) == 0 {
+		stream.events = nil
+	}
+	if stream.conn.TakeKeepalive() {
+		stream.idleTickCount = 0
+	}
 	if stream.idleTickCount++; stream.pendingCount > 0 {
 		stream.silentTickCount++
 	}
@@ -72,13 +89,12 @@ func (stream *stream) isCloseDue() bool {
 }
 
 func (stream *stream) writeEvents() {
-	var events []streamEvent
-	var output []byte
 	isClosing := false
 	for range stream.writerWakeup {
+		buffers := writerBufferPool.Get().(*writerBuffers)
 		stream.mutex.Lock()
 		isWriteDue, isCloseDue, isEnded := stream.isWriteDue(), stream.isCloseDue(), stream.isEnded
-		if events, stream.events = stream.events, events[:0]; isWriteDue {
+		if buffers.events, stream.events = stream.events, buffers.events[:0]; isWriteDue {
 			stream.silentTickCount = 0
 		}
 		stream.mutex.Unlock()
@@ -86,19 +102,27 @@ func (stream *stream) writeEvents() {
 			return
 		}
 		stream.readerWakeup.Signal()
-		for unwritten := events; isWriteDue; isWriteDue = len(unwritten) > 0 {
-			for output = output[:0]; len(unwritten) > 0 && len(output) < linestream.FullMessageSize; unwritten = unwritten[1:] {
-				output = append(stream.server.appendStreamEvent(output, unwritten[0]), '\n')
-			}
-			if stream.conn.WriteMessage(output) != nil {
-				stream.endStream()
-				return
-			}
+		if isWriteDue && stream.writeMessages(buffers) != nil {
+			stream.endStream()
+			return
 		}
-		clear(events)
+		clear(buffers.events)
+		writerBufferPool.Put(buffers)
 		if isCloseDue && !isClosing {
 			isClosing = true
 			stream.conn.StartClose(ws.StatusGoingAway, "")
+		}
+	}
+}
+
+// writeMessages writes buffers.events, or one empty message if there are none.
+func (stream *stream) writeMessages(buffers *writerBuffers) error {
+	for unwritten := buffers.events; ; {
+		for buffers.output = buffers.output[:0]; len(unwritten) > 0 && len(buffers.output) < linestream.FullMessageSize; unwritten = unwritten[1:] {
+			buffers.output = append(stream.server.appendStreamEvent(buffers.output, unwritten[0]), '\n')
+		}
+		if err := stream.conn.WriteMessage(buffers.output); err != nil || len(unwritten) == 0 {
+			return err
 		}
 	}
 }

@@ -1,0 +1,31 @@
+package httpapi
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// firstRequestTimeout is how long a stopping server waits for the first byte of a connection's first request. fasthttp
+// alone waits 5 s, and browsers and connection pools open connections that they never use.
+const firstRequestTimeout = 50 * time.Millisecond
+
+func (front *frontend) trackConnection(conn net.Conn, state fasthttp.ConnState) {
+	if state == fasthttp.StateNew {
+		front.unusedConnections.Store(conn, nil)
+	} else if state != fasthttp.StateIdle {
+		front.unusedConnections.Delete(conn)
+	}
+}
+
+// drainConnections closes the listener and waits until every request in progress has its response or ctx ends.
+func (front *frontend) drainConnections(ctx context.Context) error {
+	defer time.AfterFunc(firstRequestTimeout, func() {
+		for conn := range front.unusedConnections.Range {
+			_ = getSocket(conn.(net.Conn)).Close()
+		}
+	}).Stop()
+	return front.http.ShutdownWithContext(ctx)
+}
