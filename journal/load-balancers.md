@@ -44,6 +44,23 @@ third run the rule never fired. That run also shows that priority alone does not
 
 **Not measured:** this listener on separate one-core machines, where the loopback model has been wrong before, or under a CPU quota.
 
+## HAProxy repeats only what fits in a buffer
+
+With a node paused and then killed, 9 of 30 large batches failed through HAProxy. HAProxy keeps a copy of
+a request for its retry only if the whole request is in one buffer, 16 KiB by default. The first fix sized the buffer for the
+largest body and passed the test. Its cost showed only under load: two threads, single grants, three runs each on a busy 32-core
+machine.
+
+| `tune.bufsize` | CPU for 8,000 grants at 2,000/s, s | Peak memory, MB | 10,000 grants in 1 s on 1,000 new connections |
+| --- | --- | --- | --- |
+| 16 KiB (six runs) | 1.4 to 2.2 | 26 | No failures; 110 MB |
+| **128 KiB** | 1.9, 2.2, 3.0 | 37 | No failures; 220 to 290 MB |
+| 256 KiB | 2.3, 2.4, 2.5 | 55 | 21 to 2,539 failures; 490 MB |
+| 1,056 KiB | 4.9, 6.0, 7.5 | 145 | 7,005 failures; 1.8 GB (one run) |
+
+Every request pays for the buffer, and only a node's death needs it. 128 KiB holds a full batch of ordinary items, and the manual
+states the limit.
+
 ## Smaller findings
 
 - **nginx resumed every second session:** 3,142 resumed and 2,711 full handshakes. Go renews a TLS 1.2 ticket at each resumption, and

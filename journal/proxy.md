@@ -26,6 +26,38 @@ Only the last was built. The others were rejected by reading.
 A differential property test sends random requests to a node and through a proxy, and compares statuses, headers and bodies.
 Its first run crashed the proxy: a streamed batch ended by calling a metrics hook that only nodes set.
 
+## In production
+
+The first version passed its parity test and failed in operation. Figures are from single runs of both builds on one busy machine.
+
+**The split.** Exporting the node's parsers, exchange and problems for a second package would have made most of `httpapi` public.
+Instead `httpapi.Relay` keeps the HTTP side and calls a five-method `Upstream`. Tokens, limits and monitoring are in `proxy`.
+
+**One limit for all sites.** A call across a cut lasts 5 s, so 4,000 batch items a second filled the 16,000 slots, and 23 of 100
+local batches got `503`. With a limit per home site none did, and peak memory was 305 MB instead of 234. The node's `quota.Table`
+was rejected by calculation: four stalled sites would leave the local one 1,800 of 32,000 slots. Single calls have the same fault with
+the connection limit, so they have shares too.
+
+**Tokens.** Handshakes in 4 s at 300 grants a second, after a warm-up. About 24 of each figure are a balancer's health checks.
+
+| Callers | Before | After | Change |
+| --- | --- | --- | --- |
+| 100 tokens in rotation | 4,824 | 26 | An LRU cache of 64 clients missed every time. The limit is 1,000, and a client used in the last minute is never evicted |
+| One invalid token | 1,165 | 24 | All clients share their HTTP connections |
+
+A cache of refused tokens was the obvious fix for the second. It would do nothing against varying tokens, and would delay one that has
+just been issued. Each valid token still has its own streams: 100 tokens hold 300 connections to three nodes, and cost 6% of a core
+while idle. A token in each call would share the streams, but their handshake would need a token that the proxy does not have.
+
+**Reloading the CA.** `tls.Config.VerifyConnection` with a replaceable pool does not learn the host when that is an IP address.
+Replacing every client drops working streams. `client.ConnectionPool` holds a replaceable configuration, which Go programs need too.
+
+**Readiness** cannot come from calls, because an orchestrator sends none to a proxy that is not ready. It is a probe of the nodes'
+`/readyz`, which needs no token. It includes the nodes that a client has learned of, or one dead endpoint would take every
+application out of service while it still sells.
+
+**The shutdown delay** is fixed. Stopping after a quiet period would end during a payment, between a hold and its confirm.
+
 ## Measurements
 
 Two sites of five nodes without TLS, `onsale-15`'s traffic at a fifth of its rate for 7 s, on one 32-core machine with a load

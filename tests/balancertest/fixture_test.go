@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -110,10 +111,12 @@ func (fixture *fixture) writeLocalConfig(sourcePath string) string {
 	return path
 }
 
-func (fixture *fixture) startBalancer(sourcePath, host string) {
+func (fixture *fixture) startBalancer(sourcePath, host string) *os.Process {
 	t, path := fixture.t, fixture.writeLocalConfig(sourcePath)
-	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", path)
+	command := exec.CommandContext(t.Context(), "haproxy", "-W", "-db", "-f", path)
 	if strings.Contains(sourcePath, "nginx") {
+		// Under root, the workers that buffer large bodies run as another user.
+		requireNoError(t, errors.Join(os.Chmod(fixture.directory, 0o711), os.Chmod(filepath.Dir(fixture.directory), 0o711)))
 		command = exec.CommandContext(t.Context(), "nginx", "-p", fixture.directory, "-c", path, "-e", "stderr", "-g", "daemon off; pid nginx.pid;")
 	}
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // SIGKILL would leave the workers running.
@@ -127,6 +130,7 @@ func (fixture *fixture) startBalancer(sourcePath, host string) {
 	})
 	fixture.balancerURL = "https://" + net.JoinHostPort(host, fixture.port)
 	fixture.waitUntilReady(fixture.balancerURL)
+	return command.Process
 }
 
 func (fixture *fixture) waitUntilReady(baseURL string) {

@@ -1,0 +1,89 @@
+//go:build balancers
+
+package balancertest
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// formatLargeBatch returns a batch of 100 grants whose body has size bytes.
+func formatLargeBatch(batchIndex, size int) string {
+	var items []string
+	for index := range 100 {
+		items = append(items, fmt.Sprintf(`{"op":"grant","id":"%d-%d","pool":"show","quantity":1}`, batchIndex, index))
+	}
+	body := `{"requests":[` + strings.Join(items, ",") + "]}"
+	return body + strings.Repeat(" ", size-len(body))
+}
+
+func TestLargeBatchesAreRepeatedWhenPausedNodeIsKilled(t *testing.T) {
+	for configName, maxSize := range map[string]int{"nginx.conf": 1 << 20, "haproxy.cfg": 125_000} {
+		t.Run(configName, func(t *testing.T) {
+			fixture := startNodes(t)
+			fixture.startBalancer("../../deploy/"+configName, terminationHost)
+			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
+			var calls sync.WaitGroup
+			startBatches := func() {
+				for index := range 30 {
+					calls.Go(func() {
+						size := []int{20 << 10, 60 << 10, maxSize}[index/10]
+						if status, body, err := fixture.sendRequest(http.MethodPost, fixture.balancerURL+"/v1/batch", formatLargeBatch(index, size)); status != http.StatusOK || err != nil {
+							t.Errorf("a batch of size=%d got status=%d body=%.80q error=%v", size, status, body, err)
+						}
+					})
+				}
+			}
+			startBatches() // This opens connections to every node.
+			calls.Wait()
+			node := fixture.deployment.ListNodes()[0]
+			requireNoError(t, fixture.deployment.PauseNode(node))
+			startBatches()
+			time.Sleep(time.Second)
+			err := fixture.deployment.KillNode(node)
+			calls.Wait()
+			requireNoError(t, err)
+		})
+	}
+}
+
+func TestReloadedBalancerTrustsNewCA(t *testing.T) {
+	// These are the signals of "systemctl reload".
+	for configName, reloadSignal := range map[string]syscall.Signal{"nginx.conf": syscall.SIGHUP, "haproxy.cfg": syscall.SIGUSR2} {
+		t.Run(configName, func(t *testing.T) {
+			fixture := startNodes(t)
+			balancer, deployment := fixture.startBalancer("../../deploy/"+configName, terminationHost), fixture.deployment
+			requireNoError(t, deployment.EditConfig("cert", "new-ca"))
+			fixture.tlsConfig.RootCAs.AppendCertsFromPEM([]byte(readFile(t, fixture.caPath)))
+			requireNoError(t, balancer.Signal(reloadSignal))
+			requireNoError(t, deployment.EditConfig("cert", "issue"))
+			for _, node := range deployment.ListNodes() {
+				requireNoError(t, deployment.KillNode(node))
+			}
+			for _, node := range deployment.ListNodes() {
+				requireNoError(t, deployment.StartNode(node))
+			}
+			fixture.waitUntilReady(fixture.balancerURL)
+		})
+	}
+}
+
+// A run with real timeouts would take minutes.
+func TestBalancersOutlastNodesIdleTimeoutOfStreams(t *testing.T) {
+	const nodeIdleTimeout = 2 * time.Minute
+	for configName, pattern := range map[string]string{"nginx.conf": `/v1/stream \{[^}]*proxy_read_timeout (\w+)`, "haproxy.cfg": `timeout tunnel (\w+)`} {
+		var timeout time.Duration
+		if groups := regexp.MustCompile(pattern).FindStringSubmatch(readFile(t, "../../deploy/"+configName)); groups != nil {
+			timeout, _ = time.ParseDuration(groups[1]) // A failure gives 0.
+		}
+		if timeout <= nodeIdleTimeout {
+			t.Errorf("file=%s sets timeout=%s for streams, expected more than %s", configName, timeout, nodeIdleTimeout)
+		}
+	}
+}
