@@ -6,9 +6,11 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -29,6 +31,7 @@ type Config struct {
 
 // Proxy is one running proxy.
 type Proxy struct {
+	endpoints   []string
 	logger      *slog.Logger
 	relay       *httpapi.Relay
 	monitor     *http.ServeMux
@@ -39,6 +42,9 @@ type Proxy struct {
 	failures    failureLog
 	// A batch item costs a goroutine, and a single call also a connection.
 	batchLimiter, callLimiter *siteLimiter
+	// idSite holds the site of the last id, as a string. Only logIDSite uses loggedIDSite.
+	idSite       atomic.Value
+	loggedIDSite any
 
 	// lifetime ends at the end of Shutdown.
 	lifetime    context.Context
@@ -48,9 +54,9 @@ type Proxy struct {
 
 // New returns a proxy that is not yet listening. The caller must call Shutdown.
 func New(config Config) *Proxy {
-	proxy := &Proxy{logger: config.Logger, connections: client.NewConnectionPool(config.TLS), monitor: http.NewServeMux()}
+	proxy := &Proxy{endpoints: config.Endpoints, logger: config.Logger, connections: client.NewConnectionPool(config.TLS), monitor: http.NewServeMux()}
 	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
-	proxy.upstreams = newUpstreamSet(proxy, config.Endpoints)
+	proxy.upstreams = newUpstreamSet(proxy)
 	proxy.readiness = newReadiness(proxy.connections, config.Logger)
 	proxy.metrics = newMetrics(proxy)
 	proxy.monitor.Handle("/metrics", promhttp.HandlerFor(proxy.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}))
@@ -62,8 +68,11 @@ func New(config Config) *Proxy {
 	})
 	connectionLimit := proxy.relay.GetConnectionLimit()
 	proxy.batchLimiter, proxy.callLimiter = newSiteLimiter(maxBatchItems, maxBatchItems), newSiteLimiter(connectionLimit/2, connectionLimit/4)
-	proxy.runPeriodically(readinessInterval, func() { proxy.readiness.probeNodes(proxy.lifetime, proxy.upstreams.listURLs()) })
+	proxy.runPeriodically(readinessInterval, func() {
+		proxy.readiness.probeNodes(proxy.lifetime, extendEndpoints(proxy.endpoints, proxy.upstreams.listSiteURLs(), math.MaxInt))
+	})
 	proxy.runPeriodically(failureLogInterval, func() { proxy.failures.writeRecords(proxy.logger) })
+	proxy.runPeriodically(failureLogInterval, proxy.logIDSite)
 	proxy.runPeriodically(upstreamIdleTimeout, proxy.upstreams.expireUpstreams)
 	return proxy
 }
@@ -79,6 +88,14 @@ func (proxy *Proxy) runPeriodically(interval time.Duration, action func()) {
 			}
 		}
 	})
+}
+
+// logIDSite samples the site, because the ids of two pools can alternate between sites while one site is partly down.
+func (proxy *Proxy) logIDSite() {
+	if site := proxy.idSite.Load(); site != proxy.loggedIDSite {
+		proxy.logger.Info("site of new ids", "site", site, "previous_site", proxy.loggedIDSite)
+		proxy.loggedIDSite = site
+	}
 }
 
 func (proxy *Proxy) acquireUpstream(token []byte) (httpapi.Upstream, error) {

@@ -28,7 +28,7 @@ func newSiteLimiter(localLimit, remoteLimit int) *siteLimiter {
 func (limiter *siteLimiter) acquireSlot(site, localSite string, siteCount int) error {
 	limit := limiter.localLimit
 	if site != localSite {
-		limit = limiter.remoteLimit / (siteCount - 1)
+		limit = limiter.remoteLimit / max(1, siteCount-1)
 	}
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()

@@ -31,8 +31,6 @@ type upstream struct {
 	verification        singleflight.Group
 	client              atomic.Pointer[client.Client]
 	canSell, isVerified atomic.Bool
-	// idSite holds the site of the last id, as a string.
-	idSite atomic.Value
 
 	// upstreamSet.mutex guards these.
 	referenceCount int
@@ -86,13 +84,14 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 	}
 	proxy := upstream.proxy
 	connected, err := client.Connect(ctx, client.Config{
-		Endpoints: proxy.upstreams.listURLs(), Token: upstream.token, Connections: proxy.connections, ReturnOverload: true,
+		Endpoints: extendEndpoints(proxy.endpoints, proxy.upstreams.listSiteURLs(), learnedEndpointCount),
+		Token:     upstream.token, Connections: proxy.connections, ReturnOverload: true,
 	})
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(upstream.lifetime, connected.Close)
-	upstream.idSite.Store(connected.GetSite())
+	proxy.idSite.CompareAndSwap(nil, connected.GetSite())
 	upstream.client.Store(connected)
 	return connected, nil
 }
@@ -103,9 +102,7 @@ func (upstream *upstream) NewID(pool string) string {
 	connected := upstream.client.Load()
 	id := connected.NewIDForPool(pool)
 	site, _ := connected.GetHomeSite(id) // The id is valid.
-	if previous := upstream.idSite.Swap(site); previous != site {
-		upstream.proxy.logger.Warn("new ids belong to another site", "site", site, "previous_site", previous)
-	}
+	upstream.proxy.idSite.Store(site)
 	upstream.proxy.metrics.ids.WithLabelValues(site).Inc()
 	return id
 }
@@ -118,7 +115,7 @@ func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, erro
 	}
 	site, err := connected.GetHomeSite(item.GrantID)
 	if err == nil {
-		err = limiter.acquireSlot(site, upstream.idSite.Load().(string), connected.GetSiteCount())
+		err = limiter.acquireSlot(site, proxy.idSite.Load().(string), connected.GetSiteCount())
 	}
 	if err != nil {
 		proxy.recordResult(item.Operation, site, err)

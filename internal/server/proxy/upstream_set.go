@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"slices"
 	"sync"
 	"time"
 )
@@ -17,8 +16,7 @@ const (
 
 // upstreamSet holds one upstream per token, because a stream is authenticated by its handshake.
 type upstreamSet struct {
-	proxy     *Proxy
-	endpoints []string
+	proxy *Proxy
 
 	mutex   sync.Mutex
 	byToken map[string]*upstream
@@ -26,8 +24,8 @@ type upstreamSet struct {
 	siteURLs []string
 }
 
-func newUpstreamSet(proxy *Proxy, endpoints []string) *upstreamSet {
-	return &upstreamSet{proxy: proxy, endpoints: endpoints, byToken: map[string]*upstream{}}
+func newUpstreamSet(proxy *Proxy) *upstreamSet {
+	return &upstreamSet{proxy: proxy, byToken: map[string]*upstream{}}
 }
 
 // acquireUpstream returns the upstream of a token that a node has accepted. The caller must call ReleaseReference.
@@ -87,18 +85,17 @@ func (set *upstreamSet) countUpstreams() int {
 	return len(set.byToken)
 }
 
-// listURLs returns the endpoints, followed by the other nodes of the site that a client has learned of. A new
-// token and the readiness probe thus work for as long as the connected clients do.
-func (set *upstreamSet) listURLs() []string {
+// listSiteURLs returns the nodes of the proxy's site, as a client last knew them. The caller must not modify them.
+func (set *upstreamSet) listSiteURLs() []string {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	for _, candidate := range set.byToken {
 		if connected := candidate.client.Load(); connected != nil {
-			set.siteURLs = slices.DeleteFunc(connected.ListSiteURLs(), func(url string) bool { return slices.Contains(set.endpoints, url) })
+			set.siteURLs = connected.ListSiteURLs()
 			break
 		}
 	}
-	return slices.Concat(set.endpoints, set.siteURLs)
+	return set.siteURLs
 }
 
 // removeFromSet makes the token's next request connect again. The caller holds a reference.
