@@ -100,6 +100,7 @@ var failpoints = []entry{
 	{"membership_without_runs", "replication/shard", "TestMembershipNamesTheRunsOfItsMembers"},
 	{"evidence_ignored", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"recovery_without_witnesses", "replication/shard", "TestFormerFoundersFormNoSecondGroup"},
+	{"witnesses_not_awaited", "testing/sim", "TestRevertedMoveSellsNothing"},
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"empty_witness_counted", "replication/shard", "TestWipedWitnessesDoNotConfirmWipedVoters"},
 	{"witness_responds_before_fsync", "replication/shard", "TestJointMembershipWaitsForWitnesses"},

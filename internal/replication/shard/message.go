@@ -22,7 +22,7 @@ import (
 
 const (
 	// wireVersion is the first byte of a message. One or more envelopes follow it.
-	wireVersion = 2
+	wireVersion = 3
 	// maxEntriesPerMessage equals the decoder's array limit above.
 	maxEntriesPerMessage = 4096
 	// maxCounter bounds a peer's terms and indexes, so that arithmetic on them cannot overflow.
@@ -154,6 +154,8 @@ type pollAnswer struct {
 	IsVoter bool
 	// IsProven is as of Last and Pending, unlike the envelope's.
 	IsProven bool
+	// IsActive is set once the sender's process has finished its own recovery.
+	IsActive bool
 	Evidence evidence
 	// Pending lists the results of the unapplied changes in the sender's log.
 	Pending []membership

@@ -1003,8 +1003,8 @@ func (z *nodeHealth) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
@@ -1013,6 +1013,7 @@ func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Last.Index)
 	o = msgp.AppendBool(o, z.IsVoter)
 	o = msgp.AppendBool(o, z.IsProven)
+	o = msgp.AppendBool(o, z.IsActive)
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Evidence")
@@ -1037,8 +1038,8 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1081,6 +1082,11 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsProven")
 		return
 	}
+	z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsActive")
+		return
+	}
 	bts, err = z.Evidence.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Evidence")
@@ -1114,7 +1120,7 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pollAnswer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}

@@ -14,7 +14,7 @@ type pollRound struct {
 	answers map[memberID]pollResult
 	// witnessHasRecord has a key for each witness that has responded.
 	witnessHasRecord map[topology.NodeID]bool
-	// witnessDeadline is a Host.clock value, or 0 until a quorum of witnesses has responded.
+	// witnessDeadline is a Host.clock value, or 0 until the round has the responses that it requires.
 	witnessDeadline time.Duration
 	isComplete      bool
 }
@@ -83,6 +83,7 @@ func (r *replica) answerPoll(from memberID, request *pollRequest) {
 		Last:     r.log.getLast(),
 		IsVoter:  r.state.membership.hasVoter(r.id),
 		IsProven: r.isProven,
+		IsActive: r.phase == phaseActive,
 		Evidence: r.getEvidence(),
 		Pending:  r.listPendingMemberships(),
 	}}
@@ -161,6 +162,10 @@ func (r *replica) hasAnswered(id memberID) bool { return r.recovery.answers[id].
 func (r *replica) hasProof(id memberID) bool {
 	runID := r.recovery.answers[id].provenRunID
 	return (id == r.id && r.isProven) || (runID != 0 && runID == r.runs.getID(id))
+}
+
+func (r *replica) isActiveResponder(id memberID) bool {
+	return r.hasAnswered(id) && r.recovery.answers[id].IsActive
 }
 
 func (r *replica) hasWitnessResponded(id topology.NodeID) bool {

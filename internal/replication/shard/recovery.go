@@ -9,8 +9,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// witnessTimeout is the time for which a poll that has a quorum of witnesses waits for the others. The nearest ones
-// may have been cut off from the shard.
+// witnessTimeout is the time for which a poll waits for the witnesses that it does not require. Any of them may hold
+// the only record of the latest commits.
 const witnessTimeout = time.Second
 
 // recovery is the state of the rules by which a started replica rejoins its group. A disk may be old or empty, so the
@@ -79,16 +79,28 @@ func (r *replica) isPollComplete() bool {
 	if r.hasPolledQuorum(r.hasProof) {
 		// A forgotten vote or acknowledgement may be known to just one voter. A learner has given none that counts.
 		isVoter := slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool { return polled.hasVoter(r.id) })
-		return haveAllAnswered || r.isProven || !isVoter
+		// Watermarks are stale on machines that the whole quorum has left and returned to, which only a witness can tell.
+		return (haveAllAnswered || r.isProven || !isVoter) && (r.hasPolledQuorum(r.isActiveResponder) || r.awaitWitnesses())
 	}
 	if failpoint.IsEnabled("recovery_without_witnesses") {
 		return haveAllAnswered
 	}
-	if !haveAllAnswered || r.recovery.hasRival || !r.haveWitnessesResponded() {
-		return false
-	}
+	return haveAllAnswered && !r.recovery.hasRival && r.haveWitnessesResponded() && r.awaitWitnesses()
+}
+
+// awaitWitnesses reports whether every witness has responded, or witnessTimeout has passed since the round's first call.
+func (r *replica) awaitWitnesses() (hasEnded bool) {
 	r.recovery.witnessDeadline = cmp.Or(r.recovery.witnessDeadline, r.host.clock+witnessTimeout)
-	return len(r.listSilentWitnesses()) == 0 || r.host.clock >= r.recovery.witnessDeadline
+	if failpoint.IsEnabled("witnesses_not_awaited") {
+		return true
+	}
+	return r.host.clock >= r.recovery.witnessDeadline || r.haveAllWitnessesResponded()
+}
+
+// haveAllWitnessesResponded ignores the voters, so that one which is down does not delay the other two.
+func (r *replica) haveAllWitnessesResponded() bool {
+	voters := listNodes(r.listPolledVoters())
+	return !slices.ContainsFunc(r.listSilentWitnesses(), func(id topology.NodeID) bool { return !slices.Contains(voters, id) })
 }
 
 // haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. Beside an
