@@ -99,6 +99,7 @@ func (r *replica) learnMembership(committed membership) (isNewer bool) {
 	r.newest, r.hasUnsavedMembers = committed, true
 	r.newest.Incarnation = r.incarnation
 	r.mergeRuns(committed.Runs...)
-	r.beginPollRound() // Earlier answerers may still follow a voter that this membership drops.
+	r.recovery.isLogLost = false // The new voters may hold the log.
+	r.beginPollRound()           // Earlier answerers may still follow a voter that this membership drops.
 	return true
 }

@@ -164,6 +164,11 @@ func (r *replica) hasProof(id memberID) bool {
 	return (id == r.id && r.isProven) || (runID != 0 && runID == r.runs.getID(id))
 }
 
+// hasLog reports whether id is this replica or has answered, with a log that is not empty.
+func (r *replica) hasLog(id memberID) bool {
+	return (id == r.id && r.log.getLast().Index > 0) || (r.hasAnswered(id) && r.recovery.answers[id].Last.Index > 0)
+}
+
 func (r *replica) isActiveResponder(id memberID) bool {
 	return r.hasAnswered(id) && r.recovery.answers[id].IsActive
 }

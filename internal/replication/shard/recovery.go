@@ -65,8 +65,12 @@ func (r *replica) beginRecovery() {
 // is unreachable if its only holder has lost an unacknowledged suffix since.
 func (r *replica) completePollRound() {
 	r.restartSupersededRun()
-	if r.phase <= phaseCatchingUp && !r.recovery.isComplete && r.newest.hasMember(r.id) && r.isPollComplete() {
+	switch {
+	case r.phase > phaseCatchingUp || r.recovery.isComplete || !r.newest.hasMember(r.id):
+	case r.isPollComplete():
 		r.adoptAnswers(r.findLongestLog(r.hasAnswered))
+	case len(r.listSilentVoters()) == 0:
+		r.checkForLostLog(r.findLongestLog(r.hasAnswered)) // One record proves a loss, so that needs no quorum.
 	}
 }
 
@@ -85,7 +89,15 @@ func (r *replica) isPollComplete() bool {
 	if failpoint.IsEnabled("recovery_without_witnesses") {
 		return haveAllAnswered
 	}
-	return haveAllAnswered && !r.recovery.hasRival && r.haveWitnessesResponded() && r.awaitWitnesses()
+	if r.getEvidence().Committed.Index == 0 {
+		return haveAllAnswered && len(slices.DeleteFunc(r.witnesses.listAll(), r.hasWitnessResponded)) == 0 && r.awaitWitnesses()
+	}
+	// An empty disk confirms nothing. If most are empty, the others may never have received what those committed.
+	hasLogQuorum := r.hasPolledQuorum(r.hasLog)
+	if failpoint.IsEnabled("empty_voter_counted") {
+		hasLogQuorum = true
+	}
+	return haveAllAnswered && hasLogQuorum && !r.recovery.hasRival && r.hasWitnessQuorum() && r.awaitWitnesses()
 }
 
 // awaitWitnesses reports whether every witness has responded, or witnessTimeout has passed since the round's first call.
@@ -103,29 +115,23 @@ func (r *replica) haveAllWitnessesResponded() bool {
 	return !slices.ContainsFunc(r.listSilentWitnesses(), func(id topology.NodeID) bool { return !slices.Contains(voters, id) })
 }
 
-// haveWitnessesResponded reports whether enough witnesses have had the chance to contradict the voters. Beside an
-// empty voter, drained witnesses are needed too, and creating a shard takes them all.
-func (r *replica) haveWitnessesResponded() bool {
-	lasts := []position{r.log.getLast()}
-	for _, voter := range r.listPolledVoters() {
-		if r.hasAnswered(voter) {
-			lasts = append(lasts, r.recovery.answers[voter].Last)
-		}
-	}
-	emptyCount := countMatches(lasts, func(last position) bool { return last.Index == 0 })
+// hasWitnessQuorum reports whether enough witnesses could have contradicted the voters. One without a record could
+// not: it may be new or wiped.
+func (r *replica) hasWitnessQuorum() bool {
 	isCounted := func(id topology.NodeID) bool {
-		if (r.recovery.isUnwitnessed && emptyCount == 0) || failpoint.IsEnabled("empty_witness_counted") {
+		if failpoint.IsEnabled("empty_witness_counted") {
 			return r.hasWitnessResponded(id)
 		}
-		return r.recovery.witnessHasRecord[id] && emptyCount < len(lasts)
+		return r.recovery.witnessHasRecord[id] || (r.recovery.isUnwitnessed && r.hasWitnessResponded(id))
 	}
 	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool {
-		witnesses := r.witnesses.excludeVoters(polled.Voters)
-		if emptyCount == 0 {
-			witnesses = witnesses.excludeLocal(r.host.isDrained)
-		}
-		return !witnesses.hasReadQuorum(isCounted, r.hasWitnessResponded)
+		return !r.selectIndependentWitnesses(polled.Voters).hasReadQuorum(isCounted)
 	})
+}
+
+// selectIndependentWitnesses omits the nodes of voters, and drained nodes, which may have been switched off.
+func (r *replica) selectIndependentWitnesses(voters []memberID) witnessSet {
+	return r.witnesses.excludeVoters(voters).excludeLocal(r.host.isDrained)
 }
 
 func (r *replica) adoptAnswers(longest position) {
@@ -146,16 +152,18 @@ func (r *replica) adoptAnswers(longest position) {
 		r.adoptTerm(adopted)
 		r.resetElectionTimer()
 	}
-	r.setLogLost(!r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast()))
+	r.checkForLostLog(longest)
 	r.checkCaughtUp()
 	if wasPolling && r.canCampaign() && r.getRank() == 0 {
 		r.election.deadline = r.host.clock // If there is a leader, its followers ignore the pre-vote.
 	}
 }
 
-func (r *replica) setLogLost(isLogLost bool) {
+// checkForLostLog halts the shard if neither this log nor the longest of the other voters reaches the evidence.
+func (r *replica) checkForLostLog(longest position) {
 	wasLogLost := r.recovery.isLogLost
-	if r.recovery.isLogLost = isLogLost; r.isHalted() && !wasLogLost {
+	r.recovery.isLogLost = !r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast())
+	if r.isHalted() && !wasLogLost {
 		failpoint.Count("committed_entries_lost")
 		r.host.saveEvidence(r.shard, r.getEvidence()) // A reboot would erase the watermark that it may have come from.
 		r.logger.Error("shard is halted because it has lost committed state", "reason", r.describeProblem())
@@ -164,7 +172,7 @@ func (r *replica) setLogLost(isLogLost bool) {
 
 // isHalted reports whether the shard cannot elect a leader before one of its nodes starts on another disk.
 func (r *replica) isHalted() bool {
-	return r.phase == phaseCatchingUp && r.recovery.isLogLost && r.leader == 0
+	return r.phase <= phaseCatchingUp && r.recovery.isLogLost && r.leader == 0
 }
 
 // adoptTerm sets the term and the vote of next. Until they are durable, the replica's acknowledgements

@@ -177,8 +177,7 @@ func (r *replica) describeProblem() string {
 	case r.isCommitStalled():
 		return fmt.Sprintf("stalled: this leader has committed nothing for timeout=%v; check its followers", stallTimeout)
 	case r.isHalted():
-		return fmt.Sprintf("halted: term=%d index=%d was committed, but no voter holds it, and this log ends at term=%d index=%d; "+
-			"start the shard's nodes on their latest data directories", r.committed.Term, r.committed.Index, last.Term, last.Index)
+		return r.describeHalt()
 	case r.phase == phasePolling || r.checkVouch() == nil:
 		return r.describeWait()
 	case r.download != nil:
@@ -193,32 +192,9 @@ func (r *replica) describeProblem() string {
 		return "waiting to be promoted to a voter"
 	case r.newest.isJoint() && !slices.Contains(r.newest.Outgoing, r.id) && r.role != raft.StateLeader:
 		return fmt.Sprintf("waiting for most of witnesses=%v to save this promotion; until then the shard also needs two of voters=%v",
-			r.host.listNames(r.witnesses.excludeVoters(r.newest.Outgoing).excludeLocal(r.host.isDrained).local), r.host.listNames(listNodes(r.newest.Outgoing)))
+			r.host.listNames(r.selectIndependentWitnesses(r.newest.Outgoing).local), r.host.listNames(listNodes(r.newest.Outgoing)))
 	}
 	return ""
-}
-
-// describeWait says what a recovering replica lacks, and what the operator can do.
-func (r *replica) describeWait() string {
-	h, silent := r.host, r.listSilentVoters()
-	var description string
-	switch foreign := r.recovery.foreignSender; {
-	case slices.Contains(silent, foreign):
-		return fmt.Sprintf("voter=%s holds another incarnation of this shard; one of the two nodes has the wrong data directory", h.getName(foreign.getNode()))
-	case len(silent) > 0:
-		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
-	case r.recovery.hasRival:
-		description = "another incarnation of this shard has served; start the nodes on the right data directories"
-	case r.phase == phasePolling:
-		description = fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them", h.listNames(r.listSilentWitnesses()))
-	default:
-		description = fmt.Sprintf("waiting for a voter whose log reaches index=%d; start the nodes on their latest data directories", r.recovery.target.Index)
-	}
-	if r.checkVouch() == nil {
-		description += fmt.Sprintf(", or run `escrowd cluster vouch --site %s`, which can oversell if a disk was wiped, restored or damaged",
-			h.config.Cluster.Sites[r.shard.GetSiteIndex()].Name)
-	}
-	return description
 }
 
 // getName falls back to the id of a node that this node's configuration does not list yet.

@@ -49,7 +49,7 @@ func (reporter *reporter) recordResponse(from topology.NodeID, savedIndex uint64
 }
 
 func (s *supervisor) haveWitnessesSavedMembership() bool {
-	return s.getWitnesses().excludeLocal(s.replica.host.isDrained).hasWriteQuorum(func(node topology.NodeID) bool {
+	return s.replica.selectIndependentWitnesses(s.replica.state.membership.Outgoing).hasWriteQuorum(func(node topology.NodeID) bool {
 		return s.reporter.savedIndexes[node] >= s.replica.state.membership.Position.Index
 	})
 }

@@ -27,9 +27,9 @@ type witnessSet struct {
 }
 
 func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected witnessSet) {
-	// The nodes that replicas move to come first, the first node of each host precedes any second one, and drained
-	// nodes come last.
-	local := slices.DeleteFunc(listReplacementNodes(cluster, shard), func(id topology.NodeID) bool { return cluster.GetNode(id).IsRemoved() })
+	// Founders precede spares, so that no node is a witness of every shard. The first node of each host precedes any
+	// second one, and drained nodes come last.
+	local := slices.DeleteFunc(listFoundersFirst(cluster, shard, shard.GetSiteIndex()), func(id topology.NodeID) bool { return cluster.GetNode(id).IsRemoved() })
 	hostCounts, ranks := map[string]int{}, map[topology.NodeID]int{}
 	for _, id := range local {
 		if node := cluster.GetNode(id); node.Drained {
@@ -97,15 +97,25 @@ func (set witnessSet) listAll() []topology.NodeID {
 	return slices.Concat(set.local, set.remote)
 }
 
-// hasReadQuorum needs a majority of the local witnesses, and half of the remote ones. One without a record may be new or
-// wiped, so it counts only if all of its kind have responded.
-func (set witnessSet) hasReadQuorum(hasRecord, hasResponded func(topology.NodeID) bool) bool {
-	return (2*countMatches(set.local, hasRecord) > len(set.local) || countMatches(set.local, hasResponded) == len(set.local)) &&
-		(2*countMatches(set.remote, hasRecord) >= len(set.remote) || countMatches(set.remote, hasResponded) == len(set.remote))
+// listConfirming returns the witnesses that a read quorum consists of. A site's own nodes fail and are restored
+// together, so they count only in a cluster of one site.
+func (set witnessSet) listConfirming() []topology.NodeID {
+	if len(set.remote) > 0 {
+		return set.remote
+	}
+	return set.local
 }
 
-// hasWriteQuorum reports whether every read quorum includes a witness that has saved a joint membership. Of one or two
-// local witnesses a read quorum has all, the incoming voter included, so one may be missing here.
+// hasReadQuorum needs half of the remote witnesses, or else a majority of the local ones, if there are any.
+func (set witnessSet) hasReadQuorum(hasRecord func(topology.NodeID) bool) bool {
+	confirming := set.listConfirming()
+	doubledCount := 2 * countMatches(confirming, hasRecord)
+	return doubledCount > len(confirming) || (doubledCount == len(confirming) && len(confirming) == len(set.remote))
+}
+
+// hasWriteQuorum reports whether a joint membership is saved by a witness of every local or of every remote read quorum.
+// Of one or two local witnesses a read quorum has all, the incoming voter included, so one may be missing here. Local
+// ones suffice in any cluster, so that a site which is cut off can replace a voter.
 func (set witnessSet) hasWriteQuorum(hasSaved func(topology.NodeID) bool) bool {
 	localCount := countMatches(set.local, hasSaved)
 	return 2*localCount > len(set.local) || localCount >= len(set.local)-1 || 2*countMatches(set.remote, hasSaved) > len(set.remote)

@@ -283,8 +283,8 @@ func TestWitnessSelection(t *testing.T) {
 	nodes[10].Drained = true
 	nodes[5].Host = nodes[4].Host
 	cluster.Sites[1].Nodes[1].Drained = true
-	expected := witnessSet{local: []topology.NodeID{11, 6, 7, 8, 0, 1, 2}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 3)}}
-	expected.substitutes = []topology.NodeID{5, 10, topology.MakeNodeID(1, 1), topology.MakeNodeID(1, 4), topology.MakeNodeID(1, 5)}
+	expected := witnessSet{local: []topology.NodeID{6, 7, 8, 0, 1, 2, 3}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 3)}}
+	expected.substitutes = []topology.NodeID{5, 10, 11, topology.MakeNodeID(1, 1), topology.MakeNodeID(1, 4), topology.MakeNodeID(1, 5)}
 	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
 		t.Errorf("witnesses=%v, expected %v", selected, expected)
 	}
@@ -293,8 +293,10 @@ func TestWitnessSelection(t *testing.T) {
 func TestWitnessQuorumsIntersect(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := []topology.NodeID{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}[:rapid.IntRange(2, 10).Draw(t, "count")]
-		localCount := rapid.IntRange(2, len(nodes)).Draw(t, "localCount")
-		set := witnessSet{local: nodes[:localCount], remote: nodes[localCount:]}
+		set := witnessSet{local: nodes}
+		if rapid.Bool().Draw(t, "isRemote") {
+			set = witnessSet{local: []topology.NodeID{10, 11}, remote: nodes}
+		}
 		drawQuorum := func(isQuorum func(func(topology.NodeID) bool) bool) (quorum []topology.NodeID) {
 			order := rapid.Permutation(nodes).Draw(t, "order")
 			for !isQuorum(func(id topology.NodeID) bool { return slices.Contains(quorum, id) }) {
@@ -303,7 +305,7 @@ func TestWitnessQuorumsIntersect(t *testing.T) {
 			return quorum
 		}
 		written := drawQuorum(set.hasWriteQuorum)
-		read := drawQuorum(func(isMember func(topology.NodeID) bool) bool { return set.hasReadQuorum(isMember, isMember) })
+		read := drawQuorum(set.hasReadQuorum)
 		if !slices.ContainsFunc(read, func(id topology.NodeID) bool { return slices.Contains(written, id) }) {
 			t.Fatalf("read=%v and written=%v of set=%v are disjoint", read, written, set)
 		}

@@ -60,3 +60,67 @@ func TestRevertedMoveSellsNothing(t *testing.T) {
 		scenario.expectStoppedShard(0, "halted")
 	})
 }
+
+// No witness has heard of the sales, but two empty logs show that a majority has lost its writes.
+func TestTwoEmptyVotersDoNotElectALaggingOne(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 900)
+	scenario.RunFor(3 * time.Second)
+	heal := scenario.Partition(founders)
+	scenario.Crash(2)
+	grant := scenario.grantAtShard(0, 20)
+	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, founders[:2])
+	scenario.WipeDisk(0)
+	scenario.WipeDisk(1)
+	heal()
+	scenario.startNodes(founders)
+	scenario.RunFor(10 * time.Second)
+	scenario.expectStoppedShard(0, "voters=[s0-0 s0-1] have empty disks")
+	restoreLatest()
+	scenario.startNodes(founders)
+	scenario.expectReplay(grant)
+}
+
+// The other sites replace every witness by a documented procedure, which keeps their own shards but not their records.
+func TestSiteRestoredAfterWitnessReplacementSellsNothing(t *testing.T) {
+	t.Parallel()
+	for name, replaceNode := range map[string]func(*scenario, topology.NodeID){
+		"empty directory": func(scenario *scenario, id topology.NodeID) {
+			scenario.Crash(id)
+			scenario.WipeDisk(id)
+			scenario.Start(id)
+			scenario.pollUntil("the node is ready", 10*time.Second, scenario.nodes[id].isReady)
+		},
+		"add, drain and remove": func(scenario *scenario, id topology.NodeID) {
+			scenario.AddSpare(id.GetSiteIndex())
+			scenario.Drain(id)
+			scenario.pollUntil("the node holds no replica", time.Minute, func() bool { return len(scenario.GetStatus(id).Replicas) == 0 })
+			scenario.Remove(id)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 9000)
+			scenario.RunFor(3 * time.Second)
+			restoreOld := scenario.BackUpDisks(founders)
+			grant := scenario.grantAtShard(0, 20)
+			scenario.RunFor(witnessDelay)
+			restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, founders)
+			for _, witness := range scenario.ListSiteNodes(1) {
+				replaceNode(scenario, witness)
+			}
+			restoreOld()
+			scenario.startNodes(founders)
+			scenario.RunFor(10 * time.Second)
+			scenario.expectStoppedShard(0, "have no record")
+
+			restoreLatest()
+			scenario.startNodes(founders)
+			scenario.RunFor(time.Second)
+			for _, id := range founders[:2] {
+				err := scenario.Vouch(id, 0)
+				scenario.require(err == nil, "the vouch for the latest disks failed: %v", err)
+			}
+			scenario.expectReplay(grant)
+		})
+	}
+}

@@ -28,6 +28,22 @@ func (simulator *Simulator) Heal() {
 		simulator.ResumeDisk(id)
 		simulator.Start(id)
 	}
+	simulator.Schedule(progressDelay/2, simulator.vouchForUnconfirmedShards)
+}
+
+// vouchForUnconfirmedShards ends the one stall that outlasts a heal: too few witnesses or voters have a record of a
+// shard, because they are new or wiped.
+func (simulator *Simulator) vouchForUnconfirmedShards() {
+	for _, id := range simulator.cluster.ListShards() {
+		if simulator.config.SkipsStateChecks || simulator.hasLeadership(id) || simulator.hasQuorum(id) {
+			continue
+		}
+		for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
+			if simulator.nodes[node].isIntact(id) && simulator.Vouch(node, id) == nil {
+				simulator.statistics["event: vouch after healing"]++
+			}
+		}
+	}
 }
 
 // healRunningNodes ends every fault, but leaves stopped nodes and hung disks as they are.

@@ -57,26 +57,27 @@ func (simulator *Simulator) hasMajority(id topology.ShardID, isCounted func(*nod
 
 // hasQuorum reports whether a shard must serve without an operator.
 func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
-	lacksLog := func(node *node) bool {
+	hasLog := func(node *node, id topology.ShardID) bool {
 		status, _ := node.findReplica(id)
-		return !node.isAvailable() || status.LastIndex == 0
+		return status.LastIndex > 0
 	}
+	voters := slices.Concat(simulator.listVoterSets(id)...)
 	return simulator.hasMajority(id, (*node).isProven) ||
-		simulator.countNodes(slices.Concat(simulator.listVoterSets(id)...), lacksLog) == 0 && simulator.hasWitnessQuorum(id)
+		simulator.countNodes(voters, (*node).isAvailable) == len(voters) && simulator.hasMajority(id, hasLog) && simulator.hasWitnessQuorum(id)
 }
 
-// hasWitnessQuorum reports whether, locally and remotely, a shard's witnesses are all available, or enough of them
-// are and have a record.
+// hasWitnessQuorum reports whether half of a shard's remote witnesses are available and have a record. In a cluster of
+// one site, it takes a majority of the local ones.
 func (simulator *Simulator) hasWitnessQuorum(id topology.ShardID) bool {
-	hasEnoughWitnesses := func(nodes []topology.NodeID, requiredCount int) bool {
-		hasRecord := func(node *node) bool { return node.isAvailable() && node.process.engine.GetHost().HasWitnessRecord(id) }
-		return simulator.countNodes(nodes, (*node).isAvailable) == len(nodes) || simulator.countNodes(nodes, hasRecord) >= requiredCount
-	}
+	hasRecord := func(node *node) bool { return node.isAvailable() && node.process.engine.GetHost().HasWitnessRecord(id) }
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
 		local, remote := shard.ListWitnesses(simulator.cluster, id, voters[0])
+		if len(remote) > 0 {
+			return 2*simulator.countNodes(remote, hasRecord) < len(remote)
+		}
 		local = slices.DeleteFunc(local, func(node topology.NodeID) bool {
 			return slices.Contains(voters, node) || simulator.cluster.GetNode(node).Drained
 		})
-		return !hasEnoughWitnesses(local, len(local)/2+1) || !hasEnoughWitnesses(remote, (len(remote)+1)/2)
+		return len(local) > 0 && 2*simulator.countNodes(local, hasRecord) <= len(local)
 	})
 }
