@@ -103,6 +103,7 @@ var failpoints = []entry{
 	{"witnesses_not_awaited", "testing/sim", "TestRevertedMoveSellsNothing"},
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"empty_witness_counted", "testing/sim", "TestSiteRestoredAfterWitnessReplacementSellsNothing"},
+	{"halted_neighbor_ignored", "testing/sim", "TestRemedyForAHaltedShardKeepsTheOtherShards"},
 	{"empty_voter_counted", "testing/sim", "TestTwoEmptyVotersDoNotElectALaggingOne"},
 	{"witness_responds_before_fsync", "replication/shard", "TestJointMembershipWaitsForWitnesses"},
 	{"membership_not_witnessed", "replication/shard", "TestJointMembershipWaitsForWitnesses"},

@@ -84,29 +84,53 @@ func (r *replica) isPollComplete() bool {
 		// A forgotten vote or acknowledgement may be known to just one voter. A learner has given none that counts.
 		isVoter := slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool { return polled.hasVoter(r.id) })
 		// Watermarks are stale on machines that the whole quorum has left and returned to, which only a witness can tell.
-		return (haveAllAnswered || r.isProven || !isVoter) && (r.hasPolledQuorum(r.isActiveResponder) || r.awaitWitnesses())
+		return (haveAllAnswered || r.isProven || !isVoter) && (r.hasPolledQuorum(r.isActiveResponder) || r.awaitEvidence())
 	}
 	if failpoint.IsEnabled("recovery_without_witnesses") {
 		return haveAllAnswered
 	}
 	if r.getEvidence().Committed.Index == 0 {
-		return haveAllAnswered && len(slices.DeleteFunc(r.witnesses.listAll(), r.hasWitnessResponded)) == 0 && r.awaitWitnesses()
+		return haveAllAnswered && len(slices.DeleteFunc(r.witnesses.listAll(), r.hasWitnessResponded)) == 0 && r.awaitEvidence()
 	}
 	// An empty disk confirms nothing. If most are empty, the others may never have received what those committed.
 	hasLogQuorum := r.hasPolledQuorum(r.hasLog)
 	if failpoint.IsEnabled("empty_voter_counted") {
 		hasLogQuorum = true
 	}
-	return haveAllAnswered && hasLogQuorum && !r.recovery.hasRival && r.hasWitnessQuorum() && r.awaitWitnesses()
+	return haveAllAnswered && hasLogQuorum && !r.recovery.hasRival && r.hasWitnessQuorum() && r.awaitEvidence()
 }
 
-// awaitWitnesses reports whether every witness has responded, or witnessTimeout has passed since the round's first call.
-func (r *replica) awaitWitnesses() (hasEnded bool) {
+// awaitEvidence reports whether a quorum that has been down may resume. It waits until every witness has responded, or
+// witnessTimeout has passed since the round's first call.
+//
+// A node's replicas share a disk, so evidence against one applies to all. A shard that was idle since a backup could
+// serve on it, but would then lose those writes when the latest directories return for a halted one.
+func (r *replica) awaitEvidence() (mayResume bool) {
 	r.recovery.witnessDeadline = cmp.Or(r.recovery.witnessDeadline, r.host.clock+witnessTimeout)
 	if failpoint.IsEnabled("witnesses_not_awaited") {
 		return true
 	}
-	return r.host.clock >= r.recovery.witnessDeadline || r.haveAllWitnessesResponded()
+	isWaiting := func(other *replica) bool {
+		if other != r && other.phase != phasePolling {
+			return false
+		}
+		mayHalt := other != r && other.lacksCommittedLog(other.findLongestLog(other.hasAnswered))
+		return mayHalt || !other.haveAllWitnessesResponded()
+	}
+	return r.findHaltedNeighbor() == nil && (r.host.clock >= r.recovery.witnessDeadline || !slices.ContainsFunc(r.host.replicas, isWaiting))
+}
+
+// findHaltedNeighbor returns a halted replica of another shard on this node, or nil. It applies only to the first round.
+func (r *replica) findHaltedNeighbor() *replica {
+	if failpoint.IsEnabled("halted_neighbor_ignored") {
+		return nil
+	}
+	for _, other := range r.host.replicas {
+		if other != r && r.phase == phasePolling && other.isHalted() {
+			return other
+		}
+	}
+	return nil
 }
 
 // haveAllWitnessesResponded ignores the voters, so that one which is down does not delay the other two.
@@ -159,10 +183,14 @@ func (r *replica) adoptAnswers(longest position) {
 	}
 }
 
-// checkForLostLog halts the shard if neither this log nor the longest of the other voters reaches the evidence.
+// lacksCommittedLog reports whether neither this log nor the longest of the other voters reaches the evidence.
+func (r *replica) lacksCommittedLog(longest position) bool {
+	return !r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast())
+}
+
 func (r *replica) checkForLostLog(longest position) {
 	wasLogLost := r.recovery.isLogLost
-	r.recovery.isLogLost = !r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast())
+	r.recovery.isLogLost = r.lacksCommittedLog(longest)
 	if r.isHalted() && !wasLogLost {
 		failpoint.Count("committed_entries_lost")
 		r.host.saveEvidence(r.shard, r.getEvidence()) // A reboot would erase the watermark that it may have come from.

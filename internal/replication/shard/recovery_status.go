@@ -29,6 +29,9 @@ func (r *replica) describeWait() string {
 	case !r.newest.hasQuorum(r.hasLog):
 		description = fmt.Sprintf("voters=%v have empty disks, so nothing confirms that another disk is current; start them on their data directories",
 			h.listNames(listNodes(slices.DeleteFunc(slices.Clone(r.newest.listVoters()), r.hasLog))))
+	case r.findHaltedNeighbor() != nil:
+		description = fmt.Sprintf("halted shard=%s shows that this data directory is old; start the nodes on their latest ones",
+			h.config.Cluster.FormatShard(r.findHaltedNeighbor().shard))
 	default:
 		description = r.describeWitnessWait()
 	}

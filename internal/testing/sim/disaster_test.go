@@ -124,3 +124,50 @@ func TestSiteRestoredAfterWitnessReplacementSellsNothing(t *testing.T) {
 		})
 	}
 }
+
+// Shard 1 has committed nothing since the copy. If it served there, the remedy for shard 0 would roll it back.
+func TestRemedyForAHaltedShardKeepsTheOtherShards(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutReboots(t, "three sites", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
+		scenario, restoreLatest := startSiteWithOneOldShard(t, 3, stopNode)
+		scenario.expectStoppedShard(1, "halted shard=s0/0")
+		for _, restore := range restoreLatest {
+			restore()
+		}
+		scenario.finish()
+	})
+}
+
+// In a larger site, the shards that share no node with the halted one serve on the copies.
+func TestReturningOneDirectoryAtATimeKeepsEveryShard(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutReboots(t, "three sites", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
+		scenario, restoreLatest := startSiteWithOneOldShard(t, 6, stopNode)
+		scenario.grantAtShard(3, 1)
+		for index, id := range scenario.ListSiteNodes(0) {
+			restoreLatest[index]()
+			scenario.Start(id)
+			scenario.pollUntil("the node is ready", 10*time.Second, scenario.nodes[id].isReady)
+		}
+		scenario.finish()
+	})
+}
+
+// startSiteWithOneOldShard restores site 0 from copies that lack one grant of shard 0. Each function that it returns
+// puts one node's latest disk back.
+func startSiteWithOneOldShard(t *testing.T, shardCount int, stopNode func(*Simulator, topology.NodeID)) (scenario *scenario, restoreLatest []func()) {
+	scenario = newScenario(t, Config{ShardCounts: []int{shardCount, 3, 3}}, 9000)
+	nodes := scenario.ListSiteNodes(0)
+	scenario.waitForQuiescence()
+	restoreOld := scenario.BackUpDisks(nodes)
+	scenario.grantAtShard(0, 1)
+	scenario.RunFor(witnessDelay)
+	for _, id := range nodes {
+		restoreLatest = append(restoreLatest, scenario.stopAndBackUp(stopNode, []topology.NodeID{id}))
+	}
+	restoreOld()
+	scenario.startNodes(nodes)
+	scenario.RunFor(3 * time.Second)
+	scenario.expectStoppedShard(0, "halted")
+	return scenario, restoreLatest
+}
