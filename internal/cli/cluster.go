@@ -13,8 +13,9 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	group, flags := newRemoteGroup("cluster", "Inspect and repair a running cluster")
+	group, flags := newRemoteGroup("cluster", "Bootstrap, inspect and repair a running cluster")
 	flags.addCommand(group, "status", "Print the nodes and shards, and the first URL's links and replicas", printClusterStatus)
+	addBootstrapCommand(group, flags)
 	addVouchCommand(group, flags)
 	return group
 }

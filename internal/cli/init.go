@@ -77,6 +77,7 @@ func (options *initOptions) initializeCluster(output io.Writer, siteArguments []
 Copy to each host: %[1]s, %[2]s, %[3]s and its own nodes' files from %[4]s.
 Keep %[5]s off the hosts: it holds the CA key and the read, sell and admin tokens.
 Start each node with: escrowd serve --config %[1]s --node NODE --data-dir DIR
+Then create the shards, once: escrowd cluster bootstrap --url NODE_URL --ca-file %[2]s --token-file %[5]s/admin.token
 `, file.Path, file.ResolvePath(file.Security.CAFile), file.ResolvePath(file.Security.TokensFile),
 		file.ResolvePath(file.Security.CertificateDirectory), file.ResolvePath(credentials.PrivateDirectory))
 	return nil

@@ -50,6 +50,8 @@ type remoteFlags struct {
 	tokenFile string
 	timeout   time.Duration
 	isJSON    bool
+	// waitsForStart applies --timeout to the first connection too, whose node may still be starting.
+	waitsForStart bool
 }
 
 // remote is what such a command works with.
@@ -132,7 +134,11 @@ func (flags *remoteFlags) connectClient(ctx context.Context) (*client.Client, er
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout*time.Duration(len(flags.urls)))
+	timeout := connectTimeout * time.Duration(len(flags.urls))
+	if flags.waitsForStart {
+		timeout = flags.timeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	connection, err := client.Connect(ctx, config)
 	if err != nil {

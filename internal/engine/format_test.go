@@ -54,6 +54,7 @@ func openSingleNode(t *testing.T, path string) (node *singleNode, closeNode func
 	if err != nil {
 		t.Fatal(err)
 	}
+	node.engine.GetHost().Bootstrap()
 	return node, func() {
 		node.executor.Drain()
 		_, _ = node.engine.GetHost().Close(), directory.Close()

@@ -54,6 +54,7 @@ func startMeteredSite(t *testing.T) *meteredSite {
 	for id := range topology.NodeID(meteredNodeCount) {
 		site.startEmptyNode(id)
 	}
+	site.runUntil("the shards have been created", func() bool { return len(site.nodes[0].engine.GetHost().Bootstrap()) == 0 })
 	return site
 }
 

@@ -81,6 +81,7 @@ func startNodes(t *testing.T) *fixture {
 	for _, node := range deployment.ListNodes() {
 		requireNoError(t, deployment.StartNode(node))
 	}
+	requireNoError(t, deployment.Bootstrap())
 	for _, node := range deployment.ListNodes() {
 		fixture.waitUntilReady(node.URL)
 	}

@@ -104,6 +104,7 @@ var failpoints = []entry{
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"empty_witness_counted", "testing/sim", "TestSiteRestoredAfterWitnessReplacementSellsNothing"},
 	{"halted_neighbor_ignored", "testing/sim", "TestRemedyForAHaltedShardKeepsTheOtherShards"},
+	{"shard_created_without_bootstrap", "testing/sim", "TestClusterOnEmptyDirectoriesCreatesNoShard"},
 	{"empty_voter_counted", "testing/sim", "TestTwoEmptyVotersDoNotElectALaggingOne"},
 	{"witness_responds_before_fsync", "replication/shard", "TestJointMembershipWaitsForWitnesses"},
 	{"membership_not_witnessed", "replication/shard", "TestJointMembershipWaitsForWitnesses"},

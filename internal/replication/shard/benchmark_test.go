@@ -167,6 +167,9 @@ func (n *benchmarkNode) runLoop() {
 			}
 		}
 		now := time.Since(n.site.start)
+		if slices.ContainsFunc(n.host.replicas, func(r *replica) bool { return r.phase == phasePolling }) {
+			n.host.createShards()
+		}
 		_ = n.host.Advance(now) // The next call returns the same error.
 		nextArrival := n.writeRecords(now)
 		if err := n.host.Advance(now); err != nil {

@@ -69,6 +69,8 @@ func (r *replica) learnEvidence(learned evidence) {
 	// A position that the applied entries have passed is among them, or is of a fork that has committed less.
 	if learned.Committed.Index > r.state.applied.Index {
 		r.committed = r.committed.extendTo(learned.Committed)
+	} else if learned.Committed.Term > r.state.applied.Term {
+		r.recovery.supersedesFork = true
 	}
 	// A change that the applied entries should include, but do not, belongs to another history.
 	isNewer := learned.Membership.Position.reaches(r.state.applied) && r.learnMembership(learned.Membership)

@@ -49,6 +49,8 @@ type Host struct {
 	tickDelays latencyWindow
 	tickDueAt  time.Duration // nextTick as a value of now.
 
+	// creationStates holds the responses to Bootstrap.
+	creationStates map[topology.ShardID]creationState
 	// pongTimes holds the clock value at which each node last answered a ping.
 	pongTimes        map[topology.NodeID]time.Duration
 	isShuttingDown   bool
@@ -66,12 +68,17 @@ func NewHost(config Config) (*Host, error) {
 		identity:  describeIdentity(config.Cluster, config.Node),
 		outbox:    outbox{send: config.Send},
 		pongTimes: map[topology.NodeID]time.Duration{},
+
+		creationStates: map[topology.ShardID]creationState{},
 	}
 	if err := h.loadDirectory(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	for _, r := range h.replicas {
 		r.beginRecovery()
+	}
+	if len(h.replicas) > 0 && !slices.ContainsFunc(h.replicas, (*replica).knowsOfCommit) {
+		config.Logger.Info("the data directory is empty, so this node waits to join its shards; a new cluster needs `escrowd cluster bootstrap`")
 	}
 	return h, nil
 }
@@ -93,6 +100,8 @@ func (h *Host) routeEnvelope(from topology.NodeID, received *envelope) {
 	case h.err != nil:
 	case received.Witness != nil:
 		h.receiveWitnessMessage(from, received.Shard, received.Witness)
+	case received.Bootstrap != nil:
+		h.receiveBootstrapMessage(from, received.Bootstrap)
 	case from.GetSiteIndex() != h.config.Node.GetSiteIndex():
 	case h.isDiskStalled():
 		// The node must look failed. Its responses would keep it a member, keep a leader that can commit nothing in its

@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -io=false -tests=false -unexported
-//msgp:tuple envelope raftMessage nodeHealth latencySummary entry position run evidence witnessMessage pollRequest pollAnswer chunkRequest chunk
+//msgp:tuple envelope raftMessage nodeHealth latencySummary entry position run evidence witnessMessage bootstrapMessage creationState pollRequest pollAnswer chunkRequest chunk
 //msgp:vartuple membership
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
@@ -29,10 +29,11 @@ const (
 	maxCounter = 1 << 62
 )
 
-// envelope is one message between two replicas of a shard, or a ping or a witnessMessage between two nodes.
+// envelope is one message between two replicas of a shard, or, in its first group of fields, between two nodes.
 type envelope struct {
 	IsPing, IsPong bool
 	Witness        *witnessMessage
+	Bootstrap      *bootstrapMessage
 
 	Shard    topology.ShardID
 	From, To memberID
@@ -139,6 +140,18 @@ type witnessMessage struct {
 	Evidence     evidence
 }
 
+// bootstrapMessage asks a node to create its shards, or is the response with the state of each.
+type bootstrapMessage struct {
+	IsResponse bool
+	States     []creationState
+}
+
+type creationState struct {
+	Shard     topology.ShardID
+	IsCreated bool
+	Problem   string
+}
+
 type pollRequest struct {
 	Nonce uint64
 	// Newest is the sender's. The poll omits former voters, so the receiver must ignore them from now on.
@@ -205,7 +218,7 @@ func decodeEnvelopes(message []byte, visit func(*envelope)) error {
 
 func (e *envelope) validate() error {
 	switch {
-	case e.IsPing || e.IsPong:
+	case e.IsPing || e.IsPong || e.Bootstrap != nil:
 		return nil
 	case e.Witness != nil:
 		return e.Witness.Evidence.validate()

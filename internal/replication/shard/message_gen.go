@@ -14,6 +14,99 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *bootstrapMessage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.IsResponse)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
+	for za0001 := range z.States {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.States[za0001].Shard))
+		o = msgp.AppendBool(o, z.States[za0001].IsCreated)
+		o = msgp.AppendString(o, z.States[za0001].Problem)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *bootstrapMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsResponse")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "States")
+		return
+	}
+	if zb0002 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.States) >= int(zb0002) {
+		z.States = (z.States)[:zb0002]
+	} else {
+		z.States = make([]creationState, zb0002)
+	}
+	for za0001 := range z.States {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "States", za0001, "Shard")
+				return
+			}
+			z.States[za0001].Shard = topology.ShardID(zb0004)
+		}
+		z.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001, "IsCreated")
+			return
+		}
+		z.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001, "Problem")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *bootstrapMessage) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.States {
+		s += 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.States[za0001].Problem)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *chunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -138,6 +231,58 @@ func (z *chunkRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z creationState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Shard))
+	o = msgp.AppendBool(o, z.IsCreated)
+	o = msgp.AppendString(o, z.Problem)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *creationState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		z.Shard = topology.ShardID(zb0002)
+	}
+	z.IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsCreated")
+		return
+	}
+	z.Problem, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Problem")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z creationState) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Problem)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -210,8 +355,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendBool(o, z.IsPing)
 	o = msgp.AppendBool(o, z.IsPong)
 	if z.Witness == nil {
@@ -223,6 +368,21 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Bootstrap == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBool(o, z.Bootstrap.IsResponse)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Bootstrap.States)))
+		for za0001 := range z.Bootstrap.States {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendUint32(o, uint32(z.Bootstrap.States[za0001].Shard))
+			o = msgp.AppendBool(o, z.Bootstrap.States[za0001].IsCreated)
+			o = msgp.AppendString(o, z.Bootstrap.States[za0001].Problem)
+		}
+	}
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.From))
 	o = msgp.AppendUint64(o, uint64(z.To))
@@ -231,11 +391,11 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.RunID)
 	o = msgp.AppendBool(o, z.IsProven)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
-	for za0001 := range z.Runs {
+	for za0002 := range z.Runs {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Runs[za0001].Member))
-		o = msgp.AppendUint64(o, z.Runs[za0001].ID)
+		o = msgp.AppendUint64(o, uint64(z.Runs[za0002].Member))
+		o = msgp.AppendUint64(o, z.Runs[za0002].ID)
 	}
 	if z.Raft == nil {
 		o = msgp.AppendNil(o)
@@ -305,8 +465,8 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 17 {
-		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
+	if zb0001 != 18 {
+		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
 		return
 	}
 	z.IsPing, bts, err = msgp.ReadBoolBytes(bts)
@@ -335,32 +495,104 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	{
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Bootstrap = nil
+	} else {
+		if z.Bootstrap == nil {
+			z.Bootstrap = new(bootstrapMessage)
+		}
 		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bootstrap")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		z.Bootstrap.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bootstrap", "IsResponse")
+			return
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bootstrap", "States")
+			return
+		}
+		if zb0003 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Bootstrap.States) >= int(zb0003) {
+			z.Bootstrap.States = (z.Bootstrap.States)[:zb0003]
+		} else {
+			z.Bootstrap.States = make([]creationState, zb0003)
+		}
+		for za0001 := range z.Bootstrap.States {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bootstrap", "States", za0001)
+				return
+			}
+			if zb0004 != 3 {
+				err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+				return
+			}
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Shard")
+					return
+				}
+				z.Bootstrap.States[za0001].Shard = topology.ShardID(zb0005)
+			}
+			z.Bootstrap.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bootstrap", "States", za0001, "IsCreated")
+				return
+			}
+			z.Bootstrap.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Problem")
+				return
+			}
+		}
+	}
+	{
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
+		z.Shard = topology.ShardID(zb0006)
 	}
 	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "From")
 			return
 		}
-		z.From = memberID(zb0003)
+		z.From = memberID(zb0007)
 	}
 	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0008 uint64
+		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "To")
 			return
 		}
-		z.To = memberID(zb0004)
+		z.To = memberID(zb0008)
 	}
 	z.MembershipVersion, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
@@ -382,44 +614,44 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsProven")
 		return
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Runs")
 		return
 	}
-	if zb0005 > zdc5d9100limitArrays {
+	if zb0009 > zdc5d9100limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Runs) >= int(zb0005) {
-		z.Runs = (z.Runs)[:zb0005]
+	if cap(z.Runs) >= int(zb0009) {
+		z.Runs = (z.Runs)[:zb0009]
 	} else {
-		z.Runs = make(runTable, zb0005)
+		z.Runs = make(runTable, zb0009)
 	}
-	for za0001 := range z.Runs {
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0002 := range z.Runs {
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0001)
+			err = msgp.WrapError(err, "Runs", za0002)
 			return
 		}
-		if zb0006 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+		if zb0010 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
 			return
 		}
 		{
-			var zb0007 uint64
-			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Runs", za0001, "Member")
+				err = msgp.WrapError(err, "Runs", za0002, "Member")
 				return
 			}
-			z.Runs[za0001].Member = memberID(zb0007)
+			z.Runs[za0002].Member = memberID(zb0011)
 		}
-		z.Runs[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Runs[za0002].ID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0001, "ID")
+			err = msgp.WrapError(err, "Runs", za0002, "ID")
 			return
 		}
 	}
@@ -449,14 +681,14 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.PollRequest == nil {
 			z.PollRequest = new(pollRequest)
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PollRequest")
 			return
 		}
-		if zb0008 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+		if zb0012 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0012}
 			return
 		}
 		z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -545,6 +777,14 @@ func (z *envelope) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Witness.Msgsize()
+	}
+	if z.Bootstrap == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+		for za0001 := range z.Bootstrap.States {
+			s += 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Bootstrap.States[za0001].Problem)
+		}
 	}
 	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	if z.Raft == nil {

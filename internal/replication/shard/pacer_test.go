@@ -57,6 +57,7 @@ func TestPacedNodeSharesOneFlushAmongItsReplicas(t *testing.T) {
 	s.writeInterval = 2 * time.Millisecond // Batches stay below unpacedBytes.
 	for _, node := range s.nodes {
 		node.maxDiskDelay = 7 * time.Millisecond
+		node.host.config.Tuning.CheckpointBytes = 1 << 30 // A rotation of the WAL adds an fsync that is not paced.
 	}
 	s.runFor(500 * time.Millisecond)
 	host, leadership := s.nodes[0].host, s.nodes[0].writers[0].leadership

@@ -26,6 +26,8 @@ type recovery struct {
 	// isLogLost means that in the last round no voter's log reached the evidence.
 	isLogLost bool
 
+	// supersedesFork means that the applied entries have passed evidence of another history.
+	supersedesFork bool
 	// hasRival means that the watermark or a witness knows another incarnation that has served.
 	hasRival bool
 	// isUnwitnessed is set for a disk of format 1, whose shard has not reported to any witness.
@@ -89,8 +91,8 @@ func (r *replica) isPollComplete() bool {
 	if failpoint.IsEnabled("recovery_without_witnesses") {
 		return haveAllAnswered
 	}
-	if r.getEvidence().Committed.Index == 0 {
-		return haveAllAnswered && len(slices.DeleteFunc(r.witnesses.listAll(), r.hasWitnessResponded)) == 0 && r.awaitEvidence()
+	if failpoint.IsEnabled("shard_created_without_bootstrap") && r.canCreateShard() {
+		return true
 	}
 	// An empty disk confirms nothing. If most are empty, the others may never have received what those committed.
 	hasLogQuorum := r.hasPolledQuorum(r.hasLog)
@@ -120,13 +122,14 @@ func (r *replica) awaitEvidence() (mayResume bool) {
 	return r.findHaltedNeighbor() == nil && (r.host.clock >= r.recovery.witnessDeadline || !slices.ContainsFunc(r.host.replicas, isWaiting))
 }
 
-// findHaltedNeighbor returns a halted replica of another shard on this node, or nil. It applies only to the first round.
+// findHaltedNeighbor returns a halted replica of another shard on this node, or nil. None counts for a replica
+// that supersedes a fork, since the directories that ran later are the wrong ones for it.
 func (r *replica) findHaltedNeighbor() *replica {
 	if failpoint.IsEnabled("halted_neighbor_ignored") {
 		return nil
 	}
 	for _, other := range r.host.replicas {
-		if other != r && r.phase == phasePolling && other.isHalted() {
+		if other != r && r.phase == phasePolling && !r.recovery.supersedesFork && other.isHalted() {
 			return other
 		}
 	}
@@ -149,7 +152,7 @@ func (r *replica) hasWitnessQuorum() bool {
 		return r.recovery.witnessHasRecord[id] || (r.recovery.isUnwitnessed && r.hasWitnessResponded(id))
 	}
 	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool {
-		return !r.selectIndependentWitnesses(polled.Voters).hasReadQuorum(isCounted)
+		return !r.selectIndependentWitnesses(polled.Voters).hasReadQuorum(isCounted, r.hasWitnessResponded)
 	})
 }
 

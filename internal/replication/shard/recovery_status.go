@@ -20,6 +20,8 @@ func (r *replica) describeWait() string {
 	switch foreign := r.recovery.foreignSender; {
 	case slices.Contains(silent, foreign):
 		return fmt.Sprintf("voter=%s holds another incarnation of this shard; one of the two nodes has the wrong data directory", h.getName(foreign.getNode()))
+	case r.phase == phasePolling && !r.knowsOfCommit():
+		return r.describeMissingShard()
 	case len(silent) > 0:
 		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
 	case r.recovery.hasRival:

@@ -83,7 +83,26 @@ func newTestSite(t testing.TB, seed uint64, cluster *topology.Cluster) *testSite
 	for _, id := range cluster.ListNodes() {
 		s.addNode(id)
 	}
+	s.scheduleBootstrap()
 	return s
+}
+
+// scheduleBootstrap repeats the operator's command in the background, until each shard has had a leader.
+func (s *testSite) scheduleBootstrap() {
+	pending := s.cluster.ListShards()
+	var runAttempt func()
+	runAttempt = func() {
+		if pending = slices.DeleteFunc(pending, func(shard topology.ShardID) bool { return s.findLeader(shard) != nil }); len(pending) == 0 {
+			return
+		}
+		for _, node := range s.nodes {
+			if !node.isPaused {
+				node.runOnLoop(node.host, func() { node.host.createShards() })
+			}
+		}
+		s.schedule(10*time.Millisecond, runAttempt)
+	}
+	s.schedule(time.Millisecond, runAttempt)
 }
 
 // startTestSite returns a site in its steady state, with some batches committed.

@@ -106,11 +106,13 @@ func (set witnessSet) listConfirming() []topology.NodeID {
 	return set.local
 }
 
-// hasReadQuorum needs half of the remote witnesses, or else a majority of the local ones, if there are any.
-func (set witnessSet) hasReadQuorum(hasRecord func(topology.NodeID) bool) bool {
-	confirming := set.listConfirming()
-	doubledCount := 2 * countMatches(confirming, hasRecord)
-	return doubledCount > len(confirming) || (doubledCount == len(confirming) && len(confirming) == len(set.remote))
+// hasReadQuorum needs records on half of the remote witnesses. A cluster of one site needs them on a majority of the
+// local ones, unless nobody is left to ask.
+func (set witnessSet) hasReadQuorum(hasRecord, hasResponded func(topology.NodeID) bool) bool {
+	if len(set.remote) > 0 {
+		return 2*countMatches(set.remote, hasRecord) >= len(set.remote)
+	}
+	return 2*countMatches(set.local, hasRecord) > len(set.local) || countMatches(set.local, hasResponded) == len(set.local)
 }
 
 // hasWriteQuorum reports whether a joint membership is saved by a witness of every local or of every remote read quorum.

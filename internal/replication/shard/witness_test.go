@@ -112,8 +112,9 @@ func TestWipedWitnessesDoNotConfirmWipedVoters(t *testing.T) {
 	for _, node := range s.nodes[:5] {
 		node.restartWith(disk.NewMemoryFS())
 	}
+	s.scheduleBootstrap()
 	s.requireNoLeader(3 * time.Second)
-	if problem := s.nodes[0].host.GetStatus()[0].Problem; !strings.Contains(problem, "witnesses=[fra-5]") {
+	if problem := s.nodes[0].host.GetStatus()[0].Problem; !strings.Contains(problem, "nodes=[fra-5]") {
 		t.Errorf("problem=%q does not name the witness", problem)
 	}
 }
@@ -206,7 +207,7 @@ func TestMessageForAHigherMemberIDDeletesNothing(t *testing.T) {
 	}
 }
 
-// Without witnesses, a site that boots on empty disks cannot be told from a new one.
+// Without witnesses, a site that is bootstrapped on empty disks cannot be told from a new one.
 func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	node, originalDisk, secondDisk := s.nodes[1], s.nodes[1].fs, s.nodes[0].fs
@@ -214,6 +215,7 @@ func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 	for _, wiped := range s.nodes {
 		wiped.restartWith(disk.NewMemoryFS())
 	}
+	s.scheduleBootstrap()
 	s.runFor(4 * time.Second)
 	s.model.isDivergenceAllowed = true
 	node.restartWith(originalDisk)
@@ -262,6 +264,7 @@ func TestIncarnationWaitsWhereAnotherHasServed(t *testing.T) {
 	}
 	s.model = newModel(t)
 	s.startAll()
+	s.scheduleBootstrap()
 	s.runFor(time.Second)
 	s.model.isDivergenceAllowed = true
 	for index, node := range s.nodes {
@@ -305,7 +308,7 @@ func TestWitnessQuorumsIntersect(t *testing.T) {
 			return quorum
 		}
 		written := drawQuorum(set.hasWriteQuorum)
-		read := drawQuorum(set.hasReadQuorum)
+		read := drawQuorum(func(isMember func(topology.NodeID) bool) bool { return set.hasReadQuorum(isMember, isMember) })
 		if !slices.ContainsFunc(read, func(id topology.NodeID) bool { return slices.Contains(written, id) }) {
 			t.Fatalf("read=%v and written=%v of set=%v are disjoint", read, written, set)
 		}

@@ -309,6 +309,31 @@ paths:
           description: The cluster.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/cluster/bootstrap:
+    post:
+      operationId: bootstrap
+      summary: Create the shards of a new cluster (role admin)
+      description: Repeat it until `complete` is true. It changes nothing in a cluster that has been bootstrapped.
+      responses:
+        "200":
+          description: The progress so far.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [complete, pending]
+                properties:
+                  complete: {type: boolean, description: Every shard has been created.}
+                  pending:
+                    type: array
+                    items:
+                      type: object
+                      required: [shard, problem]
+                      properties: {shard: {type: string}, problem: {type: string}}
+        "503":
+          description: not_ready, while the node starts or stops.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /v1/shards/{shard}/vouch:
     post:
       operationId: vouch

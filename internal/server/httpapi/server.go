@@ -36,6 +36,8 @@ type Backend interface {
 	// AdmitRequest reports false, possibly after a delay, if the node is overloaded.
 	AdmitRequest() bool
 	GetStatus() protocol.NodeStatus
+	// Bootstrap takes one step toward creating a new cluster's shards, and returns the problems of those that remain.
+	Bootstrap() (problems map[topology.ShardID]string, err error)
 	// Vouch declares this node's disk current for a stalled shard.
 	Vouch(shard topology.ShardID) error
 }

@@ -158,6 +158,11 @@ func (backend *Backend) GetStatus() protocol.NodeStatus {
 	return status
 }
 
+// Bootstrap reports that every shard exists.
+func (*Backend) Bootstrap() (map[topology.ShardID]string, error) {
+	return map[topology.ShardID]string{}, nil
+}
+
 // Vouch accepts only the shard that the node prefers.
 func (backend *Backend) Vouch(shard topology.ShardID) error {
 	if shard.GetPreferredNode() != backend.Node {

@@ -111,6 +111,9 @@ func (cluster *Cluster) launchNodes(ctx context.Context, options Options) (err e
 			return err
 		}
 	}
+	if err := cluster.bootstrapIfNew(ctx); err != nil {
+		return err
+	}
 	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return err
 	}
@@ -123,11 +126,15 @@ func (cluster *Cluster) launchNodes(ctx context.Context, options Options) (err e
 
 // WaitUntilReady returns once GET /readyz has succeeded on every node. A node that is down is an error.
 func (cluster *Cluster) WaitUntilReady(ctx context.Context) error {
+	return cluster.waitForNodes(ctx, cluster.nodes, (*node).isReady)
+}
+
+func (cluster *Cluster) waitForNodes(ctx context.Context, nodes []*node, isReady func(*node, context.Context, *http.Client) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	client := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	for _, node := range cluster.nodes {
-		for !node.isReady(ctx, client) {
+	for _, node := range nodes {
+		for !isReady(node, ctx, client) {
 			// This node may be waiting for one that has exited.
 			for _, other := range cluster.nodes {
 				if !other.process.Load().isRunning() {

@@ -52,7 +52,9 @@ func runFakeNode() error {
 		return err
 	}
 	id, _ := file.Cluster.FindNode(*name)
-	return http.ListenAndServe(file.Cluster.GetNode(id).ClientAddress, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	return http.ListenAndServe(file.Cluster.GetNode(id).ClientAddress, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"complete": true}`)
+	}))
 }
 
 func requireNoError(t *testing.T, err error) {

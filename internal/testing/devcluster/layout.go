@@ -80,6 +80,11 @@ func prepareDirectory(options Options) (*config.File, *emulation.Table, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if isNew {
+		if err := os.WriteFile(filepath.Join(options.Directory, bootstrapMarkerName), nil, 0o644); err != nil {
+			return nil, nil, err
+		}
+	}
 	links, err := emulation.Create(linksPath, len(file.Cluster.Sites))
 	if err != nil {
 		return nil, nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -205,16 +206,22 @@ func (node *node) stopPermanently() {
 }
 
 func (node *node) isReady(ctx context.Context, client *http.Client) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.url+"/readyz", nil)
+	_, isOK := node.sendRequest(ctx, client, http.MethodGet, "/readyz")
+	return isOK
+}
+
+func (node *node) sendRequest(ctx context.Context, client *http.Client, method, path string) (body []byte, isOK bool) {
+	request, err := http.NewRequestWithContext(ctx, method, node.url+path, nil)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	body, err = io.ReadAll(response.Body)
+	return body, err == nil && response.StatusCode == http.StatusOK
 }
 
 // describeLog quotes the end of the log, since the directory may be deleted before anyone reads it.

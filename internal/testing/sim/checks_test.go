@@ -82,6 +82,7 @@ func TestGroupCheckReportsSecondLeadershipOfTerm(t *testing.T) {
 	scenario.Crash(0)
 	scenario.WipeDisk(0)
 	scenario.Start(0)
+	scenario.bootstrapCluster()
 	scenario.RunFor(progressDelay)
 	scenario.expectViolation("second group: it leads in term")
 }

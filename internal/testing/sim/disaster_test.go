@@ -17,12 +17,6 @@ func (scenario *scenario) grantAtShard(home topology.ShardID, grantCount int) (l
 	return last
 }
 
-func (scenario *scenario) crashNodes(ids []topology.NodeID) {
-	for _, id := range ids {
-		scenario.Crash(id)
-	}
-}
-
 // expectStoppedShard checks that a shard of site 0 decides no grant, and that node 0 reports a problem with the text.
 func (scenario *scenario) expectStoppedShard(id topology.ShardID, text string) {
 	scenario.t.Helper()
@@ -170,4 +164,46 @@ func startSiteWithOneOldShard(t *testing.T, shardCount int, stopNode func(*Simul
 	scenario.RunFor(3 * time.Second)
 	scenario.expectStoppedShard(0, "halted")
 	return scenario, restoreLatest
+}
+
+// Every node starts with a wrong --data-dir after a reboot, and the application repeats the creation of its pool.
+func TestClusterOnEmptyDirectoriesCreatesNoShard(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 900)
+	nodes := scenario.cluster.ListNodes()
+	scenario.grantAtShard(0, 20)
+	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, nodes)
+	for _, id := range nodes {
+		scenario.WipeDisk(id)
+	}
+	scenario.startNodes(nodes)
+	scenario.RunFor(5 * time.Second)
+	creation := scenario.submitOnce(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 900})
+	scenario.require(!creation.IsFinal(), "%v, expected a retryable response", creation)
+	scenario.expectStoppedShard(0, "escrowd cluster bootstrap")
+	restoreLatest()
+	scenario.startNodes(nodes)
+	scenario.WaitForCommits("the right directories are back", 0)
+}
+
+func TestRepeatedBootstrapCreatesNoShardOfAWipedSite(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	scenario.RunFor(witnessDelay)
+	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, founders)
+	for _, id := range founders {
+		scenario.WipeDisk(id)
+	}
+	heal := scenario.Partition(founders)
+	scenario.startNodes(founders)
+	for _, expectedProblem := range []string{"start nodes=[s1-0 s1-1 s1-2]", "halted"} {
+		for range 30 {
+			scenario.Bootstrap(0)
+			scenario.RunFor(100 * time.Millisecond)
+		}
+		scenario.expectStoppedShard(0, expectedProblem)
+		heal()
+	}
+	restoreLatest()
+	scenario.finish()
 }

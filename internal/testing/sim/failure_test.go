@@ -151,6 +151,14 @@ func TestShardThatLostEveryCopyHalts(t *testing.T) {
 					return status.Shard == lost && strings.HasPrefix(status.Problem, "halted")
 				})
 			})
+			if replicaCount > 1 { // Two other shards have lost two disks each, and their third is current.
+				previous, next := topology.MakeShardID(0, (lost.GetIndex()+6)%7), topology.MakeShardID(0, (lost.GetIndex()+1)%7)
+				scenario.RunFor(time.Second)
+				for _, id := range []topology.ShardID{previous, next} {
+					err := scenario.Vouch(replicas[1], id)
+					scenario.require(err == nil, "the vouch failed: %v", err)
+				}
+			}
 			scenario.pollUntil("the halted shard's leader is ready", 10*time.Second, scenario.nodes[lost.GetPreferredNode()].isReady)
 			// The last of these spares takes its readiness from the halted shard.
 			for range lost.GetIndex() + 1 {

@@ -67,7 +67,7 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 }
 
 // hasWitnessQuorum reports whether half of a shard's remote witnesses are available and have a record. In a cluster of
-// one site, it takes a majority of the local ones.
+// one site, it takes a majority of the local ones, or all of them with or without a record.
 func (simulator *Simulator) hasWitnessQuorum(id topology.ShardID) bool {
 	hasRecord := func(node *node) bool { return node.isAvailable() && node.process.engine.GetHost().HasWitnessRecord(id) }
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
@@ -78,6 +78,6 @@ func (simulator *Simulator) hasWitnessQuorum(id topology.ShardID) bool {
 		local = slices.DeleteFunc(local, func(node topology.NodeID) bool {
 			return slices.Contains(voters, node) || simulator.cluster.GetNode(node).Drained
 		})
-		return len(local) > 0 && 2*simulator.countNodes(local, hasRecord) <= len(local)
+		return simulator.countNodes(local, (*node).isAvailable) < len(local) && 2*simulator.countNodes(local, hasRecord) <= len(local)
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// With no watermark and no witness record left, the site creates its shards again, and only the pins stop them.
+// With no watermark and no witness record left, a repeated bootstrap creates the shards again, and only the pins stop them.
 func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
@@ -26,6 +26,7 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 		scenario.Start(witness)
 		scenario.RunFor(3 * time.Second)
 	}
+	scenario.bootstrapCluster()
 	for range 4 { // Each start raises the term that the other site's routes remember.
 		for _, node := range nodes {
 			scenario.Kill(node)

@@ -67,7 +67,7 @@ type Simulator struct {
 	err           error
 }
 
-// New starts every node of a new cluster. WaitUntilReady runs until it serves requests.
+// New starts every node of a new cluster, and bootstraps it. WaitUntilReady runs until it serves requests.
 func New(config Config) *Simulator {
 	config.ReplicaCount = cmp.Or(config.ReplicaCount, 3)
 	config.MinRoundTrip = cmp.Or(config.MinRoundTrip, 30*time.Millisecond)
@@ -83,6 +83,7 @@ func New(config Config) *Simulator {
 	for _, id := range simulator.cluster.ListNodes() {
 		simulator.addNode(id)
 	}
+	simulator.bootstrapCluster()
 	return simulator
 }
 

@@ -135,6 +135,15 @@ func (deployment *Deployment) RunAdminCommand(node Node, arguments ...string) er
 	return err
 }
 
+// Bootstrap creates the shards of the started nodes. A release without that command has created them by itself.
+func (deployment *Deployment) Bootstrap() error {
+	help, err := runCommand(deployment.ctx, deployment.binary, "cluster", "--help")
+	if err != nil || !strings.Contains(help, "bootstrap") {
+		return err
+	}
+	return deployment.RunAdminCommand(deployment.nodes[0], "cluster", "bootstrap")
+}
+
 // ListNodes implements Cluster. It omits removed nodes.
 func (deployment *Deployment) ListNodes() []Node { return deployment.nodes }
 

@@ -91,6 +91,7 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 		run.cluster = run.deployment
 		credentials = run.readCredentials("admin")
 		run.startStoppedNodes()
+		run.requireSuccess(run.deployment.Bootstrap())
 	}
 	run.statusDriver = traffic.NewHTTPDriver(credentials)
 	run.waitUntilReady()

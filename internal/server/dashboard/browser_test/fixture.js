@@ -101,9 +101,10 @@ export async function startSecuredCluster() {
   const basePort = await findBasePort(4);
   await runFile(executable, ["init", "--dir", directory, "--replicas", "1", "--nodes-per-host", "2", "--base-port", String(basePort), "fra=127.0.0.1"]);
   const url = `https://127.0.0.1:${basePort}`;
+  const runAdminCommand = (/** @type {string[]} */ ...command) =>
+    runFile(executable, [...command, "--url", url, "--token-file", "private/admin.token", "--ca-file", "credentials/ca.pem"], { cwd: directory });
   const cluster = await startCluster(directory,
     ["fra-0", "fra-1"].map((node) => ["serve", "--config", "cluster.toml", "--node", node, "--data-dir", node, "--watermark-dir", "."]), [url],
-    () => runFile(executable, ["pool", "create", "secured-show", "10", "--url", url, "--token-file", "private/admin.token", "--ca-file", "credentials/ca.pem"],
-      { cwd: directory }).then(() => true, () => false));
+    () => runAdminCommand("cluster", "bootstrap").then(() => runAdminCommand("pool", "create", "secured-show", "10")).then(() => true, () => false));
   return { ...cluster, readToken: (role) => readFile(path.join(directory, "private", `${role}.token`), "utf8") };
 }
