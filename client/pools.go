@@ -52,32 +52,6 @@ type Adjustment struct {
 	Delta int64  `json:"delta"`
 }
 
-// Audit is a pool's conservation equation, read from every shard. It is exact once the pool is idle.
-type Audit struct {
-	Name      string `json:"name"`
-	Limit     int64  `json:"limit"`
-	Allocated int64  `json:"allocated"`
-	Held      int64  `json:"held"`
-	Free      int64  `json:"free"`
-	InFlight  int64  `json:"in_flight"`
-	// Complete is set if every shard answered.
-	Complete bool `json:"complete"`
-	// Balanced is set if the audit is complete and Free + InFlight + Allocated = Limit.
-	Balanced bool         `json:"balanced"`
-	Shards   []ShardAudit `json:"shards"`
-}
-
-// ShardAudit is one shard's part of an Audit. Its Allocated may be negative, because a shard can free
-// units that another shard granted.
-type ShardAudit struct {
-	Shard     string `json:"shard"`
-	Site      string `json:"site"`
-	Reachable bool   `json:"reachable"`
-	Allocated int64  `json:"allocated"`
-	Held      int64  `json:"held"`
-	Free      int64  `json:"free"`
-}
-
 func formatPoolTarget(pool, suffix string, parameters ...string) string {
 	return formatTarget("/v1/pools/", "pool_name", pool, suffix, parameters...)
 }
@@ -114,13 +88,6 @@ func (client *Client) ListPools(ctx context.Context) (PoolList, error) {
 func (client *Client) AdjustPool(ctx context.Context, adjustment Adjustment) (replayed bool, err error) {
 	result, err := client.executeCall(ctx, makePoolCall(http.MethodPost, adjustment.Pool, "/adjustments", adjustment, &Adjustment{}))
 	return isReplayed(result.header), err
-}
-
-// AuditPool reads a pool from every shard.
-func (client *Client) AuditPool(ctx context.Context, name string) (Audit, error) {
-	var audit Audit
-	_, err := client.executeCall(ctx, makePoolCall(http.MethodGet, name, "/audit", nil, &audit))
-	return audit, err
 }
 
 // DeletePool deletes a pool and retires its name. Without force it returns ErrPoolInUse while units

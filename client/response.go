@@ -24,6 +24,7 @@ func (grant *Grant) isRecognized() bool           { return grant.ID != "" && gra
 func (pool *Pool) isRecognized() bool             { return pool.Name != "" }
 func (list *PoolList) isRecognized() bool         { return list.Pools != nil }
 func (audit *Audit) isRecognized() bool           { return len(audit.Shards) > 0 }
+func (list *AuditList) isRecognized() bool        { return list.Audits != nil }
 func (adjustment *Adjustment) isRecognized() bool { return adjustment.Delta != 0 }
 
 func hasContentType(response *http.Response, expected string) bool {

@@ -37,6 +37,11 @@ func newPoolCommand() *cobra.Command {
 	flags.addCommand(group, "list", "Print the status of every pool", printPoolList)
 	flags.addCommand(group, "audit POOL", "Check on every shard that free + in flight + allocated = limit", auditPool)
 
+	var prefix string
+	flags.addCommand(group, "audit-all", "Audit every pool, without the rows of its shards", func(ctx context.Context, remote *remote, _ []string) error {
+		return auditAllPools(ctx, remote, prefix)
+	}).Flags().StringVar(&prefix, "prefix", "", "audit only the pools whose names begin with this")
+
 	var allowPartial bool
 	flags.addCommand(group, "export POOL", "Print every granted id of a pool; --json prints JSON Lines", func(ctx context.Context, remote *remote, arguments []string) error {
 		if allowPartial {
@@ -107,24 +112,6 @@ func printPoolList(ctx context.Context, remote *remote, _ []string) error {
 		return err
 	}
 	return errors.Join(remote.printResult(list, makePoolTable(list.Pools...)), requireComplete(list.Complete))
-}
-
-func auditPool(ctx context.Context, remote *remote, arguments []string) error {
-	audit, err := remote.AuditPool(ctx, arguments[0])
-	if err != nil {
-		return err
-	}
-	shards := &table{header: "SHARD\tREACHABLE\tALLOCATED\tHELD\tFREE"}
-	for _, shard := range audit.Shards {
-		shards.addRow(shard.Shard, shard.Reachable, shard.Allocated, shard.Held, shard.Free)
-	}
-	totals := &table{header: "POOL\tLIMIT\tALLOCATED\tHELD\tFREE\tIN FLIGHT\tCOMPLETE\tBALANCED"}
-	totals.addRow(audit.Name, audit.Limit, audit.Allocated, audit.Held, audit.Free, audit.InFlight, audit.Complete, audit.Balanced)
-	verdict := requireComplete(audit.Complete)
-	if audit.Complete && !audit.Balanced {
-		verdict = errUnbalanced
-	}
-	return errors.Join(remote.printResult(audit, shards, totals), verdict)
 }
 
 // printExport prints the grants that precede an error too.

@@ -85,6 +85,8 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 		{"pool list", 0, "a/b 17 7 0 10 true"},
 		{"__complete pool audit a", 0, "a/b"},
 		{"pool audit a/b", 0, "true true"},
+		{"pool audit-all --prefix a/", 0, "a/b 17 7 0"},
+		{"pool audit-all --prefix b", exitNotFound, `--prefix="b"`},
 		{"pool export a/b", 0, "@fra:.. a/b 10 granted confirmed 7"},
 		{"pool export a/b --json", 0, `{"id":"@fra:..","pool":"a/b"`},
 		{"pool delete a/b", exitRefused, "pool_in_use"},
@@ -106,6 +108,7 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 		{"pool export split --timeout 300ms", exitUnavailable, ""},
 		{"grant create split 10", exitUnavailable, "rights_unreachable"},
 		{"grant create split 1 --id @fra:kept", 0, "granted"},
+		{"pool audit-all", exitUnavailable, "shards=iad/0,iad/1,iad/2"},
 		{"pool export split --partial", exitUnavailable, "@fra:kept split 1 granted confirmed 1 - Error: escrowd: unavailable (home_unreachable): " +
 			"the export is incomplete: shards=iad/0,iad/1,iad/2 did not"},
 		{"cluster status", exitUnavailable, "unreachable"},

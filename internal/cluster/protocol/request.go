@@ -5,6 +5,7 @@ import "github.com/escrowd/escrowd/internal/cluster/topology"
 
 //go:generate go tool msgp -file request.go -io=false -tests=false
 //msgp:tuple Request Query Response Report Grant PoolCounters KnownLimit LinkCounters
+//msgp:tuple AuditSum LinkBalance ShardUnits
 //msgp:replace topology.ShardID with:uint32
 //msgp:limit arrays:16777216
 
@@ -26,7 +27,7 @@ const (
 	OperationDeletePool Operation = 8  // Pool, Query.Force
 	OperationReadPools  Operation = 9  // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
 	OperationListGrants Operation = 10 // Query.Shard, Pool, Query.Cursor
-	OperationReadSite   Operation = 11 // Query.Shard, Query.Pools, Query.Cursor, Query.Force; answered by the shard's node
+	OperationReadSite   Operation = 11 // Query.Shard, Query.Pools, Query.Cursor, Query.Force, Query.AuditID; answered by the shard's node
 	OperationMint       Operation = 12 // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
 	OperationHandoff    Operation = 13 // Internal to a shard: another shard's release.
 	OperationExpire     Operation = 14 // Internal to a shard: ID.
@@ -58,6 +59,8 @@ type Query struct {
 	ClaimCallID uint64
 	// SiteWeights holds one relative share per site, by site index.
 	SiteWeights []int64
+	// AuditID makes OperationReadSite audit Pools without a cache. Copies of one request have the same id.
+	AuditID string
 }
 
 // Code is the result of a Request.
@@ -147,6 +150,38 @@ type Report struct {
 	Incomplete bool
 	// PendingSites is set only by a deletion that is saved but unfinished. It names the sites that may still sell.
 	PendingSites []string
+	// Audits has one element for each of Query.Pools, if Query.AuditID is set.
+	Audits []AuditSum
+}
+
+// AuditSum is the audit of one pool on a set of shards. The sums of disjoint sets can be added.
+type AuditSum struct {
+	// Totals has no Pool if no reachable shard has a record of the pool.
+	Totals PoolCounters
+	// Links omits the links whose balance is 0, and those of UnreachableShards.
+	Links []LinkBalance
+	// HasOrigin is set if Totals includes the origin's record of the pool.
+	HasOrigin         bool
+	HasInvalidShard   bool
+	UnreachableShards []topology.ShardID
+	// Shards is set only in the audit of a single pool.
+	Shards []ShardUnits
+}
+
+// LinkBalance is the units that Sender has sent, minus those that Receiver has received. A shard outside the summed set
+// counts as 0. The totals wrap around, so Units has a meaning only once both ends are included.
+type LinkBalance struct {
+	Sender   topology.ShardID
+	Receiver topology.ShardID
+	Units    int64
+}
+
+// ShardUnits is one shard's row in the audit of a pool.
+type ShardUnits struct {
+	Shard     topology.ShardID
+	Allocated int64
+	Held      int64
+	Free      int64
 }
 
 // PoolCounters is one shard's part of a pool. Each number sums over all shards to the pool's figure.

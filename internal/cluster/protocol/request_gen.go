@@ -13,6 +13,179 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AuditSum) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Totals.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Totals")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Links)))
+	for za0001 := range z.Links {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.Links[za0001].Sender))
+		o = msgp.AppendUint32(o, uint32(z.Links[za0001].Receiver))
+		o = msgp.AppendInt64(o, z.Links[za0001].Units)
+	}
+	o = msgp.AppendBool(o, z.HasOrigin)
+	o = msgp.AppendBool(o, z.HasInvalidShard)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnreachableShards)))
+	for za0002 := range z.UnreachableShards {
+		o = msgp.AppendUint32(o, uint32(z.UnreachableShards[za0002]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0003 := range z.Shards {
+		o, err = z.Shards[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AuditSum) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	bts, err = z.Totals.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Totals")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Links")
+		return
+	}
+	if zb0002 > za023cff4limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Links) >= int(zb0002) {
+		z.Links = (z.Links)[:zb0002]
+	} else {
+		z.Links = make([]LinkBalance, zb0002)
+	}
+	for za0001 := range z.Links {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Links", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Links", za0001, "Sender")
+				return
+			}
+			z.Links[za0001].Sender = topology.ShardID(zb0004)
+		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Links", za0001, "Receiver")
+				return
+			}
+			z.Links[za0001].Receiver = topology.ShardID(zb0005)
+		}
+		z.Links[za0001].Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Links", za0001, "Units")
+			return
+		}
+	}
+	z.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasOrigin")
+		return
+	}
+	z.HasInvalidShard, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasInvalidShard")
+		return
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UnreachableShards")
+		return
+	}
+	if zb0006 > za023cff4limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.UnreachableShards) >= int(zb0006) {
+		z.UnreachableShards = (z.UnreachableShards)[:zb0006]
+	} else {
+		z.UnreachableShards = make([]topology.ShardID, zb0006)
+	}
+	for za0002 := range z.UnreachableShards {
+		{
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnreachableShards", za0002)
+				return
+			}
+			z.UnreachableShards[za0002] = topology.ShardID(zb0007)
+		}
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shards")
+		return
+	}
+	if zb0008 > za023cff4limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Shards) >= int(zb0008) {
+		z.Shards = (z.Shards)[:zb0008]
+	} else {
+		z.Shards = make([]ShardUnits, zb0008)
+	}
+	for za0003 := range z.Shards {
+		bts, err = z.Shards[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0003)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AuditSum) Msgsize() (s int) {
+	s = 1 + z.Totals.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (23 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.UnreachableShards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Shards {
+		s += z.Shards[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Code) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -165,6 +338,62 @@ func (z *KnownLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z KnownLimit) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LinkBalance) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Sender))
+	o = msgp.AppendUint32(o, uint32(z.Receiver))
+	o = msgp.AppendInt64(o, z.Units)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LinkBalance) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sender")
+			return
+		}
+		z.Sender = topology.ShardID(zb0002)
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receiver")
+			return
+		}
+		z.Receiver = topology.ShardID(zb0003)
+	}
+	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Units")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LinkBalance) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 
@@ -435,8 +664,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -451,6 +680,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.SiteWeights {
 		o = msgp.AppendInt64(o, z.SiteWeights[za0002])
 	}
+	o = msgp.AppendString(o, z.AuditID)
 	return
 }
 
@@ -462,8 +692,8 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -544,6 +774,11 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.AuditID, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AuditID")
+		return
+	}
 	o = bts
 	return
 }
@@ -554,15 +789,15 @@ func (z *Query) Msgsize() (s int) {
 	for za0001 := range z.Pools {
 		s += msgp.StringPrefixSize + len(z.Pools[za0001])
 	}
-	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size))
+	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
 		o, err = z.Pools[za0001].MarshalMsg(o)
@@ -586,6 +821,14 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.PendingSites {
 		o = msgp.AppendString(o, z.PendingSites[za0003])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Audits)))
+	for za0004 := range z.Audits {
+		o, err = z.Audits[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Audits", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -597,8 +840,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -682,6 +925,28 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Audits")
+		return
+	}
+	if zb0005 > za023cff4limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Audits) >= int(zb0005) {
+		z.Audits = (z.Audits)[:zb0005]
+	} else {
+		z.Audits = make([]AuditSum, zb0005)
+	}
+	for za0004 := range z.Audits {
+		bts, err = z.Audits[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Audits", za0004)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -699,6 +964,10 @@ func (z *Report) Msgsize() (s int) {
 	s += msgp.StringPrefixSize + len(z.NextCursor) + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.PendingSites {
 		s += msgp.StringPrefixSize + len(z.PendingSites[za0003])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Audits {
+		s += z.Audits[za0004].Msgsize()
 	}
 	return
 }
@@ -898,6 +1167,64 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += z.Report.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ShardUnits) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, uint32(z.Shard))
+	o = msgp.AppendInt64(o, z.Allocated)
+	o = msgp.AppendInt64(o, z.Held)
+	o = msgp.AppendInt64(o, z.Free)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardUnits) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		z.Shard = topology.ShardID(zb0002)
+	}
+	z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Allocated")
+		return
+	}
+	z.Held, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Held")
+		return
+	}
+	z.Free, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Free")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShardUnits) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

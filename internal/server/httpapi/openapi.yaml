@@ -277,8 +277,32 @@ paths:
       responses:
         "200":
           description: Exact once the pool is idle.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
+          content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Audit"}], required: [shards]}}}
         "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/audits:
+    get:
+      operationId: auditPools
+      summary: Check the conservation of many pools on every shard (role read)
+      parameters:
+        - {name: prefix, in: query, description: Audit only the pools whose names begin with this., schema: {type: string}}
+        - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string}}
+        - {name: limit, in: query, description: The most pools in the page., schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+      responses:
+        "200":
+          description: One page, sorted by name. Each audit is exact once its pool is idle.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [audits, complete]
+                properties:
+                  audits: {type: array, items: {$ref: "#/components/schemas/Audit"}}
+                  complete: {type: boolean, description: "False if a shard did not respond, so that audits are incomplete or pools may be missing."}
+                  unreachable_shards: {type: array, items: {type: string}}
+                  next_cursor: {type: string, description: Absent on the last page.}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/pools/{pool}/grants:
@@ -591,7 +615,7 @@ components:
     Audit:
       type: object
       additionalProperties: false
-      required: [name, limit, allocated, held, free, in_flight, complete, balanced, shards]
+      required: [name, limit, allocated, held, free, in_flight, complete, balanced]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         limit: {type: integer, format: int64}
@@ -602,6 +626,7 @@ components:
         complete: {type: boolean, description: Every shard answered.}
         balanced: {type: boolean, description: "Complete, and free + in_flight + allocated = limit with no negative term."}
         shards:
+          description: Only in the audit of a single pool.
           type: array
           items:
             type: object

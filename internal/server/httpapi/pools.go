@@ -7,10 +7,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
 func (server *Server) handleCreatePool(exchange *exchange) {
@@ -116,31 +113,4 @@ func (server *Server) handleExport(exchange *exchange) {
 		}
 		return output, err
 	})
-}
-
-func (server *Server) handleAudit(exchange *exchange) {
-	audit, code := server.view.AuditPool(exchange.parameter)
-	if audit.Totals.Deleted {
-		code = protocol.CodePoolNotFound
-	}
-	if code != protocol.CodeOK {
-		exchange.writePoolRefusal(code)
-		return
-	}
-	exchange.writeDocument(makeAuditDocument(server.backend.GetCluster(), &audit))
-}
-
-func makeAuditDocument(cluster *topology.Cluster, audit *poolview.Audit) client.Audit {
-	totals := audit.Totals
-	document := client.Audit{
-		Name: totals.Pool, Limit: totals.Limit, Allocated: totals.Allocated, Held: totals.Held, Free: totals.Free,
-		InFlight: audit.InFlight, Complete: audit.Complete, Balanced: audit.Balanced,
-	}
-	for _, part := range audit.Shards {
-		document.Shards = append(document.Shards, client.ShardAudit{
-			Shard: cluster.FormatShard(part.Shard), Site: cluster.Sites[part.Shard.GetSiteIndex()].Name,
-			Reachable: part.Reachable, Allocated: part.Counters.Allocated, Held: part.Counters.Held, Free: part.Counters.Free,
-		})
-	}
-	return document
 }

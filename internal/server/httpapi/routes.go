@@ -48,6 +48,7 @@ var routes = compileRoutes([]route{
 	{method: http.MethodDelete, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleDeletePool, queryNames: []string{"force"}},
 	{method: http.MethodPost, pattern: "/v1/pools/{pool}/adjustments", role: credentials.RoleAdmin, handle: (*Server).handleAdjustment, hasBody: true},
 	{method: http.MethodGet, pattern: "/v1/pools/{pool}/audit", role: credentials.RoleRead, handle: (*Server).handleAudit},
+	{method: http.MethodGet, pattern: "/v1/audits", role: credentials.RoleRead, handle: (*Server).handleAuditPage, queryNames: []string{"prefix", "cursor", "limit"}},
 	{method: http.MethodGet, pattern: "/v1/pools/{pool}/grants", role: credentials.RoleRead, handle: (*Server).handleExport, queryNames: []string{"partial"}},
 	{method: http.MethodGet, pattern: linestream.Path, role: credentials.RoleRead, handle: (*Server).handleStream},
 	{method: http.MethodGet, pattern: "/v1/cluster", role: credentials.RoleRead, handle: (*Server).handleGetCluster},

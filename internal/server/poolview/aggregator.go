@@ -1,9 +1,9 @@
 package poolview
 
 import (
-	"slices"
-	"strings"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
@@ -18,12 +18,16 @@ const (
 	sitePageSize = 4000
 )
 
-// Aggregator sums the shards of one site for the Views of all nodes, so that the messages of status
-// reads grow with nodes × sites instead of nodes × shards. Every node has one, but only those that an
+// Aggregator sums the shards of one site for the Views of all nodes, so that the messages of status reads
+// and audits grow with nodes × sites instead of nodes × shards. Every node has one, but only those that an
 // aggregatorSelector names are used. It keeps no state that matters after a failover.
 type Aggregator struct {
-	pools *siteCache
-	list  listCache
+	backend   Backend
+	siteIndex int
+	pools     *siteCache
+	list      listCache
+	// audits joins the copies of a request that is resent while it runs, so that a slow audit starts no more work.
+	audits singleflight.Group
 }
 
 // NewAggregator returns the aggregator of the site at siteIndex. It sends nothing until it is read.
@@ -33,6 +37,7 @@ func NewAggregator(backend Backend, siteIndex int) *Aggregator {
 		return sumPages(backend, siteTimeout, makeRequests(protocol.OperationReadPools, shards, protocol.Query{Pools: pools}))
 	}
 	return &Aggregator{
+		backend: backend, siteIndex: siteIndex,
 		pools: newSiteCache(aggregatorRefreshInterval, readShards),
 		list:  listCache{maxAge: maxAggregatorAge, scan: func(bool) totals { return readShards(nil) }},
 	}
@@ -40,6 +45,12 @@ func NewAggregator(backend Backend, siteIndex int) *Aggregator {
 
 // ReadSite answers OperationReadSite. It blocks while it reads the shards.
 func (aggregator *Aggregator) ReadSite(query *protocol.Query) protocol.Response {
+	if query.AuditID != "" {
+		report, _, _ := aggregator.audits.Do(query.AuditID, func() (any, error) {
+			return &protocol.Report{Audits: sumShards(aggregator.backend, siteTimeout, aggregator.siteIndex, query.Pools)}, nil
+		})
+		return protocol.Response{Code: protocol.CodeOK, Report: report.(*protocol.Report)}
+	}
 	if len(query.Pools) == 0 {
 		return protocol.Response{Code: protocol.CodeOK, Report: aggregator.listPage(query)}
 	}
@@ -76,10 +87,7 @@ func (aggregator *Aggregator) listPage(query *protocol.Query) *protocol.Report {
 	}
 	now := time.Now()
 	list := aggregator.list.getListForPage(query.Cursor == "")
-	start, _ := slices.BinarySearchFunc(list.pools, query.Cursor, func(counters protocol.PoolCounters, cursor string) int {
-		return strings.Compare(counters.Pool, cursor)
-	})
-	report := &protocol.Report{Pools: list.pools[start:], Incomplete: !list.complete}
+	report := &protocol.Report{Pools: list.listFrom(query.Cursor), Incomplete: !list.complete}
 	if list.complete {
 		report.AgeMillis = getAgeMillis(list.readAt, now)
 	}

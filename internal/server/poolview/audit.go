@@ -1,101 +1,116 @@
 package poolview
 
 import (
-	"maps"
 	"slices"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// maxAuditRounds bounds the repeated reads of shards that sent rights during an audit.
-const maxAuditRounds = 4
+// MaxAuditPageSize bounds the pools of an AuditPage. A page costs one read of every shard, whatever its size.
+const MaxAuditPageSize = 1000
 
 // Audit is the conservation equation of one pool, read from every shard without a cache.
 type Audit struct {
-	// Totals sums the shards that answered. Unless Complete is set, Totals.Limit is the last known limit.
+	// Totals sums the shards that responded. Unless Complete is set, Totals.Limit is the last known limit.
 	Totals   protocol.PoolCounters
 	InFlight int64
 	Complete bool
 	// Balanced is set if the audit is complete, free + in flight + allocated = limit with no negative
 	// term, each shard's counters are valid, and no shard has received more than its peer sent.
 	Balanced bool
-	Shards   []ShardAudit
+	// Shards is set only by AuditPool.
+	Shards []ShardAudit
 }
 
 // ShardAudit is one shard's part of an Audit.
 type ShardAudit struct {
-	Shard     topology.ShardID
+	protocol.ShardUnits
 	Reachable bool
-	Counters  protocol.PoolCounters
+}
+
+// AuditPage holds the audits of consecutive pools, sorted by name.
+type AuditPage struct {
+	Audits []Audit
+	// Complete is set if every audit is complete, and no pool can be missing.
+	Complete          bool
+	UnreachableShards []topology.ShardID
+	// NextCursor is "" on the last page.
+	NextCursor string
 }
 
 // AuditPool reads a pool, deleted or not, from every shard. The code is CodeOK, CodePoolNotFound,
 // or CodeHomeUnreachable if the origin is unreachable and no other shard has a record of the pool.
 func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
-	cluster := view.backend.GetCluster()
-	allShards := cluster.ListShards()
-	parts := make(map[topology.ShardID]ShardAudit, len(allShards))
-	var audit Audit
-	// A sender that was read before a transfer and a receiver that was read after it show the same
-	// units twice. Reading such senders again converges on a consistent cut.
-	staleShards := allShards
-	for round := 0; round < maxAuditRounds && len(staleShards) > 0; round++ {
-		requests := makeRequests(protocol.OperationReadPools, staleShards, protocol.Query{Pools: []string{pool}, IncludeLinks: true})
-		for index, response := range executeWithin(view.backend, remoteTimeout, requests...) {
-			part := ShardAudit{Shard: staleShards[index], Reachable: response.Code == protocol.CodeOK}
-			if part.Reachable && len(response.Report.Pools) > 0 {
-				part.Counters = response.Report.Pools[0]
-			}
-			parts[part.Shard] = part
-		}
-		audit.InFlight, staleShards = sumLinks(parts)
-	}
-
-	audit.Complete, audit.Balanced = true, len(staleShards) == 0
-	origin := parts[cluster.GetOrigin(pool)]
-	for _, shard := range allShards {
-		part := parts[shard]
-		audit.Shards = append(audit.Shards, part)
-		audit.Totals = addCounters(audit.Totals, part.Counters)
-		audit.Complete = audit.Complete && part.Reachable
-		// A shard that accepts handoffs can have a negative Allocated. spec/handoff.md bounds only its
-		// count, and only outside the origin.
-		isCountValid := shard == origin.Shard || part.Counters.Allocated >= part.Counters.Limit+part.Counters.Burned
-		audit.Balanced = audit.Balanced && part.Counters.Free >= 0 && isCountValid
-	}
-	audit.Totals.Limit = getLimit(&audit.Totals, audit.Complete)
-	audit.Balanced = audit.Balanced && audit.Complete && audit.Totals.Allocated >= 0 &&
-		audit.Totals.Free+audit.InFlight+audit.Totals.Allocated == audit.Totals.Limit
+	cluster, sum := view.backend.GetCluster(), &view.sumSites([]string{pool})[0]
 	switch {
-	case origin.Reachable && origin.Counters.Pool == "":
+	case !sum.HasOrigin && !slices.Contains(sum.UnreachableShards, cluster.GetOrigin(pool)):
 		return Audit{}, protocol.CodePoolNotFound
-	case audit.Totals.Pool == "":
+	case sum.Totals.Pool == "":
 		return Audit{}, protocol.CodeHomeUnreachable
+	}
+	audit, unitsByShard := makeAudit(sum), map[topology.ShardID]protocol.ShardUnits{}
+	for _, units := range sum.Shards {
+		unitsByShard[units.Shard] = units
+	}
+	for _, shard := range cluster.ListShards() {
+		units := unitsByShard[shard]
+		units.Shard = shard
+		audit.Shards = append(audit.Shards, ShardAudit{units, !slices.Contains(sum.UnreachableShards, shard)})
 	}
 	return audit, protocol.CodeOK
 }
 
-// sumLinks returns the units in flight between reachable shards, and the shards whose report shows
-// less sent than a peer has received.
-func sumLinks(parts map[topology.ShardID]ShardAudit) (inFlight int64, staleSenders []topology.ShardID) {
-	type direction struct{ sender, receiver topology.ShardID }
-	// The totals wrap around, so only the difference is converted to a signed number.
-	differences := map[direction]uint64{}
-	for shard, part := range parts {
-		for _, link := range part.Counters.Links {
-			if parts[link.Peer].Reachable {
-				differences[direction{shard, link.Peer}] += link.Sent
-				differences[direction{link.Peer, shard}] -= link.Received
-			}
+// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. The names are
+// those of ListPools, so a pool that another node created within maxStaleness can be missing.
+func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
+	list := view.list.getListForPage(cursor == "")
+	page := AuditPage{Complete: list.complete}
+	var pools []string
+	for _, listed := range list.listFrom(max(prefix, cursor)) {
+		if !strings.HasPrefix(listed.Pool, prefix) {
+			break
+		}
+		if len(pools) == pageSize {
+			page.NextCursor = listed.Pool
+			break
+		}
+		if !listed.Deleted {
+			pools = append(pools, listed.Pool)
 		}
 	}
-	senders := map[topology.ShardID]bool{}
-	for link, difference := range differences {
-		inFlight += int64(difference)
-		if int64(difference) < 0 {
-			senders[link.sender] = true
+	for index, sum := range view.sumSites(pools) {
+		sum.Totals.Pool = pools[index] // Every shard with a record may have failed since the list was read.
+		if !sum.Totals.Deleted {
+			page.Audits = append(page.Audits, makeAudit(&sum))
+			page.UnreachableShards = append(page.UnreachableShards, sum.UnreachableShards...)
 		}
 	}
-	return inFlight, slices.Sorted(maps.Keys(senders))
+	slices.Sort(page.UnreachableShards)
+	page.UnreachableShards = slices.Compact(page.UnreachableShards)
+	page.Complete = page.Complete && len(page.UnreachableShards) == 0
+	return page
 }
+
+func makeAudit(sum *protocol.AuditSum) Audit {
+	audit := Audit{Totals: sum.Totals, Complete: len(sum.UnreachableShards) == 0}
+	for _, link := range sum.Links {
+		audit.InFlight += link.Units
+	}
+	totals := &audit.Totals
+	totals.Limit = getLimit(totals, audit.Complete)
+	audit.Balanced = audit.Complete && !sum.HasInvalidShard && !slices.ContainsFunc(sum.Links, isOvercredited) &&
+		totals.Allocated >= 0 && totals.Free+audit.InFlight+totals.Allocated == totals.Limit
+	return audit
+}
+
+// isShardValid is the audit's check of one shard's counters. A shard that accepts handoffs can have a negative
+// Allocated. spec/handoff.md bounds only its count, and only outside the origin.
+func isShardValid(counters *protocol.PoolCounters, isOrigin bool) bool {
+	isCountValid := isOrigin || counters.Allocated >= counters.Limit+counters.Burned
+	return counters.Free >= 0 && isCountValid
+}
+
+// isOvercredited requires that both ends of the link have been summed.
+func isOvercredited(link protocol.LinkBalance) bool { return link.Units < 0 }

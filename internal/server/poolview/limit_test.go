@@ -58,13 +58,13 @@ func TestDeletedPoolStaysDeletedWithoutItsOrigin(t *testing.T) {
 	})
 }
 
-func TestSiteIsReadWithoutItsFirstShard(t *testing.T) {
+func TestSiteIsReadWithoutItsFirstAggregator(t *testing.T) {
 	for name, read := range readers {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, 6, func(t *testing.T, cluster *testCluster) {
 				cluster.cutOriginSite("show")
 				shard := cluster.selectRemoteShard("show", 3)
-				cluster.setUnreachable(topology.MakeShardID(shard.GetSiteIndex(), 0), true)
+				cluster.setUnreachable(topology.MakeShardID(shard.GetSiteIndex(), 5), true)
 				cluster.setCounters(shard, protocol.PoolCounters{Pool: "show", Free: 5, KnownLimit: protocol.KnownLimit{Limit: 600}})
 				view := New(cluster.makeBackend(0))
 				for end := time.Now().Add(3 * remoteTimeout); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {

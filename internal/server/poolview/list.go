@@ -1,6 +1,8 @@
 package poolview
 
 import (
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +22,14 @@ type poolList struct {
 	readAt   time.Time
 	endedAt  time.Time
 	complete bool
+}
+
+// listFrom returns the pools whose names are not below firstName.
+func (list *poolList) listFrom(firstName string) []protocol.PoolCounters {
+	start, _ := slices.BinarySearchFunc(list.pools, firstName, func(counters protocol.PoolCounters, name string) int {
+		return strings.Compare(counters.Pool, name)
+	})
+	return list.pools[start:]
 }
 
 // listCache shares scans of all pools between callers. Unlike a siteCache it scans only when it is

@@ -32,9 +32,10 @@ type PoolStatus struct {
 
 // View is one node's view of all pools. It is safe for concurrent use.
 type View struct {
-	backend Backend
-	sites   []*siteCache
-	list    listCache
+	backend   Backend
+	selectors []*aggregatorSelector
+	sites     []*siteCache
+	list      listCache
 	// deletedPools is the set of pools deleted through this node in the last idleTimeout. After
 	// that the site caches have seen the tombstone, or have evicted the pool.
 	deletedPools sync.Map
@@ -43,16 +44,15 @@ type View struct {
 // New returns a view that reads through backend. It sends nothing until it is read.
 func New(backend Backend) *View {
 	view := &View{backend: backend}
-	var selectors []*aggregatorSelector
 	for siteIndex, site := range backend.GetCluster().Sites {
 		selector := &aggregatorSelector{siteIndex: siteIndex, shardCount: site.ShardCount}
-		selectors = append(selectors, selector)
+		view.selectors = append(view.selectors, selector)
 		view.sites = append(view.sites, newSiteCache(viewRefreshInterval, func(pools []string) totals {
 			return readAggregators(backend, protocol.Query{Pools: pools}, selector)
 		}))
 	}
 	view.list = listCache{maxAge: maxStaleness, scan: func(force bool) totals {
-		return readAggregators(backend, protocol.Query{Force: force}, selectors...)
+		return readAggregators(backend, protocol.Query{Force: force}, view.selectors...)
 	}}
 	return view
 }

@@ -58,7 +58,7 @@ func TestCompleteReadIsAtMostOneSecondStale(t *testing.T) {
 
 func TestPolledReadWaitsOnlyAtTheStartOfAnOutage(t *testing.T) {
 	for name, read := range readers {
-		for shardIndex, shardRole := range []string{"aggregator", "other"} {
+		for shardRole, shardIndex := range map[string]int{"aggregator": 2, "other": 1} {
 			t.Run(name+"/"+shardRole, func(t *testing.T) {
 				runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 					cluster.createPool("show", 10)
@@ -86,7 +86,7 @@ func TestPolledReadWaitsOnlyAtTheStartOfAnOutage(t *testing.T) {
 
 func TestUnreachableRightsAreNotAvailable(t *testing.T) {
 	for name, read := range readers {
-		for shardIndex, shardRole := range []string{"aggregator", "other"} {
+		for shardRole, shardIndex := range map[string]int{"aggregator": 2, "other": 1} {
 			t.Run(name+"/"+shardRole, func(t *testing.T) {
 				runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 					remote := cluster.selectRemoteShard("show", shardIndex)
@@ -195,78 +195,6 @@ func TestListFollowsPages(t *testing.T) {
 			if expected := (PoolStatus{Name: fmt.Sprintf("pool-%05d", index), Limit: 10, Allocated: 3, Available: 7, Complete: true}); status != expected {
 				t.Fatalf("got status=%+v: expected %+v", status, expected)
 			}
-		}
-	})
-}
-
-func TestAudit(t *testing.T) {
-	for name, test := range map[string]struct {
-		sent, received   uint64
-		receiverFree     int64
-		isUnreachable    bool
-		expectedInFlight int64
-		isBalanced       bool
-	}{
-		"settled":        {sent: 4, received: 4, receiverFree: 4, isBalanced: true},
-		"in flight":      {sent: 4, received: 1, receiverFree: 1, expectedInFlight: 3, isBalanced: true},
-		"wrapped around": {sent: 1, received: math.MaxUint64 - 1, receiverFree: 1, expectedInFlight: 3, isBalanced: true},
-		"leaked":         {sent: 4, received: 4, receiverFree: 3},
-		"credited twice": {sent: 4, received: 8, receiverFree: 8, expectedInFlight: -4},
-		"unreachable":    {sent: 4, received: 4, receiverFree: 4, isUnreachable: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-				origin, receiver := cluster.layout.GetOrigin("show"), cluster.selectRemoteShard("show", 1)
-				cluster.setCounters(origin, protocol.PoolCounters{
-					Pool: "show", Limit: 10, Allocated: 1, Free: 5, Links: []protocol.LinkCounters{{Peer: receiver, Sent: test.sent}},
-				})
-				cluster.setCounters(receiver, protocol.PoolCounters{
-					Pool: "show", Free: test.receiverFree, Links: []protocol.LinkCounters{{Peer: origin, Received: test.received}},
-				})
-				cluster.setUnreachable(receiver, test.isUnreachable)
-				audit, _ := New(cluster.makeBackend(0)).AuditPool("show")
-				if audit.InFlight != test.expectedInFlight || audit.Balanced != test.isBalanced || audit.Complete == test.isUnreachable {
-					t.Errorf("got in_flight=%d balanced=%t complete=%t", audit.InFlight, audit.Balanced, audit.Complete)
-				}
-			})
-		})
-	}
-}
-
-func TestAuditAfterHandoffs(t *testing.T) {
-	for name, test := range map[string]struct {
-		origin, other protocol.PoolCounters
-		isBalanced    bool
-	}{
-		"negative at the origin": {protocol.PoolCounters{Limit: 10, Allocated: -3, Free: 9}, protocol.PoolCounters{Allocated: 4}, true},
-		"negative after a burn":  {protocol.PoolCounters{Limit: 10, Allocated: 4, Free: 5}, protocol.PoolCounters{Limit: -2, Allocated: -1}, true},
-		"negative count":         {protocol.PoolCounters{Limit: 10, Allocated: 4, Free: 7}, protocol.PoolCounters{Allocated: -1}, false},
-		"negative total":         {protocol.PoolCounters{Limit: 10, Allocated: -3, Free: 11}, protocol.PoolCounters{Allocated: 2}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-				test.origin.Pool, test.other.Pool = "show", "show"
-				cluster.setCounters(cluster.layout.GetOrigin("show"), test.origin)
-				cluster.setCounters(cluster.selectRemoteShard("show", 1), test.other)
-				if audit, _ := New(cluster.makeBackend(0)).AuditPool("show"); audit.Balanced != test.isBalanced {
-					t.Errorf("got balanced=%t with totals=%+v", audit.Balanced, audit.Totals)
-				}
-			})
-		})
-	}
-}
-
-func TestAuditRereadsSenderOfConcurrentTransfer(t *testing.T) {
-	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-		cluster.createPool("show", 10)
-		origin, receiver := cluster.layout.GetOrigin("show"), cluster.selectRemoteShard("show", 1)
-		// The transfer comes after the read of the nearby origin, and before that of the receiver.
-		time.AfterFunc(testRoundTrip/4, func() {
-			cluster.setCounters(origin, protocol.PoolCounters{Pool: "show", Limit: 10, Links: []protocol.LinkCounters{{Peer: receiver, Sent: 10}}})
-			cluster.setCounters(receiver, protocol.PoolCounters{Pool: "show", Free: 10, Links: []protocol.LinkCounters{{Peer: origin, Received: 10}}})
-		})
-		if audit, _ := New(cluster.makeBackend(origin.GetSiteIndex())).AuditPool("show"); !audit.Balanced || audit.Totals.Free != 10 {
-			t.Errorf("got balanced=%t free=%d", audit.Balanced, audit.Totals.Free)
 		}
 	})
 }

@@ -31,8 +31,11 @@ type Record struct {
 	// Problems lists what fails the run apart from the history.
 	Problems []string
 
-	// Audits is set only in the audit's record, and the other fields only in a part's.
-	Audits         []history.Audit
+	// Audits and AuditDuration, the time of the first pass over all pools, are set only in the audit's record.
+	Audits        []history.Audit
+	AuditDuration time.Duration
+
+	// The other fields are set only in a part's record.
 	Parts          []workload.Part
 	Driver, IDKind string
 	Ideal          []workload.IdealPool

@@ -130,6 +130,8 @@ type AuditReport struct {
 	Allocated     int64 `json:"allocated"`
 	Free          int64 `json:"free"`
 	InFlight      int64 `json:"in_flight"`
+	// Duration is the time of the first pass over all pools.
+	Duration Milliseconds `json:"duration_ms"`
 }
 
 // CostReport describes what all nodes together used.
@@ -205,6 +207,7 @@ func newReport(record *Record) *Report {
 	report.Cost.ProxyCPUMicroseconds = divideOrZero(float64(measurements.ProxyCPUTime.Microseconds()), float64(report.AnswerCount))
 	report.addSeats(record)
 	report.addAudits(record.Audits)
+	report.Audit.Duration = convertWait(record.AuditDuration)
 	report.Passed = report.GetError() == nil
 	return report
 }

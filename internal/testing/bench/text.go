@@ -128,8 +128,8 @@ func (report *Report) WriteVerdict(output io.Writer) error {
 		fmt.Fprintf(output, "Seats sold in sold-out pools (%d): %s\n", seats.SoldOutPoolCount, formatSales(seats.SoldOutSold, seats.SoldOutIdealSold))
 	}
 	fmt.Fprintf(output, "Seats left that a refused or waiting buyer could have had: %d\n", seats.Missed)
-	fmt.Fprintf(output, "Audit: %d allocated + %d free + %d in flight, of %d; %d of %d pools balanced\n",
-		audit.Allocated, audit.Free, audit.InFlight, audit.Limit, audit.BalancedCount, audit.PoolCount)
+	fmt.Fprintf(output, "Audit: %d allocated + %d free + %d in flight, of %d; %d of %d pools balanced; one pass took %v ms\n",
+		audit.Allocated, audit.Free, audit.InFlight, audit.Limit, audit.BalancedCount, audit.PoolCount, audit.Duration)
 	fmt.Fprintf(output, "\nHistory: %d calls on %d ids", report.History.CallCount, report.History.IDCount)
 	if report.ClockSkew > 0 {
 		fmt.Fprintf(output, ", allowing %v ms of error per clock", report.ClockSkew)

@@ -1,0 +1,25 @@
+package httpapi
+
+import (
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+func TestAuditPageParameters(t *testing.T) {
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+		if len(request.Query.Pools) == 0 {
+			request.Query = &protocol.Query{Pools: []string{"a", "b&1", "b&2"}}
+		}
+		return answerSuccess(request)
+	})
+	fixture.sendCall("GET /v1/audits?prefix=b%26&limit=1", "").assertContains(t, 200, `"next_cursor":"YiYy"`)
+	fixture.sendCall("GET /v1/audits?prefix=b%26&cursor=YiYy", "").assertContains(t, 200, `{"audits":[{"name":"b&2"`)
+	fixture.sendCall("GET /v1/audits?prefix=c", "").assertContains(t, 200, `{"audits":[],"complete":true}`)
+	for _, query := range []string{"limit=0", "limit=1001", "limit=", "limit=ten"} {
+		fixture.sendCall("GET /v1/audits?"+query, "").assertContains(t, 400, "from 1 to 1000")
+	}
+	for _, query := range []string{"cursor=%21", "cursor=AA"} {
+		fixture.sendCall("GET /v1/audits?"+query, "").assertContains(t, 400, "is not the next_cursor")
+	}
+}

@@ -1,0 +1,79 @@
+package poolview
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// shardSources implements auditSources for the shards of one site.
+type shardSources struct {
+	backend   Backend
+	timeout   time.Duration
+	siteIndex int
+	pools     []string
+	// parts is indexed by pool, then by shard.
+	parts [][]shardPart
+}
+
+type shardPart struct {
+	// counters is nil if the shard has no record of the pool.
+	counters    *protocol.PoolCounters
+	isReachable bool
+}
+
+// sumShards audits pools on the shards of one site. The timeout applies to each round.
+func sumShards(backend Backend, timeout time.Duration, siteIndex int, pools []string) []protocol.AuditSum {
+	shardCount := backend.GetCluster().Sites[siteIndex].ShardCount
+	sources := &shardSources{backend: backend, timeout: timeout, siteIndex: siteIndex, pools: pools}
+	for range pools {
+		sources.parts = append(sources.parts, make([]shardPart, shardCount))
+	}
+	return sumConsistentCut(sources, shardCount, len(pools))
+}
+
+func (sources *shardSources) readParts(poolIndexes [][]int) {
+	var requests []protocol.Request
+	for shardIndex, indexes := range poolIndexes {
+		if len(indexes) > 0 {
+			query := &protocol.Query{Shard: topology.MakeShardID(sources.siteIndex, shardIndex), Pools: selectPools(sources.pools, indexes), IncludeLinks: true}
+			requests = append(requests, protocol.Request{Operation: protocol.OperationReadPools, Query: query})
+		}
+	}
+	for requestIndex, response := range executeWithin(sources.backend, sources.timeout, requests...) {
+		shardIndex, isReachable := requests[requestIndex].Query.Shard.GetIndex(), response.Code == protocol.CodeOK
+		var remaining []protocol.PoolCounters // A report keeps the order of its query.
+		if isReachable {
+			remaining = response.Report.Pools
+		}
+		for _, poolIndex := range poolIndexes[shardIndex] {
+			part := shardPart{isReachable: isReachable}
+			if len(remaining) > 0 && remaining[0].Pool == sources.pools[poolIndex] {
+				part.counters, remaining = &remaining[0], remaining[1:]
+			}
+			sources.parts[poolIndex][shardIndex] = part
+		}
+	}
+}
+
+func (sources *shardSources) addParts(builder *sumBuilder, poolIndex int) {
+	runtime.Gosched() // On one core, a page would otherwise delay the event loop for whole time slices.
+	origin, sum := sources.backend.GetCluster().GetOrigin(sources.pools[poolIndex]), &builder.sum
+	for shardIndex, part := range sources.parts[poolIndex] {
+		switch shard, counters := topology.MakeShardID(sources.siteIndex, shardIndex), part.counters; {
+		case !part.isReachable:
+			sum.UnreachableShards = append(sum.UnreachableShards, shard)
+		case counters != nil:
+			builder.addShard(shard, counters, shard == origin)
+			if len(sources.pools) == 1 {
+				sum.Shards = append(sum.Shards, protocol.ShardUnits{Shard: shard, Allocated: counters.Allocated, Held: counters.Held, Free: counters.Free})
+			}
+		}
+	}
+}
+
+func (sources *shardSources) findSource(shard topology.ShardID) (int, bool) {
+	return shard.GetIndex(), shard.GetSiteIndex() == sources.siteIndex
+}
