@@ -56,7 +56,7 @@ func (site *mockSite) handleRequest(exchange *fasthttp.RequestCtx) {
 
 // startGenerator serves one node per handler, and prepares seconds of traffic at rate.
 func startGenerator(t testing.TB, rate, seconds float64, handlers ...fasthttp.RequestHandler) *Generator {
-	site := topology.Site{Name: "fra"}
+	site := topology.Site{Name: "fra", ShardCount: 1}
 	for _, handler := range handlers {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {

@@ -35,35 +35,48 @@ func (generator *Generator) ReadBack(ctx context.Context, timeout time.Duration)
 	driver := newHTTPDriver(generator.config.Target)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readBackConcurrency)
-	batches := make([][]replay, len(driver.pools))
-	flushBatch := func(site uint8) {
-		batch := batches[site]
-		batches[site] = nil
-		group.Go(func() error { return generator.replayUntilDecided(ctx, driver, site, batch, timeout) })
+	batches := map[replayTarget][]replay{}
+	flushBatch := func(target replayTarget) {
+		batch := batches[target]
+		delete(batches, target)
+		group.Go(func() error { return generator.replayUntilDecided(ctx, driver, target, batch, timeout) })
 	}
 	for index := 0; index < len(generator.config.Plan.Attempts) && ctx.Err() == nil; index++ {
-		attempt := &generator.config.Plan.Attempts[index]
-		batch := &batches[attempt.Site]
-		*batch = append(*batch, replay{index, history.OperationGrant})
+		attempt, target := &generator.config.Plan.Attempts[index], generator.selectReplayTarget(index)
+		batches[target] = append(batches[target], replay{index, history.OperationGrant})
 		if generator.hasFollowUp[index] && attempt.FollowUp != workload.FollowUpAbandon {
-			*batch = append(*batch, replay{index, followUpOperations[attempt.FollowUp]})
+			batches[target] = append(batches[target], replay{index, followUpOperations[attempt.FollowUp]})
 		}
-		if len(*batch) >= readBackBatchSize-1 {
-			flushBatch(attempt.Site)
+		if len(batches[target]) >= readBackBatchSize-1 {
+			flushBatch(target)
 		}
 	}
-	for site := range batches {
-		flushBatch(uint8(site))
+	for target := range batches {
+		flushBatch(target)
 	}
 	return group.Wait()
 }
 
-func (generator *Generator) replayUntilDecided(ctx context.Context, driver *httpDriver, site uint8, batch []replay, timeout time.Duration) error {
+// replayTarget is the node that gets a batch.
+type replayTarget struct {
+	site      uint8
+	nodeIndex int
+}
+
+// selectReplayTarget returns the usual leader of an id's home shard, or the node with its index if the home is in
+// another site. Batches for random nodes would make every node of a site dial every other.
+func (generator *Generator) selectReplayTarget(attemptIndex int) replayTarget {
+	home, _ := generator.config.Target.Cluster.GetHomeShard(generator.getID(attemptIndex)) // The node rejects an invalid id.
+	return replayTarget{generator.config.Plan.Attempts[attemptIndex].Site, home.GetIndex()}
+}
+
+func (generator *Generator) replayUntilDecided(ctx context.Context, driver *httpDriver, target replayTarget, batch []replay, timeout time.Duration) error {
 	for giveUpAt := time.Now().Add(timeout); len(batch) > 0; {
 		var reason string
-		if batch, reason = generator.replayBatch(ctx, driver, site, batch); len(batch) == 0 {
+		if batch, reason = generator.replayBatch(ctx, driver, target, batch); len(batch) == 0 {
 			break
 		}
+		target.nodeIndex = rand.IntN(len(driver.pools[target.site]))
 		if time.Now().After(giveUpAt) {
 			id := generator.getID(batch[0].attemptIndex)
 			return fmt.Errorf("read back: %v of id=%s is undecided after timeout=%v: %s", batch[0].operation, id, timeout, reason)
@@ -78,7 +91,7 @@ func (generator *Generator) replayUntilDecided(ctx context.Context, driver *http
 }
 
 // replayBatch sends one batch. It returns the undecided items, and the reason for one of them.
-func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver, site uint8, batch []replay) (undecided []replay, reason string) {
+func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver, target replayTarget, batch []replay) (undecided []replay, reason string) {
 	attempts := generator.config.Plan.Attempts
 	body := []byte(`{"requests":[`)
 	for _, item := range batch {
@@ -98,7 +111,7 @@ func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver,
 	request.SetBodyRaw(append(body[:len(body)-1], "]}"...))
 
 	start := generator.GetElapsed()
-	err := driver.exchange(ctx, try{site: site, nodeIndex: rand.IntN(len(driver.pools[site]))}, &request, &response)
+	err := driver.exchange(ctx, try{site: target.site, nodeIndex: target.nodeIndex}, &request, &response)
 	end := generator.GetElapsed()
 	var answer struct {
 		Results []struct {
