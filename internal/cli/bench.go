@@ -196,12 +196,14 @@ func (values *benchFlags) loadRun(command *cobra.Command, workloadPath string) (
 
 // reportFlags selects the outputs of a report.
 type reportFlags struct {
-	isJSON   bool
-	plotPath string
+	isJSON, isSummary bool
+	plotPath          string
 }
 
 func (values *reportFlags) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&values.isJSON, "json", false, "print the report as JSON, with figures for each second")
+	command.Flags().BoolVar(&values.isSummary, "summary", false, "print the main figures as one line")
+	command.MarkFlagsMutuallyExclusive("json", "summary")
 	command.Flags().StringVar(&values.plotPath, "plot", "", "write an SVG plot of waits over time to this file")
 }
 
@@ -209,6 +211,8 @@ func (values *reportFlags) writeReport(command *cobra.Command, report *bench.Rep
 	write := report.WriteText
 	if values.isJSON {
 		write = func(output io.Writer) error { return json.NewEncoder(output).Encode(report) }
+	} else if values.isSummary {
+		write = report.WriteSummary
 	}
 	if err := write(command.OutOrStdout()); err != nil || values.plotPath == "" {
 		return err

@@ -67,6 +67,7 @@ func TestSplitRun(t *testing.T) {
 	common := " workload.json --run split --dir " + cluster.Directory
 	checkCommandLine(t, "bench setup"+common, false, "pool=split-0 site=fra broker=fra-")
 	checkCommandLine(t, "bench setup"+common, true, "run=split was used before")
+	checkCommandLine(t, "bench audit"+common+" --output early-audit", false, "")
 	startAt := time.Now().Unix() + 5
 	results := make(chan error)
 	for index, driver := range []string{"http", "client"} {
@@ -85,7 +86,10 @@ func TestSplitRun(t *testing.T) {
 	checkCommandLine(t, "bench audit"+common+" --output audit", false, "")
 	checkCommandLine(t, "bench merge http client audit --json", false, `"passed":true`)
 	checkCommandLine(t, "bench merge http audit", true, "site=fra has parts=[1/2]")
-	checkCommandLine(t, "bench merge http client", true, "and the audit")
+	checkCommandLine(t, "bench merge http client", true, "lack the audit")
+	checkCommandLine(t, "bench merge http client early-audit", true, "before the traffic ended")
+	checkCommandLine(t, "bench merge http client audit --summary", false, "verdict=PASS")
+	checkCommandLine(t, "bench merge http client audit --summary", false, " confirms_p99=")
 	checkCommandLine(t, "bench merge workload.json", true, "not a complete record")
 
 	// A grant that is not in the history must fail the run.

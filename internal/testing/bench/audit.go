@@ -20,14 +20,19 @@ const (
 func (run *Run) AuditPools(ctx context.Context) (*Record, error) {
 	run.Observer.ReportEvent("auditing every pool")
 	record := run.newRecord()
-	record.Start, record.Audits = time.Now(), make([]history.Audit, len(run.Workload.ListLimits()))
-	for index := range record.Audits {
-		record.Audits[index].Pool = uint32(index)
-	}
+	record.Start, record.Audits = time.Now(), makeIncompleteAudits(len(run.Workload.ListLimits()))
 	if err := run.auditUntilSettled(ctx, record); err != nil {
 		record.Problems = []string{"audit the pools: " + err.Error()} // The history may still show why.
 	}
 	return record, ctx.Err()
+}
+
+func makeIncompleteAudits(poolCount int) []history.Audit {
+	audits := make([]history.Audit, poolCount)
+	for index := range audits {
+		audits[index].Pool = uint32(index)
+	}
+	return audits
 }
 
 func (run *Run) auditUntilSettled(ctx context.Context, record *Record) error {

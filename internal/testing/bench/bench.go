@@ -135,6 +135,7 @@ func (run *Run) driveTraffic(ctx context.Context, record *Record) error {
 		}
 	})
 	record.Measurements = *run.generator.SendTraffic(lastEvent.GetDuration() + loadgen.ExpiryDelay + run.DrainTimeout)
+	record.TrafficEnd = time.Now()
 	// Other parts may still have attempts in progress, which the read-back would disturb.
 	run.sleepUntil(ctx, run.Workload.Duration.GetDuration()+500*time.Millisecond)
 	stopMonitors()

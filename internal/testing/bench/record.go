@@ -36,7 +36,9 @@ type Record struct {
 	AuditDuration time.Duration
 
 	// The other fields are set only in a part's record.
-	Parts          []workload.Part
+	Parts []workload.Part
+	// TrafficEnd is when the last request of the traffic ended.
+	TrafficEnd     time.Time
 	Driver, IDKind string
 	Ideal          []workload.IdealPool
 	Measurements   loadgen.Measurements
@@ -154,7 +156,7 @@ func MergeRecords(records []*Record) (*Report, error) {
 			}
 		}
 	}
-	if merged == nil || audit == nil {
+	if merged == nil {
 		return nil, errors.New("the records must include every part and the audit")
 	}
 	if err := merged.checkCoverage(); err != nil {
@@ -163,11 +165,27 @@ func MergeRecords(records []*Record) (*Report, error) {
 	if err := merged.Summary.Merge(summarizeCreations(merged.Ideal, merged.Summary.Options)); err != nil {
 		return nil, err
 	}
-	for index := range audit.Audits {
-		audit.Audits[index].Time = audit.Start.Sub(merged.Start)
+	if err := merged.mergeAudit(audit); err != nil {
+		problems = append(problems, err.Error()) // The run fails, but its figures and other checks stay available.
 	}
-	merged.Audits, merged.Problems = audit.Audits, problems
+	merged.Problems = problems
 	return newReport(merged), nil
+}
+
+// mergeAudit leaves every pool's audit incomplete if it fails.
+func (record *Record) mergeAudit(audit *Record) error {
+	record.Audits = makeIncompleteAudits(len(record.Ideal))
+	if audit == nil {
+		return errors.New("the records lack the audit")
+	}
+	if overlap := record.TrafficEnd.Sub(audit.Start); overlap > 0 {
+		return fmt.Errorf("the audit is void: it started %v before the traffic ended", overlap)
+	}
+	record.Audits, record.AuditDuration = audit.Audits, audit.AuditDuration
+	for index := range record.Audits {
+		record.Audits[index].Time = audit.Start.Sub(record.Start)
+	}
+	return nil
 }
 
 func (record *Record) mergePart(other *Record) error {
@@ -175,6 +193,9 @@ func (record *Record) mergePart(other *Record) error {
 		return fmt.Errorf("the parts have start=%v and start=%v", record.Start, other.Start)
 	}
 	record.Parts = append(record.Parts, other.Parts...)
+	if other.TrafficEnd.After(record.TrafficEnd) {
+		record.TrafficEnd = other.TrafficEnd
+	}
 	record.Measurements.Merge(&other.Measurements)
 	record.Floor.RoundTrip.Merge(&other.Floor.RoundTrip)
 	record.Floor.Fsync.Merge(&other.Floor.Fsync)

@@ -30,21 +30,23 @@ type Report struct {
 	History   *history.Verdict `json:"history"`
 	ClockSkew Milliseconds     `json:"clock_skew_ms"`
 	// Ordinary and Hot describe the site-prefixed attempts that arrive while their show has seats.
-	Ordinary       Waits              `json:"ordinary_shows"`
-	Hot            Waits              `json:"hot_shows"`
-	WorstSeconds   WorstSecondsReport `json:"worst_seconds"`
-	Streams        []StreamReport     `json:"streams"`
-	Sites          []SiteReport       `json:"sites"`
-	AnswerCount    int64              `json:"answers"`
-	Failures       map[string]int64   `json:"failed_tries"`
-	Seats          SeatReport         `json:"seats"`
-	Audit          AuditReport        `json:"audit"`
-	Cost           CostReport         `json:"cost"`
-	GeneratorLag   Waits              `json:"generator_lag"`
-	FloorRoundTrip Waits              `json:"floor_round_trip"`
-	FloorFsync     Waits              `json:"floor_fsync"`
-	Faults         []FaultReport      `json:"faults"`
-	Seconds        []SecondReport     `json:"seconds"`
+	Ordinary     Waits              `json:"ordinary_shows"`
+	Hot          Waits              `json:"hot_shows"`
+	WorstSeconds WorstSecondsReport `json:"worst_seconds"`
+	// Waits holds each class of requests over all streams.
+	Waits          map[string]Waits `json:"waits"`
+	Streams        []StreamReport   `json:"streams"`
+	Sites          []SiteReport     `json:"sites"`
+	AnswerCount    int64            `json:"answers"`
+	Failures       map[string]int64 `json:"failed_tries"`
+	Seats          SeatReport       `json:"seats"`
+	Audit          AuditReport      `json:"audit"`
+	Cost           CostReport       `json:"cost"`
+	GeneratorLag   Waits            `json:"generator_lag"`
+	FloorRoundTrip Waits            `json:"floor_round_trip"`
+	FloorFsync     Waits            `json:"floor_fsync"`
+	Faults         []FaultReport    `json:"faults"`
+	Seconds        []SecondReport   `json:"seconds"`
 }
 
 // Milliseconds is a wait. That of an unanswered request is infinite, which JSON shows as null.
@@ -221,6 +223,7 @@ func sumUsage(series []Usage) (total Usage) {
 
 func (report *Report) addStreams(record *Record) {
 	var unansweredCount int64
+	var totals [loadgen.ClassCount]loadgen.Histogram
 	for index, stream := range record.Measurements.Streams {
 		window := record.Header.Streams[index]
 		end := min(int(math.Ceil(float64(window[1]))), len(record.Usage))
@@ -232,11 +235,16 @@ func (report *Report) addStreams(record *Record) {
 		}
 		for class := range loadgen.ClassCount {
 			added.Waits[classNames[class].key] = SummarizeWaits(&stream.Waits[class])
+			totals[class].Merge(&stream.Waits[class])
 			if class != loadgen.ClassLateRefusals {
 				unansweredCount += stream.Waits[class].UnansweredCount
 			}
 		}
 		report.Streams = append(report.Streams, added)
+	}
+	report.Waits = map[string]Waits{}
+	for class := range totals {
+		report.Waits[classNames[class].key] = SummarizeWaits(&totals[class])
 	}
 	if unansweredCount > 0 {
 		report.Problems = append(report.Problems, fmt.Sprintf("%d requests got no final answer within the drain timeout", unansweredCount))

@@ -144,11 +144,7 @@ func (report *Report) WriteVerdict(output io.Writer) error {
 			fmt.Fprintf(output, "  ok    %s\n", promise)
 		}
 	}
-	verdict := "FAIL"
-	if report.Passed {
-		verdict = "PASS"
-	}
-	_, err := fmt.Fprintf(output, "\nVerdict: %s\n", verdict)
+	_, err := fmt.Fprintf(output, "\nVerdict: %s\n", report.formatVerdict())
 	return err
 }
 
