@@ -15,7 +15,7 @@ only after a timeout, which must not slow every read.
 | A cache per node that refreshes all recently read pools together, from every shard | 133,000 (calculated) | Built first; see the commit "Serve the HTTP API and cluster-wide pool reads" |
 | The same cache, refreshed from one aggregator per site | 4,900 (counted by `TestMessagesGrowWithNodesTimesSites`) | Chosen |
 
-The aggregator is the same cache one level down, on the leader of the site's first shard. Addressing it
+The aggregator is the same cache one level down, on the leader of one of the site's shards ([now the last](audits.md)). Addressing it
 as a shard gives it the core's forwarding and failover; a separate node-to-node protocol would have
 needed its own. Status reads kept `complete: true` and took under 1 ms while an aggregator's node was
 paused.

@@ -142,8 +142,8 @@ its deadline, and cancelling one closes the connection. Failing the dials early 
 One run of plain HTTP at twice the rate failed with "pool=7: audit has allocated=36695, the history implies at least 36696". The
 records show why. The audit started at 27.6 s, when its own host's parts had finished. Another host's part, delayed by the overload,
 sent a release of one unit of that pool at 29 s, while the audits were still running. It was the only decrease of any pool's lower bound
-after 27.6 s. The checker compares every audit with the history at the audit's start. The run is void. `bench merge` does not yet
-name this cause itself.
+after 27.6 s. The checker compares every audit with the history at the audit's start. The run is void. `bench merge` now
+names this cause itself.
 
 ## Lost runs
 

@@ -1,0 +1,45 @@
+# Auditing many pools
+
+## Problem
+
+An audit asked every shard about one pool, from the node that took the call. For 13,200 pools on 1,000 nodes that is
+13 million requests, four fifths of them between sites. On separate machines, 400 pools took over 17 s on 1,000 nodes and
+13,200 pools over 45 s on 200, so the largest runs ended without their check for leaked units.
+
+## Options
+
+| Design | Shard reads for 13,200 pools on 1,000 nodes | Verdict |
+| --- | --- | --- |
+| One pool per request | 13,200,000 | The previous design |
+| Reuse the cached sums of the pool list | About 1,000 | Not built. They have no links, and a transfer that is credited twice keeps the sums balanced |
+| Follow the links from the origin, and skip shards without any | Depends on the traffic | Not built. It would trust the links that it is meant to check, and miss units on an unlinked shard |
+| One cursor per shard, merged by name | About 1,000, plus one per 1,000 records | Not built. The site would keep state between pages, and a pool's shards would be read seconds apart |
+| Pages of 1,000 names, summed by one node of each site | 14,000, and 70 requests to sites | Chosen |
+
+## How it works
+
+A sum holds a pool's counters and, for each direction of a link, the units sent minus the units received. Sums of
+disjoint sets of shards add, and the two ends of a settled link cancel. A site therefore returns a few numbers per pool,
+however many shards it has, and the check of each link is as strict as before. The same code adds shards inside a site
+and sites at the caller, and at both levels it reads again only the senders that a concurrent transfer left behind.
+The audit of one pool is a page of one, with its shards' rows attached.
+
+Three details were needed:
+
+- **The summing node is the site's last, not its first.** The first shards are the brokers, which decide nearly all requests.
+- **Copies of a request share one run.** A forwarded call is resent every 500 ms, so a slow site would otherwise start its page again and again.
+- **If the summing node fails, the caller reads that site's shards itself.** Otherwise one failed shard would hide its whole site
+  from the audit and from `pool export --partial`.
+
+## Measured
+
+13,200 pools after 5 s of `tiers-200` at a fifth of its rate, on 40 nodes that share six cores of one machine, with 30 to 150 ms
+between sites. Three alternating runs, each of which passed the checks.
+
+| Closing audit | Seconds |
+| --- | --- |
+| One pool per request, 1,000 at once | 12.0, 11.9, 8.8 |
+| Pages through the sites, one at a time | 3.2, 3.0, 3.1 |
+
+Of those 3.1 s, 2.7 are 18 round trips of 150 ms in sequence: four pages of names and 14 of audits. Pages are not pipelined,
+because that wait is what keeps an audit from competing with sales.
