@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-[docs/performance.md](../docs/performance.md#separate-machines) has the current figures and the hardware. This
+[docs/performance.md](../docs/performance.md) has the current figures and the hardware. This
 page has the runs that went wrong. A figure is from one run unless it says otherwise, and other commits landed
 between some pairs, so small differences mean nothing.
 
