@@ -19,9 +19,9 @@ set -euo pipefail
 # FAULT is KILL or STOP, which one server of the hot site gets 8 s into the traffic, or the seconds for which one
 # server in ten stops after every 100 ms.
 : "${FAULT:=}"
-# SERVER_ENVIRONMENT holds assignments such as GOMAXPROCS=1. BOOTSTRAP=true runs `cluster bootstrap` first.
+# SERVER_ENVIRONMENT holds assignments such as GOMAXPROCS=1. BOOTSTRAP=false is for a baseline without that command.
 # AUDIT_DURING_TRAFFIC=true repeats the audit of every pool for as long as the traffic lasts.
-: "${INIT_FLAGS:=}" "${SERVER_ENVIRONMENT:=}" "${BOOTSTRAP:=false}" "${AUDIT_DURING_TRAFFIC:=false}"
+: "${INIT_FLAGS:=}" "${SERVER_ENVIRONMENT:=}" "${BOOTSTRAP:=true}" "${AUDIT_DURING_TRAFFIC:=false}"
 # Seconds from START_TIME to the traffic, from its end to the closing audit, and from then until the servers stop.
 # `bench merge` rejects an audit that starts while a part still waits for responses.
 : "${TRAFFIC_OFFSET:=20}" "${DRAIN_SECONDS:=4}" "${AUDIT_SECONDS:=12}"
