@@ -1075,10 +1075,11 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendBool(o, z.Replayed)
+	o = msgp.AppendUint16(o, z.Width)
 	o = msgp.AppendUint32(o, z.Claim)
 	o, err = z.Grant.MarshalMsg(o)
 	if err != nil {
@@ -1106,8 +1107,8 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -1122,6 +1123,11 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Replayed, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Replayed")
+		return
+	}
+	z.Width, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Width")
 		return
 	}
 	z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
@@ -1161,7 +1167,7 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Response) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.Uint16Size + msgp.Uint32Size + z.Grant.Msgsize() + msgp.Int64Size
 	if z.Report == nil {
 		s += msgp.NilSize
 	} else {

@@ -37,13 +37,48 @@ func (cluster *Cluster) GetHomeShard(id string) (ShardID, error) {
 
 // GetBroker returns the shard that gathers and hands out the pool's rights within a site.
 func (cluster *Cluster) GetBroker(pool string, siteIndex int) ShardID {
-	return cluster.selectShard(xxhash.Sum64String(pool), siteIndex)
+	return cluster.selectBroker(xxhash.Sum64String(pool), siteIndex)
 }
 
 // GetOrigin returns the only shard that mints the pool's units. It is its site's broker.
 func (cluster *Cluster) GetOrigin(pool string) ShardID {
 	hash := xxhash.Sum64String(pool)
-	return cluster.selectShard(hash, cluster.selectSite(hash))
+	return cluster.selectBroker(hash, cluster.selectSite(hash))
+}
+
+// GetPoolShard returns the shard at rank in the pool's order within a site. Ranks from 0 to ShardCount-1 name each
+// shard once: first the pool's broker, then the other brokers, to which clients already have streams, then the rest.
+// No stored state depends on the ranks above 0.
+func (cluster *Cluster) GetPoolShard(pool string, siteIndex, rank int) ShardID {
+	return cluster.GetRankedShard(cluster.GetBroker(pool, siteIndex), rank)
+}
+
+// GetRankedShard is GetPoolShard for every pool of broker.
+func (cluster *Cluster) GetRankedShard(broker ShardID, rank int) ShardID {
+	site := &cluster.Sites[broker.GetSiteIndex()]
+	firstIndex, count := 0, site.GetBrokerCount()
+	if rank %= site.ShardCount; rank >= count {
+		firstIndex, count = count, site.ShardCount-count
+	}
+	return MakeShardID(broker.GetSiteIndex(), firstIndex+(broker.GetIndex()+rank*computeStride(count))%count)
+}
+
+// computeStride returns a step that visits each of count indexes once. It is near the golden section of count, so
+// consecutive ranks are far apart on the ring, where neighbours share replicas and fail together.
+func computeStride(count int) int {
+	for stride := (count*382 + 999) / 1000; ; stride++ {
+		divisor, remainder := count, stride
+		for remainder != 0 {
+			divisor, remainder = remainder, divisor%remainder
+		}
+		if divisor == 1 {
+			return stride
+		}
+	}
+}
+
+func (cluster *Cluster) selectBroker(hash uint64, siteIndex int) ShardID {
+	return MakeShardID(siteIndex, int(uint32(hash)%uint32(cluster.Sites[siteIndex].GetBrokerCount())))
 }
 
 func (cluster *Cluster) selectSite(hash uint64) int {

@@ -31,10 +31,39 @@ func TestRoutingIsStable(t *testing.T) {
 
 func TestOriginIsItsSitesBroker(t *testing.T) {
 	cluster := newRoutingCluster()
+	cluster.Sites[0].BrokerCount = 9
 	for index := range 1000 {
 		pool := fmt.Sprint("show-", index)
 		if origin := cluster.GetOrigin(pool); origin != cluster.GetBroker(pool, origin.GetSiteIndex()) {
 			t.Fatalf("pool=%q has origin=%d, which is not its site's broker", pool, origin)
+		}
+	}
+}
+
+// Origins are stored, so the broker of a site with a broker count is part of the disk format too.
+func TestBrokerSelectionIsStable(t *testing.T) {
+	for brokerCount, expected := range map[int]ShardID{0: 24, 40: 24, 10: 4, 1: 0} {
+		cluster := newRoutingCluster()
+		cluster.Sites[0].BrokerCount = brokerCount
+		if broker := cluster.GetBroker("show-1", 0); broker != expected {
+			t.Errorf("brokerCount=%d: broker=%d, expected %d", brokerCount, broker, expected)
+		}
+	}
+}
+
+func TestPoolOrderListsBrokersFirstAndEachShardOnce(t *testing.T) {
+	for shardCount := 1; shardCount <= 64; shardCount++ {
+		for brokerCount := 1; brokerCount <= shardCount; brokerCount++ {
+			cluster := &Cluster{Sites: []Site{{}, {ShardCount: shardCount, BrokerCount: brokerCount}}}
+			pool, isListed := fmt.Sprint("pool-", shardCount, brokerCount), map[ShardID]bool{}
+			for rank := range shardCount {
+				shard := cluster.GetPoolShard(pool, 1, rank)
+				if isListed[shard] || !cluster.HasShard(shard) || (rank == 0) != (shard == cluster.GetBroker(pool, 1)) ||
+					(rank < brokerCount) != (shard.GetIndex() < brokerCount) {
+					t.Fatalf("shardCount=%d, brokerCount=%d: rank=%d has shard=%d after %v", shardCount, brokerCount, rank, shard, isListed)
+				}
+				isListed[shard] = true
+			}
 		}
 	}
 }

@@ -2,6 +2,8 @@
 // which shard decides each id and brokers each pool.
 package topology
 
+import "cmp"
+
 // NodeID identifies a node: the site index in the high 16 bits, the index in the site's node list
 // in the low 16 bits. Nodes are only ever appended to a site, so an id is never reused.
 type NodeID uint32
@@ -38,7 +40,7 @@ type Cluster struct {
 	ID string
 	// ReplicaCount is the number of replicas per shard: 3, or 1 for the single-disk form.
 	ReplicaCount int
-	// Sites is the founding site list. Its order and each ShardCount are fixed at creation.
+	// Sites is the founding site list. Its order and each ShardCount and BrokerCount are fixed at creation.
 	Sites []Site
 	// SharedNames are the DNS names and IP addresses that lead to any node, such as a load balancer's.
 	SharedNames []string
@@ -48,8 +50,13 @@ type Cluster struct {
 type Site struct {
 	Name       string
 	ShardCount int
-	Nodes      []Node
+	// BrokerCount limits the site's brokers to its first shards. If it is 0, every shard is a broker.
+	BrokerCount int
+	Nodes       []Node
 }
+
+// GetBrokerCount returns the number of shards that broker pools.
+func (site *Site) GetBrokerCount() int { return cmp.Or(site.BrokerCount, site.ShardCount) }
 
 // Node is one server process.
 type Node struct {

@@ -136,10 +136,14 @@ func (allocator *Allocator) saveOutcome(current *call, outcome protocol.Outcome)
 
 // finishDecision answers from the record's immutable fields only, so that a replay is identical.
 func (allocator *Allocator) finishDecision(current *call, record *ledger.Record, isReplay bool) {
-	allocator.finish(current, &protocol.Response{
+	response := protocol.Response{
 		Code: getOutcomeCode(record.Outcome), Replayed: isReplay,
 		Grant: protocol.Grant{ExpiresAtMillis: record.ExpiresAtMillis, Outcome: record.Outcome},
-	})
+	}
+	if pool := allocator.pools[record.Pool]; pool != nil && current.request.Operation == protocol.OperationGrant {
+		response.Width = pool.rights.GetWidthHint(allocator.now.Monotonic)
+	}
+	allocator.finish(current, &response)
 }
 
 func getOutcomeCode(outcome protocol.Outcome) protocol.Code {

@@ -50,6 +50,7 @@ type Pool struct {
 	Account *ledger.Pool
 
 	attempts rateEstimator
+	width    widthEstimator
 	// outflow measures a whole site at its broker, when each shard alone sees too few attempts.
 	outflow rateEstimator
 	// netOutflow discounts recalled units. Other sites are told this one, because the refills that follow a
@@ -75,6 +76,7 @@ func NewPool(tree *Tree, name string, account *ledger.Pool) Pool {
 		name: name, tree: tree, Account: account,
 		attempts: newRateEstimator(attemptTimeConstant), outflow: newRateEstimator(outflowTimeConstant),
 		netOutflow: newRateEstimator(outflowTimeConstant), restoreAt: deadline.Never,
+		width: newWidthEstimator(tree.Cluster, tree.Shard, name),
 	}
 }
 
@@ -84,7 +86,11 @@ func (pool *Pool) RecordAttempt(now time.Duration, quantity int64) {
 	quantity = min(quantity, max(smallQuantity, pool.Account.GetCreatedLimit()/256))
 	pool.attempts.addEvent(now, quantity)
 	pool.recordOutflow(now, quantity)
+	pool.width.recordAttempt(now)
 }
+
+// GetWidthHint returns the value for protocol.Response.Width.
+func (pool *Pool) GetWidthHint(now time.Duration) uint16 { return pool.width.getHint(now) }
 
 func (pool *Pool) recordOutflow(now time.Duration, units int64) {
 	pool.outflow.addEvent(now, units)

@@ -117,7 +117,7 @@ func (simulator *Simulator) convertCall(call *Call) history.Call {
 	default:
 		converted.Result = history.ResultOK
 	}
-	response.Replayed = false
+	response.Replayed, response.Width = false, 0
 	encoded, _ := response.MarshalMsg(nil) // Fails only for types that a response does not contain.
 	converted.BodyHash = crc32.ChecksumIEEE(encoded)
 	return converted
