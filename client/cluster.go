@@ -23,6 +23,8 @@ type Cluster struct {
 type Site struct {
 	Name       string `json:"name"`
 	ShardCount int    `json:"shard_count"`
+	// BrokerCount is the number of shards, from index 0, that broker pools.
+	BrokerCount int `json:"broker_count"`
 }
 
 // Node is one server process.

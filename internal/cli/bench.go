@@ -46,12 +46,16 @@ split one run over several load machines. docs/benchmarking.md has the file form
 	workDirectory := command.Flags().String("work-dir", "", "directory on the disk under test, for a cluster that bench starts (default: the temporary directory)")
 	command.Flags().IntVar(&startOptions.BasePort, "base-port", 0, "first port of a cluster that bench starts (default: a free range)")
 	command.Flags().IntVar(&startOptions.ReplicaCount, "replicas", 0, "replicas per shard, 3 or 1, of a cluster that bench starts (default 3)")
-	for _, name := range []string{"work-dir", "base-port", "replicas"} {
+	command.Flags().IntVar(&startOptions.MaxBrokerCount, "brokers", config.DefaultMaxBrokerCount, "largest number of brokers per site of a cluster that bench starts")
+	for _, name := range []string{"work-dir", "base-port", "replicas", "brokers"} {
 		command.MarkFlagsMutuallyExclusive("dir", "config", name)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if command.Flags().Changed("replicas") && startOptions.ReplicaCount == 0 {
 			return errors.New("--replicas=0 must be 3 or 1")
+		}
+		if startOptions.MaxBrokerCount < 1 {
+			return fmt.Errorf("--brokers=%d must be positive", startOptions.MaxBrokerCount)
 		}
 		run, err := flags.loadRun(command, arguments[0])
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
 )
 
@@ -30,6 +31,7 @@ resumes with its data, layout, ports and round trips. Use "escrowd fault" to inj
 	flags.IntVar(&options.SiteCount, "sites", devcluster.DefaultSiteCount, "number of sites")
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", devcluster.DefaultNodesPerSite, "number of nodes in each site")
 	flags.IntVar(&options.ReplicaCount, "replicas", 0, "replicas per shard, 3 or 1 (default 3, or 1 with fewer than 3 nodes per site)")
+	flags.IntVar(&options.MaxBrokerCount, "brokers", config.DefaultMaxBrokerCount, "largest number of a site's shards that broker pools")
 	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first port; each node uses two")
 	flags.DurationVar(&roundTrip, "rtt", devcluster.DefaultRoundTrip, "round trip between sites")
 	flags.BoolVar(&options.IsTemporary, "temporary", false, "delete the nodes' watermarks at the end, for a test that then deletes DIR")
@@ -39,7 +41,7 @@ resumes with its data, layout, ports and round trips. Use "escrowd fault" to inj
 		// A flag that was not given must not override what the directory stores.
 		for name, value := range map[string]*int{
 			"sites": &options.SiteCount, "nodes-per-site": &options.NodesPerSite,
-			"replicas": &options.ReplicaCount, "base-port": &options.BasePort,
+			"replicas": &options.ReplicaCount, "brokers": &options.MaxBrokerCount, "base-port": &options.BasePort,
 		} {
 			if !flags.Changed(name) {
 				*value = 0

@@ -18,11 +18,12 @@ import (
 const maxNodesPerHost = 1000
 
 type initOptions struct {
-	directory    string
-	nodesPerHost int
-	replicaCount int
-	basePort     int
-	sharedNames  []string
+	directory      string
+	nodesPerHost   int
+	replicaCount   int
+	maxBrokerCount int
+	basePort       int
+	sharedNames    []string
 }
 
 func newInitCommand() *cobra.Command {
@@ -32,7 +33,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Write the configuration, certificates and tokens of a new cluster",
 		Long: `Write the configuration, certificates and tokens of a new cluster.
 
-The sites, and the number of shards in each (one per node), are fixed for the life of the cluster.
+The sites, and the numbers of shards (one per node) and brokers in each, are fixed for the life of the cluster.
 Each site needs as many hosts as a shard has replicas.`,
 		Example: "  escrowd init --dir cluster fra=10.0.1.1,10.0.1.2,10.0.1.3 iad=10.0.2.1,10.0.2.2,10.0.2.3",
 		Args:    cobra.MinimumNArgs(1),
@@ -44,6 +45,7 @@ Each site needs as many hosts as a shard has replicas.`,
 	flags.StringVar(&options.directory, "dir", "cluster", "output directory, which must be empty or missing")
 	flags.IntVar(&options.nodesPerHost, "nodes-per-host", 1, "number of nodes on each host")
 	flags.IntVar(&options.replicaCount, "replicas", config.DefaultReplicaCount, "replicas per shard: 3, or 1 for a single copy")
+	flags.IntVar(&options.maxBrokerCount, "brokers", config.DefaultMaxBrokerCount, "largest number of a site's shards that broker pools")
 	flags.IntVar(&options.basePort, "base-port", config.DefaultBasePort, "first port on each host; each node uses two")
 	addSharedNameFlag(command, &options.sharedNames)
 	return command
@@ -87,6 +89,9 @@ func (options *initOptions) buildCluster(siteArguments []string) (*topology.Clus
 	if options.nodesPerHost < 1 || options.nodesPerHost > maxNodesPerHost {
 		return nil, fmt.Errorf("--nodes-per-host=%d must be from 1 to %d", options.nodesPerHost, maxNodesPerHost)
 	}
+	if options.maxBrokerCount < 1 {
+		return nil, fmt.Errorf("--brokers=%d must be positive", options.maxBrokerCount)
+	}
 	cluster := &topology.Cluster{ID: rand.Text(), ReplicaCount: options.replicaCount, SharedNames: options.sharedNames}
 	for siteIndex, argument := range siteArguments {
 		name, hostList, found := strings.Cut(argument, "=")
@@ -95,7 +100,8 @@ func (options *initOptions) buildCluster(siteArguments []string) (*topology.Clus
 		}
 		hosts := strings.Split(hostList, ",")
 		cluster.Sites = append(cluster.Sites, topology.Site{Name: name, ShardCount: len(hosts) * options.nodesPerHost})
-		// Replicas go to neighbours in the node list, so neighbours must be on different hosts.
+		cluster.Sites[siteIndex].LimitBrokerCount(options.maxBrokerCount)
+		// Replicas go to neighbours in the node list and brokers to its start, so neighbours must be on different hosts.
 		for index := range cluster.Sites[siteIndex].ShardCount {
 			if _, err := config.AppendNode(cluster, siteIndex, strings.TrimSpace(hosts[index%len(hosts)]), options.basePort); err != nil {
 				return nil, fmt.Errorf("site=%s: %w", name, err)

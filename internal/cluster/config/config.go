@@ -14,6 +14,8 @@ const (
 	FileName = "cluster.toml"
 	// DefaultReplicaCount applies when the file has no replicas key.
 	DefaultReplicaCount = 3
+	// DefaultMaxBrokerCount applies to each site of a new cluster. See journal/pool-affinity.md.
+	DefaultMaxBrokerCount = 40
 	// NodeDomain keeps node identities apart from the host names that the same certificate carries.
 	NodeDomain = ".node.escrowd.internal"
 
@@ -37,7 +39,7 @@ type Security struct {
 
 type fileDocument struct {
 	Version     int            `toml:"version"`
-	ClusterID   string         `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, and shards are fixed once a node has started."`
+	ClusterID   string         `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, shards and brokers are fixed once a node has started."`
 	Replicas    int            `toml:"replicas"`
 	SharedNames []string       `toml:"shared_names,omitempty"`
 	Security    *Security      `toml:"security,omitempty"`
@@ -45,9 +47,10 @@ type fileDocument struct {
 }
 
 type siteDocument struct {
-	Name   string         `toml:"name"`
-	Shards int            `toml:"shards"`
-	Nodes  []nodeDocument `toml:"nodes"`
+	Name    string         `toml:"name"`
+	Shards  int            `toml:"shards"`
+	Brokers int            `toml:"brokers,omitempty"`
+	Nodes   []nodeDocument `toml:"nodes"`
 }
 
 type nodeDocument struct {
@@ -118,7 +121,7 @@ func (file *File) ResolvePath(path string) string {
 func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
 	cluster := &topology.Cluster{ID: document.ClusterID, ReplicaCount: document.Replicas, SharedNames: document.SharedNames}
 	for siteIndex, siteEntry := range document.Sites {
-		site := topology.Site{Name: siteEntry.Name, ShardCount: siteEntry.Shards}
+		site := topology.Site{Name: siteEntry.Name, ShardCount: siteEntry.Shards, BrokerCount: siteEntry.Brokers}
 		for index, entry := range siteEntry.Nodes {
 			node := topology.Node{Name: entry.Name, Host: entry.Host, Drained: entry.Drained || entry.Removed}
 			if !entry.Removed {
@@ -143,7 +146,7 @@ func (file *File) buildDocument() *fileDocument {
 		Security:    file.Security,
 	}
 	for _, site := range file.Cluster.Sites {
-		siteEntry := siteDocument{Name: site.Name, Shards: site.ShardCount}
+		siteEntry := siteDocument{Name: site.Name, Shards: site.ShardCount, Brokers: site.BrokerCount}
 		for _, node := range site.Nodes {
 			siteEntry.Nodes = append(siteEntry.Nodes, nodeDocument{
 				Name:          node.Name,

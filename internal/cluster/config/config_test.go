@@ -51,6 +51,7 @@ func TestSaveAndLoadPreserveTheLayout(t *testing.T) {
 	if cluster := file.Cluster; cluster.ReplicaCount != 3 || !cluster.GetNode(3).Drained || cluster.GetNode(3).IsRemoved() || !cluster.GetNode(4).IsRemoved() {
 		t.Fatalf("loaded cluster=%+v", cluster)
 	}
+	file.Cluster.Sites[0].BrokerCount = 2
 	file.Security = &Security{CAFile: "ca.pem", CertificateDirectory: "/nodes", TokensFile: "tokens.toml"}
 	if err := file.Save(); err != nil {
 		t.Fatal(err)
@@ -80,6 +81,8 @@ func TestLoadErrorNamesTheFileKeyAndCause(t *testing.T) {
 		{`shards = 3`, `shards = `, `:5:10: `},
 		{`shards = 3`, ``, `sites[0].shards=0 must be from 1`},
 		{`shards = 3`, `shards = 2`, `replicas=3 needs that many distinct hosts, but the first shards=2`},
+		{`shards = 3`, "shards = 3\nbrokers = 4", `sites[0].brokers=4 must be from 1 to shards=3`},
+		{`shards = 3`, "shards = 3\nbrokers = -1", `sites[0].brokers=-1 must be from 1`},
 		{`cluster_id = "tour"`, ``, `cluster_id is missing`},
 		{`cluster_id`, "replicas = 2\ncluster_id", `replicas=2 must be 3`},
 		{`cluster_id`, "version = 2\ncluster_id", `version=2 is not supported`},
@@ -102,6 +105,31 @@ func TestLoadErrorNamesTheFileKeyAndCause(t *testing.T) {
 	}
 }
 
+func TestBrokersMustBeSpreadOverHosts(t *testing.T) {
+	for hosts, isValid := range map[string]bool{"abcabc": true, "aabcbc": true, "abaaaa": true, "aabbcc": false, "aaabbb": false} {
+		site := topology.Site{ShardCount: len(hosts), BrokerCount: 4}
+		for _, host := range hosts {
+			site.Nodes = append(site.Nodes, topology.Node{Host: string(host)})
+		}
+		if err := validateBrokers("sites[0]", &site); (err == nil) != isValid {
+			t.Errorf("hosts=%s: err=%v, expected isValid=%t", hosts, err, isValid)
+		}
+	}
+}
+
+func TestLargeSiteWithoutBrokersKeyKeepsEveryBroker(t *testing.T) {
+	file := loadValidFile(t)
+	for file.Cluster.Sites[0].ShardCount = 2 * DefaultMaxBrokerCount; len(file.Cluster.Sites[0].Nodes) < 2*DefaultMaxBrokerCount; {
+		_, _ = AppendNode(file.Cluster, 0, "a", DefaultBasePort)
+	}
+	if err := file.Save(); err != nil {
+		t.Fatal(err)
+	}
+	if reloaded, err := Load(file.Path); err != nil || reloaded.Cluster.Sites[0].GetBrokerCount() != 2*DefaultMaxBrokerCount {
+		t.Errorf("reloaded=%+v, err=%v, expected every shard to be a broker", reloaded, err)
+	}
+}
+
 func TestCheckSuccessor(t *testing.T) {
 	for _, testCase := range []struct {
 		edit func(*topology.Cluster)
@@ -116,6 +144,8 @@ func TestCheckSuccessor(t *testing.T) {
 		{func(next *topology.Cluster) { next.Sites = append(next.Sites, next.Sites[0]) }, "number of sites"},
 		{func(next *topology.Cluster) { next.Sites[0].Name = "iad" }, "sites[0].name"},
 		{func(next *topology.Cluster) { next.Sites[0].ShardCount++ }, "sites[0].shards"},
+		{func(next *topology.Cluster) { next.Sites[0].BrokerCount = 3 }, ""},
+		{func(next *topology.Cluster) { next.Sites[0].BrokerCount = 2 }, "sites[0].brokers cannot change from 3 to 2"},
 		{func(next *topology.Cluster) { next.Sites[0].Nodes = next.Sites[0].Nodes[:4] }, "shrank"},
 		{func(next *topology.Cluster) { next.GetNode(1).Name = "other" }, "nodes[1].name"},
 		{func(next *topology.Cluster) { next.GetNode(1).Host = "other" }, "nodes[1].host"},

@@ -21,7 +21,7 @@ const (
 
 // CheckSuccessor reports why next cannot replace previous in a running cluster. A successor may
 // append spare nodes, change addresses, and drain or remove nodes. Anything else would move ids away
-// from their stored outcomes, or renumber nodes.
+// from their stored outcomes or pools from their origins, or renumber nodes.
 func CheckSuccessor(previous, next *topology.Cluster) error {
 	err := cmp.Or(
 		requireUnchanged("cluster_id", previous.ID, next.ID),
@@ -41,6 +41,7 @@ func checkSiteSuccessor(key string, previous, next *topology.Site) error {
 	err := cmp.Or(
 		requireUnchanged(key+".name", previous.Name, next.Name),
 		requireUnchanged(key+".shards", previous.ShardCount, next.ShardCount),
+		requireUnchanged(key+".brokers", previous.GetBrokerCount(), next.GetBrokerCount()),
 	)
 	for index := 0; err == nil && index < len(previous.Nodes); index++ {
 		previousNode, nextNode := &previous.Nodes[index], &next.Nodes[index]

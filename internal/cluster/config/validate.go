@@ -171,5 +171,26 @@ func validatePlacement(key string, site *topology.Site, replicaCount int) error 
 		return fmt.Errorf("%s.nodes: replicas=%d needs that many distinct hosts, but the undrained nodes of site %q are on %d; add a node first",
 			key, replicaCount, site.Name, len(undrainedHosts))
 	}
+	return validateBrokers(key, site)
+}
+
+// validateBrokers requires that no other choice of shards would spread the brokers more evenly over the hosts.
+func validateBrokers(key string, site *topology.Site) error {
+	brokerCount := site.GetBrokerCount()
+	if brokerCount < 1 || brokerCount > site.ShardCount {
+		return fmt.Errorf("%s.brokers=%d must be from 1 to shards=%d", key, brokerCount, site.ShardCount)
+	}
+	countsByHost, busiestHost := map[string]int{}, ""
+	for _, node := range site.Nodes[:brokerCount] {
+		if countsByHost[node.Host]++; countsByHost[node.Host] > countsByHost[busiestHost] {
+			busiestHost = node.Host
+		}
+	}
+	for _, node := range site.Nodes[brokerCount:site.ShardCount] {
+		if countsByHost[busiestHost] > countsByHost[node.Host]+1 {
+			return fmt.Errorf("%s.nodes: of the first brokers=%d nodes, %d are on host=%q and %d on host=%q; list the nodes so that their hosts alternate",
+				key, brokerCount, countsByHost[busiestHost], busiestHost, countsByHost[node.Host], node.Host)
+		}
+	}
 	return nil
 }

@@ -41,6 +41,9 @@ func describeIdentity(cluster *topology.Cluster, node topology.NodeID) string {
 	var sites []string
 	for _, site := range cluster.Sites {
 		sites = append(sites, fmt.Sprintf("%s:%d", site.Name, site.ShardCount))
+		if site.GetBrokerCount() < site.ShardCount { // It selects each pool's origin.
+			sites[len(sites)-1] += fmt.Sprintf(" brokers=%d", site.BrokerCount)
+		}
 	}
 	placement := crc32.NewIEEE()
 	for _, shard := range listSiteShards(cluster, node) {

@@ -42,6 +42,7 @@ func TestDirectoryOfAnotherIdentityIsRefused(t *testing.T) {
 		`node="renamed"`:  func(config *Config) { config.Cluster.Sites[0].Nodes[0].Name = "renamed" },
 		"replicas=1":      func(config *Config) { config.Cluster.ReplicaCount = 1 },
 		`shards="fra:3"`:  func(config *Config) { config.Cluster.Sites[0].ShardCount = 3 },
+		"brokers=2":       func(config *Config) { config.Cluster.Sites[0].BrokerCount = 2 },
 		"placement":       func(config *Config) { config.Cluster.Sites[0].Nodes[1].Host = "host-0" },
 	}
 	for expected, edit := range edits {

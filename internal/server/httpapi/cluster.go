@@ -24,7 +24,7 @@ func (server *Server) handleGetCluster(exchange *exchange) {
 		scheme = "https://"
 	}
 	for _, site := range cluster.Sites {
-		document.Sites = append(document.Sites, client.Site{Name: site.Name, ShardCount: site.ShardCount})
+		document.Sites = append(document.Sites, client.Site{Name: site.Name, ShardCount: site.ShardCount, BrokerCount: site.GetBrokerCount()})
 		for _, node := range site.Nodes {
 			if !node.IsRemoved() {
 				document.Nodes = append(document.Nodes, client.Node{

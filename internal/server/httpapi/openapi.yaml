@@ -654,8 +654,11 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [name, shard_count]
-            properties: {name: {type: string}, shard_count: {type: integer}}
+            required: [name, shard_count, broker_count]
+            properties:
+              name: {type: string}
+              shard_count: {type: integer}
+              broker_count: {type: integer, description: The shards with a lower index broker the site's pools.}
         nodes:
           type: array
           items:

@@ -150,7 +150,7 @@ func (transport *Transport) checkHello(received hello) error {
 	case received.ClusterHash != expected.ClusterHash:
 		return errors.New("the peer has another cluster_id")
 	case received.LayoutHash != expected.LayoutHash:
-		return errors.New("the peer's configuration has other sites, shards, founding hosts or replicas")
+		return errors.New("the peer's configuration has other sites, shards, brokers, founding hosts or replicas")
 	case received.Destination != transport.node:
 		return fmt.Errorf("the peer addressed node id=%#x, but this is id=%#x", received.Destination, transport.node)
 	}
@@ -161,7 +161,7 @@ func buildHello(cluster *topology.Cluster, node topology.NodeID) hello {
 	layout := xxhash.New()
 	fmt.Fprint(layout, cluster.ReplicaCount)
 	for _, site := range cluster.Sites {
-		fmt.Fprintf(layout, "\n%q", site.Name)
+		fmt.Fprintf(layout, "\n%q %d", site.Name, site.GetBrokerCount())
 		for _, founder := range site.Nodes[:site.ShardCount] {
 			fmt.Fprintf(layout, " %q", founder.Host)
 		}

@@ -189,6 +189,7 @@ func TestMisconfiguredPeerIsRefused(t *testing.T) {
 	}{
 		"other cluster":            {0, useCluster(func(cluster *topology.Cluster) { cluster.ID = "other" }), "another cluster_id"},
 		"other shard count":        {0, useCluster(func(cluster *topology.Cluster) { cluster.Sites[0].ShardCount-- }), "other sites, shards"},
+		"other broker count":       {0, useCluster(func(cluster *topology.Cluster) { cluster.Sites[0].BrokerCount = 1 }), "brokers"},
 		"other node at an address": {1, func(_ *testNetwork, nodeConfig *Config) { nodeConfig.Node = 2 }, "addressed node"},
 		"dialler's certificate":    {0, useCertificateOfNode2, "not site0-0"},
 		"acceptor's certificate":   {1, useCertificateOfNode2, "not site0-1"},

@@ -49,6 +49,8 @@ type Options struct {
 	NodesPerSite int
 	// ReplicaCount defaults to 3, or to 1 if NodesPerSite is below 3.
 	ReplicaCount int
+	// MaxBrokerCount limits the brokers of each site.
+	MaxBrokerCount int
 	// BasePort is the first client port. The peer ports follow the last client port.
 	BasePort int
 	// RoundTrip is called for each pair of distinct site indexes.
@@ -117,6 +119,7 @@ func buildLayout(options Options) (*topology.Cluster, error) {
 	}
 	for siteIndex := range siteCount {
 		site := topology.Site{Name: "site" + strconv.Itoa(siteIndex), ShardCount: nodesPerSite}
+		site.LimitBrokerCount(cmp.Or(options.MaxBrokerCount, config.DefaultMaxBrokerCount))
 		if siteIndex < len(siteNames) {
 			site.Name = siteNames[siteIndex]
 		}
@@ -143,6 +146,7 @@ func checkResumable(file *config.File, linksPath string, options Options) error 
 	return cmp.Or(
 		checkOption("sites", options.SiteCount, len(file.Cluster.Sites)),
 		checkOption("nodes-per-site", options.NodesPerSite, file.Cluster.Sites[0].ShardCount),
+		checkOption("brokers", min(options.MaxBrokerCount, file.Cluster.Sites[0].ShardCount), file.Cluster.Sites[0].GetBrokerCount()),
 		checkOption("replicas", options.ReplicaCount, file.Cluster.ReplicaCount),
 	)
 }
