@@ -32,7 +32,11 @@ var responseOK = protocol.Response{Code: protocol.CodeOK, Grant: protocol.Grant{
 // startFixture connects a client to fra-0. The kernel accepts connections for pausedNode, which
 // answers nothing, as it does for a process that was sent SIGSTOP.
 func startFixture(t *testing.T, pausedNode topology.NodeID, answer answerFunc) *fixture {
-	fixture := &fixture{cluster: apitest.NewCluster(3, "fra", "nyc")}
+	return startClusterFixture(t, apitest.NewCluster(3, "fra", "nyc"), pausedNode, answer)
+}
+
+func startClusterFixture(t *testing.T, cluster *topology.Cluster, pausedNode topology.NodeID, answer answerFunc) *fixture {
+	fixture := &fixture{cluster: cluster}
 	listeners := map[topology.NodeID]net.Listener{}
 	for _, id := range fixture.cluster.ListNodes() {
 		listeners[id] = apitest.Listen(t, fixture.cluster.GetNode(id))

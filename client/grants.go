@@ -84,6 +84,7 @@ type Release struct {
 // first decided; GetGrant reads its current state.
 func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, error) {
 	item := startItem("grant")
+	item.pool = request.Pool
 	item.addName("id", request.ID)
 	item.addName("pool", request.Pool)
 	item.addInteger("quantity", request.Quantity)

@@ -3,9 +3,13 @@ package client
 import (
 	"crypto/rand"
 	"math"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/affinity"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const (
@@ -15,9 +19,8 @@ const (
 	// rateDecay per tick lets a subset shrink over about ten seconds, and rateWeight lets it grow in a few ticks.
 	rateDecay  = 0.995
 	rateWeight = 0.25
-	// A shard whose stream is still opening, or is failing, is selected only if the others are this slow.
+	// A shard whose stream is still opening is selected only if the others are this slow.
 	openingPenalty = 100 * time.Millisecond
-	failingPenalty = time.Hour
 )
 
 // MakeID returns the id for key in the client's site, such as "@fra:order-123". Its shard is a hash of
@@ -26,19 +29,22 @@ const (
 func (client *Client) MakeID(key string) string { return "@" + client.site + ":" + key }
 
 // NewID returns a new random id, such as "@fra/17:KQ5…", at the shard of the client's site that is
-// responding fastest. Make it just before its first use.
+// responding fastest. Make it just before its first use. Prefer NewIDForPool if the pool is known.
 func (client *Client) NewID() string {
 	return client.router.selector.selectShard().idPrefix + rand.Text()
 }
 
-// NewIDForPool is NewID for a request on pool. The id is valid for any pool. The name does not affect
-// the choice of shard in this version.
-func (client *Client) NewIDForPool(pool string) string { //nolint:revive // The name documents the parameter.
-	return client.NewID()
+// NewIDForPool returns a new random id at a responsive shard of the client's site that holds the pool's rights.
+// Make it just before its first use. The id is valid for any pool. If pool is "", it is NewID.
+func (client *Client) NewIDForPool(pool string) string {
+	if pool == "" {
+		return client.NewID()
+	}
+	return client.router.selector.selectPoolShard(pool).idPrefix + rand.Text()
 }
 
-// shardSelector chooses the shard of each new id from a small subset of the site, so that a client needs
-// few streams and each carries many calls. See journal/adaptive-client.md.
+// shardSelector chooses the shard of each new id. Without a pool it uses a small subset of the site, so that a client
+// needs few streams and each carries many calls. See journal/adaptive-client.md.
 type shardSelector struct {
 	router *router
 	// order lists the site's shards. The subset is its first usable ones.
@@ -48,6 +54,10 @@ type shardSelector struct {
 	idCount atomic.Int64
 	// idRate is per second. Only handleTick uses it.
 	idRate float64
+
+	poolShards affinity.Selector
+	// usesBrokers is set by the first id for a pool. Streams to all brokers then stay open, so a surge waits for no handshake.
+	usesBrokers atomic.Bool
 }
 
 // orderShards returns the indexes of shards with the given hosts, in the order of the client at offset.
@@ -84,22 +94,46 @@ func (selector *shardSelector) selectShard() *shardRoute {
 	var best *shardRoute
 	now, bestLatency := readClock(), time.Duration(math.MaxInt64)
 	for _, shard := range *selector.subset.Load() {
-		latency := shard.latency.estimateLatency(now)
-		switch link := selector.router.findLeaderLink(shard); {
-		case link == nil:
-		case !link.isUsable():
-			latency += failingPenalty
-		case !link.isOpen.Load():
-			latency += openingPenalty
-		default:
-			latency += time.Duration(link.backlogCount.Load()) * queueLatency
-		}
-		if latency < bestLatency {
+		if latency := selector.estimateLatency(shard, now); latency < bestLatency {
 			best, bestLatency = shard, latency
 		}
 	}
 	best.latency.unsentIDCount.Add(1)
 	return best
+}
+
+func (selector *shardSelector) selectPoolShard(pool string) *shardRoute {
+	if !selector.usesBrokers.Load() {
+		selector.usesBrokers.Store(true)
+	}
+	router, now := selector.router, readClock()
+	shards := router.shards[router.siteIndex]
+	selected := selector.poolShards.SelectShard(now, router.layout, router.siteIndex, pool, mathrand.Uint32(), func(id topology.ShardID, isFallback bool) time.Duration {
+		shard := shards[id.GetIndex()]
+		latency := selector.estimateLatency(shard, now)
+		if isFallback { // The estimate of an unused shard decays to 0, which would make any broker look stalled.
+			latency = max(latency, time.Duration(shard.latency.smoothed.Load()))
+		}
+		return latency
+	})
+	return shards[selected.GetIndex()]
+}
+
+// estimateLatency combines what is known of a shard, its leader's host and the stream to it.
+func (selector *shardSelector) estimateLatency(shard *shardRoute, now time.Duration) time.Duration {
+	latency := shard.latency.estimateLatency(now)
+	switch link := selector.router.findLeaderLink(shard); {
+	case link == nil:
+		return latency
+	case !link.isUsable():
+		link.ensureDialled()
+		return latency + affinity.UnreachableLatency
+	case !link.isOpen.Load():
+		link.ensureDialled()
+		return latency + openingPenalty
+	default:
+		return max(latency, shard.leader.Load().stalls.estimateStall(now)) + time.Duration(link.backlogCount.Load())*queueLatency
+	}
 }
 
 // updateSubset replaces a shard whose leader refuses connections, but not one that is only slow. Behind a
@@ -123,6 +157,13 @@ func (selector *shardSelector) updateSubset(size int) {
 }
 
 func (selector *shardSelector) handleTick() {
+	if router := selector.router; selector.usesBrokers.Load() {
+		for _, broker := range router.shards[router.siteIndex][:router.getBrokerCount()] {
+			if link := router.findLeaderLink(broker); link != nil {
+				link.ensureDialled()
+			}
+		}
+	}
 	subset := selector.subset.Load()
 	if subset == nil {
 		return

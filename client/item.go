@@ -35,10 +35,11 @@ func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Res
 	}
 	var header struct {
 		Operation string `json:"op"`
+		Pool      string `json:"pool"`
 	}
 	_ = json.Unmarshal(line, &header) // The node rejects an invalid item.
 	call := takeItemCall(header.Operation)
-	call.line = append(call.line, line[:len(line)-1]...)
+	call.line, call.pool = append(call.line, line[:len(line)-1]...), header.Pool
 	var response Response
 	err := client.executeItem(ctx, id, call, func(received Response) error {
 		response = Response{received.Status, received.Replayed, append(response.Body[:0], received.Body...)}
@@ -57,11 +58,15 @@ type itemCall struct {
 	line   []byte
 	isRead bool
 	shard  *shardRoute
+	// pool is "" unless the call is a grant.
+	pool string
 
 	attemptCount int
 	ticket       latencyTicket
 	isInWindow   bool
 	isParked     bool
+	// stalls is that of the leader's host while the attempt is pending at the leader itself, and otherwise nil.
+	stalls *stallTracker
 	// avoidedLink is the last one whose node could not reach the shard.
 	avoidedLink *link
 	response    Response
@@ -74,7 +79,7 @@ var itemCallPool = sync.Pool{New: func() any { return &itemCall{done: make(chan 
 
 func takeItemCall(operation string) *itemCall {
 	call := itemCallPool.Get().(*itemCall)
-	call.line, call.isRead, call.err = call.line[:0], operation == "get", nil
+	call.line, call.isRead, call.pool, call.err = call.line[:0], operation == "get", "", nil
 	return call
 }
 

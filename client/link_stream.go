@@ -102,7 +102,11 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 		if message = append(message, call.line...); timeout < serverTimeout {
 			message = strconv.AppendInt(append(message, `,"timeout_ms":`...), max(timeout.Milliseconds(), 0)+1, 10)
 		}
-		if call.isInWindow = !link.client.returnsOverload && link.endsAtNode(call.shard.leader.Load()); call.isInWindow {
+		if leader := call.shard.leader.Load(); link.endsAtNode(leader) {
+			call.stalls = leader.stalls
+			call.stalls.recordSend(now)
+		}
+		if call.isInWindow = !link.client.returnsOverload && call.stalls != nil; call.isInWindow {
 			link.windowCount++
 		}
 		message = append(message, "}\n"...)
@@ -173,11 +177,11 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 			case call == nil: // It has timed out.
 			case decoded.Status == http.StatusProcessing:
 				call.isParked = true
-				link.leaveWindow(call)
+				link.endLeaderWait(call, now)
 				call.shard.latency.forgetRequest(call.ticket)
 			case decoded.Status >= http.StatusOK:
 				delete(link.pending, index)
-				link.leaveWindow(call)
+				link.endLeaderWait(call, now)
 				link.recordLatency(now - call.ticket.startedAt)
 				link.recordProgress(decoded)
 				completions = append(completions, completion{call, decoded})
@@ -190,8 +194,16 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 	return completions
 }
 
-// leaveWindow requires the mutex.
-func (link *link) leaveWindow(call *itemCall) {
+// endLeaderWait removes a call that has ended or is parked from the window and from its host's tracker. It requires the mutex.
+func (link *link) endLeaderWait(call *itemCall, now time.Duration) {
+	switch {
+	case call.stalls == nil:
+	case call.isParked:
+		call.stalls.discardStall()
+	default:
+		call.stalls.endStall(now)
+	}
+	call.stalls = nil
 	if call.isInWindow {
 		call.isInWindow = false
 		link.windowCount--
@@ -213,6 +225,9 @@ func (link *link) deliverResult(call *itemCall, decoded *result, now time.Durati
 		if call.avoidedLink = link; link.client.router.findLeaderLink(call.shard) == link {
 			link.suspectNode()
 		}
+	}
+	if router := link.client.router; call.shard.siteIndex == router.siteIndex {
+		router.selector.poolShards.RecordWidth(now, call.pool, decoded.Width)
 	}
 	call.completeAttempt(decoded, now)
 }

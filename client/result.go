@@ -17,6 +17,7 @@ type result struct {
 	// Count is the number of consecutive calls that have this result.
 	Count    int64          `json:"count"`
 	Leader   string         `json:"leader"`
+	Width    int            `json:"width"`
 	Status   int            `json:"status"`
 	Replayed bool           `json:"replayed"`
 	Body     jsontext.Value `json:"body"`

@@ -32,8 +32,9 @@ type router struct {
 
 // nodeTable is immutable.
 type nodeTable struct {
-	nodesByName map[string]*nodeRoute
-	linksByURL  map[string]*link
+	nodesByName  map[string]*nodeRoute
+	linksByURL   map[string]*link
+	stallsByHost map[string]*stallTracker
 	// links also has those of removed nodes, which may still hold calls.
 	links         []*link
 	endpointLinks []*link
@@ -47,6 +48,8 @@ type nodeRoute struct {
 	siteIndex  int
 	// link is nil if the client must not connect to the node itself.
 	link *link
+	// stalls is shared by the nodes of a host.
+	stalls *stallTracker
 }
 
 type shardRoute struct {
@@ -68,10 +71,10 @@ func (shard *shardRoute) setLeader(leader *nodeRoute) {
 func newRouter(client *Client, cluster Cluster, isBehindBalancer bool, subsetOffset int) (*router, error) {
 	router := &router{client: client, layout: &topology.Cluster{}}
 	for siteIndex, site := range cluster.Sites {
-		if site.ShardCount < 1 {
-			return nil, fmt.Errorf("escrowd: site=%q has shard_count=%d", site.Name, site.ShardCount)
+		if site.ShardCount < 1 || site.BrokerCount < 0 || site.BrokerCount > site.ShardCount {
+			return nil, fmt.Errorf("escrowd: site=%q has shard_count=%d and broker_count=%d", site.Name, site.ShardCount, site.BrokerCount)
 		}
-		router.layout.Sites = append(router.layout.Sites, topology.Site{Name: site.Name, ShardCount: site.ShardCount})
+		router.layout.Sites = append(router.layout.Sites, topology.Site{Name: site.Name, ShardCount: site.ShardCount, BrokerCount: site.BrokerCount})
 		shards := make([]*shardRoute, site.ShardCount)
 		for index := range shards {
 			shards[index] = &shardRoute{siteIndex: siteIndex, index: index, idPrefix: fmt.Sprintf("@%s/%d:", site.Name, index)}
@@ -85,7 +88,7 @@ func newRouter(client *Client, cluster Cluster, isBehindBalancer bool, subsetOff
 	for index := 0; isBehindBalancer && index < max(minSubsetSize, len(client.endpoints)); index++ {
 		router.balancerLinks = append(router.balancerLinks, newLink(client, client.endpoints[index%len(client.endpoints)], true))
 	}
-	router.table.Store(&nodeTable{links: router.balancerLinks, linksByURL: map[string]*link{}})
+	router.table.Store(&nodeTable{links: router.balancerLinks, linksByURL: map[string]*link{}, stallsByHost: map[string]*stallTracker{}})
 	router.updateNodes(cluster)
 
 	ownShards := router.shards[router.siteIndex]
@@ -107,7 +110,7 @@ func (router *router) updateNodes(cluster Cluster) {
 	previous, client := router.table.Load(), router.client
 	table := &nodeTable{
 		nodesByName: map[string]*nodeRoute{}, linksByURL: maps.Clone(previous.linksByURL), links: slices.Clone(previous.links),
-		endpointLinks: router.balancerLinks, siteLinks: make([][]*link, len(router.shards)),
+		endpointLinks: router.balancerLinks, siteLinks: make([][]*link, len(router.shards)), stallsByHost: maps.Clone(previous.stallsByHost),
 	}
 	isDirect := len(router.balancerLinks) == 0
 	for index := 0; isDirect && index < len(client.endpoints); index++ {
@@ -115,7 +118,11 @@ func (router *router) updateNodes(cluster Cluster) {
 	}
 	for _, node := range cluster.Nodes {
 		siteIndex, _ := router.layout.FindSite(node.Site)
-		route := &nodeRoute{name: node.Name, host: node.Host, siteIndex: siteIndex}
+		host := node.Site + "/" + node.Host
+		if table.stallsByHost[host] == nil {
+			table.stallsByHost[host] = &stallTracker{}
+		}
+		route := &nodeRoute{name: node.Name, host: host, siteIndex: siteIndex, stalls: table.stallsByHost[host]}
 		if isDirect && client.hasEndpointScheme(node.URL) {
 			route.link = table.ensureLink(client, node.URL)
 			table.siteLinks[siteIndex] = append(table.siteLinks[siteIndex], route.link)
@@ -150,6 +157,10 @@ func (client *Client) hasEndpointScheme(url string) bool {
 	return strings.HasPrefix(url, scheme)
 }
 
+func (router *router) getBrokerCount() int {
+	return router.layout.Sites[router.siteIndex].GetBrokerCount()
+}
+
 func (router *router) findNode(name string) *nodeRoute { return router.table.Load().nodesByName[name] }
 
 func (router *router) findShard(id string) (*shardRoute, error) {
@@ -174,14 +185,14 @@ func (router *router) findLeaderLink(shard *shardRoute) *link {
 	return leader.link
 }
 
-// selectLink prefers the shard's leader. A write for another site prefers the leader of the local shard with
-// the same index instead. That node is not slow, usually has a connection there and follows failovers, whereas
+// selectLink prefers the shard's leader. A write for another site prefers the leader of a local broker
+// instead. That node is not slow, usually has a connection there and follows failovers, whereas
 // the client would need three inter-site round trips to connect, to each of hundreds of nodes.
 func (router *router) selectLink(call *itemCall) *link {
 	shard := call.shard
 	table, preferred := router.table.Load(), router.findLeaderLink(shard)
 	if local := router.shards[router.siteIndex]; shard.siteIndex != router.siteIndex && !call.isRead {
-		preferred = router.findLeaderLink(local[shard.index%len(local)])
+		preferred = router.findLeaderLink(local[shard.index%router.getBrokerCount()])
 	}
 	if links := router.balancerLinks; preferred == nil && len(links) > 0 {
 		links[shard.index%len(links)].ensureDialled()

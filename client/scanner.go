@@ -66,7 +66,11 @@ func (scanner *scanner) finishObject() bool {
 // scanResult copies the body without validating it.
 func scanResult(line []byte, target *result) (isScanned bool) {
 	scanner := scanner{unread: line}
-	scanned := result{Index: scanner.readInteger(`{"index":`), Count: 1, Body: target.Body[:0], Status: int(scanner.readInteger(`,"status":`))}
+	scanned := result{Index: scanner.readInteger(`{"index":`), Count: 1, Body: target.Body[:0]}
+	if scanner.skipOptional(`,"width":`) {
+		scanned.Width = int(scanner.readInteger(""))
+	}
+	scanned.Status = int(scanner.readInteger(`,"status":`))
 	scanner.skipRequired(`,"body":`)
 	body, hasSuffix := bytes.CutSuffix(scanner.unread, []byte("}\n"))
 	if isScanned = hasSuffix && !scanner.isFailed; isScanned {

@@ -10,7 +10,7 @@ import (
 func FuzzScannerAgreesWithJSON(f *testing.F) {
 	const decision = `{"id":"a","pool":"show","quantity":20,"outcome":"granted","expires_at":"2027-01-15T08:00:00.123Z"}`
 	const soldOut = `{"type":"about:blank","title":"Conflict","status":409,"code":"sold_out","detail":"id=a was refused"}`
-	const line = `{"index":10,"status":201,"body":` + decision + "}\n"
+	const line = `{"index":10,"width":17,"status":201,"body":` + decision + "}\n"
 	_, isDecision := scanDecision([]byte(decision), "a")
 	if _, isSoldOut := scanSoldOut([]byte(soldOut)); !isDecision || !isSoldOut || !scanResult([]byte(line), &result{}) {
 		f.Fatal("the scanner does not read a node's layout")
@@ -30,7 +30,8 @@ func FuzzScannerAgreesWithJSON(f *testing.F) {
 		}
 		var scanned, decoded result
 		if scanResult(input, &scanned) && scanned.Body.IsValid() &&
-			(json.Unmarshal(input, &decoded) != nil || scanned.Index != decoded.Index || scanned.Status != decoded.Status || !bytes.Equal(bytes.TrimSpace(scanned.Body), decoded.Body)) {
+			(json.Unmarshal(input, &decoded) != nil || scanned.Index != decoded.Index || scanned.Status != decoded.Status || scanned.Width != decoded.Width ||
+				!bytes.Equal(bytes.TrimSpace(scanned.Body), decoded.Body)) {
 			t.Errorf("input=%q: got result=%+v, expected %+v", input, scanned, decoded)
 		}
 	})

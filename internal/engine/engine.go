@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/affinity"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/allocator"
@@ -53,6 +54,7 @@ type Engine struct {
 	localEnvelopes []*protocol.Envelope
 	hasNewLeader   bool
 	counters       protocol.Counters
+	poolShards     affinity.Selector
 }
 
 type leader struct {

@@ -2,7 +2,9 @@ package engine
 
 import (
 	"slices"
+	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/affinity"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -18,9 +20,43 @@ const (
 	rankSuspected
 )
 
-// ListFastShards returns the shards of this site that have the best rank. It is never empty.
-func (engine *Engine) ListFastShards() (shards []topology.ShardID) {
-	siteIndex, replicas, bestRank := engine.config.Node.GetSiteIndex(), engine.getReplicaStatuses(), rankSuspected
+// minLocalUnits is the free units of a pool at which a shard is expected to decide a request without fetching rights.
+const minLocalUnits = 8
+
+// SelectShards returns the home of each of count new ids for pool, which is "" if it is unknown. A shard that this
+// node leads saves a hop, so it is preferred while it holds rights of the pool.
+func (engine *Engine) SelectShards(pool string, count int) []topology.ShardID {
+	config, replicas := &engine.config, engine.getReplicaStatuses()
+	candidates := slices.DeleteFunc(engine.listFastShards(replicas), func(shard topology.ShardID) bool {
+		return pool != "" && (engine.rankShard(shard, replicas) != rankLocalLeader || engine.findLeader(shard).GetFreeUnits(pool) < minLocalUnits)
+	})
+	estimateLatency := func(shard topology.ShardID, _ bool) time.Duration {
+		if engine.rankShard(shard, replicas) == rankSuspected {
+			return affinity.UnreachableLatency
+		}
+		return 0
+	}
+	shards := make([]topology.ShardID, count)
+	for index := range shards {
+		if len(candidates) > 0 {
+			shards[index] = candidates[config.Random.IntN(len(candidates))]
+		} else {
+			shards[index] = engine.poolShards.SelectShard(engine.now.Monotonic, config.Cluster, config.Node.GetSiteIndex(), pool, config.Random.Uint32(), estimateLatency)
+		}
+	}
+	return shards
+}
+
+// recordWidth adopts the routing hint in a response, unless it describes another site.
+func (engine *Engine) recordWidth(current *call, response *protocol.Response) {
+	if current.home.shard.GetSiteIndex() == engine.config.Node.GetSiteIndex() {
+		engine.poolShards.RecordWidth(engine.now.Monotonic, current.request.Pool, int(response.Width))
+	}
+}
+
+// listFastShards returns the shards of this site that have the best rank. It is never empty.
+func (engine *Engine) listFastShards(replicas []protocol.ReplicaStatus) (shards []topology.ShardID) {
+	siteIndex, bestRank := engine.config.Node.GetSiteIndex(), rankSuspected
 	for index := range engine.config.Cluster.Sites[siteIndex].ShardCount {
 		shard := topology.MakeShardID(siteIndex, index)
 		rank := engine.rankShard(shard, replicas)

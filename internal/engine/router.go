@@ -209,6 +209,7 @@ func (router *router) finishCall(id uint64, response *protocol.Response) {
 	case isRaise(&current.request):
 		router.advanceRaise(current, response)
 	default:
+		router.engine.recordWidth(current, response)
 		router.respond(current, response)
 	}
 }

@@ -95,7 +95,7 @@ type Response struct {
 	// Replayed is set if an earlier request saved this answer, or had created the pool.
 	Replayed bool
 	// Width is a routing hint on a grant's result: the number of shards, from rank 0 of the pool's order in the
-	// deciding site, that should take its new ids. It is 0 unless the pool's broker decided and has a width above 1.
+	// deciding site, that should take its new ids. It is 0 unless the deciding shard estimates a width above 1.
 	Width uint16
 	// Claim is set by the first step of a raise. It is the number of the id's earlier, rejected claims.
 	Claim uint32

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/affinity"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -17,31 +18,32 @@ const (
 	minWidthSampleDuration = 4 * time.Millisecond
 	// widthAdoptionDelay is the time after which the clients of a busy pool have received a new width.
 	widthAdoptionDelay = 50 * time.Millisecond
-	// widthHalfLife is the time after which a width is halved, unless a sample needed more than half of it.
-	widthHalfLife = 2 * time.Second
 )
 
 // widthEstimator computes how many shards of a site should take a pool's new ids. The broker receives one in width of
 // the site's attempts, so its own rate is enough. Only routing depends on the result.
 type widthEstimator struct {
-	// site is nil unless the shard is the pool's primary broker.
+	// site is nil unless the shard is the pool's broker, or a fallback that takes its ids while that is stalled.
 	site  *topology.Site
 	width int
 	// adoptedWidth is the width that clients are known to use. Scaling a sample by a newer one would count the
 	// same surge again.
 	adoptedWidth int
 	widenedAt    time.Duration
-	renewedAt    time.Duration
+	// renewedAt is when a sample last needed more than half of width.
+	renewedAt time.Duration
 
 	sampleStartedAt time.Duration
 	sampleCount     int
 }
 
 func newWidthEstimator(cluster *topology.Cluster, shard topology.ShardID, pool string) widthEstimator {
-	if cluster.GetBroker(pool, shard.GetSiteIndex()) != shard {
-		return widthEstimator{}
+	for rank := range affinity.CandidateCount {
+		if cluster.GetPoolShard(pool, shard.GetSiteIndex(), rank) == shard {
+			return widthEstimator{site: &cluster.Sites[shard.GetSiteIndex()], width: 1, adoptedWidth: 1}
+		}
 	}
-	return widthEstimator{site: &cluster.Sites[shard.GetSiteIndex()], width: 1, adoptedWidth: 1}
+	return widthEstimator{}
 }
 
 func (estimator *widthEstimator) recordAttempt(now time.Duration) {
@@ -70,8 +72,8 @@ func (estimator *widthEstimator) recordAttempt(now time.Duration) {
 }
 
 func (estimator *widthEstimator) decayWidth(now time.Duration) {
-	if halvingCount := (now - estimator.renewedAt) / widthHalfLife; halvingCount > 0 {
-		estimator.renewedAt = now - (now-estimator.renewedAt)%widthHalfLife
+	if halvingCount := (now - estimator.renewedAt) / affinity.WidthHalfLife; halvingCount > 0 {
+		estimator.renewedAt = now - (now-estimator.renewedAt)%affinity.WidthHalfLife
 		estimator.width = max(estimator.width>>halvingCount, 1)
 		estimator.adoptedWidth = min(estimator.adoptedWidth, estimator.width)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/affinity"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -73,7 +74,7 @@ func TestWidthHalvesAfterSurge(t *testing.T) {
 		model := newWidthModel(1, 5*time.Millisecond)
 		model.sendAttempts(13_000, time.Second)
 		for expected := model.estimator.getHint(model.now) / 2; expected > 0; expected /= 2 {
-			model.sendAttempts(laterRate, widthHalfLife)
+			model.sendAttempts(laterRate, affinity.WidthHalfLife)
 			if width := max(model.estimator.getHint(model.now), 1); width != expected {
 				t.Fatalf("laterRate=%v: width=%d, expected %d", laterRate, width, expected)
 			}
@@ -81,9 +82,9 @@ func TestWidthHalvesAfterSurge(t *testing.T) {
 	}
 }
 
-func TestOneBatchWidensOnlyAtBrokerAndOnlyToBrokers(t *testing.T) {
+func TestOneBatchWidensOnlyAtFirstRanksAndOnlyToBrokers(t *testing.T) {
 	cluster := &topology.Cluster{Sites: []topology.Site{{ShardCount: 200, BrokerCount: 10}}}
-	for rank, expected := range []uint16{10, 0} {
+	for rank, expected := range []uint16{10, 10, 10, 0} {
 		estimator := newWidthEstimator(cluster, cluster.GetPoolShard("pool", 0, rank), "pool")
 		for range 10_000 {
 			estimator.recordAttempt(time.Minute)

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"crypto/rand"
-	mathrand "math/rand/v2"
 	"net/http"
 	"regexp"
 
@@ -19,14 +18,15 @@ const (
 var shardIDPattern = regexp.MustCompile(`^(@|%40)[a-z0-9-]+/[0-9]+(:|%3[Aa])[^/]*$`)
 
 func (server *Server) handleIDs(exchange *exchange) {
-	cluster, shards := server.backend.GetCluster(), server.backend.ListFastShards()
-	server.writeIDs(exchange, func(string) string {
-		return "@" + cluster.FormatShard(shards[mathrand.IntN(len(shards))]) + ":" + rand.Text()
+	server.writeIDs(exchange, func(pool string, ids []string) {
+		for index, shard := range server.backend.SelectShards(pool, len(ids)) {
+			ids[index] = "@" + server.backend.GetCluster().FormatShard(shard) + ":" + rand.Text()
+		}
 	})
 }
 
 // writeIDs responds to POST /v1/ids. pool is "" if the request names none.
-func (front *frontend) writeIDs(exchange *exchange, makeID func(pool string) string) {
+func (front *frontend) writeIDs(exchange *exchange, fillIDs func(pool string, ids []string)) {
 	body, pool, count := exchange.parseBody(), "", int64(1)
 	if body.hasField(fieldPool) {
 		pool = body.takeName(fieldPool)
@@ -38,10 +38,12 @@ func (front *frontend) writeIDs(exchange *exchange, makeID func(pool string) str
 		front.reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
+	ids := make([]string, count)
+	fillIDs(pool, ids)
 	output := exchange.output[:0]
 	output = append(output, `{"ids":[`...)
-	for range count {
-		output = append(appendString(output, makeID(pool)), ',')
+	for _, id := range ids {
+		output = append(appendString(output, id), ',')
 	}
 	exchange.writeOutput(http.StatusOK, append(output[:len(output)-1], "]}"...))
 }

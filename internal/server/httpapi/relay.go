@@ -178,5 +178,9 @@ func (relay *Relay) forwardRequest(exchange *exchange, route *route) bool {
 }
 
 func (relay *Relay) handleIDs(exchange *exchange, _ *route, upstream Upstream) {
-	relay.writeIDs(exchange, upstream.NewID)
+	relay.writeIDs(exchange, func(pool string, ids []string) {
+		for index := range ids {
+			ids[index] = upstream.NewID(pool)
+		}
+	})
 }

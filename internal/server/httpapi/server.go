@@ -29,8 +29,8 @@ type Backend interface {
 	// SubmitObserved returns at once. It uses submission until its last ObserveResponse.
 	SubmitObserved(submission *protocol.Submission)
 	GetNodeID() topology.NodeID
-	// ListFastShards returns the shards that new ids should name. It is never empty, and must not be modified.
-	ListFastShards() []topology.ShardID
+	// SelectShards returns the home of each of count new ids for pool, which is "" if it is unknown.
+	SelectShards(pool string, count int) []topology.ShardID
 	IsReady() bool
 	IsOverloaded() bool
 	// AdmitRequest reports false, possibly after a delay, if the node is overloaded.

@@ -141,6 +141,9 @@ func (server *Server) appendStreamEvent(output []byte, event streamEvent) []byte
 	if event.isParked {
 		return append(output, `,"status":102}`...)
 	}
+	if width := batch.Responses[event.index].Width; width > 0 {
+		output = appendInteger(output, `,"width":`, int64(width))
+	}
 	if leader := batch.leaders[event.index]; leader != "" {
 		output = appendString(append(output, `,"leader":`...), leader)
 	}

@@ -53,7 +53,6 @@ type Node struct {
 	inbox      inbox
 	stopped    chan struct{}
 	refusals   refusalPacer
-	fastShards fastShardCache
 	timer      *time.Timer
 
 	pendingRequestCount atomic.Int64

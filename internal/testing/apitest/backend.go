@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -127,9 +128,9 @@ func (backend *Backend) SubmitObserved(submission *protocol.Submission) {
 // GetCluster returns backend.Cluster.
 func (backend *Backend) GetCluster() *topology.Cluster { return backend.Cluster }
 
-// ListFastShards returns the shard with the node's index.
-func (backend *Backend) ListFastShards() []topology.ShardID {
-	return []topology.ShardID{topology.MakeShardID(backend.Node.GetSiteIndex(), backend.Node.GetIndex())}
+// SelectShards always selects the shard with the node's index.
+func (backend *Backend) SelectShards(_ string, count int) []topology.ShardID {
+	return slices.Repeat([]topology.ShardID{topology.MakeShardID(backend.Node.GetSiteIndex(), backend.Node.GetIndex())}, count)
 }
 
 // IsReady returns true.

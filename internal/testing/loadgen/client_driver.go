@@ -32,7 +32,7 @@ func newClientDriver(ctx context.Context, config Config, siteRates []float64) (*
 			context.AfterFunc(ctx, connected.Close)
 			ctx, cancel := context.WithTimeout(ctx, warmUpTimeout)
 			defer cancel()
-			readUnusedIDs(&config.Target.Cluster.Sites[siteIndex], config.IDKind, connected.NewID, func(id string) { _, _ = connected.GetGrant(ctx, id) })
+			readUnusedIDs(&config.Target.Cluster.Sites[siteIndex], config.IDKind, func(id string) { _, _ = connected.GetGrant(ctx, id) })
 		}
 		return connected, err
 	})

@@ -12,10 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
-const (
-	maxConcurrentStarts = 16
-	warmUpReadsPerShard = 8
-)
+const maxConcurrentStarts = 16
 
 // startPerSite calls start count times for each site that has attempts. The result is indexed by site.
 func startPerSite[T any](siteRates []float64, count int, start func(siteIndex int) (T, error)) ([][]T, error) {
@@ -37,14 +34,14 @@ func startPerSite[T any](siteRates []float64, count int, start func(siteIndex in
 }
 
 // readUnusedIDs makes a client open the connections that its ids of idKind will use.
-func readUnusedIDs(site *topology.Site, idKind string, makeAdaptiveID func() string, readID func(id string)) {
+func readUnusedIDs(site *topology.Site, idKind string, readID func(id string)) {
+	shardCount := site.ShardCount
 	if idKind == IDsAdaptive {
-		readID(makeAdaptiveID())
-		return
+		shardCount = site.GetBrokerCount()
 	}
 	var group sync.WaitGroup
-	for index := range warmUpReadsPerShard * site.ShardCount {
-		group.Go(func() { readID(fmt.Sprintf("@%s:warm-up-%d", site.Name, index)) })
+	for index := range shardCount {
+		group.Go(func() { readID(fmt.Sprintf("@%s/%d:warm-up", site.Name, index)) })
 	}
 	group.Wait()
 }

@@ -90,11 +90,10 @@ func printWarnings(lines *bufio.Scanner) {
 // openStreams makes the proxy connect before the run.
 func (process *proxyProcess) openStreams(ctx context.Context, config Config, siteIndex int) error {
 	site := &config.Target.Cluster.Sites[siteIndex]
-	id, reason := process.http.obtainID(ctx, try{attempt: &workload.Attempt{}})
-	if reason != "" {
+	if _, reason := process.http.obtainID(ctx, try{attempt: &workload.Attempt{}}); reason != "" {
 		return fmt.Errorf("connect a proxy to site=%s: POST /v1/ids failed with reason=%s", site.Name, reason)
 	}
-	readUnusedIDs(site, config.IDKind, func() string { return id }, func(id string) {
+	readUnusedIDs(site, config.IDKind, func(id string) {
 		process.http.send(ctx, try{id: id}, &history.Call{Operation: history.OperationRead})
 	})
 	return nil

@@ -24,11 +24,47 @@ func TestNamedShardDecidesItsIDs(t *testing.T) {
 	scenario.finish()
 }
 
+func (scenario *scenario) listSelectedShards(node topology.NodeID, pool string) []topology.ShardID {
+	return slices.Compact(slices.Sorted(slices.Values(scenario.nodes[node].process.engine.SelectShards(pool, 200))))
+}
+
+func TestNodeSelectsOwnShardForSpreadPool(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{6}}, 100_000)
+	scenario.RunFor(5 * time.Second)
+	for _, shard := range scenario.GetCluster().ListShards() {
+		selected := scenario.listSelectedShards(scenario.GetLeader(shard), showPool)
+		scenario.require(slices.Equal(selected, []topology.ShardID{shard}), "shards=%v, expected shard=%d", selected, shard)
+	}
+	scenario.finish()
+}
+
+func TestNodeWithoutRightsFollowsPoolOrderAndForwardedWidth(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{6}}, 100)
+	scenario.RunFor(5 * time.Second)
+	broker, node := scenario.GetCluster().GetBroker(showPool, 0), scenario.GetLeader(scenario.GetCluster().GetPoolShard(showPool, 0, 3))
+	requireShards := func(expected ...topology.ShardID) {
+		selected := scenario.listSelectedShards(node, showPool)
+		scenario.require(slices.Equal(selected, expected), "shards=%v, expected %v", selected, expected)
+	}
+	requireShards(broker)
+
+	for range 200 {
+		scenario.Submit(node, makeGrant(scenario.MakeShardID(broker), 1), nil)
+	}
+	scenario.RunFor(time.Second)
+	requireShards(scenario.GetCluster().ListShards()...)
+	scenario.RunFor(5 * time.Second)
+	requireShards(broker)
+	scenario.finish()
+}
+
 func TestFastShardsFollowLeadership(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{6}}, 100)
 	listFastShards := func(node topology.NodeID) []topology.ShardID {
-		return scenario.nodes[node].process.engine.ListFastShards()
+		return scenario.listSelectedShards(node, "")
 	}
 	scenario.RunFor(5 * time.Second)
 	scenario.require(slices.Equal(listFastShards(1), []topology.ShardID{1}), "shards=%v, expected the one that the node leads", listFastShards(1))
