@@ -56,7 +56,7 @@ type callResult struct {
 
 // retryHTTP retries attempt at baseURL, or at one node after another if that is "".
 func (client *Client) retryHTTP(ctx context.Context, method, baseURL string, attempt func(baseURL string, attemptCount int) error) error {
-	return client.retry(ctx, method == http.MethodGet, &client.httpBudget, func(attemptCount int) error {
+	return client.retry(ctx, method == http.MethodGet, client.httpRetries, func(attemptCount int) error {
 		if baseURL != "" {
 			return attempt(baseURL, attemptCount)
 		}

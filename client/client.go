@@ -13,6 +13,7 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -43,7 +44,7 @@ type Config struct {
 	// Connections replaces TLS for a program that reloads its CA file, or has many clients. Close leaves it open.
 	Connections *ConnectionPool
 	// ReturnOverload makes a call return ErrOverloaded at once, so that the caller can shed the load. By
-	// default it is retried, within the retry budget, until its context ends.
+	// default it is retried until its context ends.
 	ReturnOverload bool
 }
 
@@ -60,7 +61,7 @@ type Client struct {
 	connections     *ConnectionPool
 	ownsConnections bool
 	httpNodeIndex   atomic.Uint32
-	httpBudget      retryBudget
+	httpRetries     *retryQueue
 
 	// lifetime ends at Close.
 	lifetime    context.Context
@@ -74,11 +75,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{endpoints: endpoints, token: strings.TrimSpace(config.Token), site: config.Site, connections: config.Connections, returnsOverload: config.ReturnOverload}
-	if client.connections == nil {
-		client.connections, client.ownsConnections = NewConnectionPool(config.TLS), true
-	}
-	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
+	client := newClient(config, endpoints)
 	if err := client.readFirstLayout(ctx); err != nil {
 		client.Close()
 		return nil, err
@@ -86,6 +83,16 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	client.background.Go(client.runTicker)
 	client.background.Go(client.refreshLayout)
 	return client, nil
+}
+
+func newClient(config Config, endpoints []string) *Client {
+	client := &Client{endpoints: endpoints, token: strings.TrimSpace(config.Token), site: config.Site, connections: config.Connections, returnsOverload: config.ReturnOverload}
+	if client.connections == nil {
+		client.connections, client.ownsConnections = NewConnectionPool(config.TLS), true
+	}
+	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
+	client.httpRetries = newRetryQueue(1)
+	return client
 }
 
 func (client *Client) readFirstLayout(ctx context.Context) error {
@@ -107,18 +114,8 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 	return err
 }
 
-// sleepUnlessClosed reports false if the client was closed first.
-func (client *Client) sleepUnlessClosed(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-client.lifetime.Done():
-		return false
-	}
-}
-
 func (client *Client) runTicker() {
-	for client.sleepUnlessClosed(tickInterval) {
+	for client.sleepUnlessEnded(client.lifetime, tickInterval) {
 		for _, link := range client.router.table.Load().links {
 			link.handleTick()
 		}
@@ -128,7 +125,7 @@ func (client *Client) runTicker() {
 
 // refreshLayout also returns the HTTP calls to the first endpoint once that is ready again.
 func (client *Client) refreshLayout() {
-	for client.sleepUnlessClosed(drawBackoff(layoutInterval, layoutInterval, 0)) {
+	for client.sleepUnlessEnded(client.lifetime, drawBackoff(layoutInterval, layoutInterval, 0)) {
 		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
 		if cluster, err := client.GetCluster(ctx); err == nil {
 			client.router.updateNodes(cluster)
@@ -145,6 +142,12 @@ func (client *Client) refreshLayout() {
 // Close makes calls in progress and later calls return ErrClosed, and closes all connections.
 func (client *Client) Close() {
 	client.endLifetime()
+	client.httpRetries.removeLimit()
+	if client.router != nil {
+		for _, shard := range slices.Concat(client.router.shards...) {
+			shard.retries.removeLimit()
+		}
+	}
 	client.background.Wait()
 	client.contexts.replaceContext(nil)
 	if client.ownsConnections {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -95,7 +96,7 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 	}
 	call.ctx, call.shard = ctx, shard
 	isAbandoned, hasLostAttempt := false, false
-	err = client.retry(ctx, call.isRead, &shard.budget, func(attemptCount int) error {
+	err = client.retry(ctx, call.isRead, shard.retries, func(attemptCount int) error {
 		startedAt := readClock()
 		call.attemptCount, call.isParked, call.ticket = attemptCount, false, latencyTicket{startedAt: startedAt}
 		client.router.selectLink(call).addCall(call)
@@ -145,6 +146,14 @@ type grantBody struct{ jsontext.Value }
 func (body *grantBody) isRecognized() bool {
 	var grant Grant
 	return json.Unmarshal(body.Value, &grant) == nil && grant.isRecognized()
+}
+
+// getTimeout returns the time that remains until the call's deadline.
+func (call *itemCall) getTimeout(now time.Duration) time.Duration {
+	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
+		return deadline.Sub(clockOrigin) - now
+	}
+	return math.MaxInt64
 }
 
 // failAttempt ends an attempt that got no response.

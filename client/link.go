@@ -32,6 +32,8 @@ const (
 	keepaliveInterval = 20 * time.Second
 	// maxQueuedCalls bounds the unsent calls of a link, including those whose callers have left.
 	maxQueuedCalls = 1 << 16
+	// A call joins a backlog only if its timeout is at least this multiple of the backlog's delay.
+	minTimeoutPerQueueDelay = 4
 )
 
 var errQueueFull = makeUnavailableError(ErrOverloaded.Reason, "the client has more calls for a node than that can take in time")
@@ -113,7 +115,7 @@ func (link *link) addCall(call *itemCall) {
 		call.failAttempt(ErrClosed)
 	case !link.isRunning && !link.usesBatches:
 		call.failAttempt(link.lastErr)
-	case len(link.queued) >= maxQueuedCalls:
+	case link.isQueueFull(call):
 		call.failAttempt(errQueueFull)
 	default:
 		if link.queued = append(link.queued, call); link.usesBatches {
@@ -124,6 +126,14 @@ func (link *link) addCall(call *itemCall) {
 			link.backlogCount.Add(1)
 		}
 	}
+}
+
+// isQueueFull keeps a long queue from sending each call just before its deadline, too late for the response. It
+// requires the mutex.
+func (link *link) isQueueFull(call *itemCall) bool {
+	now := call.ticket.startedAt
+	return len(link.queued) >= maxQueuedCalls ||
+		link.backlogCount.Load() > 0 && len(link.queued) > 0 && now-link.queued[0].ticket.startedAt > call.getTimeout(now)/minTimeoutPerQueueDelay
 }
 
 // ensureDialled connects in the background, so that no call is spent on a node that is still down.

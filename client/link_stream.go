@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"math"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -90,15 +89,7 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 			call.failAttempt(err)
 			continue
 		}
-		timeout := time.Duration(math.MaxInt64)
-		if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
-			timeout = deadline.Sub(clockOrigin) - now
-		}
-		// A long queue would otherwise send each call just before its deadline, too late for the response.
-		if link.backlogCount.Load() > 0 && now-call.ticket.startedAt > timeout {
-			call.failAttempt(errQueueFull)
-			continue
-		}
+		timeout := call.getTimeout(now)
 		if message = append(message, call.line...); timeout < serverTimeout {
 			message = strconv.AppendInt(append(message, `,"timeout_ms":`...), max(timeout.Milliseconds(), 0)+1, 10)
 		}

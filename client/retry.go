@@ -13,14 +13,22 @@ import (
 const (
 	minBackoff = 5 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
-	// freeRetryCount retries of a call need no budget, so that a failover moves all of a node's calls at once.
+	// freeRetryCount retries of a call need no slot, so that a failover moves all of a node's calls at once.
 	freeRetryCount = 2
 )
 
 // retry calls attempt, with the number of earlier attempts, until it gives a result for the caller. Nothing
 // else in the client repeats a call.
-func (client *Client) retry(ctx context.Context, isRead bool, budget *retryBudget, attempt func(attemptCount int) error) error {
+func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue, attempt func(attemptCount int) error) error {
 	var lastErr error
+	hasSlot, isDecided := false, false
+	defer func() {
+		if hasSlot {
+			queue.releaseSlot(isDecided)
+		} else if isDecided {
+			queue.recordDecision()
+		}
+	}()
 	for attemptCount := 0; ; attemptCount++ {
 		if client.lifetime.Err() != nil {
 			return ErrClosed
@@ -43,33 +51,33 @@ func (client *Client) retry(ctx context.Context, isRead bool, budget *retryBudge
 		// Another node may work, but a misconfigured proxy must not block the caller until its deadline.
 		shouldFailOver := errors.Is(err, ErrUnexpectedResponse) && !isRefused && attemptCount < len(client.endpoints)+siteCandidateCount
 		if !isRetryable(err) && !shouldFailOver {
-			budget.recordDecision(attemptCount)
+			isDecided = true
 			return err
 		}
 		if ctx.Err() == nil {
 			lastErr = err
 		}
-		client.waitForRetry(ctx, budget, attemptCount, isOverloaded)
+		hadSlot := hasSlot
+		if hadSlot {
+			queue.releaseSlot(false)
+		}
+		needsSlot := isOverloaded || attemptCount >= freeRetryCount
+		if !needsSlot || !queue.hasWaiters.Load() { // Otherwise the wait for a slot is the backoff.
+			client.sleepUnlessEnded(ctx, drawBackoff(minBackoff, maxBackoff, attemptCount))
+		}
+		hasSlot = needsSlot && ctx.Err() == nil && queue.acquireSlot(ctx, hadSlot)
 	}
 }
 
-// waitForRetry returns after the backoff, once the budget allows a retry, or when the call has ended.
-func (client *Client) waitForRetry(ctx context.Context, budget *retryBudget, attemptCount int, isOverloaded bool) {
-	decisionCount := budget.decisionCount.Load()
-	for waitCount := attemptCount; ; waitCount++ {
-		select {
-		case <-time.After(drawBackoff(minBackoff, maxBackoff, waitCount)):
-		case <-ctx.Done():
-			return
-		case <-client.lifetime.Done():
-			return
-		}
-		// Another call's decision shows that an outage is over, but not that an overload is.
-		isFree := !isOverloaded && (attemptCount < freeRetryCount || budget.decisionCount.Load() > decisionCount)
-		if isFree || budget.takeRetry(readClock()) {
-			return
-		}
+// sleepUnlessEnded reports false if ctx ends or the client is closed first.
+func (client *Client) sleepUnlessEnded(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+	case <-client.lifetime.Done():
 	}
+	return false
 }
 
 func doubleUpTo(minimum, maximum time.Duration, doublingCount int) time.Duration {

@@ -59,7 +59,7 @@ type shardRoute struct {
 	// term is the highest in any layout so far. Only updateNodes uses it.
 	term    uint64
 	latency latencyTracker
-	budget  retryBudget
+	retries *retryQueue
 }
 
 func (shard *shardRoute) setLeader(leader *nodeRoute) {
@@ -77,7 +77,7 @@ func newRouter(client *Client, cluster Cluster, isBehindBalancer bool, subsetOff
 		router.layout.Sites = append(router.layout.Sites, topology.Site{Name: site.Name, ShardCount: site.ShardCount, BrokerCount: site.BrokerCount})
 		shards := make([]*shardRoute, site.ShardCount)
 		for index := range shards {
-			shards[index] = &shardRoute{siteIndex: siteIndex, index: index, idPrefix: fmt.Sprintf("@%s/%d:", site.Name, index)}
+			shards[index] = &shardRoute{siteIndex: siteIndex, index: index, idPrefix: fmt.Sprintf("@%s/%d:", site.Name, index), retries: newRetryQueue(site.ShardCount)}
 		}
 		router.shards = append(router.shards, shards)
 	}

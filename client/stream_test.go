@@ -63,7 +63,7 @@ func TestWaitingCallsHoldNoConnectionOrGoroutine(t *testing.T) {
 	wait()
 }
 
-func TestRetriesStayWithinTheBudgetAndResumeAfterwards(t *testing.T) {
+func TestRetriesAreLimitedAndResumeAfterwards(t *testing.T) {
 	for _, code := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeHomeUnreachable} {
 		const callCount = 1000
 		var isHealthy atomic.Bool

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// backlog runs calls through Client.retry against a shard that is 80 ms away, in virtual time.
+type backlog struct {
+	client                                             *Client
+	isHealed                                           atomic.Bool
+	attemptCount, endedCount, closedCount, wakeupCount atomic.Int64
+}
+
+// observedContext counts each wait of a call.
+type observedContext struct {
+	context.Context
+	wakeupCount *atomic.Int64
+}
+
+func (ctx observedContext) Done() <-chan struct{} {
+	ctx.wakeupCount.Add(1)
+	return ctx.Context.Done()
+}
+
+var errHomeUnreachable = makeUnavailableError("home_unreachable", "the link is cut")
+
+func newBacklog(t *testing.T) *backlog {
+	client := newClient(Config{}, nil)
+	t.Cleanup(client.Close)
+	return &backlog{client: client}
+}
+
+func (backlog *backlog) startCalls(ctx context.Context, callCount int, canSucceed bool) {
+	for range callCount {
+		go func() {
+			err := backlog.client.retry(observedContext{ctx, &backlog.wakeupCount}, false, backlog.client.httpRetries, func(int) error {
+				if backlog.attemptCount.Add(1); !backlog.isHealed.Load() || !canSucceed {
+					return errHomeUnreachable
+				}
+				time.Sleep(80 * time.Millisecond)
+				return nil
+			})
+			if backlog.endedCount.Add(1); errors.Is(err, ErrClosed) {
+				backlog.closedCount.Add(1)
+			}
+		}()
+	}
+	time.Sleep(2 * time.Second)
+}
+
+func TestWaitingCallsAreNotWokenAndDrainAfterHeal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 5000
+		backlog := newBacklog(t)
+		backlog.startCalls(t.Context(), callCount, true)
+		backlog.attemptCount.Store(0)
+		backlog.wakeupCount.Store(0)
+		time.Sleep(10 * time.Second)
+		if attemptCount, wakeupCount := backlog.attemptCount.Load(), backlog.wakeupCount.Load(); attemptCount > 320 || wakeupCount > 320 {
+			t.Errorf("callCount=%d caused attemptCount=%d and wakeupCount=%d in 10 s, expected at most 320", callCount, attemptCount, wakeupCount)
+		}
+		backlog.isHealed.Store(true)
+		if time.Sleep(time.Second); backlog.endedCount.Load() != callCount {
+			t.Errorf("endedCount=%d one second after the heal, expected %d", backlog.endedCount.Load(), callCount)
+		}
+	})
+}
+
+func TestFailingAndExpiredCallsBlockNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backlog := newBacklog(t)
+		backlog.startCalls(t.Context(), 10, true)
+		backlog.startCalls(t.Context(), 20, false)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		backlog.startCalls(ctx, 1000, true)
+		backlog.isHealed.Store(true)
+		if time.Sleep(2 * time.Second); backlog.endedCount.Load() != 1010 {
+			t.Errorf("endedCount=%d, expected 1010", backlog.endedCount.Load())
+		}
+		backlog.client.Close()
+		if synctest.Wait(); backlog.closedCount.Load() != 20 {
+			t.Errorf("Close ended closedCount=%d calls, expected 20", backlog.closedCount.Load())
+		}
+	})
+}
+
+func TestCallJoinsOnlyABacklogThatItsDeadlineAllows(t *testing.T) {
+	link := newLink(newClient(Config{}, nil), "http://node.invalid", false)
+	link.isRunning, link.queued = true, []*itemCall{{ticket: latencyTicket{startedAt: readClock() - time.Second}}}
+	link.backlogCount.Store(1)
+	for timeout, expected := range map[time.Duration]error{2 * time.Second: errQueueFull, time.Minute: nil} {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		call := takeItemCall("grant")
+		call.ctx, call.shard, call.ticket = ctx, &shardRoute{}, latencyTicket{startedAt: readClock()}
+		if link.addCall(call); !errors.Is(call.err, expected) {
+			t.Errorf("timeout=%v: got err=%v, expected %v", timeout, call.err, expected)
+		}
+		cancel()
+	}
+}
