@@ -90,21 +90,22 @@ func TestOneResultFromOwnSiteWidensItsPool(t *testing.T) {
 
 func TestOneStalledCallDivertsIDsFromItsWholeHost(t *testing.T) {
 	t.Parallel()
-	var fixture *fixture
+	var started atomic.Pointer[fixture]
 	countIDsOnHost0 := func() (count int64) {
 		for index := range 100 {
-			if fixture.selectShard(fmt.Sprint("pool-", index)).GetIndex()%3 == 0 {
+			if started.Load().selectShard(fmt.Sprint("pool-", index)).GetIndex()%3 == 0 {
 				count++
 			}
 		}
 		return count
 	}
 	var countDuringStall atomic.Int64
-	fixture = startAffinityFixture(t, func(topology.NodeID, protocol.Request) protocol.Response {
+	fixture := startAffinityFixture(t, func(topology.NodeID, protocol.Request) protocol.Response {
 		time.Sleep(100 * time.Millisecond)
 		countDuringStall.Store(countIDsOnHost0())
 		return responseOK
 	})
+	started.Store(fixture)
 	countBefore := countIDsOnHost0()
 	if err := fixture.grantUnit(makeContext(t), "@fra/0:a"); err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -109,8 +110,8 @@ func (client *Client) exchangeJSON(ctx context.Context, baseURL string, call cal
 }
 
 // SendRequest sends any call of the HTTP API to a node, with the client's token. target is the path and query.
-// It is for relays: it moves to another node only while none responds, and returns a response of any status.
-// The caller closes its body.
+// It is for relays: it moves to another node while none responds, and once after a 503, since the first node may be
+// isolated. It returns a response of any status. The caller closes its body.
 func (client *Client) SendRequest(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
 	if !strings.HasPrefix(target, "/") {
 		return nil, makeInvalidRequestError("target=%.80q must begin with a slash", target)
@@ -124,7 +125,10 @@ func (client *Client) SendRequest(ctx context.Context, method, target string, he
 		if err != nil {
 			return nil, err
 		}
-		// These are a load balancer's error page, and a refusal that says nothing about the earlier attempts.
+		if response.StatusCode == http.StatusServiceUnavailable && attemptCount == 0 {
+			return nil, errors.Join(fmt.Errorf("escrowd: url=%s responded with status=%d", baseURL, response.StatusCode), response.Body.Close())
+		}
+		// A load balancer's error page is no response, and the refusal of a retry says nothing about the earlier attempts.
 		if response.StatusCode >= http.StatusInternalServerError && !hasContentType(response, contentTypeProblem) ||
 			isTokenRefusal(response.StatusCode) && attemptCount > 0 && method != http.MethodGet {
 			return nil, errors.Join(checkResponse(response, ""), response.Body.Close())

@@ -34,8 +34,8 @@ type Config struct {
 	// one scheme. The client learns the other nodes from the first one that responds. If no endpoint is
 	// a node's own address, they count as load balancers, and the client connects to nothing else.
 	Endpoints []string
-	// Site is the caller's own site, which MakeID and NewID use. The default is the site of the
-	// node that answered first.
+	// Site is the caller's own site, which all ids use. If it is "", MakeID uses the site of the node that responded
+	// first, and NewID and NewIDForPool use the first site in Endpoints that is reachable at the time.
 	Site string
 	// Token is the bearer token, if the cluster has credentials.
 	Token string
@@ -80,7 +80,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		client.Close()
 		return nil, err
 	}
-	client.background.Go(client.runTicker)
+	client.background.Go(func() { client.runTicker(config.Site == "") })
 	client.background.Go(client.refreshLayout)
 	return client, nil
 }
@@ -111,15 +111,24 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 		subsetOffset = rand.Uint64N(1 << 16)
 	}
 	client.router, err = newRouter(client, cluster, !hasNodeEndpoint(ctx, client.endpoints, result.baseURL, cluster), int(subsetOffset))
+	if err == nil {
+		usedLink := client.router.table.Load().endpointLinks[slices.Index(client.endpoints, result.baseURL)]
+		usedLink.node.Store(client.router.findNode(cluster.Node))
+	}
 	return err
 }
 
-func (client *Client) runTicker() {
+func (client *Client) runTicker(canChangeSite bool) {
 	for client.sleepUnlessEnded(client.lifetime, tickInterval) {
 		for _, link := range client.router.table.Load().links {
 			link.handleTick()
 		}
-		client.router.selector.handleTick()
+		for _, selector := range client.router.selectors {
+			selector.handleTick()
+		}
+		if canChangeSite {
+			client.router.updateIDSites()
+		}
 	}
 }
 
@@ -155,5 +164,5 @@ func (client *Client) Close() {
 	}
 }
 
-// GetSite returns the site that MakeID and NewID use.
+// GetSite returns the site that MakeID uses.
 func (client *Client) GetSite() string { return client.site }

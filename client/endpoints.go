@@ -82,7 +82,7 @@ func (client *Client) selectHTTPNode() (baseURL string, index uint32) {
 // recordHTTPResult leaves the node at index if it gave no response, or may be cut off from its peers.
 func (client *Client) recordHTTPResult(index uint32, err error) {
 	problem, isProblem := errors.AsType[*Error](err)
-	if err != nil && (!isProblem || problem.Is(ErrUnexpectedResponse) || problem.Reason == "home_unreachable" || problem.Reason == "timeout") {
+	if err != nil && (!isProblem || problem.Is(ErrUnexpectedResponse) || problem.Is(ErrUnavailable) && !problem.Is(ErrOverloaded)) {
 		client.httpNodeIndex.CompareAndSwap(index, index+1)
 	}
 }

@@ -36,6 +36,12 @@ func startFixture(t *testing.T, pausedNode topology.NodeID, answer answerFunc) *
 }
 
 func startClusterFixture(t *testing.T, cluster *topology.Cluster, pausedNode topology.NodeID, answer answerFunc) *fixture {
+	fixture := startServers(t, cluster, pausedNode, answer)
+	fixture.client = fixture.connectClient(t, "", 0)
+	return fixture
+}
+
+func startServers(t *testing.T, cluster *topology.Cluster, pausedNode topology.NodeID, answer answerFunc) *fixture {
 	fixture := &fixture{cluster: cluster}
 	listeners := map[topology.NodeID]net.Listener{}
 	for _, id := range fixture.cluster.ListNodes() {
@@ -57,13 +63,20 @@ func startClusterFixture(t *testing.T, cluster *topology.Cluster, pausedNode top
 			serve()
 		}
 	}
-	var err error
-	fixture.client, err = client.Connect(makeContext(t), client.Config{Endpoints: []string{"http://" + listeners[0].Addr().String()}})
+	return fixture
+}
+
+func (fixture *fixture) connectClient(t *testing.T, site string, endpoints ...topology.NodeID) *client.Client {
+	config := client.Config{Site: site}
+	for _, id := range endpoints {
+		config.Endpoints = append(config.Endpoints, "http://"+fixture.cluster.GetNode(id).ClientAddress)
+	}
+	connected, err := client.Connect(makeContext(t), config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(fixture.client.Close)
-	return fixture
+	t.Cleanup(connected.Close)
+	return connected
 }
 
 func makeContext(t *testing.T) context.Context {

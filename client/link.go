@@ -52,7 +52,7 @@ type link struct {
 	suspectedUntil    atomic.Int64
 	// backlogCount is the length of queued while the writer cannot empty it, and otherwise 0.
 	backlogCount atomic.Int64
-	// node is nil until a handshake has named it.
+	// node is nil until the layout or a handshake has named it.
 	node atomic.Pointer[nodeRoute]
 
 	mutex sync.Mutex

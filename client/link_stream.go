@@ -203,9 +203,10 @@ func (link *link) endLeaderWait(call *itemCall, now time.Duration) {
 
 // learnLeader relies on a node naming the leader whenever it forwards a call inside its site.
 func (link *link) learnLeader(shard *shardRoute, decoded *result) {
+	isFromLeader := decoded.Status < http.StatusMultipleChoices || decoded.Status == http.StatusNotFound
 	if decoded.Leader != "" {
 		shard.setLeader(link.client.router.findNode(decoded.Leader))
-	} else if node := link.node.Load(); decoded.Status < http.StatusMultipleChoices && node != nil && node.siteIndex == shard.siteIndex {
+	} else if node := link.node.Load(); isFromLeader && node != nil && node.siteIndex == shard.siteIndex {
 		shard.setLeader(link.client.router.findNode(node.name))
 	}
 }
@@ -216,9 +217,10 @@ func (link *link) deliverResult(call *itemCall, decoded *result, now time.Durati
 		if call.avoidedLink = link; link.client.router.findLeaderLink(call.shard) == link {
 			link.suspectNode()
 		}
+		call.shard.isUnreachable.Store(true)
+	} else if !decoded.isFailure && call.shard.isUnreachable.Load() {
+		call.shard.isUnreachable.Store(false)
 	}
-	if router := link.client.router; call.shard.siteIndex == router.siteIndex {
-		router.selector.poolShards.RecordWidth(now, call.pool, decoded.Width)
-	}
+	link.client.router.selectors[call.shard.siteIndex].poolShards.RecordWidth(now, call.pool, decoded.Width)
 	call.completeAttempt(decoded, now)
 }

@@ -21,8 +21,12 @@ type router struct {
 	layout    *topology.Cluster
 	siteIndex int
 	// shards is indexed by site, then by shard.
-	shards   [][]*shardRoute
-	selector shardSelector
+	shards [][]*shardRoute
+	// selectors is indexed by site. idSelectors lists those that new ids may use, in order of preference.
+	selectors   []*shardSelector
+	idSelectors atomic.Pointer[[]*shardSelector]
+	// idSiteIndex is the site of the latest new id.
+	idSiteIndex atomic.Int32
 	// balancerLinks is empty unless the endpoints are load balancers. There are no other links then.
 	balancerLinks []*link
 	table         atomic.Pointer[nodeTable]
@@ -60,6 +64,8 @@ type shardRoute struct {
 	term    uint64
 	latency latencyTracker
 	retries *retryQueue
+	// isUnreachable is set while the shard's latest result says so.
+	isUnreachable, isProbing atomic.Bool
 }
 
 func (shard *shardRoute) setLeader(leader *nodeRoute) {
@@ -91,17 +97,11 @@ func newRouter(client *Client, cluster Cluster, isBehindBalancer bool, subsetOff
 	router.table.Store(&nodeTable{links: router.balancerLinks, linksByURL: map[string]*link{}, stallsByHost: map[string]*stallTracker{}})
 	router.updateNodes(cluster)
 
-	ownShards := router.shards[router.siteIndex]
-	hosts := make([]string, len(ownShards))
-	for index, shard := range ownShards {
-		if leader := shard.leader.Load(); leader != nil {
-			hosts[index] = leader.host
-		}
+	for siteIndex := range cluster.Sites {
+		router.selectors = append(router.selectors, newShardSelector(router, siteIndex, subsetOffset))
 	}
-	router.selector.router = router
-	for _, index := range orderShards(hosts, subsetOffset) {
-		router.selector.order = append(router.selector.order, ownShards[index])
-	}
+	router.idSelectors.Store(&[]*shardSelector{router.selectors[router.siteIndex]})
+	router.idSiteIndex.Store(int32(router.siteIndex))
 	return router, nil
 }
 
@@ -125,6 +125,7 @@ func (router *router) updateNodes(cluster Cluster) {
 		route := &nodeRoute{name: node.Name, host: host, siteIndex: siteIndex, stalls: table.stallsByHost[host]}
 		if isDirect && client.hasEndpointScheme(node.URL) {
 			route.link = table.ensureLink(client, node.URL)
+			route.link.node.CompareAndSwap(nil, route)
 			table.siteLinks[siteIndex] = append(table.siteLinks[siteIndex], route.link)
 		}
 		table.nodesByName[node.Name] = route
@@ -157,10 +158,6 @@ func (client *Client) hasEndpointScheme(url string) bool {
 	return strings.HasPrefix(url, scheme)
 }
 
-func (router *router) getBrokerCount() int {
-	return router.layout.Sites[router.siteIndex].GetBrokerCount()
-}
-
 func (router *router) findNode(name string) *nodeRoute { return router.table.Load().nodesByName[name] }
 
 func (router *router) findShard(id string) (*shardRoute, error) {
@@ -191,8 +188,8 @@ func (router *router) findLeaderLink(shard *shardRoute) *link {
 func (router *router) selectLink(call *itemCall) *link {
 	shard := call.shard
 	table, preferred := router.table.Load(), router.findLeaderLink(shard)
-	if local := router.shards[router.siteIndex]; shard.siteIndex != router.siteIndex && !call.isRead {
-		preferred = router.findLeaderLink(local[shard.index%router.getBrokerCount()])
+	if localIndex := int(router.idSiteIndex.Load()); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead {
+		preferred = router.findLeaderLink(router.shards[localIndex][shard.index%router.layout.Sites[localIndex].GetBrokerCount()])
 	}
 	if links := router.balancerLinks; preferred == nil && len(links) > 0 {
 		links[shard.index%len(links)].ensureDialled()

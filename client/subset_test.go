@@ -19,7 +19,7 @@ func TestSubsetSizeFollowsTheIDRate(t *testing.T) {
 	client.lifetime, client.endLifetime = context.WithCancel(t.Context())
 	client.endLifetime() // A closed client dials nothing.
 	client.router, _ = newRouter(client, cluster, false, 0)
-	selector := &client.router.selector
+	selector := client.router.selectors[0]
 	for _, phase := range []struct {
 		idsPerSecond int
 		duration     time.Duration
@@ -39,7 +39,7 @@ func TestSubsetSizeFollowsTheIDRate(t *testing.T) {
 		}
 		selected := map[*shardRoute]bool{}
 		for range 2 * shardCount {
-			selected[selector.selectShard()] = true
+			selected[selector.selectShard("")] = true
 		}
 		if len(selected) != phase.expectedSize {
 			t.Errorf("phase=%+v: got ids at shardCount=%d", phase, len(selected))

@@ -60,12 +60,12 @@ func (cluster *Cluster) GetRankedShard(broker ShardID, rank int) ShardID {
 	if rank %= site.ShardCount; rank >= count {
 		firstIndex, count = count, site.ShardCount-count
 	}
-	return MakeShardID(broker.GetSiteIndex(), firstIndex+(broker.GetIndex()+rank*computeStride(count))%count)
+	return MakeShardID(broker.GetSiteIndex(), firstIndex+(broker.GetIndex()+rank*ComputeStride(count))%count)
 }
 
-// computeStride returns a step that visits each of count indexes once. It is near the golden section of count, so
+// ComputeStride returns a step that visits each of count indexes once. It is near the golden section of count, so
 // consecutive ranks are far apart on the ring, where neighbours share replicas and fail together.
-func computeStride(count int) int {
+func ComputeStride(count int) int {
 	for stride := (count*382 + 999) / 1000; ; stride++ {
 		divisor, remainder := count, stride
 		for remainder != 0 {

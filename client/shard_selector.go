@@ -1,0 +1,190 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/affinity"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const (
+	// A subset has minSubsetSize shards, or one for every idsPerShardSecond of the client's rate.
+	minSubsetSize     = 4
+	idsPerShardSecond = 1000
+	// rateDecay per tick lets a subset shrink over about ten seconds, and rateWeight lets it grow in a few ticks.
+	rateDecay  = 0.995
+	rateWeight = 0.25
+	// A shard whose stream is still opening is selected only if the others are this slow.
+	openingPenalty = 100 * time.Millisecond
+	// shardProbeTimeout ends the probes of a shard once no id considers it.
+	shardProbeTimeout = 10 * time.Second
+)
+
+// shardSelector chooses the shard of each new id in one site. Without a pool it uses a small subset, so that a client
+// needs few streams and each carries many calls. See journal/adaptive-client.md.
+type shardSelector struct {
+	router    *router
+	siteIndex int
+	// order lists the site's shards. The subset is its first usable ones.
+	order []*shardRoute
+	// subset is nil until the first id.
+	subset  atomic.Pointer[[]*shardRoute]
+	idCount atomic.Int64
+	// idRate is per second. Only handleTick uses it.
+	idRate float64
+
+	poolShards affinity.Selector
+	// usesBrokers is set by the first id for a pool. Streams to all brokers then stay open, so a surge waits for no handshake.
+	usesBrokers atomic.Bool
+}
+
+func newShardSelector(router *router, siteIndex, subsetOffset int) *shardSelector {
+	selector, shards := &shardSelector{router: router, siteIndex: siteIndex}, router.shards[siteIndex]
+	hosts := make([]string, len(shards))
+	for index, shard := range shards {
+		if leader := shard.leader.Load(); leader != nil {
+			hosts[index] = leader.host
+		}
+	}
+	for _, index := range orderShards(hosts, subsetOffset) {
+		selector.order = append(selector.order, shards[index])
+	}
+	return selector
+}
+
+// orderShards returns the indexes of shards with the given hosts, in the order of the client at offset.
+// A stride keeps neighbours, which share replicas, apart. Clients with evenly spread offsets cover the site
+// evenly. A host appears again only after all others have.
+func orderShards(hosts []string, offset int) []int {
+	count := len(hosts)
+	stride := topology.ComputeStride(count)
+	order, ranks, hostCounts := make([]int, count), make([]int, count), map[string]int{}
+	for position := range order {
+		index := (offset%count + position) * stride % count
+		order[position], ranks[index] = index, hostCounts[hosts[index]]
+		hostCounts[hosts[index]]++
+	}
+	slices.SortStableFunc(order, func(first, second int) int { return ranks[first] - ranks[second] })
+	return order
+}
+
+func (selector *shardSelector) selectShard(pool string) *shardRoute {
+	if pool != "" {
+		return selector.selectPoolShard(pool)
+	}
+	selector.idCount.Add(1)
+	if selector.subset.Load() == nil {
+		selector.updateSubset(minSubsetSize)
+	}
+	var best *shardRoute
+	now, bestLatency := readClock(), time.Duration(math.MaxInt64)
+	for _, shard := range *selector.subset.Load() {
+		if latency := selector.estimateLatency(shard, now); latency < bestLatency {
+			best, bestLatency = shard, latency
+		}
+	}
+	best.latency.unsentIDCount.Add(1)
+	return best
+}
+
+func (selector *shardSelector) selectPoolShard(pool string) *shardRoute {
+	if !selector.usesBrokers.Load() {
+		selector.usesBrokers.Store(true)
+	}
+	router, now := selector.router, readClock()
+	shards := router.shards[selector.siteIndex]
+	selected := selector.poolShards.SelectShard(now, router.layout, selector.siteIndex, pool, rand.Uint32(), func(id topology.ShardID, isFallback bool) time.Duration {
+		shard := shards[id.GetIndex()]
+		latency := selector.estimateLatency(shard, now)
+		if isFallback { // The estimate of an unused shard decays to 0, which would make any broker look stalled.
+			latency = max(latency, time.Duration(shard.latency.smoothed.Load()))
+		}
+		return latency
+	})
+	return shards[selected.GetIndex()]
+}
+
+// estimateLatency combines what is known of a shard, its leader's host and the stream to it.
+func (selector *shardSelector) estimateLatency(shard *shardRoute, now time.Duration) time.Duration {
+	latency := shard.latency.estimateLatency(now)
+	switch link := selector.router.findLeaderLink(shard); {
+	case !selector.checkReachable(shard):
+		return latency + affinity.UnreachableLatency
+	case link == nil:
+		return latency
+	case !link.isOpen.Load():
+		link.ensureDialled()
+		return latency + openingPenalty
+	default:
+		return max(latency, shard.leader.Load().stalls.estimateStall(now)) + time.Duration(link.backlogCount.Load())*queueLatency
+	}
+}
+
+// checkReachable reports whether a call would reach the shard's leader. If not, it starts a read that finds the shard's
+// recovery or its new leader. A new id cannot do that, because its call would be bound to the failed shard.
+func (selector *shardSelector) checkReachable(shard *shardRoute) bool {
+	if link := selector.router.findLeaderLink(shard); !shard.isUnreachable.Load() && (link == nil || link.isUsable()) {
+		return true
+	}
+	if client := selector.router.client; shard.isProbing.CompareAndSwap(false, true) {
+		go func() {
+			defer shard.isProbing.Store(false)
+			ctx, cancel := context.WithTimeout(client.lifetime, shardProbeTimeout)
+			defer cancel()
+			if _, err := client.GetGrant(ctx, shard.idPrefix+"probe"); err == nil || errors.Is(err, ErrGrantNotFound) {
+				shard.isUnreachable.Store(false)
+			}
+			client.sleepUnlessEnded(ctx, probeInterval)
+		}()
+	}
+	return false
+}
+
+// updateSubset replaces a shard that is unreachable, but not one that is only slow. Behind a
+// load balancer it takes the shards that the connected nodes lead.
+func (selector *shardSelector) updateSubset(size int) {
+	subset := make([]*shardRoute, 0, size)
+	for _, link := range selector.router.balancerLinks {
+		link.ensureDialled()
+	}
+	failureCount := 0
+	for _, shard := range selector.order {
+		if link := selector.router.findLeaderLink(shard); link != nil && len(subset) < size && failureCount < affinity.MaxCandidateCount {
+			if link.ensureDialled(); selector.checkReachable(shard) {
+				subset, failureCount = append(subset, shard), 0
+			} else {
+				failureCount++
+			}
+		}
+	}
+	if len(subset) == 0 {
+		subset = selector.order[:min(size, len(selector.order))]
+	}
+	selector.subset.Store(&subset)
+}
+
+func (selector *shardSelector) handleTick() {
+	if router := selector.router; selector.usesBrokers.Load() {
+		for _, broker := range router.shards[selector.siteIndex][:router.layout.Sites[selector.siteIndex].GetBrokerCount()] {
+			if link := router.findLeaderLink(broker); link != nil {
+				link.ensureDialled()
+			}
+		}
+	}
+	subset := selector.subset.Load()
+	if subset == nil {
+		return
+	}
+	for _, shard := range *subset {
+		shard.latency.unsentIDCount.Store(0)
+	}
+	rate := float64(selector.idCount.Swap(0)) / tickInterval.Seconds()
+	selector.idRate = max(selector.idRate*rateDecay, selector.idRate+rateWeight*(rate-selector.idRate))
+	selector.updateSubset(max(minSubsetSize, min(len(selector.order), int(selector.idRate/idsPerShardSecond))))
+}
