@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,29 +87,19 @@ func TestOneResultFromOwnSiteWidensItsPool(t *testing.T) {
 	}
 }
 
-func TestOneStalledCallDivertsIDsFromItsWholeHost(t *testing.T) {
+func TestStallNoticeDivertsIDsFromAWholeHost(t *testing.T) {
 	t.Parallel()
-	var started atomic.Pointer[fixture]
-	countIDsOnHost0 := func() (count int64) {
+	fixture := startAffinityFixture(t, func(topology.NodeID, protocol.Request) protocol.Response { return responseOK })
+	countIDsOnHost0 := func() (idCount int) {
 		for index := range 100 {
-			if started.Load().selectShard(fmt.Sprint("pool-", index)).GetIndex()%3 == 0 {
-				count++
+			if fixture.selectShard(fmt.Sprint("pool-", index)).GetIndex()%3 == 0 {
+				idCount++
 			}
 		}
-		return count
+		return idCount
 	}
-	var countDuringStall atomic.Int64
-	fixture := startAffinityFixture(t, func(topology.NodeID, protocol.Request) protocol.Response {
-		time.Sleep(100 * time.Millisecond)
-		countDuringStall.Store(countIDsOnHost0())
-		return responseOK
-	})
-	started.Store(fixture)
-	countBefore := countIDsOnHost0()
-	if err := fixture.grantUnit(makeContext(t), "@fra/0:a"); err != nil {
-		t.Fatal(err)
-	}
-	if countAfter := countIDsOnHost0(); countBefore == 0 || countDuringStall.Load() > 0 || countAfter > 0 {
-		t.Errorf("the host had %d ids before its stall, %d during it and %d after it", countBefore, countDuringStall.Load(), countAfter)
-	}
+	healthyCount := countIDsOnHost0()
+	fixture.stallNotices <- 3
+	waitUntil(t, "the ids leave the host", func() bool { return countIDsOnHost0() == 0 })
+	waitUntil(t, "the ids return", func() bool { return healthyCount > 0 && countIDsOnHost0() == healthyCount })
 }

@@ -16,7 +16,7 @@ import (
 
 func TestRelayedRequestLeavesAnIsolatedNode(t *testing.T) {
 	t.Parallel()
-	for isolatedCount, expectedStatus := range map[int]int{1: http.StatusOK, 3: http.StatusServiceUnavailable} {
+	for isolatedCount, expectedStatus := range map[int]int{1: http.StatusCreated, 3: http.StatusServiceUnavailable} {
 		fixture := startFixture(t, noNode, func(node topology.NodeID, _ protocol.Request) protocol.Response {
 			if node.GetIndex() < isolatedCount {
 				return protocol.Response{Code: protocol.CodeHomeUnreachable}

@@ -21,6 +21,8 @@ type fixture struct {
 	client  *client.Client
 	// resume starts the server of the node that startFixture left paused.
 	resume func()
+	// stallNotices leads to any one node that has a stream.
+	stallNotices chan topology.NodeID
 }
 
 type answerFunc func(node topology.NodeID, request protocol.Request) protocol.Response
@@ -42,13 +44,14 @@ func startClusterFixture(t *testing.T, cluster *topology.Cluster, pausedNode top
 }
 
 func startServers(t *testing.T, cluster *topology.Cluster, pausedNode topology.NodeID, answer answerFunc) *fixture {
-	fixture := &fixture{cluster: cluster}
+	fixture := &fixture{cluster: cluster, stallNotices: make(chan topology.NodeID)}
 	listeners := map[topology.NodeID]net.Listener{}
 	for _, id := range fixture.cluster.ListNodes() {
 		listeners[id] = apitest.Listen(t, fixture.cluster.GetNode(id))
 	}
 	for id, listener := range listeners {
 		backend := &apitest.Backend{Cluster: fixture.cluster, Node: id, Answer: func(request protocol.Request) protocol.Response { return answer(id, request) }}
+		backend.StallNotices = fixture.stallNotices
 		backend.Observe = func(submission *protocol.Submission, index int) {
 			if home, _ := fixture.cluster.GetHomeShard(submission.Requests[index].ID); home.GetPreferredNode() != id && home.GetSiteIndex() == id.GetSiteIndex() {
 				submission.Observer.ObserveForwarded(index, home.GetPreferredNode())

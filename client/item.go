@@ -66,8 +66,6 @@ type itemCall struct {
 	ticket       latencyTicket
 	isInWindow   bool
 	isParked     bool
-	// stalls is that of the leader's host while the attempt is pending at the leader itself, and otherwise nil.
-	stalls *stallTracker
 	// avoidedLink is the last one whose node could not reach the shard.
 	avoidedLink *link
 	response    Response

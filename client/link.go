@@ -186,15 +186,13 @@ func (link *link) runConnection(dialTimeout time.Duration) {
 
 // failCalls requires the mutex.
 func (link *link) failCalls(err error) {
-	now := readClock()
 	for _, call := range link.pending {
-		link.endLeaderWait(call, now)
 		call.failAttempt(err)
 	}
 	for _, call := range link.queued {
 		call.failAttempt(err)
 	}
-	link.queued, link.pending, link.waitingTime = nil, map[int64]*itemCall{}, 0
+	link.queued, link.pending, link.windowCount, link.waitingTime = nil, map[int64]*itemCall{}, 0, 0
 	link.backlogCount.Store(0)
 }
 

@@ -93,11 +93,7 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 		if message = append(message, call.line...); timeout < serverTimeout {
 			message = strconv.AppendInt(append(message, `,"timeout_ms":`...), max(timeout.Milliseconds(), 0)+1, 10)
 		}
-		if leader := call.shard.leader.Load(); link.endsAtNode(leader) {
-			call.stalls = leader.stalls
-			call.stalls.recordSend(now)
-		}
-		if call.isInWindow = !link.client.returnsOverload && call.stalls != nil; call.isInWindow {
+		if call.isInWindow = !link.client.returnsOverload && link.endsAtNode(call.shard.leader.Load()); call.isInWindow {
 			link.windowCount++
 		}
 		message = append(message, "}\n"...)
@@ -144,7 +140,11 @@ func (link *link) handleLines(lines []byte, reader *resultReader) error {
 		if err := reader.results[count].decodeLine(line); err != nil {
 			return err
 		}
-		count++
+		if name := reader.results[count].Stalled; name == "" {
+			count++
+		} else if node := link.client.router.findNode(name); node != nil {
+			node.host.stalledUntil.Store(int64(readClock() + 2*linestream.StallNoticeInterval))
+		}
 	}
 	now := readClock()
 	reader.completions = link.takeCompletions(reader.completions[:0], reader.results[:count], now)
@@ -168,11 +168,11 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 			case call == nil: // It has timed out.
 			case decoded.Status == http.StatusProcessing:
 				call.isParked = true
-				link.endLeaderWait(call, now)
+				link.leaveWindow(call)
 				call.shard.latency.forgetRequest(call.ticket)
 			case decoded.Status >= http.StatusOK:
 				delete(link.pending, index)
-				link.endLeaderWait(call, now)
+				link.leaveWindow(call)
 				link.recordLatency(now - call.ticket.startedAt)
 				link.recordProgress(decoded)
 				completions = append(completions, completion{call, decoded})
@@ -185,16 +185,8 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 	return completions
 }
 
-// endLeaderWait removes a call that has ended or is parked from the window and from its host's tracker. It requires the mutex.
-func (link *link) endLeaderWait(call *itemCall, now time.Duration) {
-	switch {
-	case call.stalls == nil:
-	case call.isParked:
-		call.stalls.discardStall()
-	default:
-		call.stalls.endStall(now)
-	}
-	call.stalls = nil
+// leaveWindow requires the mutex.
+func (link *link) leaveWindow(call *itemCall) {
 	if call.isInWindow {
 		call.isInWindow = false
 		link.windowCount--

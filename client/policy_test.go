@@ -70,20 +70,6 @@ func TestLatencyEstimate(t *testing.T) {
 	}
 }
 
-func TestOnlyLongStallsAreRememberedAndTheyDecay(t *testing.T) {
-	for _, test := range []struct {
-		stall, age time.Duration
-		isStalled  bool
-	}{{50 * time.Millisecond, 0, false}, {200 * time.Millisecond, 4 * time.Second, true}, {200 * time.Millisecond, 8 * time.Second, false}} {
-		var tracker stallTracker
-		tracker.recordSend(time.Second)
-		tracker.endStall(time.Second + test.stall)
-		if estimate := tracker.estimateStall(time.Second + test.stall + test.age); estimate > 5*time.Millisecond != test.isStalled {
-			t.Errorf("test=%+v: got estimate=%v", test, estimate)
-		}
-	}
-}
-
 func FuzzDecodeResult(f *testing.F) {
 	f.Add([]byte(`{"index":1,"count":2,"leader":"a","status":503,"replayed":true,"body":{"code":"unavailable","reason":"timeout"}}`))
 	f.Add([]byte(`{"index":1,"status":102}`))

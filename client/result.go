@@ -21,6 +21,8 @@ type result struct {
 	Status   int            `json:"status"`
 	Replayed bool           `json:"replayed"`
 	Body     jsontext.Value `json:"body"`
+	// Stalled names a node in a line that belongs to no call.
+	Stalled string `json:"stalled"`
 	// isFailure is set for a 503 that the shard or the node caused, and isUnreachable unless that was an overload.
 	isFailure, isUnreachable bool
 }

@@ -36,9 +36,9 @@ type router struct {
 
 // nodeTable is immutable.
 type nodeTable struct {
-	nodesByName  map[string]*nodeRoute
-	linksByURL   map[string]*link
-	stallsByHost map[string]*stallTracker
+	nodesByName map[string]*nodeRoute
+	linksByURL  map[string]*link
+	hostsByName map[string]*hostRoute
 	// links also has those of removed nodes, which may still hold calls.
 	links         []*link
 	endpointLinks []*link
@@ -48,12 +48,17 @@ type nodeTable struct {
 
 // nodeRoute is immutable.
 type nodeRoute struct {
-	name, host string
-	siteIndex  int
+	name      string
+	host      *hostRoute
+	siteIndex int
 	// link is nil if the client must not connect to the node itself.
 	link *link
-	// stalls is shared by the nodes of a host.
-	stalls *stallTracker
+}
+
+type hostRoute struct {
+	name string
+	// stalledUntil is the time at which the latest stall notice for one of the host's nodes expires.
+	stalledUntil atomic.Int64
 }
 
 type shardRoute struct {
@@ -94,7 +99,7 @@ func newRouter(client *Client, cluster Cluster, isBehindBalancer bool, subsetOff
 	for index := 0; isBehindBalancer && index < max(minSubsetSize, len(client.endpoints)); index++ {
 		router.balancerLinks = append(router.balancerLinks, newLink(client, client.endpoints[index%len(client.endpoints)], true))
 	}
-	router.table.Store(&nodeTable{links: router.balancerLinks, linksByURL: map[string]*link{}, stallsByHost: map[string]*stallTracker{}})
+	router.table.Store(&nodeTable{links: router.balancerLinks, linksByURL: map[string]*link{}, hostsByName: map[string]*hostRoute{}})
 	router.updateNodes(cluster)
 
 	for siteIndex := range cluster.Sites {
@@ -110,7 +115,7 @@ func (router *router) updateNodes(cluster Cluster) {
 	previous, client := router.table.Load(), router.client
 	table := &nodeTable{
 		nodesByName: map[string]*nodeRoute{}, linksByURL: maps.Clone(previous.linksByURL), links: slices.Clone(previous.links),
-		endpointLinks: router.balancerLinks, siteLinks: make([][]*link, len(router.shards)), stallsByHost: maps.Clone(previous.stallsByHost),
+		endpointLinks: router.balancerLinks, siteLinks: make([][]*link, len(router.shards)), hostsByName: maps.Clone(previous.hostsByName),
 	}
 	isDirect := len(router.balancerLinks) == 0
 	for index := 0; isDirect && index < len(client.endpoints); index++ {
@@ -119,10 +124,10 @@ func (router *router) updateNodes(cluster Cluster) {
 	for _, node := range cluster.Nodes {
 		siteIndex, _ := router.layout.FindSite(node.Site)
 		host := node.Site + "/" + node.Host
-		if table.stallsByHost[host] == nil {
-			table.stallsByHost[host] = &stallTracker{}
+		if table.hostsByName[host] == nil {
+			table.hostsByName[host] = &hostRoute{name: host}
 		}
-		route := &nodeRoute{name: node.Name, host: host, siteIndex: siteIndex, stalls: table.stallsByHost[host]}
+		route := &nodeRoute{name: node.Name, host: table.hostsByName[host], siteIndex: siteIndex}
 		if isDirect && client.hasEndpointScheme(node.URL) {
 			route.link = table.ensureLink(client, node.URL)
 			route.link.node.CompareAndSwap(nil, route)

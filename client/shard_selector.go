@@ -20,8 +20,8 @@ const (
 	// rateDecay per tick lets a subset shrink over about ten seconds, and rateWeight lets it grow in a few ticks.
 	rateDecay  = 0.995
 	rateWeight = 0.25
-	// A shard whose stream is still opening is selected only if the others are this slow.
-	openingPenalty = 100 * time.Millisecond
+	// A shard whose stream is still opening, or whose host is stalled, is selected only if the others are this slow.
+	delayPenalty = 100 * time.Millisecond
 	// shardProbeTimeout ends the probes of a shard once no id considers it.
 	shardProbeTimeout = 10 * time.Second
 )
@@ -49,7 +49,7 @@ func newShardSelector(router *router, siteIndex, subsetOffset int) *shardSelecto
 	hosts := make([]string, len(shards))
 	for index, shard := range shards {
 		if leader := shard.leader.Load(); leader != nil {
-			hosts[index] = leader.host
+			hosts[index] = leader.host.name
 		}
 	}
 	for _, index := range orderShards(hosts, subsetOffset) {
@@ -120,9 +120,11 @@ func (selector *shardSelector) estimateLatency(shard *shardRoute, now time.Durat
 		return latency
 	case !link.isOpen.Load():
 		link.ensureDialled()
-		return latency + openingPenalty
+		return latency + delayPenalty
+	case int64(now) < shard.leader.Load().host.stalledUntil.Load():
+		return latency + delayPenalty
 	default:
-		return max(latency, shard.leader.Load().stalls.estimateStall(now)) + time.Duration(link.backlogCount.Load())*queueLatency
+		return latency + time.Duration(link.backlogCount.Load())*queueLatency
 	}
 }
 

@@ -132,7 +132,7 @@ func (sender *sender) readResults(conn *linestream.Conn) error {
 				return err
 			}
 			switch result.Status {
-			case http.StatusProcessing:
+			case http.StatusProcessing, http.StatusEarlyHints:
 			case http.StatusCreated, http.StatusServiceUnavailable:
 				for offset := range result.Count {
 					sender.recordResult(result.Index+offset, result.Status == http.StatusCreated, elapsed)

@@ -26,6 +26,8 @@ const (
 	NodeHeader = "Escrowd-Node"
 	// SubsetHeader asks GET /v1/cluster for an offset among the site's shards, and holds it in the response.
 	SubsetHeader = "Escrowd-Subset"
+	// StallNoticeInterval is the least time between a node's notices about one stalled node.
+	StallNoticeInterval = time.Second
 	// MaxLineSize includes the newline. A reader buffers twice this, however long a message is.
 	MaxLineSize = 16 << 10
 	// FullMessageSize is the size at which a writer adds no further line to a message.

@@ -31,6 +31,8 @@ type Backend interface {
 	GetNodeID() topology.NodeID
 	// SelectShards returns the home of each of count new ids for pool, which is "" if it is unknown.
 	SelectShards(pool string, count int) []topology.ShardID
+	// GetStallNotices returns the channel that names each node of this site as it stalls.
+	GetStallNotices() <-chan topology.NodeID
 	IsReady() bool
 	IsOverloaded() bool
 	// AdmitRequest reports false, possibly after a delay, if the node is overloaded.

@@ -64,11 +64,7 @@ func (set *streamSet) addStream(added *stream) {
 	defer set.mutex.Unlock()
 	if !set.isTicking {
 		set.members, set.isTicking = map[*stream]struct{}{}, true
-		go func() {
-			for time.Sleep(streamTickInterval); set.tickStreams(); {
-				time.Sleep(streamTickInterval)
-			}
-		}()
+		go set.runTicker(added.server.backend)
 	}
 	set.members[added] = struct{}{}
 	set.count.Add(1)
@@ -79,6 +75,29 @@ func (set *streamSet) removeStream(removed *stream) {
 	defer set.mutex.Unlock()
 	delete(set.members, removed)
 	set.count.Add(-1)
+}
+
+// runTicker also relays the backend's stall notices. It ends once no stream is left.
+func (set *streamSet) runTicker(backend Backend) {
+	for ticks := time.Tick(streamTickInterval); ; {
+		select {
+		case id := <-backend.GetStallNotices():
+			set.broadcastEvent(streamEvent{stalledNode: formatNodeName(backend.GetCluster(), id)})
+		case <-ticks:
+			if !set.tickStreams() {
+				return
+			}
+		}
+	}
+}
+
+func (set *streamSet) broadcastEvent(event streamEvent) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for member := range set.members {
+		member.addEvent(event, 0)
+		member.writerWakeup.Signal()
+	}
 }
 
 // tickStreams reports false if no stream is left.

@@ -25,12 +25,13 @@ type writerBuffers struct {
 
 var writerBufferPool = sync.Pool{New: func() any { return &writerBuffers{} }}
 
-// streamEvent is one line to write: a rejection, or the progress of the request at index in batch.
+// streamEvent is one line to write: a stall notice, a rejection, or the progress of the request at index in batch.
 type streamEvent struct {
-	rejection *streamRejection
-	batch     *streamBatch
-	index     int
-	isParked  bool
+	stalledNode string
+	rejection   *streamRejection
+	batch       *streamBatch
+	index       int
+	isParked    bool
 }
 
 // streamRejection is the result of consecutive calls that reached no shard.
@@ -128,6 +129,9 @@ func (stream *stream) writeMessages(buffers *writerBuffers) error {
 }
 
 func (server *Server) appendStreamEvent(output []byte, event streamEvent) []byte {
+	if event.stalledNode != "" {
+		return append(appendString(append(output, `{"index":0,"status":103,"stalled":`...), event.stalledNode), '}')
+	}
 	if rejection := event.rejection; rejection != nil {
 		output = appendInteger(output, `{"index":`, rejection.firstIndex)
 		if rejection.callCount > 1 {

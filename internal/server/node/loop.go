@@ -109,6 +109,7 @@ func (node *Node) runTurn() bool {
 	}
 	node.admissionLimit.Store(int64(min(maxPendingRequests, node.engine.GetAdmissionLimit())))
 	node.streamLimit.Store(int64(node.engine.GetStreamLimit()))
+	node.stallNotices.sendNotices(now.Monotonic, node.engine.GetHost().ListStalledFollowers())
 	// A timer that is too early only causes an empty turn, so it is never moved back.
 	if next := node.engine.GetNextDeadline(); node.timerDeadline <= now.Monotonic || next < node.timerDeadline {
 		node.timerDeadline = next

@@ -59,6 +59,7 @@ type Node struct {
 	admissionLimit      atomic.Int64
 	streamLimit         atomic.Int64
 	isStopping          atomic.Bool
+	stallNotices        stallNotices
 
 	// Only the owner of the loop uses these.
 	clock         engineClock
@@ -75,6 +76,7 @@ type Node struct {
 // Open locks and replays the data directory. The caller must then call Run.
 func Open(config Config) (*Node, error) {
 	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), timer: time.NewTimer(0)}
+	node.stallNotices = newStallNotices()
 	node.cluster.Store(config.Cluster)
 	node.admissionLimit.Store(maxPendingRequests)
 	node.streamLimit.Store(maxPendingRequests)

@@ -25,7 +25,8 @@ type Backend struct {
 	// Observe, unless it is nil, precedes Answer for a request from a stream.
 	Observe func(submission *protocol.Submission, index int)
 	// IsFull makes the backend overloaded.
-	IsFull atomic.Bool
+	IsFull       atomic.Bool
+	StallNotices chan topology.NodeID
 }
 
 // RespondWithSuccess responds as a cluster would whose every shard has 10 units of each pool, 4 of them allocated.
@@ -132,6 +133,9 @@ func (backend *Backend) GetCluster() *topology.Cluster { return backend.Cluster 
 func (backend *Backend) SelectShards(_ string, count int) []topology.ShardID {
 	return slices.Repeat([]topology.ShardID{topology.MakeShardID(backend.Node.GetSiteIndex(), backend.Node.GetIndex())}, count)
 }
+
+// GetStallNotices returns backend.StallNotices.
+func (backend *Backend) GetStallNotices() <-chan topology.NodeID { return backend.StallNotices }
 
 // IsReady returns true.
 func (*Backend) IsReady() bool { return true }

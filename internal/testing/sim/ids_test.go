@@ -60,6 +60,33 @@ func TestNodeWithoutRightsFollowsPoolOrderAndForwardedWidth(t *testing.T) {
 	scenario.finish()
 }
 
+func TestLeadersNameOnlyTheStalledFollowerWithinMilliseconds(t *testing.T) {
+	t.Parallel()
+	const stalledNode = 3
+	scenario := newSlownessScenario(t, 1, 6)
+	listReportedNodes := func(duration time.Duration) (reported []topology.NodeID) {
+		for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
+			home := topology.MakeShardID(0, scenario.random.IntN(6))
+			scenario.Submit(home.GetPreferredNode(), makeGrant(scenario.MakeShardID(home), 1), nil)
+			scenario.RunFor(time.Millisecond)
+			for _, id := range scenario.ListSiteNodes(0) {
+				reported = append(reported, scenario.nodes[id].process.engine.GetHost().ListStalledFollowers()...)
+			}
+		}
+		return slices.Compact(slices.Sorted(slices.Values(reported)))
+	}
+	scenario.require(len(listReportedNodes(2*time.Second)) == 0, "a healthy node was reported")
+	scenario.Pause(stalledNode)
+	reported := listReportedNodes(50 * time.Millisecond)
+	scenario.require(slices.Equal(reported, []topology.NodeID{stalledNode}), "reported=%v within 50 ms of the pause", reported)
+	listReportedNodes(time.Second)
+	scenario.require(len(listReportedNodes(time.Second)) == 0, "a node that has lost its leadership is still reported")
+	scenario.Resume(stalledNode)
+	reported = slices.DeleteFunc(listReportedNodes(time.Second), func(id topology.NodeID) bool { return id == stalledNode })
+	scenario.require(len(reported) == 0, "the resumed node reported=%v for its own pause", reported)
+	scenario.finish()
+}
+
 func TestFastShardsFollowLeadership(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{6}}, 100)
