@@ -40,7 +40,7 @@ func (fixture *fixture) waitForIDSite(t *testing.T, site string) {
 			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 			defer cancel()
 			id := fixture.client.NewIDForPool(pool)
-			return fixture.grantUnit(ctx, id) == nil && strings.HasPrefix(id, "@"+site+"/") && fixture.client.GetIDSite() == site
+			return fixture.grantUnit(ctx, id) == nil && strings.HasPrefix(id, "@"+site+"/")
 		})
 	}
 }

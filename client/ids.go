@@ -24,11 +24,6 @@ func (client *Client) NewIDForPool(pool string) string {
 	return shard.idPrefix + rand.Text()
 }
 
-// GetIDSite returns the site of the latest id from NewID or NewIDForPool. See Config.Site.
-func (client *Client) GetIDSite() string {
-	return client.router.layout.Sites[client.router.idSiteIndex.Load()].Name
-}
-
 // selectShard uses the first site that has a reachable shard for pool, or else the first site.
 func (router *router) selectShard(pool string) (first *shardRoute) {
 	for _, selector := range *router.idSelectors.Load() {

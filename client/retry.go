@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -37,7 +36,7 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 			if lastErr == nil {
 				return err
 			}
-			return fmt.Errorf("%w; the last attempt failed: %w", err, lastErr)
+			return &retryError{err, lastErr}
 		}
 		err := attempt(attemptCount)
 		problem, isProblem := errors.AsType[*Error](err)
@@ -68,6 +67,15 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 		hasSlot = needsSlot && ctx.Err() == nil && queue.acquireSlot(ctx, hadSlot)
 	}
 }
+
+// retryError formats its message only on demand, because an overloaded process ends most of its calls with one.
+type retryError struct{ contextErr, lastErr error }
+
+func (err *retryError) Error() string {
+	return err.contextErr.Error() + "; the last attempt failed: " + err.lastErr.Error()
+}
+
+func (err *retryError) Unwrap() []error { return []error{err.contextErr, err.lastErr} }
 
 // sleepUnlessEnded reports false if ctx ends or the client is closed first.
 func (client *Client) sleepUnlessEnded(ctx context.Context, duration time.Duration) bool {
