@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// expectRecoveryWithout cuts the power of site 0, and starts all of its nodes but the last downCount.
+func (scenario *scenario) expectRecoveryWithout(downCount int) {
+	nodes := scenario.ListSiteNodes(0)
+	for _, id := range nodes {
+		scenario.Crash(id)
+	}
+	scenario.startNodes(nodes[:len(nodes)-downCount])
+	scenario.WaitForCommits("every voter runs", scenario.listSiteShards(0)...)
+}
+
+func TestSiteRecoversFromAPowerLossWithoutItsSpares(t *testing.T) {
+	t.Parallel()
+	const spareCount = 3
+	for _, shardCounts := range [][]int{{3, 3}, {12, 3, 3}, {12}} {
+		t.Run(fmt.Sprint(shardCounts), func(t *testing.T) {
+			scenario := newScenario(t, Config{ShardCounts: shardCounts}, 900)
+			for range spareCount {
+				scenario.AddSpare(0)
+			}
+			scenario.RunFor(3 * time.Second)
+			scenario.expectRecoveryWithout(spareCount)
+		})
+	}
+}
+
+func TestSiteRecoversFromAPowerLossWithoutAReplacedNode(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{4, 3, 3}}, 900)
+	scenario.Crash(topology.MakeNodeID(0, 3))
+	scenario.RunFor(20 * time.Second)
+	scenario.expectRecoveryWithout(1)
+}
