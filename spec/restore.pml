@@ -2,29 +2,30 @@
  * Evidence (recovery.md) when any number of a shard's three disks are restored or wiped together.
  *
  * The shard has committed a prefix of a log of LOG_LENGTH entries, so a position is a length. Every
- * replica then restarts on any prefix of its log, with or without its watermark. Each witness has
- * recorded any committed position, or none. The properties are in check_leader.
+ * replica then restarts on any prefix of its log, with its watermark, a stale one, or none. Each
+ * witness has recorded any committed position, or none. The properties are in check_leader.
  */
 mtype = {
   correct,
-  bug_local_witnesses_not_awaited,
-  bug_remote_witnesses_not_awaited,
+  correct_one_site, /* ONE_SITE */
+  bug_witnesses_not_required,
+  bug_proven_quorum_skips_witnesses,
+  bug_missing_record_counted,
+  bug_empty_voter_counted,
   bug_evidence_ignored,
   bug_response_omits_evidence,
   bug_watermark_is_no_evidence,
-  bug_missing_record_counted,
   reach_leader_after_restore,
-  reach_shard_creation,
-  reach_loss_of_unreported_entry
+  reach_loss_of_unreported_entry,
+  reach_loss_with_stale_watermarks
 };
 #include "variant.h"
 
 #define REPLICAS 3
 #define LOG_LENGTH 2
-#define WITNESSES 6
-#define LOCAL_WITNESSES 7 /* sets are bit masks */
-#define REMOTE_WITNESSES 56
-#define ALL_WITNESSES 63
+#define WITNESSES 4
+#define CONFIRMING_WITNESSES 7 /* sets are bit masks; the last witness counts for no quorum */
+#define ALL_WITNESSES 15
 #define ALL_REPLICAS 7
 
 typedef Replica {
@@ -37,9 +38,10 @@ typedef Replica {
 Replica replicas[REPLICAS];
 byte records[WITNESSES];
 byte committed, watermarked_commit;
-bool has_restarted;
+bool has_restarted, has_stale_watermark;
+bool are_witnesses_reachable; /* each responds within the timeout */
 byte selection, synced_length, responders, witness_responders; /* nondeterministic choices; 0 between steps */
-hidden byte i, proven_responders, empty_count, counted_witnesses, recorded_witnesses, informed_witnesses;
+hidden byte i, proven_responders, logged_voters, counted_witnesses, recorded_witnesses, informed_witnesses;
 hidden byte voter_count;
 
 #define self replicas[_pid]
@@ -49,21 +51,23 @@ hidden byte voter_count;
 #define is_electable(voter, position) \
   (voter.has_polled && position >= voter.target && (position >= voter.evidence || is(bug_evidence_ignored)))
 
-inline find_recorded_witnesses() {
-  recorded_witnesses = 0;
+inline find_records() {
+  recorded_witnesses = 0; logged_voters = 0;
   for (i : 0 .. WITNESSES - 1) { recorded_witnesses = recorded_witnesses | (records[i] > 0) << i }
+  for (i : 0 .. REPLICAS - 1) { logged_voters = logged_voters | (replicas[i].last > 0) << i }
 }
 
 /* Of three, a majority and half (rounded up) are the same. */
-#define has_witness_quorum(witnesses) \
-  ((witnesses & ~witness_responders) == 0 || has_two_bits(counted_witnesses & witnesses))
-#define has_witnesses \
-  ((has_witness_quorum(LOCAL_WITNESSES) || is(bug_local_witnesses_not_awaited)) && \
-   (has_witness_quorum(REMOTE_WITNESSES) || is(bug_remote_witnesses_not_awaited)))
-/* A majority has the entry on record, or one has and no other has an older record. */
-#define is_witnessed(witnesses) \
-  (has_two_bits(informed_witnesses & witnesses) || \
-   (informed_witnesses & witnesses) != 0 && (recorded_witnesses & ~informed_witnesses & witnesses) == 0)
+#ifdef ONE_SITE
+#define is_one_site true
+#else
+#define is_one_site false
+#endif
+#define has_witness_quorum \
+  (has_two_bits(counted_witnesses & CONFIRMING_WITNESSES) || is(bug_witnesses_not_required) || \
+   is_one_site && (CONFIRMING_WITNESSES & ~witness_responders) == 0)
+#define has_log_quorum (has_two_bits(logged_voters) || is(bug_empty_voter_counted))
+#define has_wait_ended (witness_responders == ALL_WITNESSES || !are_witnesses_reachable)
 
 inline adopt_responses() {
   self.has_polled = true;
@@ -88,12 +92,13 @@ inline end_round() {
     for (i : 0 .. REPLICAS - 1) {
       proven_responders = proven_responders | responders & replicas[i].is_proven << i
     }
-    find_recorded_witnesses();
+    find_records();
     counted_witnesses =
       witness_responders & (is(bug_missing_record_counted) -> ALL_WITNESSES : recorded_witnesses);
     if
-    :: has_two_bits(proven_responders) && self.is_proven ||
-       responders == ALL_REPLICAS && (has_two_bits(proven_responders) || has_witnesses) -> adopt_responses()
+    :: has_two_bits(proven_responders) && (self.is_proven || responders == ALL_REPLICAS) &&
+         (has_wait_ended || is(bug_proven_quorum_skips_witnesses)) ||
+       responders == ALL_REPLICAS && has_log_quorum && has_witness_quorum && has_wait_ended -> adopt_responses()
     :: else
     fi;
     responders = 0; witness_responders = 0
@@ -102,18 +107,23 @@ inline end_round() {
 
 /* This replica can be elected, and would overwrite every entry after self.last. */
 inline check_leader() {
-  find_recorded_witnesses();
-  informed_witnesses = 0; empty_count = 0;
+  find_records();
+  informed_witnesses = 0;
   for (i : 0 .. WITNESSES - 1) { informed_witnesses = informed_witnesses | (records[i] > self.last) << i }
-  for (i : 0 .. REPLICAS - 1) { empty_count = empty_count + (replicas[i].last == 0) }
+  assert(self.last > 0 || is(bug_empty_voter_counted)); /* Only a bootstrap creates a shard. */
   if
   :: self.last < committed ->
-     assert(watermarked_commit <= self.last);
-     assert(!is_witnessed(LOCAL_WITNESSES) && !is_witnessed(REMOTE_WITNESSES));
-     assert(!is(reach_loss_of_unreported_entry))
-  :: else ->
-     assert(!is(reach_leader_after_restore) || committed < LOG_LENGTH || empty_count < 2);
-     assert(!is(reach_shard_creation) || self.last > 0)
+     assert(!are_witnesses_reachable || informed_witnesses == 0);
+     if
+     :: has_stale_watermark -> assert(!is(reach_loss_with_stale_watermarks))
+     :: else -> /* The permitted loss, which looks like a power loss. */
+        assert(watermarked_commit <= self.last);
+        assert(has_two_bits(logged_voters));
+        assert(is_one_site || has_two_bits(recorded_witnesses & CONFIRMING_WITNESSES));
+        assert(!has_two_bits(informed_witnesses & CONFIRMING_WITNESSES));
+        assert(!is(reach_loss_of_unreported_entry))
+     fi
+  :: else -> assert(!is(reach_leader_after_restore) || committed < LOG_LENGTH || logged_voters == ALL_REPLICAS)
   fi
 }
 
@@ -122,10 +132,7 @@ active [REPLICAS] proctype run_replica() provided (has_restarted) {
   :: atomic { /* one round of the poll */
        !is_electable(self, self.last);
        select(responders : 0 .. ALL_REPLICAS);
-       if
-       :: responders == ALL_REPLICAS -> select(witness_responders : 0 .. ALL_WITNESSES)
-       :: else /* Only a proven quorum can end this round, and witnesses would only add evidence. */
-       fi;
+       select(witness_responders : 0 .. ALL_WITNESSES);
        skip; /* a loop cannot end at the start of a d_step */
        end_round()
      }
@@ -150,11 +157,13 @@ inline restart_replica(index) {
   select(selection : 0 .. synced_length);
   replicas[index].last = selection;
   if
-  :: replicas[index].is_proven = replicas[index].last == synced_length;
+  :: replicas[index].is_proven = replicas[index].last == synced_length && synced_length > 0;
      select(selection : 0 .. synced_length);
      selection = (selection < committed -> selection : committed);
      replicas[index].evidence = (is(bug_watermark_is_no_evidence) -> 0 : selection);
      watermarked_commit = get_max(watermarked_commit, selection)
+  :: 0 < replicas[index].last && replicas[index].last < synced_length -> /* a machine that the node had left */
+     replicas[index].is_proven = true; has_stale_watermark = true
   :: true /* a reboot */
   fi
 }
@@ -168,12 +177,13 @@ init {
   atomic {
     select(committed : 0 .. LOG_LENGTH);
     restart_replica(0); restart_replica(1); restart_replica(2);
-    /* By symmetry, the local and the remote records are each in descending order. */
+    /* By symmetry, the confirming witnesses' records are in descending order. */
     select_record(0, committed);
     select_record(1, records[0]);
     select_record(2, records[1]);
     select_record(3, committed);
-    select_record(4, records[3]);
+    select(selection : 0 .. 1);
+    are_witnesses_reachable = selection;
     selection = 0; synced_length = 0; has_restarted = true
   }
   false /* Terminating would double the number of states. */

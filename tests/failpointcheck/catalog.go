@@ -105,6 +105,8 @@ var failpoints = []entry{
 	{"empty_witness_counted", "testing/sim", "TestSiteRestoredAfterWitnessReplacementSellsNothing"},
 	{"halted_neighbor_ignored", "testing/sim", "TestRemedyForAHaltedShardKeepsTheOtherShards"},
 	{"shard_created_without_bootstrap", "testing/sim", "TestClusterOnEmptyDirectoriesCreatesNoShard"},
+	{"history_identified_by_index", "testing/sim", "TestForkHaltsHoweverLongItHasGrown"},
+	{"unchecked_record_replaced", "testing/sim", "TestForkHaltsHoweverLongItHasGrown"},
 	{"empty_voter_counted", "testing/sim", "TestTwoEmptyVotersDoNotElectALaggingOne"},
 	{"witness_responds_before_fsync", "replication/shard", "TestJointMembershipWaitsForWitnesses"},
 	{"membership_not_witnessed", "replication/shard", "TestJointMembershipWaitsForWitnesses"},

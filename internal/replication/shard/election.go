@@ -129,8 +129,10 @@ func (r *replica) canCampaign() bool {
 // was away finds out, and starts a pre-vote if it may.
 func (r *replica) handleElectionTimeout() {
 	r.setElectionTimer(tickInterval)
+	wasPolling := r.phase == phasePolling
 	r.repeatPoll()
-	if r.canCampaign() {
+	// Replicas end their waits for witnesses together, and the end of the poll has set the timer by rank.
+	if r.canCampaign() && !wasPolling {
 		_ = r.raft.Campaign() // Cannot fail.
 		r.drainReady()
 	} else {

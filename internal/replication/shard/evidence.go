@@ -2,6 +2,8 @@ package shard
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -21,20 +23,31 @@ func (e evidence) merge(other evidence) evidence {
 		return e
 	}
 	e.Incarnation, e.HasServed = cmp.Or(e.Incarnation, other.Incarnation), e.HasServed || other.HasServed
-	e.Committed = e.Committed.extendTo(other.Committed)
+	e = e.withPoint(e.getPoint().extendTo(other.getPoint()))
 	if other.Membership.Version > e.Membership.Version {
 		e.Membership = other.Membership
 	}
 	return e
 }
 
+func (e evidence) getPoint() commitPoint { return commitPoint{e.Committed, e.Records} }
+
+func (e evidence) withPoint(point commitPoint) evidence {
+	e.Committed, e.Records = point.position, point.records
+	return e
+}
+
 func (e evidence) omitMembership() evidence {
-	return evidence{Incarnation: e.Incarnation, HasServed: e.HasServed, Committed: e.Committed}
+	e.Membership = membership{}
+	return e
 }
 
 func (r *replica) getEvidence() evidence {
-	committed := r.committed.extendTo(r.newest.Position).extendTo(r.state.applied)
-	return evidence{Incarnation: r.incarnation, HasServed: r.hasServed, Membership: r.newest, Committed: committed}
+	known := evidence{Incarnation: r.incarnation, HasServed: r.hasServed, Membership: r.newest}
+	if r.recovery.conflict != nil {
+		return known.withPoint(*r.recovery.conflict)
+	}
+	return known.withPoint(r.committed.extendTo(r.getAppliedPoint()).extendTo(commitPoint{position: r.newest.Position}))
 }
 
 func (r *replica) readIncarnation() {
@@ -45,7 +58,7 @@ func (r *replica) readIncarnation() {
 // adoptIncarnation drops the evidence of any other incarnation, which a watermark or a witness can outlast.
 func (r *replica) adoptIncarnation(incarnation uint64) {
 	if areDifferentIncarnations(incarnation, r.incarnation) {
-		r.newest, r.committed = r.state.membership, position{}
+		r.newest, r.committed = r.state.membership, commitPoint{}
 		r.beginPollRound()
 	}
 	r.incarnation = cmp.Or(incarnation, r.incarnation)
@@ -55,7 +68,40 @@ func (r *replica) adoptIncarnation(incarnation uint64) {
 // reachesEvidence reports whether a log that ends at last can hold every entry that is known to be committed. Raft
 // implies that for every leader, unless two disks have lost writes.
 func (r *replica) reachesEvidence(last position) bool {
-	return last.reaches(r.committed) || failpoint.IsEnabled("evidence_ignored")
+	if failpoint.IsEnabled("evidence_ignored") {
+		return true
+	}
+	return r.recovery.conflict == nil && last.reaches(r.committed.position)
+}
+
+// learnCommitPoint reports whether point may be of this replica's history.
+func (r *replica) learnCommitPoint(point commitPoint) (isCompatible bool) {
+	switch relation := r.compareHistory(point); {
+	case relation == relationAhead:
+		r.committed = r.committed.extendTo(point)
+	case relation == relationConflicting:
+		r.recovery.conflict = new(point)
+		return false
+	case !r.state.applied.reaches(point.position):
+		r.recovery.forkTerm = max(r.recovery.forkTerm, point.Term)
+		return false
+	}
+	return true
+}
+
+// recheckEvidence compares the evidence with the entries that have been applied since it arrived. It reads each
+// witness's record again, because r.committed is the point of only one history.
+func (r *replica) recheckEvidence() {
+	records := []evidence{evidence{}.withPoint(r.committed), r.host.witness.getEvidence(r.shard)}
+	for _, node := range slices.Sorted(maps.Keys(r.recovery.witnessRecords)) {
+		records = append(records, r.recovery.witnessRecords[node])
+	}
+	r.committed = commitPoint{}
+	for _, record := range records {
+		if !areDifferentIncarnations(record.Incarnation, r.incarnation) {
+			r.learnCommitPoint(record.getPoint())
+		}
+	}
 }
 
 // learnEvidence acts on what a member, a witness or the watermark knows. It may retire the replica.
@@ -66,14 +112,8 @@ func (r *replica) learnEvidence(learned evidence) {
 		return
 	}
 	r.incarnation = cmp.Or(r.incarnation, learned.Incarnation)
-	// A position that the applied entries have passed is among them, or is of a fork that has committed less.
-	if learned.Committed.Index > r.state.applied.Index {
-		r.committed = r.committed.extendTo(learned.Committed)
-	} else if learned.Committed.Term > r.state.applied.Term {
-		r.recovery.supersedesFork = true
-	}
 	// A change that the applied entries should include, but do not, belongs to another history.
-	isNewer := learned.Membership.Position.reaches(r.state.applied) && r.learnMembership(learned.Membership)
+	isNewer := r.learnCommitPoint(learned.getPoint()) && learned.Membership.Position.reaches(r.state.applied) && r.learnMembership(learned.Membership)
 	changed := r.newest.Position
 	switch {
 	case r.newest.hasRemoved(r.id):

@@ -12,13 +12,13 @@ import (
 )
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported
-//msgp:tuple hardState image checkpoint witnessRecord watermark
-//msgp:vartuple logRecord
+//msgp:tuple hardState image checkpoint witnessRecord
+//msgp:vartuple logRecord watermark
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
 
 // diskVersion is the first byte of a WAL record and of a checkpoint.
-const diskVersion = 2
+const diskVersion = 3
 
 // blob is declared here so that the array limit of message.go does not apply to it.
 type blob []byte
@@ -57,6 +57,7 @@ type watermark struct {
 	Member          memberID
 	RunID, Sequence uint64
 	Committed       position
+	Records         recordPrefix
 }
 
 // image is a replica's applied state, apart from the contents of the record log.

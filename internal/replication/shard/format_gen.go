@@ -460,8 +460,8 @@ func (z *logRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *watermark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.HasServed)
 	o = msgp.AppendUint64(o, uint64(z.Member))
@@ -470,6 +470,11 @@ func (z *watermark) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	o, err = z.Records.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Records")
 		return
 	}
 	return
@@ -483,43 +488,74 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.HasServed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasServed")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Member")
+			err = msgp.WrapError(err, "Incarnation")
 			return
 		}
-		z.Member = memberID(zb0002)
-	}
-	z.RunID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RunID")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	bts, err = z.Committed.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Committed")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasServed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasServed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member")
+				return
+			}
+			z.Member = memberID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RunID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RunID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Committed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Records.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -527,7 +563,7 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *watermark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Committed.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Committed.Msgsize() + z.Records.Msgsize()
 	return
 }
 

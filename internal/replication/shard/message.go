@@ -13,8 +13,8 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -io=false -tests=false -unexported
-//msgp:tuple envelope raftMessage nodeHealth latencySummary entry position run evidence witnessMessage bootstrapMessage creationState pollRequest pollAnswer chunkRequest chunk
-//msgp:vartuple membership
+//msgp:tuple envelope raftMessage nodeHealth latencySummary entry position run recordPrefix witnessMessage bootstrapMessage creationState pollRequest pollAnswer chunkRequest chunk
+//msgp:vartuple membership evidence
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
 //msgp:replace raftpb.MessageType with:int32
@@ -128,9 +128,18 @@ type evidence struct {
 	HasServed  bool
 	Membership membership
 	Committed  position
+	// Records is the record log as of Committed.
+	Records recordPrefix
 }
 
-// witnessMessage asks a witness to save Evidence, which may be zero, or is the response with all that it knows.
+// recordPrefix identifies the first Length bytes of a record log. See history.go. The zero value means unknown,
+// since even an empty log has the checksum of its header.
+type recordPrefix struct {
+	Length   int64
+	Checksum uint32
+}
+
+// witnessMessage is a leader's report, a poll if Evidence is zero, or the response with what the witness knows.
 type witnessMessage struct {
 	IsResponse bool
 	// IsDeselected marks the response of a node that is no witness of the shard in its own configuration. Its record
@@ -138,6 +147,10 @@ type witnessMessage struct {
 	IsDeselected bool
 	Nonce        uint64
 	Evidence     evidence
+	// Checked and CheckedRecords name the witness's record that the leader has found its own history to cover. A report
+	// replaces no other, so a fork cannot erase the evidence against it.
+	Checked        position
+	CheckedRecords recordPrefix
 }
 
 // bootstrapMessage asks a node to create its shards, or is the response with the state of each.
@@ -237,8 +250,8 @@ func (e *envelope) validate() error {
 }
 
 func (e *evidence) validate() error {
-	if max(e.Committed.Term, e.Membership.Position.Term) > maxCounter || (e.Membership.Version > 0 && !e.Membership.isValid()) {
-		return fmt.Errorf("evidence has an invalid committed=%v or membership=%+v", e.Committed, e.Membership)
+	if max(e.Committed.Term, e.Membership.Position.Term) > maxCounter || e.Records.Length < 0 || (e.Membership.Version > 0 && !e.Membership.isValid()) {
+		return fmt.Errorf("evidence has an invalid committed=%v, records=%+v or membership=%+v", e.Committed, e.Records, e.Membership)
 	}
 	return nil
 }
@@ -290,14 +303,6 @@ func (p position) isBefore(other position) bool { return p.compare(other) < 0 }
 
 // reaches reports whether a log that ends at p can hold the committed entry at other.
 func (p position) reaches(other position) bool { return p.Term >= other.Term && p.Index >= other.Index }
-
-// extendTo returns the later of two committed positions.
-func (p position) extendTo(other position) position {
-	if other.Index > p.Index {
-		return other
-	}
-	return p
-}
 
 func getPosition(logEntry *raftpb.Entry) position {
 	return position{Term: logEntry.GetTerm(), Index: logEntry.GetIndex()}

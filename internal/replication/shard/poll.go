@@ -35,6 +35,7 @@ func (r *replica) beginPollRound() {
 
 // repeatPoll runs at each election timeout.
 func (r *replica) repeatPoll() {
+	r.recheckEvidence()
 	if r.phase == phaseActive && !r.reachesEvidence(r.log.getLast()) {
 		r.phase = phaseCatchingUp // So that the status says whether any voter reaches the evidence.
 	}
@@ -57,13 +58,14 @@ func (r *replica) sendPolls() {
 	}
 	if r.phase != phaseActive {
 		for _, node := range r.listSilentWitnesses() {
-			r.sendWitnessRequest(node, evidence{})
+			r.sendWitnessRequest(node, witnessMessage{})
 		}
 	}
 }
 
-func (r *replica) sendWitnessRequest(to topology.NodeID, reported evidence) {
-	r.host.sendEnvelope(to, &envelope{Shard: r.shard, Witness: &witnessMessage{Nonce: r.recovery.nonce, Evidence: reported}})
+func (r *replica) sendWitnessRequest(to topology.NodeID, request witnessMessage) {
+	request.Nonce = r.recovery.nonce
+	r.host.sendEnvelope(to, &envelope{Shard: r.shard, Witness: &request})
 }
 
 // answerPoll describes the log in memory, once that is durable. A leader thus reports, and keeps, every
@@ -117,10 +119,11 @@ func (r *replica) receiveWitnessResponse(from topology.NodeID, response *witness
 	if !response.IsDeselected || !slices.Contains(r.witnesses.remote, from) {
 		r.recovery.witnessHasRecord[from] = response.Evidence.Committed.Index > 0
 	}
-	if r.supervisor != nil {
-		r.supervisor.reporter.recordResponse(from, response.Evidence.Committed.Index)
+	previous := r.recovery.witnessRecords[from]
+	r.recovery.witnessRecords[from] = response.Evidence.omitMembership()
+	if r.learnEvidence(response.Evidence); r.leadership != nil {
+		r.supervisor.handleWitnessResponse(from, previous.getPoint())
 	}
-	r.learnEvidence(response.Evidence)
 	r.completePollRound()
 }
 

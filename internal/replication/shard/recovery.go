@@ -21,13 +21,19 @@ type recovery struct {
 	// runID is the run that this process has continued or begun.
 	runID uint64
 
+	// witnessRecords holds the last response of each witness, in any round.
+	witnessRecords map[topology.NodeID]evidence
+
 	// target is the log position that ends phaseCatchingUp.
 	target position
 	// isLogLost means that in the last round no voter's log reached the evidence.
 	isLogLost bool
 
-	// supersedesFork means that the applied entries have passed evidence of another history.
-	supersedesFork bool
+	// conflict is evidence of another history that has decided requests which this one lacks. No log reaches it.
+	conflict *commitPoint
+	// forkTerm is the highest term of another history that the applied state covers, or 0. The next leader exceeds it,
+	// because routes and leases follow the highest term.
+	forkTerm uint64
 	// hasRival means that the watermark or a witness knows another incarnation that has served.
 	hasRival bool
 	// isUnwitnessed is set for a disk of format 1, whose shard has not reported to any witness.
@@ -47,7 +53,7 @@ func (r *replica) beginRecovery() {
 	}
 	r.readIncarnation()
 	loaded := r.host.loadWatermark(r.shard)
-	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed})
+	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed, Records: loaded.Records})
 	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
 	r.recovery.isUnwitnessed = len(r.runs) == 0
 	if r.matchesWatermark(loaded) {
@@ -129,7 +135,7 @@ func (r *replica) findHaltedNeighbor() *replica {
 		return nil
 	}
 	for _, other := range r.host.replicas {
-		if other != r && r.phase == phasePolling && !r.recovery.supersedesFork && other.isHalted() {
+		if other != r && r.phase == phasePolling && r.recovery.forkTerm == 0 && other.isHalted() {
 			return other
 		}
 	}
@@ -163,7 +169,7 @@ func (r *replica) selectIndependentWitnesses(voters []memberID) witnessSet {
 
 func (r *replica) adoptAnswers(longest position) {
 	r.recovery.target = slices.MaxFunc([]position{longest, r.newest.Position}, position.compare)
-	highestTerm := max(r.hardState.Term, r.committed.Term, r.recovery.target.Term)
+	highestTerm := max(r.hardState.Term, r.committed.Term, r.recovery.target.Term, r.recovery.forkTerm)
 	for _, answer := range r.recovery.answers { // Computes a maximum, so the order is irrelevant.
 		highestTerm = max(highestTerm, answer.Term)
 	}
@@ -192,9 +198,9 @@ func (r *replica) lacksCommittedLog(longest position) bool {
 }
 
 func (r *replica) checkForLostLog(longest position) {
-	wasLogLost := r.recovery.isLogLost
-	r.recovery.isLogLost = r.lacksCommittedLog(longest)
-	if r.isHalted() && !wasLogLost {
+	wasHalted := r.isHalted()
+	r.recovery.isLogLost = r.leader == 0 && r.lacksCommittedLog(longest)
+	if r.isHalted() && !wasHalted {
 		failpoint.Count("committed_entries_lost")
 		r.host.saveEvidence(r.shard, r.getEvidence()) // A reboot would erase the watermark that it may have come from.
 		r.logger.Error("shard is halted because it has lost committed state", "reason", r.describeProblem())

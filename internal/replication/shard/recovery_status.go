@@ -8,6 +8,10 @@ import (
 )
 
 func (r *replica) describeHalt() string {
+	if conflict := r.recovery.conflict; conflict != nil {
+		return fmt.Sprintf("halted: another history of this shard has decided requests that this disk lacks, up to term=%d index=%d; "+
+			"the shard has served on old disks, so check its pools against your order records", conflict.Term, conflict.Index)
+	}
 	last := r.log.getLast()
 	return fmt.Sprintf("halted: term=%d index=%d was committed, but no voter holds it, and this log ends at term=%d index=%d; "+
 		"start the shard's nodes on their latest data directories, one at a time", r.committed.Term, r.committed.Index, last.Term, last.Index)

@@ -56,8 +56,8 @@ type replica struct {
 	hardState hardState
 	// newest is the newest committed membership heard of. It may be ahead of state.membership.
 	newest membership
-	// committed is the highest position that others, or the watermark, know to be committed.
-	committed position
+	// committed is the latest point that others, or the watermark, know to be committed.
+	committed commitPoint
 	// incarnation is rowIncarnation, or else that of the evidence. Each is 0 while it is unknown.
 	incarnation, rowIncarnation uint64
 	hasServed                   bool // According to the rows.
@@ -106,6 +106,7 @@ func newReplica(h *Host, source *checkpoint) *replica {
 		incarnation: source.Newest.Incarnation,
 		epoch:       source.Log.Epoch,
 		witnesses:   selectWitnesses(h.config.Cluster, source.Shard, h.config.Node),
+		recovery:    recovery{witnessRecords: map[topology.NodeID]evidence{}},
 	}
 }
 
@@ -314,7 +315,10 @@ func (r *replica) applyEntry(logEntry *raftpb.Entry) error {
 	if r.leadership != nil {
 		r.leadership.commitBatch()
 	} else if r.role == raft.StateLeader && logEntry.GetTerm() == r.hardState.Term {
-		r.beginLeadership() // This is the empty entry that opens the term.
+		// This is the empty entry that opens the term. Only now can all the evidence be compared with the records.
+		if r.recheckEvidence(); r.reachesEvidence(r.state.applied) {
+			r.beginLeadership()
+		}
 	}
 	return nil
 }

@@ -183,7 +183,7 @@ func (r *replica) describeProblem() string {
 	case r.download != nil:
 		return fmt.Sprintf("fetching a snapshot: record_bytes=%d so far", r.state.records.GetLength())
 	case r.phase == phaseCatchingUp:
-		target := r.recovery.target.extendTo(r.committed)
+		target := commitPoint{position: r.recovery.target}.extendTo(r.committed)
 		return fmt.Sprintf("waiting for a leader to extend this log from term=%d index=%d to term=%d index=%d",
 			last.Term, last.Index, target.Term, target.Index)
 	case r.watermark.Member == 0:

@@ -194,7 +194,7 @@ func (s *supervisor) getRetainedIndex() uint64 {
 
 func (s *supervisor) handleTick() {
 	r := s.replica
-	if r.host.isDiskStalled() {
+	if r.host.isDiskStalled() || !r.reachesEvidence(r.log.getLast()) {
 		r.restartRaft() // While it leads, no follower campaigns, and other shards choose no fallback broker.
 		return
 	}

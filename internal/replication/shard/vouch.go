@@ -45,6 +45,8 @@ func (r *replica) checkVouch() error {
 	case !r.newest.hasMember(r.id) || !r.hasPolledQuorum(r.isResponding):
 		unresponsive := slices.DeleteFunc(r.listPolledVoters(), r.isResponding)
 		return fmt.Errorf("the responding voters are no quorum; start one of voters=%v", r.host.listNames(listNodes(unresponsive)))
+	case r.recovery.conflict != nil:
+		return errors.New("another history of this shard has decided requests that this disk lacks")
 	case longest.Index == 0:
 		return errors.New("every responding voter has an empty disk")
 	case !longest.reaches(r.getEvidence().Committed):

@@ -60,11 +60,16 @@ func (r *replica) storeCommittedPosition() {
 }
 
 func (r *replica) storeWatermark(next watermark) {
-	next.Incarnation, next.HasServed, next.Committed = r.incarnation, r.hasServed, r.watermark.Committed.extendTo(r.state.applied)
+	point := commitPoint{r.watermark.Committed, r.watermark.Records}.extendTo(r.getAppliedPoint())
+	next.Incarnation, next.HasServed, next.Committed, next.Records = r.incarnation, r.hasServed, point.position, point.records
 	r.watermark = next
 	slot := r.host.getWatermarkSlot(r.shard)
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
 	r.host.log.buffer = appendEncoding(r.host.log.buffer[:0], &r.watermark)
+	if len(r.host.log.buffer) > len(payload) {
+		r.watermark.Records = recordPrefix{} // It may not fit beside counters above 2^32. The position then stands alone.
+		r.host.log.buffer = appendEncoding(r.host.log.buffer[:0], &r.watermark)
+	}
 	copy(payload, r.host.log.buffer)
 	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
 	copy(slot[watermarkCopySize:], slot)

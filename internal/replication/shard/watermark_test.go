@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -233,4 +236,18 @@ func TestRebootedLearnerDoesNotWaitForTheVoterThatItReplaces(t *testing.T) {
 	s.waitUntil(17*time.Second, "node 3 has a replica", func() bool { return s.nodes[3].host.findReplica(topology.ShardID(0)) != nil })
 	s.nodes[3].restartWith(disk.NewMemoryFS())
 	s.waitForVoters(5*time.Second, 0, 1, 3)
+}
+
+// An upgrade without a reboot must keep the proof.
+func TestWatermarkOfFormat2IsRead(t *testing.T) {
+	host := startTestSite(t, 3, 0).nodes[0].host
+	slot := host.getWatermarkSlot(0)
+	clear(slot)
+	payload := slot[watermarkChecksumSize:watermarkCopySize]
+	copy(payload, "\x96\x01\xc3\x02\x03\x04\x92\x05\x06")
+	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
+	expected := watermark{Incarnation: 1, HasServed: true, Member: 2, RunID: 3, Sequence: 4, Committed: position{Term: 5, Index: 6}}
+	if loaded := host.loadWatermark(0); loaded != expected {
+		t.Errorf("watermark=%+v, expected %+v", loaded, expected)
+	}
 }

@@ -58,24 +58,27 @@ func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardI
 	}
 }
 
-// saveEvidence adds reported to this node's record of shard, and returns the result.
-func (h *Host) saveEvidence(shard topology.ShardID, reported evidence) evidence {
+// saveEvidence replaces this node's record of shard.
+func (h *Host) saveEvidence(shard topology.ShardID, known evidence) {
 	saved := h.witness.getEvidence(shard)
-	known := saved.merge(reported)
-	if known.Committed != saved.Committed && len(reported.Membership.Voters) > 0 {
-		known.Membership = reported.Membership // A higher version at a lower index is of an abandoned fork.
-	}
-	if known.Committed != saved.Committed || known.Incarnation != saved.Incarnation {
+	if known.getPoint() != saved.getPoint() || known.Incarnation != saved.Incarnation {
 		changed := []witnessRecord{{Shard: shard, Evidence: known}}
 		h.witness.restoreRecords(changed)
 		h.saveWitnessRecords(changed)
 	}
-	return known
 }
 
 func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {
-	known := h.saveEvidence(shard, request.Evidence)
-	if r := h.findReplica(shard); r != nil && r.phase != phaseDiverged {
+	known, isReport := h.witness.getEvidence(shard), request.Evidence.Committed.Index > 0
+	isChecked := known.Committed.Index == 0 || known.getPoint() == commitPoint{request.Checked, request.CheckedRecords}
+	if failpoint.IsEnabled("unchecked_record_replaced") {
+		isChecked = true
+	}
+	if isReport && isChecked {
+		known = request.Evidence
+		h.saveEvidence(shard, known)
+	}
+	if r := h.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
 	}
 	response := &envelope{Shard: shard, Witness: &witnessMessage{IsResponse: true, Nonce: request.Nonce, Evidence: known}}

@@ -37,14 +37,36 @@ func (s *supervisor) reportToWitnesses() {
 	for _, node := range s.getWitnesses().listAll() {
 		if reporter.savedIndexes[node] < r.state.applied.Index {
 			reporter.nextReport = r.host.clock + reportInterval
-			r.sendWitnessRequest(node, r.getEvidence())
+			s.sendReport(node)
 		}
 	}
 }
 
-func (reporter *reporter) recordResponse(from topology.NodeID, savedIndex uint64) {
-	if reporter.savedIndexes != nil {
-		reporter.savedIndexes[from] = max(reporter.savedIndexes[from], savedIndex)
+func (s *supervisor) sendReport(to topology.NodeID) {
+	r := s.replica
+	report := witnessMessage{Evidence: r.getEvidence()}
+	if record := r.recovery.witnessRecords[to]; r.mayReplaceRecord(record) {
+		report.Checked, report.CheckedRecords = record.Committed, record.Records
+	}
+	r.sendWitnessRequest(to, report)
+}
+
+func (r *replica) mayReplaceRecord(record evidence) bool {
+	if areDifferentIncarnations(record.Incarnation, r.incarnation) {
+		return r.hasServed && !record.HasServed
+	}
+	return r.compareHistory(record.getPoint()) == relationCovered
+}
+
+// handleWitnessResponse repeats a report at once if the witness has refused it for a record that was not known yet.
+func (s *supervisor) handleWitnessResponse(from topology.NodeID, previous commitPoint) {
+	r := s.replica
+	switch record := r.recovery.witnessRecords[from]; {
+	case s.reporter.savedIndexes == nil:
+	case record.Committed.Term == r.hardState.Term && record.Committed.Index <= r.state.applied.Index:
+		s.reporter.savedIndexes[from] = max(s.reporter.savedIndexes[from], record.Committed.Index)
+	case record.getPoint() != previous:
+		s.sendReport(from)
 	}
 }
 

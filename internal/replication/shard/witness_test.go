@@ -325,9 +325,10 @@ func TestWitnessRecordLeavesAnAbandonedFork(t *testing.T) {
 			Membership: membership{Version: version, Voters: []memberID{1, 2, 3}},
 		}
 	}
-	host.saveEvidence(0, report(9, 5, 3))
-	expected := report(2, 50, 1)
-	if saved := host.saveEvidence(0, expected); saved.Committed != expected.Committed || saved.Membership.Version != 1 {
+	fork, expected := report(9, 5, 3), report(2, 50, 1)
+	host.serveWitnessRequest(0, 0, &witnessMessage{Evidence: fork, Checked: known.Committed, CheckedRecords: known.Records})
+	host.serveWitnessRequest(0, 0, &witnessMessage{Evidence: expected, Checked: fork.Committed})
+	if saved := host.witness.getEvidence(0); saved.Committed != expected.Committed || saved.Membership.Version != 1 {
 		t.Errorf("committed=%v version=%d, expected %v and 1", saved.Committed, saved.Membership.Version, expected.Committed)
 	}
 }

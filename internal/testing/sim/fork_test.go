@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+const conflictText = "halted: another history of this shard has decided requests"
+
+// startFork restores site 0 from copies that lack the effects of writeLostEntries. Site 1 has missed those, and
+// confirms the copies while site 2 is cut off. That is the one loss that the fault model permits.
+func (scenario *scenario) startFork(writeLostEntries func()) (heal, restoreLatest func()) {
+	scenario.RunFor(3 * time.Second)
+	restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(scenario.ListSiteNodes(1))
+	writeLostEntries()
+	scenario.RunFor(witnessDelay)
+	restoreLatest = scenario.stopAndBackUp((*Simulator).Crash, founders)
+	heal()
+	heal = scenario.Partition(scenario.ListSiteNodes(2))
+	restoreOld()
+	scenario.startNodes(founders)
+	scenario.WaitUntil("the fork has a leader", 3*time.Second, func() bool { return scenario.hasLeadership(0) })
+	return heal, restoreLatest
+}
+
+func TestForkHaltsHoweverLongItHasGrown(t *testing.T) {
+	t.Parallel()
+	const lostGrantCount = 20
+	for _, forkGrantCount := range []int{5, lostGrantCount, 300} {
+		// After a restart, both histories continue the copies in the same term.
+		for _, hasRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("forkGrantCount=%d/hasRestarted=%t", forkGrantCount, hasRestarted), func(t *testing.T) {
+				scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true}, 9000)
+				heal, _ := scenario.startFork(func() {
+					if hasRestarted {
+						scenario.stopAndBackUp((*Simulator).Kill, founders)
+						scenario.startNodes(founders)
+					}
+					scenario.grantAtShard(0, lostGrantCount)
+				})
+				scenario.grantAtShard(0, forkGrantCount)
+				heal()
+				scenario.RunFor(3 * time.Second)
+				scenario.expectStoppedShard(0, "halted")
+
+				scenario.Partition(scenario.ListSiteNodes(2))
+				scenario.stopAndBackUp((*Simulator).Crash, founders)
+				scenario.startNodes(founders)
+				scenario.RunFor(3 * time.Second)
+				scenario.expectStoppedShard(0, "halted")
+				if forkGrantCount > lostGrantCount {
+					scenario.expectStoppedShard(0, conflictText)
+				}
+			})
+		}
+	}
+}
+
+// The fork's index passes the latest logs through the empty entries that reads commit.
+func TestLatestDisksServeAfterAForkThatDecidedNothing(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true}, 900)
+		shards := scenario.listSiteShards(0)
+		var grant *Call
+		var latestIndex uint64
+		heal, restoreLatest := scenario.startFork(func() {
+			for _, home := range shards {
+				grant = scenario.grantAtShard(home, 3)
+			}
+			latestIndex = scenario.GetStatus(0).Replicas[0].AppliedIndex
+		})
+		for _, home := range slices.Repeat(shards, 50) {
+			scenario.expectCode(protocol.CodeGrantNotFound, 0, protocol.Request{Operation: protocol.OperationGetGrant, ID: scenario.MakeHomedID(home)})
+		}
+		scenario.RunFor(witnessDelay)
+		forkIndex := scenario.GetStatus(0).Replicas[0].AppliedIndex
+		scenario.require(forkIndex > 2*latestIndex, "forkIndex=%d, expected it to pass latestIndex=%d by far", forkIndex, latestIndex)
+		restoreFork := scenario.BackUpDisks(founders)
+		restoreLatest()
+		heal()
+		scenario.startNodes(founders)
+		scenario.RunFor(2 * witnessDelay)
+		scenario.expectReplay(grant)
+
+		// The witnesses of site 1 have left the fork, although its index is higher.
+		scenario.Partition(scenario.ListSiteNodes(2))
+		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		restoreFork()
+		scenario.startNodes(founders)
+		scenario.expectStoppedShard(0, conflictText)
+	})
+}
