@@ -79,4 +79,4 @@ used one slow broker took that for the median, and never left. A fallback now co
 
 A node names a shard that it leads while that holds at least 8 units of the pool, which saves the hop. Otherwise it follows the pool's order, with the
 width from forwarded results. A client behind a load balancer cannot know which shard has units, and always follows the order: it pays a hop, not a fetch.
-Neither choice was measured by itself.
+That was not measured. On the 30 nodes above, plain HTTP went from 13.5 to 6.4 peer messages per response, and from 3,060 to 1,810 µs, in one run.
