@@ -14,7 +14,7 @@ const maxLayoutDelay = 500 * time.Millisecond
 func buildCluster(config Config) *topology.Cluster {
 	cluster := &topology.Cluster{ID: "simulated", ReplicaCount: config.ReplicaCount}
 	for siteIndex, shardCount := range config.ShardCounts {
-		site := topology.Site{Name: fmt.Sprintf("s%d", siteIndex), ShardCount: shardCount}
+		site := topology.Site{Name: fmt.Sprintf("s%d", siteIndex), ShardCount: shardCount, BrokerCount: min(config.BrokerCount, shardCount)}
 		for range shardCount {
 			config.appendNode(&site)
 		}

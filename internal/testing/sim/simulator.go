@@ -24,6 +24,8 @@ type Config struct {
 	Seed uint64
 	// ShardCounts has one element per site.
 	ShardCounts []int
+	// BrokerCount limits the brokers of each site. By default every shard is one.
+	BrokerCount int
 	// ReplicaCount is 1 or 3. The default is 3.
 	ReplicaCount int
 	// HostCount is the number of hosts over which each site's nodes are spread. By default every node has its own.

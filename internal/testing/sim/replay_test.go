@@ -1,0 +1,215 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	workloadfile "github.com/escrowd/escrowd/internal/testing/workload"
+)
+
+// replayOptions selects a file of the directory workloads, and how its attempts are sent. Its faults are ignored.
+type replayOptions struct {
+	name string
+	// duration cuts the workload short.
+	duration time.Duration
+	// hasHashedIDs selects ids that name only a site. Otherwise they follow the pool's width, as the Go client's do.
+	hasHashedIDs bool
+}
+
+// replayResult holds the costs per response, and the finished calls by class.
+type replayResult struct {
+	messages, packets, fsyncs float64
+	invalidatingReleaseCount  uint64
+	calls                     map[string][]*Call
+}
+
+const (
+	replayBrokerCount = 40
+	// replayClientCount is the number of clients per site, each of which learns a pool's width by itself.
+	replayClientCount = 40
+	// A refusal is late if it arrived this long after its pool's first.
+	lateRefusalDelay = time.Second
+)
+
+// replay sends the attempts of one workload.
+type replay struct {
+	*Simulator
+	replayOptions
+	poolNames       []string
+	widths          map[widthKey]int
+	firstRefusalAt  map[uint32]time.Duration
+	calls           map[string][]*Call
+	unfinishedCount int
+	responseCount   int
+}
+
+type widthKey struct {
+	pool                   uint32
+	siteIndex, clientIndex int
+}
+
+// BenchmarkWorkloads logs the figures of journal/instant-leases.md. One row takes up to several minutes.
+func BenchmarkWorkloads(b *testing.B) {
+	for _, options := range []replayOptions{
+		{name: "onsale-200", duration: 12 * time.Second}, {name: "onsale-1000", duration: 9 * time.Second},
+		{name: "tiers-200", duration: 12 * time.Second}, {name: "tiers-1000", duration: 8 * time.Second},
+		{name: "sold-out-200", duration: 14 * time.Second}, {name: "bulk-cancel-200", duration: 15 * time.Second},
+		{name: "resale-churn", duration: 20 * time.Second}, {name: "moving-hot-spot", duration: 25 * time.Second},
+		{name: "checkout-holds", duration: 20 * time.Second}, {name: "remote-releases", duration: 20 * time.Second},
+		{name: "small-pools", duration: 20 * time.Second}, {name: "onsale-15", duration: 20 * time.Second},
+	} {
+		for _, options.hasHashedIDs = range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/hashed=%v", options.name, options.hasHashedIDs), func(b *testing.B) {
+				b.Log(replayWorkload(b, loadWorkload(b, options.name), options))
+			})
+		}
+	}
+}
+
+func loadWorkload(tb testing.TB, name string) *workloadfile.Workload {
+	tb.Helper()
+	loaded, err := workloadfile.Load("../../../workloads/" + name + ".json")
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return loaded
+}
+
+func (result replayResult) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "messages=%.2f packets=%.2f fsyncs=%.2f invalidatingReleaseCount=%d; p50/p99/max in ms:",
+		result.messages, result.packets, result.fsyncs, result.invalidatingReleaseCount)
+	for _, class := range slices.Sorted(maps.Keys(result.calls)) {
+		calls := result.calls[class]
+		fmt.Fprintf(&text, " %s(%d)=%d/%d/%d", class, len(calls),
+			getWaitQuantile(calls, 0.5).Milliseconds(), getWaitQuantile(calls, 0.99).Milliseconds(), getWaitQuantile(calls, 1).Milliseconds())
+	}
+	return text.String()
+}
+
+func replayWorkload(tb testing.TB, loaded *workloadfile.Workload, options replayOptions) replayResult {
+	tb.Helper()
+	replay := startReplay(loaded, options)
+	before, packetCount := replay.GetStatistics(), replay.network.packetCount
+	startedAt := replay.now
+	for _, attempt := range loaded.MakePlan(workloadfile.Whole).Attempts {
+		if attempt.Arrival >= options.duration {
+			break
+		}
+		replay.RunFor(startedAt + attempt.Arrival - replay.now)
+		replay.sendAttempt(attempt, startedAt+options.duration)
+	}
+	replay.WaitUntil("every call has a final response", executeTimeout, func() bool { return replay.unfinishedCount == 0 })
+	if err := replay.GetError(); err != nil {
+		tb.Fatal(err)
+	}
+	after, responseCount := replay.GetStatistics(), float64(replay.responseCount)
+	countEvents := func(name string) uint64 { return after["event: "+name] - before["event: "+name] }
+	return replayResult{
+		messages: float64(countEvents("rebalance message")) / responseCount, fsyncs: float64(countEvents("fsync")) / responseCount,
+		packets: float64(replay.network.packetCount-packetCount) / responseCount,
+		calls:   replay.calls, invalidatingReleaseCount: countEvents("published release"),
+	}
+}
+
+// startReplay returns a cluster that has the workload's layout and pools.
+func startReplay(loaded *workloadfile.Workload, options replayOptions) *replay {
+	siteCount := loaded.Cluster.SiteCount
+	replay := &replay{
+		Simulator: New(Config{
+			Seed: *firstSeed, ShardCounts: slices.Repeat([]int{loaded.Cluster.NodesPerSite}, siteCount),
+			BrokerCount: replayBrokerCount, SkipsStateChecks: true,
+		}),
+		replayOptions: options, widths: map[widthKey]int{}, firstRefusalAt: map[uint32]time.Duration{}, calls: map[string][]*Call{},
+	}
+	for first := range siteCount {
+		for second := range siteCount {
+			if first != second {
+				replay.network.roundTrips[first][second] = loaded.Cluster.GetRoundTrip(first, second)
+			}
+		}
+	}
+	replay.WaitUntilReady()
+	replay.randomizeTimerPhases()
+	replay.RunFor(2 * time.Second)
+	var creations []*Call
+	for index, limit := range loaded.ListLimits() {
+		request := protocol.Request{Operation: protocol.OperationCreatePool, Pool: getShowName(index), Quantity: limit}
+		replay.poolNames = append(replay.poolNames, request.Pool)
+		creations = append(creations, replay.Submit(replay.cluster.GetOrigin(request.Pool).GetPreferredNode(), request, nil))
+		replay.RunFor(100 * time.Microsecond)
+	}
+	replay.WaitForAnswers(creations...)
+	replay.RunFor(time.Second)
+	return replay
+}
+
+// sendAttempt sends a grant request, and its follow-up if that is due before endAt.
+func (replay *replay) sendAttempt(attempt workloadfile.Attempt, endAt time.Duration) {
+	key := widthKey{attempt.Pool, int(attempt.Site), replay.random.IntN(replayClientCount)}
+	request := makeHold(replay.MakeID(key.siteIndex), attempt.Quantity, attempt.TTL)
+	if request.Pool = replay.poolNames[attempt.Pool]; !replay.hasHashedIDs && !attempt.HasBareID {
+		request.ID = replay.MakeShardID(replay.cluster.GetPoolShard(request.Pool, key.siteIndex, replay.random.IntN(max(1, replay.widths[key]))))
+	}
+	replay.sendToLeader(request, func(call *Call) {
+		if call.Response.Width > 0 {
+			replay.widths[key] = int(call.Response.Width)
+		}
+		replay.recordAttempt(attempt, call)
+		if call.Response.Code == protocol.CodeOK && replay.now+attempt.FollowUpDelay < endAt {
+			replay.Schedule(attempt.FollowUpDelay, func() { replay.sendFollowUp(attempt, request.ID) })
+		}
+	})
+}
+
+func (replay *replay) recordAttempt(attempt workloadfile.Attempt, call *Call) {
+	if attempt.HasSeats {
+		replay.addCall(fmt.Sprint("stream", attempt.Stream), call)
+	}
+	if call.Response.Code != protocol.CodeSoldOut {
+		return
+	}
+	if firstAt, found := replay.firstRefusalAt[attempt.Pool]; !found {
+		replay.firstRefusalAt[attempt.Pool] = call.End
+	} else if call.Start > firstAt+lateRefusalDelay {
+		replay.addCall("lateRefusals", call)
+	}
+	replay.addCall("refusals", call)
+}
+
+func (replay *replay) sendFollowUp(attempt workloadfile.Attempt, id string) {
+	switch attempt.FollowUp {
+	case workloadfile.FollowUpRelease:
+		replay.sendToLeader(makeRelease(id, "", 0), func(call *Call) { replay.addCall("releases", call) })
+	case workloadfile.FollowUpConfirm:
+		replay.sendToLeader(protocol.Request{Operation: protocol.OperationConfirm, ID: id}, func(call *Call) { replay.addCall("confirms", call) })
+	default:
+	}
+}
+
+func (replay *replay) addCall(class string, call *Call) {
+	replay.calls[class] = append(replay.calls[class], call)
+}
+
+// sendToLeader sends a request to its shard's preferred node, and retries it at any node of that site.
+func (replay *replay) sendToLeader(request protocol.Request, onDone func(*Call)) {
+	home, startedAt := replay.getHome(request.ID), replay.now
+	completeCall := func(call *Call) {
+		replay.unfinishedCount--
+		replay.responseCount++
+		onDone(&Call{Request: request, Response: call.Response, Start: startedAt, End: call.End})
+	}
+	replay.unfinishedCount++
+	replay.Submit(home.GetPreferredNode(), request, func(call *Call) {
+		if call.IsFinal() {
+			completeCall(call)
+		} else {
+			replay.SubmitUntilFinal(home.GetSiteIndex(), request, completeCall)
+		}
+	})
+}
