@@ -86,10 +86,13 @@ linters:
         safety:
           files:
             - "**/internal/escrow/ledger/**"
+            - "**/internal/escrow/lease/**"
             - "**/internal/escrow/transfer/**"
-            - "!$test" # Exception: lease still imports broker.
+            - "!$test"
           deny:
             - { pkg: github.com/escrowd/escrowd/internal/escrow/broker, desc: safety must not depend on tuning policy }
+            - { pkg: github.com/escrowd/escrowd/internal/escrow/proof, desc: safety must not depend on tuning policy }
+            - { pkg: github.com/escrowd/escrowd/internal/escrow/release, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/allocator, desc: safety must not depend on tuning policy }
         client:
           files:

@@ -10,7 +10,75 @@ The holes below were found by reasoning while writing the models, when each sent
 guard. Each was then confirmed as a broken variant with a counterexample. The searches found no further
 hole in the repaired rules, but did refute one proposed repair (see "Wrong guesses").
 
-## Sold-out leases
+## Sold-out leases with count reports and inherited holders
+
+`leases.pml` replaces `grantor.pml` and `brokers.pml`. The new rules are the same at every level, so one
+process type now plays grantor, broker and member, and the bounds choose the chain and the failovers.
+
+### Missing conditions
+
+A model-labelled review of the first text found these before any search ran. Each gives a false `sold_out`. The
+searches found no further one.
+
+| The text allowed | Counterexample | Variant |
+| --- | --- | --- |
+| Clearing `IsLeased` during the takeover wait | Instant leases are never outstanding, so term 2 clears the flag at once. Term 3 then lowers the count while term 1 is still confirmed | `flag_cleared_in_takeover_wait` |
+| "The log has committed" a flag or holder whose removal is proposed | The removal reaches the successor, and the confirmed predecessor grants without a new entry | `cleared_flag_counts_as_committed`, `removed_holder_counts_as_committed` |
+| Confirmation by an entry from before a suspend | Followers' responses wait in the socket, and confirm the leader on its stopped clock | `grant_after_suspend_accepted`, which has the same timing |
+| An `Ack` from a leader that has votes but no commit | Its predecessor appends a refusal afterwards, wins a third term and commits it | `deposed_leader_refuses` has the effect; the model has no Raft election |
+| The origin's floor for an uncommitted creation | The creation is lost, and the successor creates the pool with a higher limit | `origin_floor_before_creation`, with a lost limit of 0 |
+| Any arrival time for a call | A time before the real arrival lets an earlier instant lease refuse the call | `instant_lease_for_later_call` |
+
+### Rules that were stricter than needed
+
+- **A takeover wait for every `Ack`.** The correct variants wait only in a pool whose `IsLeased` was set at the election.
+  The code still waits before every `Ack` of a floor, and must: a broker that has no row for the pool cannot
+  save the flag, and grants instant bounds without it.
+- **"The flag is cleared only when no grant is outstanding."** The variant that breaks this passed (1,190,282 states), and
+  was not kept. The holder list protects grants with a duration, and the flag protects only against later grants by
+  a confirmed predecessor. The rule is needed if a leader reads the holder list only when the flag is set.
+- **"Floors of distinct sites."** A fallback broker's floor is 0, so adding it to its broker's is harmless. This is
+  reasoned, not searched. What fails is adding a floor to a bound that already contains it (`floor_added_twice`).
+
+"A new leader asks for no `Ack` during its takeover wait" looks redundant, because a holder ignores the lower term. It
+is needed only because a holder may forget: it acknowledges to term 2, forgets, and gets a new lease from term 1.
+
+### Wrong guesses
+
+- The first `bound.pml` overflowed its counts. They are not bounded by the limit: if one shard grants a unit and the origin applies
+  each release, the two counts diverge forever. The model now caps a count at 2.
+- `inherited_grant_ends_after_lease` cannot show with `C` = 1 tick, because a predecessor is then confirmed only in the tick of the
+  election. With `L` = 1, every inherited lease has expired before an `Ack` may be requested, so `L` is 2.
+- `reach_abandoned_invalidation` was unreachable as first written. It asked for a state in which an acknowledged grant is
+  still outstanding, and the model counts each `Ack` at once.
+
+### Size
+
+| Change | Before | After |
+| --- | --- | --- |
+| Model commit delays in two of nine configurations, and forgetting in four | 2 broker terms, 2 floors, 1 bound: out of memory at 14 million states | 90,271 |
+| Choose a step's parameters in local variables, not by expanding an inline per value | 7 to 11 s per compilation | 3 to 4 s |
+| `bound`: one number of unallocated units, not free units per shard | 3.2 million; with count reports, stopped at 8.1 million | 0.52 million; 2.7 million |
+
+Timers count down, so time needs no bound. On four cores of a shared machine, one run of the five old models took 22 s (63 CPU-seconds),
+and one run of the four new ones 24 s (93).
+
+These larger searches of `leases` ran once, to completion, with no violation:
+
+| Terms of grantor, broker or holder, and member | Floors | Bounds | With | States |
+| --- | --- | --- | --- | --- |
+| 1, 1 | 4 | | Commit delays, forgetting | 1,936,970 |
+| 2, 1 | 3 | | Commit delays, forgetting | 6,772,819 |
+| 2, 2 | 2 | | Commit delays, forgetting | 2,355,693 |
+| 3, 1 | 2 | | Commit delays, `C` = 2 | 14,545,315 |
+| 2, 2, 1 | 2 | 2 | | 9,553,670 |
+| 1, 2, 2 | 2 | 2 | | 7,437,962 |
+| 1, 2, 1 | 2 | 2 | Forgetting | 19,103,509 |
+| 1, 2, 1 | 2 | 1 | Commit delays | 48,184,863 |
+
+## Sold-out leases with per-shard floors
+
+This section is about the earlier protocol, whose models are in commit 8ae7aad.
 
 The structure held. The first text of `spec/sold-out.md` allowed these unsafe readings.
 

@@ -1,5 +1,8 @@
 # Releases into a sold-out pool
 
+The per-shard floors, barriers and market of this entry were later replaced: see [count-reports.md](count-reports.md) and
+[instant-leases.md](instant-leases.md).
+
 ## Problem
 
 A published release raises the bound everywhere. Every buyer who could fit must then wait until the

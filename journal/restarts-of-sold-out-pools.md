@@ -1,5 +1,8 @@
 # Restarts while a pool is sold out
 
+The per-shard floors, barriers and market of this entry were later replaced: see [count-reports.md](count-reports.md) and
+[instant-leases.md](instant-leases.md).
+
 ## Problem
 
 A [promise check](promise-check.md) killed and started one node of a site every 2.2 s, while pools of 17 to 100 units stayed at their

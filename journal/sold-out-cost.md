@@ -1,5 +1,8 @@
 # The cost of many sold-out shows
 
+The per-shard floors, barriers and market of this entry were later replaced: see [count-reports.md](count-reports.md) and
+[instant-leases.md](instant-leases.md).
+
 ## Problem
 
 On 200 one-core machines, about 4,300 packets/s saturate a node. The cluster went from 26 to 34 cores as

@@ -1,5 +1,8 @@
 # Sold-out proofs: leases at every level
 
+The per-shard floors, barriers and market of this entry were later replaced: see [count-reports.md](count-reports.md) and
+[instant-leases.md](instant-leases.md).
+
 ## Problem
 
 Most attempts in an on-sale arrive after the show has gone, and each refusal must be true. Asking 200

@@ -1,132 +1,200 @@
 /*
- * The pool-level bound (sold-out.md): floors from several shards, with different expiries, beside
- * transfers and raises of the limit. grantor.pml and brokers.pml cover barriers, so here a count
- * is lowered only within its slack or after its lease has expired.
+ * Counts, count reports and refusals (sold-out.md), beside hand-offs and a raise of the limit.
+ * Transfers change no count, so any shard may grant any unallocated unit. leases.pml covers
+ * invalidations and failover, so here a broker's count falls only within its slack or after its
+ * floor has expired.
  *
- * Property: when a shard refuses, the pool has fewer unallocated units than the request asks for.
- * Shard 0 is the origin. Shards 0 and 1 form site 0, whose broker has a stand-in. Shard 2 is site 1.
+ * Properties: a refusal is true at some instant of its call, and no count is lost.
+ * Shards 0 and 1 are the brokers of sites 0 and 1, and shard 0 is the origin. Shard n + 2 is the
+ * member of site n. Every total that was ever reported stays deliverable, any number of times or never.
  */
 mtype = {
-  correct,
-  bug_bound_without_origin,
-  bug_origin_promises_before_creation,
-  bug_raise_ignores_floor,
-  bug_mint_outside_origin,
-  bug_floor_follows_transfers,
-  bug_sum_uses_latest_expiry,
-  bug_site_counted_twice,
-  bug_clock_read_before_promise,
-  reach_refusal_after_raise
+  correct_count_reports,              /* REPORTS */
+  bug_report_announced_before_commit, /* REPORTS */
+  bug_report_stays_in_count,          /* REPORTS */
+  bug_report_added_twice,             /* REPORTS */
+  bug_older_total_accepted,           /* REPORTS */
+  bug_report_undone_on_timeout,       /* REPORTS */
+  bug_member_count_below_zero,        /* REPORTS */
+  bug_broker_count_below_zero,        /* REPORTS */
+  reach_refusal_by_reports,           /* REPORTS */
+  reach_handoff_overtakes_report,     /* REPORTS */
+  correct_refusals,                   /* CALLS */
+  bug_bound_without_origin,           /* CALLS */
+  bug_fallback_floor_is_origins,      /* CALLS */
+  bug_origin_floor_before_creation,   /* CALLS */
+  bug_raise_ignores_slack,            /* CALLS */
+  bug_mint_outside_origin,            /* CALLS */
+  bug_floor_added_twice,              /* CALLS */
+  bug_sum_uses_latest_expiry,         /* CALLS */
+  bug_clock_read_before_floor,        /* CALLS */
+  bug_instant_lease_for_later_call,   /* CALLS */
+  reach_refusal_by_instant_lease      /* CALLS */
 };
 #include "variant.h"
 
-#define SHARDS 3
-#define ORIGIN 0
-#define LIMIT 1
-#define MAX_RAISES 1
+#ifdef REPORTS
+#define MAX_REPORTED 2 /* per member */
+#define LEASE 1
+#else
+#define MAX_REPORTED 0
 #define LEASE 2
-#define MAX_TIME 2
-#define OFFSET 8 /* added to every floor, because Promela's byte is unsigned */
+#endif
+#define SITES 2
+#define SHARDS 4
+#define ORIGIN 0
+#define MAX_LIMIT 2 /* The pool is created with one unit, and raised by one. */
+#define OFFSET 16   /* added to every count and floor, because Promela's byte is unsigned */
 
-typedef Lease { byte floor = OFFSET; byte expires_at; bool includes_origin };
-Lease shard_leases[SHARDS], site_lease, pool_lease;
-byte free[SHARDS], allocated[SHARDS], minted[SHARDS];
-byte in_flight, clock, raise_count;
+typedef Lease { byte floor = OFFSET; byte remaining_ticks; bool includes_origin };
+Lease floors[SITES], bound;
+byte counts[SHARDS] = OFFSET;
+byte sent_totals[SITES], announced_totals[SITES], received_totals[SITES];
+byte limit, unallocated;
 
-/* State of a refusing shard that read its clock before a promise arrived. */
-byte clock_reading, lowest_unallocated;
-bool has_reading;
+/* One call, and the Request that the bound responds to. */
+bool has_call, is_requested_in_call;
+byte lowest_unallocated;
 
-#define get_count(shard) \
-  (OFFSET + (is(bug_floor_follows_transfers) -> -free[shard] : allocated[shard] - minted[shard]))
-#define unallocated (free[0] + free[1] + free[2] + in_flight)
-#define is_live(lease) (clock < lease.expires_at)
-#define can_lower (!is_live(shard_leases[_pid]) || get_count(_pid) > shard_leases[_pid].floor)
-#define is_created (minted[ORIGIN] > 0)
-#define get_bound (OFFSET - pool_lease.floor)
+#define get_unreceived(index) (sent_totals[index] - received_totals[index])
+#define is_unexpired(lease) (lease.remaining_ticks > 0)
+#define site (_pid % SITES)
+#define is_broker (_pid < SITES)
+#define has_slack (!is_broker || !is_unexpired(floors[site]) || counts[_pid] > floors[site].floor)
+#define has_count \
+  (_pid == ORIGIN || counts[_pid] > OFFSET || counts[_pid] == OFFSET && \
+   (is_broker -> is(bug_broker_count_below_zero) : is(bug_member_count_below_zero)))
 
 inline clear_lease(lease) {
-  lease.floor = OFFSET; lease.expires_at = 0; lease.includes_origin = false
+  lease.floor = OFFSET; lease.remaining_ticks = 0; lease.includes_origin = false
 }
 
-inline add_lease(sum, input) {
-  if
-  :: is_live(input) ->
-     sum.floor = sum.floor + input.floor - OFFSET;
-     sum.includes_origin = sum.includes_origin || input.includes_origin;
-     sum.expires_at =
-       (sum.expires_at == 0 ||
-        (input.expires_at < sum.expires_at) != is(bug_sum_uses_latest_expiry) ->
-          input.expires_at : sum.expires_at)
-  :: else
-  fi
+inline receive_report(total) {
+  d_step {
+    is_broker && total <= announced_totals[site] &&
+    (total > received_totals[site] || is(bug_older_total_accepted));
+    counts[_pid] = counts[_pid] + total - (is(bug_report_added_twice) -> 0 : received_totals[site]);
+    received_totals[site] = total
+  }
 }
 
 active [SHARDS] proctype run_shard() {
   do
-  :: d_step { _pid == ORIGIN && !is_created; minted[_pid] = LIMIT; free[_pid] = LIMIT }
-  :: d_step { free[_pid] > 0; free[_pid]--; in_flight++ }
-  :: d_step { in_flight > 0; in_flight--; free[_pid]++ }
-  :: d_step { /* a grant or a burn */
-       free[_pid] > 0;
-       free[_pid]--; allocated[_pid]++;
+  :: d_step { /* The first mint needs no slack. */
+       limit < MAX_LIMIT && (_pid == ORIGIN || limit > 0 && is(bug_mint_outside_origin)) &&
+       (limit == 0 || has_slack || is(bug_raise_ignores_slack));
+       limit++; unallocated++; counts[_pid]--
+     }
+  :: d_step { /* A grant. Hand-offs let counts diverge without limit, so the model sets one. */
+       unallocated > 0 && counts[_pid] < OFFSET + MAX_LIMIT;
+       unallocated--; counts[_pid]++;
        lowest_unallocated = (unallocated < lowest_unallocated -> unallocated : lowest_unallocated)
      }
-  :: d_step { allocated[_pid] > 0 && can_lower; allocated[_pid]--; free[_pid]++ }
-  :: d_step {
-       is_created && raise_count < MAX_RAISES && (_pid == ORIGIN || is(bug_mint_outside_origin)) &&
-       (can_lower || is(bug_raise_ignores_floor));
-       raise_count++; minted[_pid]++; free[_pid]++
+  :: d_step { /* Through a hand-off, any shard may apply the release of any allocated unit. */
+       unallocated < limit && has_count && has_slack;
+       unallocated++; counts[_pid]--;
+       assert(!is(reach_handoff_overtakes_report) || get_unreceived(1) == 0 || unallocated < limit)
      }
-  :: d_step { /* Floors only rise while a lease is live, so the newest covers the older ones. */
-       _pid != ORIGIN || is_created || is(bug_origin_promises_before_creation);
-       shard_leases[_pid].floor = get_count(_pid);
-       shard_leases[_pid].expires_at = clock + LEASE;
-       shard_leases[_pid].includes_origin = (_pid == ORIGIN)
+  :: d_step { /* a count report */
+       !is_broker && counts[_pid] > OFFSET && sent_totals[site] < MAX_REPORTED;
+       counts[_pid] = counts[_pid] - !is(bug_report_stays_in_count);
+       sent_totals[site]++;
+       announced_totals[site] = sent_totals[site]
+     }
+  :: d_step { /* The leader then fails, and its entry is lost. */
+       is(bug_report_announced_before_commit) && !is_broker && counts[_pid] > OFFSET;
+       announced_totals[site] = sent_totals[site] + 1
+     }
+  :: d_step {
+       is(bug_report_undone_on_timeout) && !is_broker && sent_totals[site] > 0;
+       sent_totals[site]--; counts[_pid]++
+     }
+  :: receive_report(1)
+  :: receive_report(2)
+  :: d_step { /* Floors only rise while one is unexpired, so the newest covers the older ones. */
+       is_broker;
+       floors[site].floor = counts[_pid];
+       floors[site].remaining_ticks = LEASE;
+       floors[site].includes_origin =
+         _pid == ORIGIN && (limit > 0 || is(bug_origin_floor_before_creation))
      }
   od
 }
 
-active proctype run_brokers() {
+inline add_floor(input) {
+  if
+  :: is_unexpired(input) || is(bug_clock_read_before_floor) && input.floor != OFFSET ->
+     bound.floor = bound.floor + input.floor - OFFSET;
+     bound.includes_origin = bound.includes_origin || input.includes_origin;
+     bound.remaining_ticks =
+       (!is_unexpired(bound) ||
+        (input.remaining_ticks < bound.remaining_ticks) != is(bug_sum_uses_latest_expiry) ->
+          input.remaining_ticks : bound.remaining_ticks)
+  :: else
+  fi
+}
+
+/* The Request has no delay, which makes its response valid for the most calls. */
+inline start_bound(input) {
+  clear_lease(bound); is_requested_in_call = has_call; add_floor(input)
+}
+
+/* A sum that omits a site is the same as one with a fallback broker's floor of 0. */
+active proctype compute_bounds() {
   do
-  :: d_step { clear_lease(site_lease); add_lease(site_lease, shard_leases[0]) }
-  :: d_step {
-       clear_lease(site_lease);
-       add_lease(site_lease, shard_leases[0]); add_lease(site_lease, shard_leases[1])
-     }
-  :: d_step { clear_lease(pool_lease); add_lease(pool_lease, site_lease) }
-  :: d_step { clear_lease(pool_lease); add_lease(pool_lease, shard_leases[2]) }
-  :: d_step {
-       clear_lease(pool_lease);
-       add_lease(pool_lease, site_lease); add_lease(pool_lease, shard_leases[2])
-     }
-  :: d_step { /* the stand-in's site-level lease holds the floor of shard 1 again */
-       is(bug_site_counted_twice);
-       clear_lease(pool_lease);
-       add_lease(pool_lease, site_lease); add_lease(pool_lease, shard_leases[1])
+  :: d_step { start_bound(floors[0]) }
+  :: d_step { start_bound(floors[1]); bound.includes_origin = is(bug_fallback_floor_is_origins) }
+  :: d_step { start_bound(floors[0]); add_floor(floors[1]) }
+  :: d_step { /* A fallback broker adds a floor that it holds to the broker's bound. */
+       is(bug_floor_added_twice);
+       start_bound(floors[0]); add_floor(floors[1]); add_floor(floors[1])
      }
   od
 }
 
-/* The shard refuses every quantity above the bound, so the bound must cover unallocated. */
-active proctype refuse_requests() {
+/* A shard refuses every quantity above -bound, so -bound must cover the unallocated units. */
+#define may_refuse (bound.includes_origin || is(bug_bound_without_origin))
+#define is_covered(unit_count) (unit_count == 0 || unit_count <= OFFSET - bound.floor)
+
+active proctype refuse_calls() {
   do
   :: d_step {
-       is_live(pool_lease) && (pool_lease.includes_origin || is(bug_bound_without_origin));
-       assert(unallocated == 0 || unallocated <= get_bound);
-       assert(!is(reach_refusal_after_raise) || raise_count == 0 || get_bound > 0 ||
-              allocated[2] == 0)
+       may_refuse && is_unexpired(bound) && !is(bug_clock_read_before_floor);
+       assert(is_covered(unallocated));
+       assert(!is(reach_refusal_by_reports) || bound.floor < OFFSET || limit < MAX_LIMIT ||
+              received_totals[0] != 1 || received_totals[1] != 1)
      }
+#ifdef CALLS
+  :: d_step { !has_call && limit > 0; has_call = true; lowest_unallocated = unallocated }
+  :: d_step { /* An instant lease is a bound that has expired. */
+       may_refuse && has_call && (is_requested_in_call || is(bug_instant_lease_for_later_call));
+       assert(is_covered(lowest_unallocated));
+       assert(!is(reach_refusal_by_instant_lease) || is_covered(unallocated))
+     }
+#endif
+  :: d_step { /* Once every count is reported and received, the brokers' counts are an exact bound. */
+       is(correct_count_reports);
+       assert(counts[0] + counts[1] + counts[2] + counts[3] + get_unreceived(0) + get_unreceived(1) +
+              unallocated == SHARDS * OFFSET)
+     }
+  od
+}
+
+/* A broker that read its clock when the call arrived sees no floor expire after that. */
+inline count_down(lease) {
+  if
+  :: lease.remaining_ticks > 1 -> lease.remaining_ticks--
+  :: lease.remaining_ticks <= 1 && is(bug_clock_read_before_floor) && has_call ->
+     lease.remaining_ticks = 0
+  :: else -> clear_lease(lease)
+  fi
+}
+
+active proctype advance_clock() {
+  do
   :: d_step {
-       is(bug_clock_read_before_promise) && !has_reading && is_created;
-       has_reading = true; clock_reading = clock; lowest_unallocated = unallocated
+       count_down(floors[0]); count_down(floors[1]);
+       bound.remaining_ticks = bound.remaining_ticks - is_unexpired(bound)
      }
-  :: d_step { /* The sum uses the same reading. The refusal must be true at some instant. */
-       has_reading && clock_reading < shard_leases[0].expires_at &&
-       clock_reading < shard_leases[2].expires_at;
-       assert(lowest_unallocated == 0 ||
-              lowest_unallocated <= 2 * OFFSET - shard_leases[0].floor - shard_leases[2].floor)
-     }
-  :: d_step { clock < MAX_TIME; clock++ }
   od
 }

@@ -2,7 +2,8 @@
  * A release that its home shard hands to another shard (handoff.md).
  *
  * The pool has one unit, granted at HOME. Each step commits at once; transfers.pml checks that
- * nothing unsaved is visible. Sent messages stay deliverable forever.
+ * nothing unsaved is visible. Sent messages stay deliverable forever. A rejected release may go to
+ * any target next, which covers every hint. bound.pml checks hand-offs beside count reports.
  */
 mtype = {
   correct,
@@ -36,12 +37,12 @@ bool is_in_doubt[HANDOFFS], sent_applied[HANDOFFS], sent_rejected[HANDOFFS];
 byte handoff_count, grant_count;
 bool is_started;
 
-#define may_lower(shard) (shard == ORIGIN || allocated[shard] > 0 || is(bug_count_below_zero))
+#define may_decrement(shard) (shard == ORIGIN || allocated[shard] > 0 || is(bug_count_below_zero))
 
 inline check_invariants() {
   assert(kept_count[0] + kept_count[1] + kept_count[2] <= LIMIT);
   assert(free[0] + free[1] + free[2] + allocated[0] + allocated[1] + allocated[2] == LIMIT);
-  /* A sold-out proof counts a silent shard as 0. */
+  /* A sold-out proof counts a shard without a floor as 0. */
   assert(allocated[1] >= 0 && allocated[2] >= 0);
   assert(!is(reach_resale_and_release_at_origin) || allocated[ORIGIN] >= 0)
 }
@@ -65,8 +66,8 @@ inline serve_handoff(id) {
        decision[id] = APPLIED; sent_applied[id] = true; kept_count[_pid]++; grant_count++;
        check_invariants()
      }
-  :: d_step { /* within the slack, or after a publication */
-       may_decide(id) && may_lower(_pid);
+  :: d_step { /* a decrement within the slack */
+       may_decide(id) && may_decrement(_pid);
        decision[id] = APPLIED; sent_applied[id] = true; allocated[_pid]--; free[_pid]++;
        check_invariants()
      }
@@ -78,7 +79,7 @@ inline serve_handoff(id) {
        is_in_doubt[id] && source[id] == _pid && sent_applied[id];
        is_in_doubt[id] = false;
        if
-       :: is(bug_home_frees_units_too) && may_lower(_pid) -> allocated[_pid]--; free[_pid]++
+       :: is(bug_home_frees_units_too) && may_decrement(_pid) -> allocated[_pid]--; free[_pid]++
        :: else
        fi
      }
@@ -97,7 +98,7 @@ active [SHARDS] proctype run_shard() {
   do
   :: d_step { kept_count[_pid] > 0; kept_count[_pid]--; pending_count[_pid]++ }
   :: d_step {
-       pending_count[_pid] > 0 && may_lower(_pid);
+       pending_count[_pid] > 0 && may_decrement(_pid);
        pending_count[_pid]--; allocated[_pid]--; free[_pid]++; check_invariants()
      }
   :: d_step {

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/allocator"
@@ -39,7 +41,7 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 		return
 	}
 	route := network.directory.getRoute(envelope.To)
-	if !envelope.HasReply() || len(envelope.Demands) > 0 || len(envelope.Subscriptions) > 0 {
+	if !envelope.HasReply() || len(envelope.Demands) > 0 || len(envelope.LeaseRequests) > 0 || slices.ContainsFunc(envelope.LeaseGrants, func(g protocol.LeaseGrant) bool { return g.RequestsAck }) {
 		network.directory.expectReply(route)
 	}
 	if route.node != network.config.Node {
@@ -55,6 +57,10 @@ func (network network) IsReachable(shard topology.ShardID) bool {
 
 func (network network) IsSuspected(shard topology.ShardID) bool {
 	return network.findLeader(shard) == nil && network.directory.getRoute(shard).probeCount >= suspectedProbeCount
+}
+
+func (network network) GetLeaderTerm(shard topology.ShardID) uint64 {
+	return network.directory.getRoute(shard).term
 }
 
 func (network network) ProbeShard(shard topology.ShardID) {

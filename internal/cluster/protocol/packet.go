@@ -8,8 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -file packet.go -io=false -tests=false
-//msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport Demand PoolNotice
-//msgp:tuple Subscription Promise Floor LeaseAck Handoff MarketNotice
+//msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand
+//msgp:tuple PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:limit arrays:1048576
@@ -92,23 +92,21 @@ type Envelope struct {
 	Transfers     []Transfer
 	Demands       []Demand
 	PoolNotices   []PoolNotice
-	Subscriptions []Subscription
-	Promises      []Promise
+	LeaseRequests []LeaseRequest
+	LeaseGrants   []LeaseGrant
 	LeaseAcks     []LeaseAck
 	Handoffs      []Handoff
-	MarketNotices []MarketNotice
 }
 
 // CountItems returns the number of per-pool messages in the envelope.
 func (envelope *Envelope) CountItems() int {
 	return len(envelope.Transfers) + len(envelope.Demands) + len(envelope.PoolNotices) +
-		len(envelope.Subscriptions) + len(envelope.Promises) + len(envelope.LeaseAcks) +
-		len(envelope.Handoffs) + len(envelope.MarketNotices)
+		len(envelope.LeaseRequests) + len(envelope.LeaseGrants) + len(envelope.LeaseAcks) + len(envelope.Handoffs)
 }
 
 // HasReply reports whether the envelope shows that its sender hears the receiver.
 func (envelope *Envelope) HasReply() bool {
-	return len(envelope.Promises) > 0 || len(envelope.LeaseAcks) > 0 ||
+	return len(envelope.LeaseGrants) > 0 || len(envelope.LeaseAcks) > 0 ||
 		slices.ContainsFunc(envelope.Transfers, func(transfer Transfer) bool { return transfer.IsReply })
 }
 
@@ -120,6 +118,16 @@ type Transfer struct {
 	Received     uint64
 	IsReply      bool
 	Limit        LimitReport
+	Count        CountReport
+}
+
+// CountReport moves a member's count to its broker, which echoes it: see spec/sold-out.md.
+type CountReport struct {
+	Version uint64
+	// Total is cumulative. It wraps around at 2^64.
+	Total int64
+	// ExternalUnits is a hint: the member's net units from any source but the broker's transfers.
+	ExternalUnits int64
 }
 
 // LimitReport is the message of "The limit" in spec/adjustments.md.
@@ -153,11 +161,13 @@ type Demand struct {
 	Minimum int64
 	// Prefetch is the number of units requested ahead of need.
 	Prefetch int64
-	// Stock is the sender's free units, and Rate the units per second that it is asked for.
-	Stock int64
-	Rate  float64
+	// FreeUnits is what the sender holds, and Rate the units per second that it is asked for.
+	FreeUnits int64
+	Rate      float64
 	// Received is the sender's total from the receiver, which can thus discount what is in flight.
 	Received uint64
+	// RequestsCount asks a member for a CountReport.
+	RequestsCount bool
 }
 
 // PoolNoticeKind selects what a PoolNotice says.
@@ -188,10 +198,9 @@ type HandoffKind uint8
 
 // Kinds of Handoff.
 const (
-	HandoffMatch    HandoffKind = iota // Asks the target to apply a release if it has a buyer.
-	HandoffPublish                     // Asks the target to apply a release if its count allows.
-	HandoffApplied                     // Answers either.
-	HandoffRejected                    // Answers either.
+	HandoffRequest HandoffKind = iota
+	HandoffApplied
+	HandoffRejected
 )
 
 // Handoff is a message of spec/handoff.md. ID is unique among the home shard's handoffs.
@@ -202,87 +211,68 @@ type Handoff struct {
 	Units int64
 	// CreatedLimit lets a target that has never held rights start its part of the pool.
 	CreatedLimit int64
+	// Age is a hint in a request: how long the release has waited.
+	Age time.Duration
+	// NextTarget is a hint in a rejection.
+	NextTarget topology.ShardID
 }
 
-// MarketNoticeKind selects what a MarketNotice says.
-type MarketNoticeKind uint8
-
-// Kinds of MarketNotice. The comment gives the sender, the receiver, and what Shard names.
-const (
-	MarketOffer          MarketNoticeKind = iota // Seller to its broker; the seller.
-	MarketForwardedOffer                         // That broker to a busier site's; the seller.
-	MarketAssignment                             // Broker to seller; the target of the handoff.
-	MarketOfferDeclined                          // Broker to seller.
-	MarketBid                                    // Bidder to its broker.
-	MarketBidAccepted                            // Broker to bidder; the seller.
-	MarketBidDeclined                            // Broker or seller to bidder.
-)
-
-// MarketNotice helps a waiting release find a buyer at another shard. It is only a hint.
-type MarketNotice struct {
-	Pool    string
-	Kind    MarketNoticeKind
-	Shard   topology.ShardID
-	Units   int64
-	OfferID uint64
-	BidID   uint64
-}
-
-// LeaseLevel is a level of the lease tree in spec/sold-out.md.
-type LeaseLevel uint8
-
-// Lease levels, from the source of the floors to their use.
-const (
-	LeaseLevelShard LeaseLevel = iota
-	LeaseLevelSite
-	LeaseLevelPool
-	LeaseLevelCount
-)
-
-// Subscription requests or renews a lease.
-type Subscription struct {
+// LeaseRequest asks another site's broker for its floor, or the own site's for a bound: see spec/sold-out.md.
+type LeaseRequest struct {
 	Pool        string
-	Level       LeaseLevel
 	RequestedAt time.Duration
-	// Quantity is the units that the subscriber cannot grant. A broker that holds as many needs no proof.
-	Quantity int64
-	// WantsPause asks shards to postpone publications, which would only keep buyers waiting.
-	WantsPause bool
-	// ShortageRate is the requests per second that the subscriber, or its site, has no units for.
-	ShortageRate float64
+	Shortage    Shortage
 }
 
-// Floor is a lower bound on the summed counts of some shards, with hints about those shards.
+// Shortage holds hints about the requests that a shard has no units for.
+type Shortage struct {
+	// Quantity is the largest request that waits for a bound, or 0.
+	Quantity int64
+	// Bit n of Sums is set if some of a member's waiting requests add up to n units.
+	Sums uint64
+	// Rate is the requests per second that a release at the sender could be matched with.
+	Rate float64
+	// RoundTrip is the sender's estimate for the receiver's site, or 0.
+	RoundTrip time.Duration
+	// RequestsCounts asks for a bound that includes the counts of members that still have units.
+	RequestsCounts bool
+	// RequestsPause asks the receiver to postpone invalidations, which keep a request waiting.
+	RequestsPause bool
+}
+
+// Floor is a lower bound on the summed counts of some shards.
 type Floor struct {
 	Count     int64
 	HasOrigin bool
-	// IsComplete is set if every reachable shard that was asked has contributed.
+}
+
+// Availability holds hints about the sites behind a Floor.
+type Availability struct {
+	// IsComplete is set if every reachable site has contributed.
 	IsComplete     bool
 	HasUnreachable bool
-	// FreeUnits estimates the units that the contributing shards hold or are sending to each other.
+	// HasFallback is set if a fallback broker has contributed. FreeUnits then omits the other shards of its site.
+	HasFallback bool
+	// FreeUnits estimates the units that reachable shards hold or are sending to each other.
 	FreeUnits int64
-	// WantsBids is set at the pool level while the broker has releases on offer.
-	WantsBids bool
 }
 
-// Promise grants or updates a lease.
-type Promise struct {
-	Pool       string
-	Level      LeaseLevel
-	HolderTerm uint64
-	Version    uint64
-	// Barrier is the newest barrier that awaits the holder's acknowledgement, or 0.
-	Barrier uint64
-	Floor   Floor
+// LeaseGrant grants or replaces a lease.
+type LeaseGrant struct {
+	Pool        string
+	HolderTerm  uint64
+	Version     uint64
+	RequestsAck bool
+	Floor       Floor
 	// The lease lasts Duration from RequestedAt, an echo of the holder's clock.
-	RequestedAt time.Duration
-	Duration    time.Duration
+	RequestedAt  time.Duration
+	Duration     time.Duration
+	Availability Availability
 }
 
-// LeaseAck says that nothing relies on a promise older than Version any longer.
+// LeaseAck says that nothing relies on a grant older than Version any longer.
 type LeaseAck struct {
 	Pool        string
-	Level       LeaseLevel
 	GrantorTerm uint64
 	Version     uint64
 }
@@ -298,10 +288,12 @@ type Peers interface {
 
 // FailureDetector guesses which shards are being served. Only progress depends on it.
 type FailureDetector interface {
-	// IsReachable is false once a shard has been silent for longer than an election takes.
+	// IsReachable is false once a shard has been unresponsive for longer than an election takes.
 	IsReachable(shard topology.ShardID) bool
-	// IsSuspected is true once a shard has been silent for longer than any round trip.
+	// IsSuspected is true once a shard has been unresponsive for longer than any round trip.
 	IsSuspected(shard topology.ShardID) bool
+	// GetLeaderTerm returns the newest known term of a shard.
+	GetLeaderTerm(shard topology.ShardID) uint64
 	// ProbeShard makes IsReachable meaningful for a shard that has not been sent anything.
 	ProbeShard(shard topology.ShardID)
 	// FindServingShard returns a shard of another site that has reported that it is serving. It may have failed since.

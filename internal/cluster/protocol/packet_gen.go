@@ -13,18 +13,121 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Availability) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBool(o, z.IsComplete)
+	o = msgp.AppendBool(o, z.HasUnreachable)
+	o = msgp.AppendBool(o, z.HasFallback)
+	o = msgp.AppendInt64(o, z.FreeUnits)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Availability) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsComplete")
+		return
+	}
+	z.HasUnreachable, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasUnreachable")
+		return
+	}
+	z.HasFallback, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasFallback")
+		return
+	}
+	z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FreeUnits")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Availability) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CountReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendInt64(o, z.Total)
+	o = msgp.AppendInt64(o, z.ExternalUnits)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CountReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Total, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Total")
+		return
+	}
+	z.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ExternalUnits")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CountReport) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Direction))
 	o = msgp.AppendInt64(o, z.Waiting)
 	o = msgp.AppendInt64(o, z.Minimum)
 	o = msgp.AppendInt64(o, z.Prefetch)
-	o = msgp.AppendInt64(o, z.Stock)
+	o = msgp.AppendInt64(o, z.FreeUnits)
 	o = msgp.AppendFloat64(o, z.Rate)
 	o = msgp.AppendUint64(o, z.Received)
+	o = msgp.AppendBool(o, z.RequestsCount)
 	return
 }
 
@@ -36,8 +139,8 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -69,9 +172,9 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Prefetch")
 		return
 	}
-	z.Stock, bts, err = msgp.ReadInt64Bytes(bts)
+	z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Stock")
+		err = msgp.WrapError(err, "FreeUnits")
 		return
 	}
 	z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
@@ -84,13 +187,18 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Received")
 		return
 	}
+	z.RequestsCount, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsCount")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Demand) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -125,8 +233,8 @@ func (z Direction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint32(o, uint32(z.From))
 	o = msgp.AppendUint32(o, uint32(z.To))
 	o = msgp.AppendUint64(o, z.Term)
@@ -157,43 +265,39 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Subscriptions)))
-	for za0004 := range z.Subscriptions {
-		o, err = z.Subscriptions[za0004].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LeaseRequests)))
+	for za0004 := range z.LeaseRequests {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.LeaseRequests[za0004].Pool)
+		o = msgp.AppendDuration(o, z.LeaseRequests[za0004].RequestedAt)
+		o, err = z.LeaseRequests[za0004].Shortage.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Subscriptions", za0004)
+			err = msgp.WrapError(err, "LeaseRequests", za0004, "Shortage")
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Promises)))
-	for za0005 := range z.Promises {
-		o, err = z.Promises[za0005].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LeaseGrants)))
+	for za0005 := range z.LeaseGrants {
+		o, err = z.LeaseGrants[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Promises", za0005)
+			err = msgp.WrapError(err, "LeaseGrants", za0005)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LeaseAcks)))
 	for za0006 := range z.LeaseAcks {
-		o, err = z.LeaseAcks[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "LeaseAcks", za0006)
-			return
-		}
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.LeaseAcks[za0006].Pool)
+		o = msgp.AppendUint64(o, z.LeaseAcks[za0006].GrantorTerm)
+		o = msgp.AppendUint64(o, z.LeaseAcks[za0006].Version)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
 	for za0007 := range z.Handoffs {
 		o, err = z.Handoffs[za0007].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Handoffs", za0007)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.MarketNotices)))
-	for za0008 := range z.MarketNotices {
-		o, err = z.MarketNotices[za0008].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "MarketNotices", za0008)
 			return
 		}
 	}
@@ -208,8 +312,8 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	{
@@ -319,110 +423,128 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0007 uint32
 	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Subscriptions")
+		err = msgp.WrapError(err, "LeaseRequests")
 		return
 	}
 	if zb0007 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Subscriptions) >= int(zb0007) {
-		z.Subscriptions = (z.Subscriptions)[:zb0007]
+	if cap(z.LeaseRequests) >= int(zb0007) {
+		z.LeaseRequests = (z.LeaseRequests)[:zb0007]
 	} else {
-		z.Subscriptions = make([]Subscription, zb0007)
+		z.LeaseRequests = make([]LeaseRequest, zb0007)
 	}
-	for za0004 := range z.Subscriptions {
-		bts, err = z.Subscriptions[za0004].UnmarshalMsg(bts)
+	for za0004 := range z.LeaseRequests {
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Subscriptions", za0004)
+			err = msgp.WrapError(err, "LeaseRequests", za0004)
 			return
 		}
-	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Promises")
-		return
-	}
-	if zb0008 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Promises) >= int(zb0008) {
-		z.Promises = (z.Promises)[:zb0008]
-	} else {
-		z.Promises = make([]Promise, zb0008)
-	}
-	for za0005 := range z.Promises {
-		bts, err = z.Promises[za0005].UnmarshalMsg(bts)
+		if zb0008 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0008}
+			return
+		}
+		z.LeaseRequests[za0004].Pool, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Promises", za0005)
+			err = msgp.WrapError(err, "LeaseRequests", za0004, "Pool")
+			return
+		}
+		z.LeaseRequests[za0004].RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaseRequests", za0004, "RequestedAt")
+			return
+		}
+		bts, err = z.LeaseRequests[za0004].Shortage.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaseRequests", za0004, "Shortage")
 			return
 		}
 	}
 	var zb0009 uint32
 	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "LeaseAcks")
+		err = msgp.WrapError(err, "LeaseGrants")
 		return
 	}
 	if zb0009 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.LeaseAcks) >= int(zb0009) {
-		z.LeaseAcks = (z.LeaseAcks)[:zb0009]
+	if cap(z.LeaseGrants) >= int(zb0009) {
+		z.LeaseGrants = (z.LeaseGrants)[:zb0009]
 	} else {
-		z.LeaseAcks = make([]LeaseAck, zb0009)
+		z.LeaseGrants = make([]LeaseGrant, zb0009)
 	}
-	for za0006 := range z.LeaseAcks {
-		bts, err = z.LeaseAcks[za0006].UnmarshalMsg(bts)
+	for za0005 := range z.LeaseGrants {
+		bts, err = z.LeaseGrants[za0005].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseAcks", za0006)
+			err = msgp.WrapError(err, "LeaseGrants", za0005)
 			return
 		}
 	}
 	var zb0010 uint32
 	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Handoffs")
+		err = msgp.WrapError(err, "LeaseAcks")
 		return
 	}
 	if zb0010 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Handoffs) >= int(zb0010) {
-		z.Handoffs = (z.Handoffs)[:zb0010]
+	if cap(z.LeaseAcks) >= int(zb0010) {
+		z.LeaseAcks = (z.LeaseAcks)[:zb0010]
 	} else {
-		z.Handoffs = make([]Handoff, zb0010)
+		z.LeaseAcks = make([]LeaseAck, zb0010)
+	}
+	for za0006 := range z.LeaseAcks {
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaseAcks", za0006)
+			return
+		}
+		if zb0011 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0011}
+			return
+		}
+		z.LeaseAcks[za0006].Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaseAcks", za0006, "Pool")
+			return
+		}
+		z.LeaseAcks[za0006].GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaseAcks", za0006, "GrantorTerm")
+			return
+		}
+		z.LeaseAcks[za0006].Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaseAcks", za0006, "Version")
+			return
+		}
+	}
+	var zb0012 uint32
+	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Handoffs")
+		return
+	}
+	if zb0012 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Handoffs) >= int(zb0012) {
+		z.Handoffs = (z.Handoffs)[:zb0012]
+	} else {
+		z.Handoffs = make([]Handoff, zb0012)
 	}
 	for za0007 := range z.Handoffs {
 		bts, err = z.Handoffs[za0007].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Handoffs", za0007)
-			return
-		}
-	}
-	var zb0011 uint32
-	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MarketNotices")
-		return
-	}
-	if zb0011 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.MarketNotices) >= int(zb0011) {
-		z.MarketNotices = (z.MarketNotices)[:zb0011]
-	} else {
-		z.MarketNotices = make([]MarketNotice, zb0011)
-	}
-	for za0008 := range z.MarketNotices {
-		bts, err = z.MarketNotices[za0008].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MarketNotices", za0008)
 			return
 		}
 	}
@@ -445,39 +567,31 @@ func (z *Envelope) Msgsize() (s int) {
 		s += z.PoolNotices[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Subscriptions {
-		s += z.Subscriptions[za0004].Msgsize()
+	for za0004 := range z.LeaseRequests {
+		s += 1 + msgp.StringPrefixSize + len(z.LeaseRequests[za0004].Pool) + msgp.DurationSize + z.LeaseRequests[za0004].Shortage.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Promises {
-		s += z.Promises[za0005].Msgsize()
+	for za0005 := range z.LeaseGrants {
+		s += z.LeaseGrants[za0005].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0006 := range z.LeaseAcks {
-		s += z.LeaseAcks[za0006].Msgsize()
+		s += 1 + msgp.StringPrefixSize + len(z.LeaseAcks[za0006].Pool) + msgp.Uint64Size + msgp.Uint64Size
 	}
 	s += msgp.ArrayHeaderSize
 	for za0007 := range z.Handoffs {
 		s += z.Handoffs[za0007].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0008 := range z.MarketNotices {
-		s += z.MarketNotices[za0008].Msgsize()
-	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Floor) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Floor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendBool(o, z.HasOrigin)
-	o = msgp.AppendBool(o, z.IsComplete)
-	o = msgp.AppendBool(o, z.HasUnreachable)
-	o = msgp.AppendInt64(o, z.FreeUnits)
-	o = msgp.AppendBool(o, z.WantsBids)
 	return
 }
 
@@ -489,8 +603,8 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Count, bts, err = msgp.ReadInt64Bytes(bts)
@@ -503,33 +617,13 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasOrigin")
 		return
 	}
-	z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsComplete")
-		return
-	}
-	z.HasUnreachable, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasUnreachable")
-		return
-	}
-	z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FreeUnits")
-		return
-	}
-	z.WantsBids, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WantsBids")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Floor) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+func (z Floor) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -666,13 +760,15 @@ func (z *ForwardedResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendInt64(o, z.Units)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
+	o = msgp.AppendDuration(o, z.Age)
+	o = msgp.AppendUint32(o, uint32(z.NextTarget))
 	return
 }
 
@@ -684,8 +780,8 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -717,13 +813,27 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "CreatedLimit")
 		return
 	}
+	z.Age, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age")
+		return
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextTarget")
+			return
+		}
+		z.NextTarget = topology.ShardID(zb0003)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Handoff) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size
 	return
 }
 
@@ -824,12 +934,11 @@ func (z *LeaderNotice) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *LeaseAck) MarshalMsg(b []byte) (o []byte, err error) {
+func (z LeaseAck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Pool)
-	o = msgp.AppendUint8(o, uint8(z.Level))
 	o = msgp.AppendUint64(o, z.GrantorTerm)
 	o = msgp.AppendUint64(o, z.Version)
 	return
@@ -843,23 +952,14 @@ func (z *LeaseAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Pool")
 		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Level")
-			return
-		}
-		z.Level = LeaseLevel(zb0002)
 	}
 	z.GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -876,36 +976,160 @@ func (z *LeaseAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *LeaseAck) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
+func (z LeaseAck) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z LeaseLevel) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *LeaseGrant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendString(o, z.Pool)
+	o = msgp.AppendUint64(o, z.HolderTerm)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendBool(o, z.RequestsAck)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Floor.Count)
+	o = msgp.AppendBool(o, z.Floor.HasOrigin)
+	o = msgp.AppendDuration(o, z.RequestedAt)
+	o = msgp.AppendDuration(o, z.Duration)
+	o, err = z.Availability.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Availability")
+		return
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *LeaseLevel) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = LeaseLevel(zb0001)
+func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.HolderTerm, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HolderTerm")
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.RequestsAck, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsAck")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Floor.Count, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor", "Count")
+		return
+	}
+	z.Floor.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor", "HasOrigin")
+		return
+	}
+	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestedAt")
+		return
+	}
+	z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Duration")
+		return
+	}
+	bts, err = z.Availability.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Availability")
+		return
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z LeaseLevel) Msgsize() (s int) {
-	s = msgp.Uint8Size
+func (z *LeaseGrant) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LeaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Pool)
+	o = msgp.AppendDuration(o, z.RequestedAt)
+	o, err = z.Shortage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shortage")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestedAt")
+		return
+	}
+	bts, err = z.Shortage.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shortage")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LeaseRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.DurationSize + z.Shortage.Msgsize()
 	return
 }
 
@@ -966,108 +1190,6 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LimitReport) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *MarketNotice) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendString(o, z.Pool)
-	o = msgp.AppendUint8(o, uint8(z.Kind))
-	o = msgp.AppendUint32(o, uint32(z.Shard))
-	o = msgp.AppendInt64(o, z.Units)
-	o = msgp.AppendUint64(o, z.OfferID)
-	o = msgp.AppendUint64(o, z.BidID)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *MarketNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Kind")
-			return
-		}
-		z.Kind = MarketNoticeKind(zb0002)
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shard")
-			return
-		}
-		z.Shard = topology.ShardID(zb0003)
-	}
-	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Units")
-		return
-	}
-	z.OfferID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OfferID")
-		return
-	}
-	z.BidID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BidID")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *MarketNotice) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z MarketNoticeKind) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *MarketNoticeKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = MarketNoticeKind(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z MarketNoticeKind) Msgsize() (s int) {
-	s = msgp.Uint8Size
 	return
 }
 
@@ -1399,107 +1521,21 @@ func (z PoolNoticeKind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Promise) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	o = msgp.AppendString(o, z.Pool)
-	o = msgp.AppendUint8(o, uint8(z.Level))
-	o = msgp.AppendUint64(o, z.HolderTerm)
-	o = msgp.AppendUint64(o, z.Version)
-	o = msgp.AppendUint64(o, z.Barrier)
-	o, err = z.Floor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	o = msgp.AppendDuration(o, z.RequestedAt)
-	o = msgp.AppendDuration(o, z.Duration)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Level")
-			return
-		}
-		z.Level = LeaseLevel(zb0002)
-	}
-	z.HolderTerm, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HolderTerm")
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Barrier, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Barrier")
-		return
-	}
-	bts, err = z.Floor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestedAt")
-		return
-	}
-	z.Duration, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Duration")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Promise) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Floor.Msgsize() + msgp.DurationSize + msgp.DurationSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Subscription) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
 	o = append(o, 0x96)
-	o = msgp.AppendString(o, z.Pool)
-	o = msgp.AppendUint8(o, uint8(z.Level))
-	o = msgp.AppendDuration(o, z.RequestedAt)
 	o = msgp.AppendInt64(o, z.Quantity)
-	o = msgp.AppendBool(o, z.WantsPause)
-	o = msgp.AppendFloat64(o, z.ShortageRate)
+	o = msgp.AppendUint64(o, z.Sums)
+	o = msgp.AppendFloat64(o, z.Rate)
+	o = msgp.AppendDuration(o, z.RoundTrip)
+	o = msgp.AppendBool(o, z.RequestsCounts)
+	o = msgp.AppendBool(o, z.RequestsPause)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Subscription) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1510,38 +1546,34 @@ func (z *Subscription) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Level")
-			return
-		}
-		z.Level = LeaseLevel(zb0002)
-	}
-	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestedAt")
-		return
-	}
 	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Quantity")
 		return
 	}
-	z.WantsPause, bts, err = msgp.ReadBoolBytes(bts)
+	z.Sums, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "WantsPause")
+		err = msgp.WrapError(err, "Sums")
 		return
 	}
-	z.ShortageRate, bts, err = msgp.ReadFloat64Bytes(bts)
+	z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "ShortageRate")
+		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RoundTrip")
+		return
+	}
+	z.RequestsCounts, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsCounts")
+		return
+	}
+	z.RequestsPause, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsPause")
 		return
 	}
 	o = bts
@@ -1549,16 +1581,16 @@ func (z *Subscription) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Subscription) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.DurationSize + msgp.Int64Size + msgp.BoolSize + msgp.Float64Size
+func (z *Shortage) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Transfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendUint64(o, z.Sent)
@@ -1569,6 +1601,11 @@ func (z *Transfer) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Limit")
 		return
 	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Count.Version)
+	o = msgp.AppendInt64(o, z.Count.Total)
+	o = msgp.AppendInt64(o, z.Count.ExternalUnits)
 	return
 }
 
@@ -1580,8 +1617,8 @@ func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -1614,12 +1651,37 @@ func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Limit")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Count.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count", "Version")
+		return
+	}
+	z.Count.Total, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count", "Total")
+		return
+	}
+	z.Count.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count", "ExternalUnits")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Transfer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Limit.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Limit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

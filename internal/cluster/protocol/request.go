@@ -194,11 +194,14 @@ type PoolCounters struct {
 	// wraps around, so only the sum over all shards has a meaning.
 	Limit int64
 	// Burned is the burns that this shard has passed to the origin, or minus those that the origin has
-	// received. The shard's count in spec/sold-out.md is Allocated - Limit - Burned.
-	Burned    int64
-	Allocated int64
-	Held      int64
-	Free      int64
+	// received.
+	Burned int64
+	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved. The
+	// shard's count in spec/sold-out.md is Allocated - Limit - Burned + ReportedCount.
+	ReportedCount int64
+	Allocated     int64
+	Held          int64
+	Free          int64
 	// Deleted is set if the shard holds the pool's tombstone. Any shard's tombstone proves the deletion.
 	Deleted    bool
 	KnownLimit KnownLimit

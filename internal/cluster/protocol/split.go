@@ -50,11 +50,10 @@ func cutPacket(head, tail *Packet, headCount int) {
 func cutEnvelope(head, tail *Envelope, headCount int) {
 	cutSlice(&head.Transfers, &tail.Transfers, &headCount)
 	cutSlice(&head.PoolNotices, &tail.PoolNotices, &headCount)
-	cutSlice(&head.Subscriptions, &tail.Subscriptions, &headCount)
+	cutSlice(&head.LeaseRequests, &tail.LeaseRequests, &headCount)
 	cutSlice(&head.Demands, &tail.Demands, &headCount)
-	cutSlice(&head.Promises, &tail.Promises, &headCount)
+	cutSlice(&head.LeaseGrants, &tail.LeaseGrants, &headCount)
 	cutSlice(&head.LeaseAcks, &tail.LeaseAcks, &headCount)
-	cutSlice(&head.MarketNotices, &tail.MarketNotices, &headCount)
 	cutSlice(&head.Handoffs, &tail.Handoffs, &headCount)
 }
 

@@ -66,8 +66,8 @@ type Counters struct {
 	// Transfers counts debits of rights to another shard.
 	Transfers uint64
 	// RebalanceMessages counts the items sent between shards: transfers, demands and leases.
-	RebalanceMessages uint64
-	MatchedReleases   uint64
-	PublishedReleases uint64
-	HandedOffReleases uint64
+	RebalanceMessages    uint64
+	MatchedReleases      uint64
+	InvalidatingReleases uint64
+	HandedOffReleases    uint64
 }

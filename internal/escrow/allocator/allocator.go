@@ -17,6 +17,7 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/escrow/proof"
 )
 
 // maxPoolsPerAdvance keeps one turn of the event loop short.
@@ -34,7 +35,6 @@ type Log interface {
 	ledger.Store
 	GetShard() topology.ShardID
 	GetTerm() uint64
-	PostponeLeadershipReturn(until time.Duration)
 	GetOpenBatchSize() int
 	CanPropose(now time.Duration) bool
 	Propose()
@@ -75,13 +75,17 @@ type Allocator struct {
 	outbox *outbox
 	tree   *broker.Tree
 	leases *lease.Leader
+	prover *proof.Prover
 	// err is the first storage error. Nothing is answered after it.
 	err error
 
 	// pools holds those that were used in this term.
 	pools        map[string]*pool
 	touchedPools []*pool
-	poolTimers   deadline.Queue[*pool]
+	// poolsAwaitingCommit are advanced once the log has committed more than advancedBatch.
+	poolsAwaitingCommit []*pool
+	advancedBatch       uint64
+	poolTimers          deadline.Queue[*pool]
 	// nextResumptionAt is deadline.Never once every unfinished pool of earlier terms has been resumed.
 	nextResumptionAt time.Duration
 
@@ -92,14 +96,11 @@ type Allocator struct {
 	// unreportedCalls took a slot less than parkingReportDelay ago, oldest first.
 	unreportedCalls []*call
 
-	// deferredRenewals are in order of arrival.
-	deferredRenewals []deferredRenewal
-
 	// nextExpiriesAt is the earliest time for the next group of expiries.
 	nextExpiriesAt time.Duration
 
 	registration registration
-	idCount      uint64
+	handoffCount uint64
 }
 
 // New starts a term. Its cost does not depend on the number of pools or holds.
@@ -115,7 +116,8 @@ func New(now Time, config Config) (*Allocator, error) {
 	}
 	allocator.outbox = newOutbox(config, loaded)
 	allocator.tree = &broker.Tree{Cluster: config.Cluster, Shard: shard, Peers: allocator.outbox, Counters: config.Counters}
-	allocator.leases = lease.NewLeader(now.Monotonic, allocator.tree, config.Log.GetTerm())
+	allocator.leases = lease.NewLeader(now.Monotonic, config.Cluster, allocator.outbox, shard, config.Log.GetTerm())
+	allocator.prover = proof.NewProver(allocator.tree, allocator.leases)
 	allocator.startRegistration()
 	allocator.resumeHandoffs()
 	return allocator, allocator.err
@@ -137,27 +139,21 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	for index := range envelope.PoolNotices {
 		allocator.handlePoolNotice(from, &envelope.PoolNotices[index])
 	}
-	for index := range envelope.Subscriptions {
-		allocator.receiveSubscription(from, term, &envelope.Subscriptions[index])
+	for index := range envelope.LeaseRequests {
+		request := &envelope.LeaseRequests[index]
+		allocator.getProof(allocator.touchPool(request.Pool)).HandleRequest(monotonic, from, term, request)
 	}
 	for index := range envelope.Demands {
 		demand := &envelope.Demands[index]
-		pool := allocator.touchPool(demand.Pool)
-		pool.rights.HandleDemand(monotonic, from, demand)
-		if demand.Waiting > 0 {
-			pool.leases.MarkWaiting(monotonic, from, term)
-		}
+		allocator.touchPool(demand.Pool).rights.HandleDemand(monotonic, from, demand)
 	}
-	for index := range envelope.Promises {
-		promise := &envelope.Promises[index]
-		allocator.getLeases(allocator.touchPool(promise.Pool)).HandlePromise(monotonic, from, term, promise)
+	for index := range envelope.LeaseGrants {
+		grant := &envelope.LeaseGrants[index]
+		allocator.getProof(allocator.touchPool(grant.Pool)).HandleGrant(monotonic, from, term, grant)
 	}
 	for index := range envelope.LeaseAcks {
 		ack := &envelope.LeaseAcks[index]
-		allocator.getLeases(allocator.touchPool(ack.Pool)).HandleAck(from, term, ack)
-	}
-	for index := range envelope.MarketNotices {
-		allocator.handleMarketNotice(from, &envelope.MarketNotices[index])
+		allocator.getProof(allocator.touchPool(ack.Pool)).HandleAck(monotonic, from, term, ack)
 	}
 	for index := range envelope.Handoffs {
 		allocator.handleHandoff(from, &envelope.Handoffs[index])
@@ -182,7 +178,7 @@ func (allocator *Allocator) Advance(now Time) error {
 	allocator.advanceRegistration()
 	if allocator.IsServing() {
 		allocator.expireHolds()
-		allocator.handleDeferredRenewals()
+		allocator.touchPoolsAwaitingCommit()
 		allocator.resumePools()
 		allocator.advancePools()
 		allocator.reportParkedCalls()
@@ -226,7 +222,7 @@ func (allocator *Allocator) GetNextDeadline() time.Duration {
 	if !allocator.outbox.hasRoom(maxPeerBacklog) {
 		return deadline.Never
 	}
-	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline(), allocator.getRenewalDeadline(), allocator.nextResumptionAt)
+	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline(), allocator.nextResumptionAt)
 }
 
 // Stop sends every unanswered caller to the next leader, which finds out what was committed.

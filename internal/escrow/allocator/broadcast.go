@@ -6,7 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // broadcast is a notice that the origin repeats until every other shard has replied.
@@ -39,7 +39,7 @@ func (broadcast *broadcast) listPendingSites(cluster *topology.Cluster) []string
 // repeatBroadcast sends notice to the pending shards if that is due, and returns the next deadline.
 func (allocator *Allocator) repeatBroadcast(broadcast *broadcast, notice protocol.PoolNotice) time.Duration {
 	if now := allocator.now.Monotonic; now >= broadcast.retryAt {
-		broadcast.retryAt = broker.GetRetryTime(now, broker.RetryInterval)
+		broadcast.retryAt = retry.Align(now + retry.Interval)
 		for _, shard := range broadcast.pendingShards {
 			if allocator.outbox.IsReachable(shard) {
 				allocator.sendPoolNotice(shard, notice)

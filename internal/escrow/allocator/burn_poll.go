@@ -14,7 +14,7 @@ type burnPoll struct {
 	broadcast
 	startedAt    time.Duration
 	limitVersion uint64
-	// owner is an internal call whose followers are the raises that wait. It is nil once the poll has ended.
+	// owner is an internal call whose blocked calls are the raises that wait. It is nil once the poll has ended.
 	owner *call
 }
 
@@ -35,7 +35,7 @@ func (allocator *Allocator) awaitBurnPoll(pool *pool, current *call) {
 			owner: allocator.parkWithoutLimit(pool, &call{isInternal: true, arrivedAt: now}),
 		}
 	}
-	allocator.addFollower(pool.burnPoll.owner, current)
+	allocator.addBlockedCall(pool.burnPoll.owner, current)
 }
 
 // advanceBurnPoll returns the next deadline.
@@ -44,9 +44,9 @@ func (allocator *Allocator) advanceBurnPoll(pool *pool) time.Duration {
 	if poll == nil || poll.owner == nil {
 		return deadline.Never
 	}
-	allocator.timeOutFollowers(poll.owner, callTimeout, protocol.CodeRightsUnreachable)
-	if poll.isFinished() || len(poll.owner.followers) == 0 || poll.limitVersion != account.GetRow().LimitVersion || account.IsDeleted() {
-		allocator.finishWithCode(poll.owner, protocol.CodeOK)
+	allocator.timeOutBlockedCalls(poll.owner, callTimeout, protocol.CodeRightsUnreachable)
+	if poll.isFinished() || len(poll.owner.blockedCalls) == 0 || poll.limitVersion != account.GetRow().LimitVersion || account.IsDeleted() {
+		allocator.completeWithCode(poll.owner, protocol.CodeOK)
 		poll.owner = nil
 		return deadline.Never
 	}
@@ -59,7 +59,7 @@ func (allocator *Allocator) advanceBurnPoll(pool *pool) time.Duration {
 func (allocator *Allocator) handleBurnQuery(pool *pool, origin topology.ShardID, notice protocol.PoolNotice) {
 	if totals := pool.rights.Account.GetTotals(origin); totals.BurnsConfirmed == totals.BurnsSent {
 		notice.Kind = protocol.PoolNoticeBurnsConfirmed
-		allocator.outbox.requireNewEntry()
+		allocator.outbox.RequireNewEntry()
 		allocator.sendPoolNotice(origin, notice)
 	}
 }

@@ -15,24 +15,21 @@ type call struct {
 	arrivedAt time.Duration
 	// shortageSince is the time from which the bound has shown too few reachable units, or 0.
 	shortageSince time.Duration
-	// bidID and refusalPostponedUntil are set while a waiter bids in the broker's market.
-	// hasBid stays set after a declined bid, so that a waiter bids only once.
-	bidID                 uint64
-	refusalPostponedUntil time.Duration
-	hasBid                bool
-	isParked              bool
+	// isReserved is set while a request that could be refused waits for a decrement's units.
+	isReserved bool
+	isParked   bool
 	// isInternal is set if the call has no caller to answer.
 	isInternal bool
 	// isOnDemand is set on an expiry that a client's call has started.
 	isOnDemand bool
 	// isRejected is set if the call had to wait, and found no slot.
 	isRejected bool
-	// slotOwner is the pool whose slot the call holds while it is parked or a follower.
+	// slotOwner is the pool whose slot the call holds while it is parked or blocked.
 	slotOwner *pool
 	// deletedAccount is set for a deletion that needs all the units of that pool.
 	deletedAccount *ledger.Pool
-	// followers are later calls that conflict with this one, usually by id. They run when it has its answer.
-	followers []*call
+	// blockedCalls are later calls that conflict with this one, usually by id. They run when it has its answer.
+	blockedCalls []*call
 }
 
 // Execute starts a request. The caller gets exactly one Respond. The shard must be serving.
@@ -47,12 +44,12 @@ func (allocator *Allocator) Execute(now Time, caller Caller, request *protocol.R
 
 func (allocator *Allocator) dispatch(current *call) {
 	if owner := allocator.parkedByID[current.request.ID]; owner != nil {
-		allocator.addFollower(owner, current)
+		allocator.addBlockedCall(owner, current)
 		return
 	}
 	if code := allocator.ledger.GetAnswer(current.caller); isRevocable(code) && !failpoint.IsEnabled("late_duplicate_takes_effect") {
 		failpoint.Count("late_duplicate_of_rejected_call")
-		allocator.finishWithCode(current, code)
+		allocator.completeWithCode(current, code)
 		return
 	}
 	switch current.request.Operation {
@@ -73,7 +70,7 @@ func (allocator *Allocator) dispatch(current *call) {
 	case protocol.OperationListGrants:
 		allocator.executeListGrants(current)
 	default:
-		allocator.finishWithCode(current, protocol.CodeInvalidRequest)
+		allocator.completeWithCode(current, protocol.CodeInvalidRequest)
 	}
 }
 
@@ -83,7 +80,7 @@ func isRevocable(code protocol.Code) bool {
 		code == protocol.CodePoolInUse || code == protocol.CodeLimitTooLarge || code == protocol.CodeIDConflict
 }
 
-func (allocator *Allocator) finish(current *call, response *protocol.Response) {
+func (allocator *Allocator) completeCall(current *call, response *protocol.Response) {
 	if !current.isInternal {
 		if isRevocable(response.Code) && current.request.Operation != protocol.OperationGetGrant {
 			allocator.ledger.SaveAnswer(current.caller, response.Code)
@@ -91,10 +88,10 @@ func (allocator *Allocator) finish(current *call, response *protocol.Response) {
 		allocator.outbox.addAnswer(current.caller, response)
 	}
 	if current.isParked {
-		allocator.unpark(current)
+		allocator.unparkCall(current)
 	}
 }
 
-func (allocator *Allocator) finishWithCode(current *call, code protocol.Code) {
-	allocator.finish(current, &protocol.Response{Code: code})
+func (allocator *Allocator) completeWithCode(current *call, code protocol.Code) {
+	allocator.completeCall(current, &protocol.Response{Code: code})
 }

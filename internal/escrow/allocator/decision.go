@@ -18,13 +18,13 @@ func (allocator *Allocator) executeDecision(current *call) {
 		return
 	}
 	if !protocol.IsPathSafe(request.ID) {
-		allocator.finishWithCode(current, protocol.CodeUnsafeName)
+		allocator.completeWithCode(current, protocol.CodeUnsafeName)
 		return
 	}
 	pool := allocator.touchPool(request.Pool)
 	switch account := pool.rights.Account; {
 	case account.IsDeleted() || (account == nil && allocator.isOrigin(pool)):
-		allocator.finishWithCode(current, protocol.CodePoolNotFound)
+		allocator.completeWithCode(current, protocol.CodePoolNotFound)
 	case current.isRaise():
 		allocator.claimID(current)
 	default:
@@ -42,11 +42,11 @@ func (allocator *Allocator) replayDecision(current *call, record *ledger.Record)
 	case record.Outcome == protocol.OutcomeCancelled && !isAdjustment:
 		allocator.finishDecision(current, record, true)
 	case record.IsAdjustment != isAdjustment || record.Pool != request.Pool || record.Quantity != request.Quantity || record.TTLMillis != request.TTLMillis:
-		allocator.finishWithCode(current, protocol.CodeIDConflict)
+		allocator.completeWithCode(current, protocol.CodeIDConflict)
 	case current.isRaise():
 		allocator.finishClaim(current) // Only the origin knows whether the claim took effect.
 	case allocator.ledger.GetPool(record.Pool).IsDeleted():
-		allocator.finishWithCode(current, protocol.CodePoolNotFound)
+		allocator.completeWithCode(current, protocol.CodePoolNotFound)
 	default:
 		allocator.finishDecision(current, record, true)
 	}
@@ -75,26 +75,14 @@ func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
 		allocator.consumeUnits(pool, current)
 		return
 	}
-	leases := allocator.getLeases(pool)
-	leases.RequestBound(now, units)
-	bound := leases.GetBound(now)
-	isSoldOut := bound.ProvesSoldOut(units)
-	// Counting only proven refusals would hide the demand during a publication, and cause the next.
-	pool.market.RecordShortage(now)
-	isBidding := isSoldOut && allocator.shouldBid(pool, bound, current)
-	// With a release waiting, this buyer may be its match.
-	if isSoldOut && (!isBidding && len(pool.lowerings) == 0 || !allocator.canPark(pool, current)) {
+	// Counting only proven refusals would hide the demand during an invalidation, and cause the next.
+	allocator.getProof(pool).RecordShortage(now, units)
+	// With a decrement waiting, this request may be its match.
+	if pool.proof.ProvesSoldOut(now, current.arrivedAt, units) && (len(pool.decrements) == 0 || !allocator.canPark(pool, current)) {
 		failpoint.Count("refusal_from_held_lease")
 		allocator.refuse(current)
-		return
-	}
-	waiter := allocator.park(pool, current)
-	if waiter == nil {
-		return
-	}
-	pool.waiters = append(pool.waiters, waiter)
-	if isBidding {
-		allocator.sendBid(pool, waiter)
+	} else if waiter := allocator.parkCall(pool, current); waiter != nil {
+		pool.waiters = append(pool.waiters, waiter)
 	}
 }
 
@@ -109,7 +97,7 @@ func (allocator *Allocator) consumeUnits(pool *pool, current *call) {
 		pool.rights.Account.Grant(request.ID, &record)
 		allocator.finishDecision(current, &record, false)
 	case protocol.OperationAdjust:
-		pool.rights.Burn(allocator.now.Monotonic, current.getUnits())
+		pool.rights.Burn(current.getUnits())
 		allocator.saveOutcome(current, protocol.OutcomeGranted)
 	default:
 		failpoint.Count("unforced_deletion_acquired_all_units")
@@ -120,7 +108,7 @@ func (allocator *Allocator) consumeUnits(pool *pool, current *call) {
 // refuse completes a call for which the bound proves that the pool has too few units.
 func (allocator *Allocator) refuse(current *call) {
 	if current.request.Operation == protocol.OperationDeletePool {
-		allocator.finishWithCode(current, protocol.CodePoolInUse)
+		allocator.completeWithCode(current, protocol.CodePoolInUse)
 		return
 	}
 	allocator.saveOutcome(current, protocol.OutcomeSoldOut)
@@ -143,7 +131,7 @@ func (allocator *Allocator) finishDecision(current *call, record *ledger.Record,
 	if pool := allocator.pools[record.Pool]; pool != nil && current.request.Operation == protocol.OperationGrant {
 		response.Width = pool.rights.GetWidthHint(allocator.now.Monotonic)
 	}
-	allocator.finish(current, &response)
+	allocator.completeCall(current, &response)
 }
 
 func getOutcomeCode(outcome protocol.Outcome) protocol.Code {

@@ -1,8 +1,6 @@
 package allocator
 
 import (
-	"log/slog"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,9 +9,9 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 )
 
-// memberShard is a shard that is not the pool's origin. It keeps its rows across terms, and the test
+// brokerShard is a broker that is not the pool's origin. It keeps its rows across terms, and the test
 // sends the origin's messages.
-type memberShard struct {
+type brokerShard struct {
 	singleShard
 	cluster *topology.Cluster
 	origin  topology.ShardID
@@ -24,9 +22,9 @@ type memberShard struct {
 	lastHandoff    protocol.Handoff
 }
 
-func newMemberShard(t *testing.T, freeUnits uint64) *memberShard {
-	cluster := &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 2}}}
-	shard := &memberShard{
+func newBrokerShard(t *testing.T, freeUnits uint64) *brokerShard {
+	cluster := &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1}, {Name: "iad", ShardCount: 1}}}
+	shard := &brokerShard{
 		singleShard: makeEmptyShard(t),
 		cluster:     cluster, origin: cluster.GetOrigin(showPool),
 	}
@@ -38,52 +36,48 @@ func newMemberShard(t *testing.T, freeUnits uint64) *memberShard {
 	return shard
 }
 
-func (shard *memberShard) GetShard() topology.ShardID { return 1 - shard.origin }
-func (shard *memberShard) GetTerm() uint64            { return shard.term }
+func (shard *brokerShard) GetShard() topology.ShardID {
+	return topology.MakeShardID(1-shard.origin.GetSiteIndex(), 0)
+}
+func (shard *brokerShard) GetTerm() uint64 { return shard.term }
 
-func (shard *memberShard) GetCommittedCount() uint64 {
+func (shard *brokerShard) GetCommittedCount() uint64 {
 	if !shard.isQuorumLost {
 		shard.committedCount = shard.GetProposedCount()
 	}
 	return shard.committedCount
 }
 
-func (shard *memberShard) SendEnvelope(envelope *protocol.Envelope) {
-	shard.sentLeaseCount += len(envelope.Promises)
+func (shard *brokerShard) SendEnvelope(envelope *protocol.Envelope) {
+	shard.sentLeaseCount += len(envelope.LeaseGrants)
 	if count := len(envelope.Handoffs); count > 0 {
 		shard.lastHandoff = envelope.Handoffs[count-1]
 	}
 }
 
-func (shard *memberShard) startTerm(term uint64) {
+func (shard *brokerShard) startTerm(term uint64) {
 	shard.term = term
-	var err error
-	if shard.allocator, err = New(shard.now, Config{
-		Cluster: shard.cluster, Log: shard, Network: shard,
-		Random: rand.New(rand.NewPCG(1, term)), Logger: slog.New(slog.DiscardHandler), Counters: &protocol.Counters{},
-	}); err != nil {
-		shard.t.Fatal(err)
-	}
+	shard.startAllocator(shard.cluster, shard)
 	shard.runTurns(1)
 }
 
-func (shard *memberShard) runFor(duration time.Duration) {
+func (shard *brokerShard) runFor(duration time.Duration) {
 	shard.runTurns(int(duration.Milliseconds()))
 }
 
-func (shard *memberShard) receiveFromOrigin(envelope protocol.Envelope) {
+func (shard *brokerShard) receiveFromOrigin(envelope protocol.Envelope) {
 	envelope.From, envelope.To, envelope.Term, envelope.Incarnation = shard.origin, shard.GetShard(), 1, 1
 	shard.allocator.Receive(shard.now, &envelope)
 	shard.runTurns(1)
 }
 
-func (shard *memberShard) receiveSubscription() {
+func (shard *brokerShard) receiveLeaseRequest() {
 	shard.receiveFromOrigin(protocol.Envelope{
-		Subscriptions: []protocol.Subscription{{Pool: showPool, Level: protocol.LeaseLevelShard, RequestedAt: shard.now.Monotonic}},
+		LeaseRequests: []protocol.LeaseRequest{{Pool: showPool, RequestedAt: shard.now.Monotonic}},
 	})
 }
 
-func (shard *memberShard) expectCount(expected int64) {
+func (shard *brokerShard) expectCount(expected int64) {
 	shard.t.Helper()
 	if count := shard.allocator.ledger.GetPool(showPool).GetCount(); count != expected {
 		shard.t.Fatalf("count=%d at now=%v, expected %d", count, shard.now.Monotonic, expected)
@@ -92,10 +86,11 @@ func (shard *memberShard) expectCount(expected int64) {
 
 // A renewal changes no row, so only a new entry can show that the leader has not been deposed.
 func TestLeaderWithoutQuorumRenewsNoLease(t *testing.T) {
-	shard := newMemberShard(t, 1)
-	shard.receiveSubscription()
+	shard := newBrokerShard(t, 1)
+	shard.receiveLeaseRequest()
 	shard.isQuorumLost = true
-	shard.receiveSubscription()
+	shard.runFor(lease.ConfirmationDuration)
+	shard.receiveLeaseRequest()
 	if shard.runFor(lease.Duration / 2); shard.sentLeaseCount != 1 {
 		t.Fatalf("sentLeaseCount=%d without a quorum, expected 1", shard.sentLeaseCount)
 	}
@@ -106,10 +101,13 @@ func TestLeaderWithoutQuorumRenewsNoLease(t *testing.T) {
 }
 
 func TestLeaseBlocksReleasesAcrossTwoFailovers(t *testing.T) {
-	shard := newMemberShard(t, 1)
+	shard := newBrokerShard(t, 1)
 	shard.grantUnits("order", 1)
-	shard.receiveSubscription()
-	shard.startTerm(3) // Only term 2 could inherit the holder.
+	shard.receiveLeaseRequest()
+	if shard.runTurns(1); shard.sentLeaseCount != 1 {
+		t.Fatalf("sentLeaseCount=%d, expected 1", shard.sentLeaseCount)
+	}
+	shard.startTerm(3)
 	shard.runFor(lease.Duration / 10)
 	shard.startTerm(4)
 	shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: "order"})
@@ -121,10 +119,10 @@ func TestLeaseBlocksReleasesAcrossTwoFailovers(t *testing.T) {
 
 func TestDuplicateHandoffGetsTheSavedDecision(t *testing.T) {
 	const rejectedID, appliedID = 1, 2
-	shard := newMemberShard(t, 3)
+	shard := newBrokerShard(t, 3)
 	expectDecision := func(id uint64, expected protocol.HandoffKind) {
 		t.Helper()
-		shard.receiveFromOrigin(protocol.Envelope{Handoffs: []protocol.Handoff{{Pool: showPool, Kind: protocol.HandoffPublish, ID: id, Units: 1}}})
+		shard.receiveFromOrigin(protocol.Envelope{Handoffs: []protocol.Handoff{{Pool: showPool, Kind: protocol.HandoffRequest, ID: id, Units: 1}}})
 		if response := shard.lastHandoff; response.ID != id || response.Kind != expected {
 			t.Fatalf("response=%+v, expected id=%d and kind=%d", response, id, expected)
 		}

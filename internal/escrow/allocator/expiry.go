@@ -6,7 +6,7 @@ import (
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 const (
@@ -51,7 +51,7 @@ func (allocator *Allocator) resumeExpiries(pool *pool) time.Duration {
 		id := pool.deferredExpiries[0]
 		pool.deferredExpiries = pool.deferredExpiries[1:]
 		if !allocator.dispatchExpiry(id, false) {
-			return deadline.AlignUp(now+1, broker.TimerResolution)
+			return retry.GetNextTick(now)
 		}
 	}
 	pool.deferredExpiries = nil
@@ -63,7 +63,7 @@ func (allocator *Allocator) resumeExpiries(pool *pool) time.Duration {
 func (allocator *Allocator) expireOnDemand(current *call) {
 	failpoint.Count("expiry_precedes_call")
 	if !allocator.dispatchExpiry(current.request.ID, true) {
-		allocator.finishWithCode(current, protocol.CodeOverloaded)
+		allocator.completeWithCode(current, protocol.CodeOverloaded)
 	} else if allocator.err == nil {
 		allocator.dispatch(current)
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // Both ends of spec/handoff.md.
@@ -18,15 +18,28 @@ type foreignRelease struct {
 	request protocol.Handoff
 }
 
-func (allocator *Allocator) beginHandoff(pool *pool, lowering *lowering, target topology.ShardID, mayPublish bool) {
-	request := &lowering.call.request
-	lowering.stage, lowering.handoffRetryAt = stageHandedOff, 0
-	lowering.handoff = &ledger.HandoffRow{
-		ID: allocator.takeID(), Target: uint32(target), MayPublish: mayPublish, Pool: pool.name, Units: lowering.units,
+// handOff moves a release to target. A foreign one gets there through its home shard.
+func (allocator *Allocator) handOff(pool *pool, current *decrement, target topology.ShardID) {
+	request := &current.call.request
+	if current.foreign != nil {
+		allocator.rejectHandoff(request.ID, current.foreign, target)
+		allocator.completeWithCode(current.call, protocol.CodeOK)
+		return
+	}
+	current.stage, current.isCombining, current.searchStartedAt, current.handoffTimer = stageHandedOff, false, 0, retry.Timer{}
+	current.handoff = &ledger.HandoffRow{
+		ID: allocator.takeHandoffID(), Target: uint32(target), Pool: pool.name, Units: current.units,
 		Operation: request.Operation, ReleaseID: request.ReleaseID, Quantity: request.Quantity,
 	}
-	allocator.ledger.BeginHandoff(request.ID, lowering.handoff)
+	allocator.ledger.BeginHandoff(request.ID, current.handoff)
 	allocator.Counters.HandedOffReleases++
+}
+
+// takeHandoffID returns a number that no leader of this shard has used before.
+func (allocator *Allocator) takeHandoffID() uint64 {
+	const termShift = 40
+	allocator.handoffCount++
+	return allocator.Log.GetTerm()<<termShift | allocator.handoffCount
 }
 
 // resumeHandoffs locks the ids of an earlier leader's handoffs. Their callers' retries queue behind them.
@@ -44,25 +57,20 @@ func (allocator *Allocator) resumeHandoffs() {
 			isInternal: true, arrivedAt: allocator.now.Monotonic,
 			request: protocol.Request{Operation: row.Operation, ID: loaded.GrantID, ReleaseID: row.ReleaseID, Quantity: row.Quantity},
 		})
-		allocator.addLowering(pool, &lowering{call: resumed, units: row.Units, record: record, stage: stageHandedOff, handoff: &row})
+		allocator.addDecrement(pool, &decrement{call: resumed, units: row.Units, record: record, stage: stageHandedOff, handoff: &row})
 	}
 }
 
 // repeatHandoff sends a handoff's request if it is due. A handoff never times out.
-func (allocator *Allocator) repeatHandoff(pool *pool, lowering *lowering) {
-	row, now := lowering.handoff, allocator.now.Monotonic
-	if now < lowering.handoffRetryAt {
-		return
-	}
-	lowering.handoffRetryAt = now + broker.RetryInterval
-	request := protocol.Handoff{
-		Pool: row.Pool, Kind: protocol.HandoffMatch, ID: row.ID, Units: row.Units, CreatedLimit: pool.rights.Account.GetCreatedLimit(),
-	}
-	if row.MayPublish {
-		request.Kind = protocol.HandoffPublish
-	}
-	if target := topology.ShardID(row.Target); allocator.outbox.IsReachable(target) {
-		allocator.sendHandoff(target, request)
+func (allocator *Allocator) repeatHandoff(pool *pool, current *decrement) {
+	row, target, now := current.handoff, topology.ShardID(current.handoff.Target), allocator.now.Monotonic
+	targetTerm := allocator.outbox.GetLeaderTerm(target)
+	if current.handoffTimer.GetDueTime(retry.Interval, targetTerm) <= now && allocator.outbox.IsReachable(target) {
+		current.handoffTimer.RecordSend(now, targetTerm)
+		allocator.sendHandoff(target, protocol.Handoff{
+			Pool: row.Pool, Kind: protocol.HandoffRequest, ID: row.ID, Units: row.Units,
+			CreatedLimit: pool.rights.Account.GetCreatedLimit(), Age: now - current.call.arrivedAt,
+		})
 	}
 }
 
@@ -73,74 +81,98 @@ func (allocator *Allocator) sendHandoff(to topology.ShardID, message protocol.Ha
 
 func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protocol.Handoff) {
 	pool := allocator.touchPool(message.Pool)
-	if message.Kind == protocol.HandoffApplied || message.Kind == protocol.HandoffRejected {
+	if message.Kind != protocol.HandoffRequest {
 		allocator.endHandoff(pool, message)
 		return
 	}
 	key, foreign := ledger.GetHandoffKey(from, message.ID), &foreignRelease{from, *message}
 	isApplied, isDecided, err := allocator.ledger.GetHandoffDecision(key)
+	if failpoint.IsEnabled("handoff_applied_twice") {
+		isDecided = isDecided && !isApplied
+	}
 	switch {
 	case allocator.failOn(err) || allocator.parkedByID[key] != nil:
-	case isDecided && (!isApplied || !failpoint.IsEnabled("handoff_applied_twice")):
-		allocator.answerHandoff(foreign, isApplied)
+	case isDecided && isApplied:
+		allocator.respondToHandoff(foreign, protocol.HandoffApplied, 0)
+	case isDecided:
+		allocator.respondToHandoff(foreign, protocol.HandoffRejected, allocator.Cluster.GetBroker(pool.name, from.GetSiteIndex()))
 	case pool.rights.Account.IsDeleted():
-		allocator.rejectHandoff(key, foreign)
+		allocator.rejectHandoff(key, foreign, allocator.Cluster.GetOrigin(pool.name))
 	default:
 		allocator.openAccount(pool, message.CreatedLimit)
-		parked := allocator.park(pool, &call{
+		parked := allocator.parkCall(pool, &call{
 			isInternal: true, arrivedAt: allocator.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
 		})
 		if parked != nil {
-			allocator.addLowering(pool, &lowering{call: parked, units: message.Units, foreign: foreign})
+			allocator.addDecrement(pool, &decrement{call: parked, units: message.Units, foreign: foreign})
 		}
 	}
 }
 
-func (allocator *Allocator) rejectHandoff(key string, foreign *foreignRelease) {
+func (allocator *Allocator) applyHandoff(pool *pool, current *decrement) {
+	pool.rights.Account.ApplyHandoff(current.call.request.ID, current.units)
+	if home := current.foreign.home; !allocator.isInOwnSite(home) {
+		pool.rights.Account.SetLender(home)
+	}
+	allocator.respondToHandoff(current.foreign, protocol.HandoffApplied, 0)
+	allocator.completeWithCode(current.call, protocol.CodeOK)
+}
+
+func (allocator *Allocator) rejectHandoff(key string, foreign *foreignRelease, nextTarget topology.ShardID) {
 	if !failpoint.IsEnabled("rejection_not_saved") {
 		allocator.ledger.RejectHandoff(key)
 	}
-	allocator.answerHandoff(foreign, false)
+	allocator.respondToHandoff(foreign, protocol.HandoffRejected, nextTarget)
 }
 
-func (allocator *Allocator) answerHandoff(foreign *foreignRelease, isApplied bool) {
-	answer := foreign.request
-	if answer.Kind = protocol.HandoffRejected; isApplied {
-		answer.Kind = protocol.HandoffApplied
-	}
-	allocator.sendHandoff(foreign.home, answer)
+func (allocator *Allocator) respondToHandoff(foreign *foreignRelease, kind protocol.HandoffKind, nextTarget topology.ShardID) {
+	allocator.sendHandoff(foreign.home, protocol.Handoff{Pool: foreign.request.Pool, Kind: kind, ID: foreign.request.ID, NextTarget: nextTarget})
 }
 
-func (allocator *Allocator) endHandoff(pool *pool, answer *protocol.Handoff) {
-	index := slices.IndexFunc(pool.lowerings, func(lowering *lowering) bool {
-		return lowering.stage == stageHandedOff && lowering.handoff.ID == answer.ID
+func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
+	index := slices.IndexFunc(pool.decrements, func(current *decrement) bool {
+		return current.stage == stageHandedOff && current.handoff.ID == response.ID
 	})
 	if index < 0 {
 		return
 	}
-	ended := pool.lowerings[index]
+	ended := pool.decrements[index]
 	allocator.ledger.EndHandoff(ended.call.request.ID)
-	if answer.Kind == protocol.HandoffRejected {
-		if ended.stage = stageNew; ended.handoff.MayPublish {
-			ended.stage = stageUnmatched
+	if response.Kind == protocol.HandoffRejected {
+		if ended.stage = stageSearching; allocator.outbox.IsSuspected(response.NextTarget) {
+			ended.nextHandoffAt = allocator.now.Monotonic + retry.Interval
+		} else if response.NextTarget != allocator.shard && !pool.rights.Account.IsDeleted() {
+			allocator.handOff(pool, ended, response.NextTarget)
 		}
 		return
 	}
-	allocator.applyLowering(pool, ended, ended.call)
+	allocator.applyDecrement(pool, ended, ended.call)
 	if !failpoint.IsEnabled("home_frees_units_too") {
 		pool.rights.Account.RetainUnits(ended.units)
 	}
-	pool.lowerings = slices.Delete(pool.lowerings, index, index+1)
+	pool.decrements = slices.Delete(pool.decrements, index, index+1)
 }
 
-// handOffShortfall passes on a release that this shard's count cannot cover: to the shard whose
-// units it last resold, which is usually in the same site, and else to the origin, which has no limit.
-func (allocator *Allocator) handOffShortfall(pool *pool, lowering *lowering) {
-	target, hasLender := pool.rights.Account.GetLender()
-	if wasRejected := lowering.handoff != nil && lowering.handoff.MayPublish; !hasLender || wasRejected || !allocator.outbox.IsReachable(target) {
-		target = allocator.Cluster.GetOrigin(pool.name)
+// handOffShortfall passes on a release that this shard's count cannot cover: from a member to its broker, from there
+// to the site whose units it last resold, and in the end to the origin, which has no limit. A handoff cannot be
+// withdrawn, so the release stays here while its target is suspected.
+func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) {
+	origin := allocator.Cluster.GetOrigin(pool.name)
+	target := origin
+	switch lender, hasLender := pool.rights.Account.GetLender(); {
+	case !pool.rights.IsPrimary():
+		target = pool.rights.GetPrimary()
+	case hasLender && !allocator.isInOwnSite(lender) && (current.foreign == nil || allocator.isInOwnSite(current.foreign.home)):
+		target = allocator.Cluster.GetBroker(pool.name, lender.GetSiteIndex())
 	}
-	if allocator.outbox.IsReachable(target) {
-		allocator.beginHandoff(pool, lowering, target, true)
+	if !allocator.outbox.IsReachable(target) {
+		target = origin
 	}
+	if current.stage = stageSearching; allocator.outbox.IsSuspected(target) || allocator.now.Monotonic < current.nextHandoffAt {
+		return
+	}
+	if target == pool.rights.GetPrimary() {
+		pool.rights.ReportCount()
+	}
+	allocator.handOff(pool, current, target)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // A shard that is created a second time would be credited every cumulative transfer again and would decide old
@@ -61,7 +61,7 @@ func (allocator *Allocator) advanceRegistration() {
 		identity.IsRegistered, registration.retryAt = true, deadline.Never
 		allocator.ledger.SetIdentity(identity)
 	} else if allocator.now.Monotonic >= registration.retryAt {
-		registration.retryAt = allocator.now.Monotonic + broker.RetryInterval
+		registration.retryAt = allocator.now.Monotonic + retry.Interval
 		for _, registrar := range registration.pendingRegistrars {
 			allocator.outbox.GetDurableEnvelope(registrar).RequestsPin = true
 		}

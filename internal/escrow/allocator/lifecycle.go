@@ -18,19 +18,19 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 	isHeld := record.State == protocol.StateHeld
 	switch {
 	case !found && operation == protocol.OperationCancel && !protocol.IsPathSafe(id):
-		allocator.finishWithCode(current, protocol.CodeUnsafeName)
+		allocator.completeWithCode(current, protocol.CodeUnsafeName)
 	case !found && operation == protocol.OperationCancel:
 		record.Outcome = protocol.OutcomeCancelled
 		allocator.executeCancel(current, &record)
 	case record.IsAdjustment && operation == protocol.OperationCancel:
-		allocator.finishWithCode(current, protocol.CodeIDConflict)
+		allocator.completeWithCode(current, protocol.CodeIDConflict)
 	case !found || record.IsAdjustment:
-		allocator.finishWithCode(current, protocol.CodeGrantNotFound)
+		allocator.completeWithCode(current, protocol.CodeGrantNotFound)
 	case allocator.ledger.GetPool(record.Pool).IsDeleted():
 		if isHeld {
 			allocator.ledger.RemoveHold(id, &record)
 		}
-		allocator.finishWithCode(current, protocol.CodePoolNotFound)
+		allocator.completeWithCode(current, protocol.CodePoolNotFound)
 	case operation == protocol.OperationExpire:
 		if isHeld {
 			allocator.releaseUnits(current, &record, record.Remaining)
@@ -44,7 +44,7 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 	case operation == protocol.OperationCancel:
 		allocator.executeCancel(current, &record)
 	default:
-		allocator.finish(current, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(id)})
+		allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(id)})
 	}
 }
 
@@ -72,7 +72,7 @@ func (allocator *Allocator) executeConfirm(current *call, record *ledger.Record)
 			return
 		}
 	}
-	allocator.finish(current, &response)
+	allocator.completeCall(current, &response)
 }
 
 func (allocator *Allocator) executeRelease(current *call, record *ledger.Record) {
@@ -83,11 +83,11 @@ func (allocator *Allocator) executeRelease(current *call, record *ledger.Record)
 	}
 	switch {
 	case found && saved.Quantity != request.Quantity:
-		allocator.finishWithCode(current, protocol.CodeIDConflict)
+		allocator.completeWithCode(current, protocol.CodeIDConflict)
 	case found:
 		allocator.finishRelease(current, saved, true)
 	case request.Quantity > record.Remaining:
-		allocator.finish(current, &protocol.Response{Code: protocol.CodeReleaseExceedsGrant, Grant: record.Describe(request.ID)})
+		allocator.completeCall(current, &protocol.Response{Code: protocol.CodeReleaseExceedsGrant, Grant: record.Describe(request.ID)})
 	case record.Remaining == 0:
 		allocator.saveRelease(current, 0, record)
 	default:
@@ -105,7 +105,7 @@ func (allocator *Allocator) saveRelease(current *call, units int64, record *ledg
 }
 
 func (allocator *Allocator) finishRelease(current *call, release ledger.ReleaseRecord, isReplay bool) {
-	allocator.finish(current, &protocol.Response{
+	allocator.completeCall(current, &protocol.Response{
 		Code: protocol.CodeOK, Replayed: isReplay, Released: release.Released, Grant: protocol.Grant{Remaining: release.Remaining},
 	})
 }
@@ -120,5 +120,5 @@ func (allocator *Allocator) executeCancel(current *call, record *ledger.Record) 
 		record.HasCancelAnswer = true
 		allocator.ledger.PutRecord(current.request.ID, record)
 	}
-	allocator.finish(current, &protocol.Response{Code: protocol.CodeOK, Replayed: isReplay, Grant: record.Describe(current.request.ID)})
+	allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Replayed: isReplay, Grant: record.Describe(current.request.ID)})
 }

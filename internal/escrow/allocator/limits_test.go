@@ -66,7 +66,7 @@ func TestParkedCallsOfOnePoolLeaveRoomForOthers(t *testing.T) {
 			shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: showPool, Quantity: 1, TTLMillis: 1})
 			shard.runTurns(1)
 		}
-		shard.grantUnits("refused", 1)
+		shard.requestLease(showPool)
 		shard.runTurns(50)
 		for index := range maxParkedCalls {
 			shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: fmt.Sprint(index / callsPerID)})

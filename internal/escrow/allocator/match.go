@@ -1,72 +1,122 @@
 package allocator
 
 import (
-	"slices"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/release"
 )
 
-// matchLowerings applies lowerings, oldest first, together with waiters that take the units, so that
-// the count stays above its floor. Those without a match of their own are tried as a group, and a
-// full group without a match ends the search. It reports whether it found a match.
-func (allocator *Allocator) matchLowerings(pool *pool) bool {
-	if len(pool.waiters) == 0 || pool.rights.Account.IsDeleted() || !slices.ContainsFunc(pool.lowerings, (*lowering).isMatchable) {
+const (
+	// maxGroupSize bounds the search. That many decrements without a match outnumber the requests anyway.
+	maxGroupSize = 64
+	// maxReservationTime is how long a request that could be refused waits for a decrement instead.
+	maxReservationTime = 350 * time.Millisecond
+)
+
+// matching is one pass over a pool's decrements and waiting grant requests.
+type matching struct {
+	*release.Matcher
+	requests []*call
+}
+
+func newMatching(waiters []*call, isEligible func(*call) bool) matching {
+	requests, quantities := make([]*call, 0, len(waiters)), make([]int64, 0, len(waiters))
+	for _, waiter := range waiters {
+		// Only a grant raises the shard's count by the units that it takes.
+		if waiter.request.Operation == protocol.OperationGrant && isEligible(waiter) {
+			requests, quantities = append(requests, waiter), append(quantities, waiter.getUnits())
+		}
+	}
+	return matching{release.NewMatcher(quantities), requests}
+}
+
+// applyDecrements applies, oldest first, those that fit in the slack alone or with requests that take their units. The
+// others are tried in groups, and a full group without a match ends the search. It reports whether it applied one.
+func (allocator *Allocator) applyDecrements(pool *pool) bool {
+	decrementCount := len(pool.decrements)
+	if decrementCount == 0 {
 		return false
 	}
-	buyers, loweringCount := newBuyerIndex(pool.waiters), len(pool.lowerings)
-	var group []*lowering
-	for index, lowering := range pool.lowerings {
-		if !lowering.isMatchable() || allocator.applyMatch(pool, pool.lowerings[index:index+1], buyers) {
+	requests, minCount := newMatching(pool.waiters, func(*call) bool { return true }), allocator.getMinCount(pool)
+	var group []*decrement
+	var olderSlack int64 // A later decrement must not take the slack that an invalidation gains for an earlier one.
+	for index, current := range pool.decrements {
+		if current.stage == stageHandedOff || allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+olderSlack) {
 			continue
 		}
-		if group = append(group, lowering); len(group) == maxMatchedLowerings {
-			if !allocator.applyMatch(pool, group, buyers) {
-				break
+		if current.stage == stageInvalidating {
+			olderSlack += current.uncoveredUnits
+		}
+		if current.isMint() || len(requests.requests) == 0 {
+			continue
+		}
+		if group = append(group, current); len(group) == maxGroupSize {
+			if !allocator.applyGroup(pool, group, requests, minCount) {
+				requests = matching{}
 			}
 			group = group[:0]
 		}
 	}
-	if len(group) > 1 && len(group) < maxMatchedLowerings {
-		allocator.applyMatch(pool, group, buyers)
+	if len(group) > 1 {
+		allocator.applyGroup(pool, group, requests, minCount)
 	}
 	pool.dropFinishedCalls()
-	return len(pool.lowerings) < loweringCount
+	return len(pool.decrements) < decrementCount
 }
 
-func (lowering *lowering) isMatchable() bool {
-	return lowering.stage < stagePublished && !lowering.isMint()
-}
-
-func (allocator *Allocator) applyMatch(pool *pool, lowerings []*lowering, index *buyerIndex) bool {
+// applyGroup applies all of group or none. The count ends at minCount or above, or does not fall.
+func (allocator *Allocator) applyGroup(pool *pool, group []*decrement, requests matching, minCount int64) bool {
 	var units int64
-	for _, lowering := range lowerings {
-		units += lowering.units
+	for _, current := range group {
+		units += current.units
 	}
-	minUnits := units - allocator.getAllowance(pool)
-	if failpoint.IsEnabled("match_leaves_units") {
-		minUnits = 1
+	var matched []int
+	if minUnits := units - max(0, pool.rights.Account.GetCount()-minCount); minUnits > 0 {
+		if failpoint.IsEnabled("match_leaves_units") {
+			minUnits = 1
+		}
+		// Minted units are spread over the sites, so no request can be their match.
+		if len(requests.requests) > 0 && !group[0].isMint() {
+			matched = requests.TakeMatch(minUnits, units+pool.rights.Account.GetFree())
+		}
+		if len(matched) == 0 {
+			return false
+		}
+		allocator.Counters.MatchedReleases += uint64(len(group))
 	}
-	buyers := index.takeBuyers(minUnits, units+pool.rights.Account.GetFree())
-	if len(buyers) == 0 {
-		return false
+	for _, current := range group {
+		allocator.applyDecrement(pool, current, current.call)
 	}
-	for _, lowering := range lowerings {
-		allocator.applyLowering(pool, lowering, lowering.call)
+	for _, index := range matched {
+		allocator.consumeUnits(pool, requests.requests[index])
 	}
-	for _, buyer := range buyers {
-		allocator.consumeUnits(pool, buyer.call)
-	}
-	allocator.Counters.MatchedReleases += uint64(len(lowerings))
 	return true
 }
 
-// getReservableUnits returns how many units of buyers should wait for a release instead of being
-// refused.
-func (allocator *Allocator) getReservableUnits(pool *pool) (units int64) {
-	for _, lowering := range pool.lowerings {
-		if lowering.stage != stageHandedOff && allocator.now.Monotonic-lowering.call.arrivedAt >= exactMatchTime {
-			units += lowering.units
+// reserveWaiters chooses the requests that wait for a decrement instead of being refused. An invalidation then needs
+// to cover only the other units, and so stops fewer refusals.
+func (allocator *Allocator) reserveWaiters(pool *pool) {
+	if pool.neededSlack = 0; len(pool.decrements) == 0 {
+		return
+	}
+	now := allocator.now.Monotonic
+	requests := newMatching(pool.waiters, func(waiter *call) bool {
+		wasReserved := waiter.isReserved
+		waiter.isReserved = false
+		return now-waiter.arrivedAt < maxReservationTime && (wasReserved || pool.proof.ProvesSoldOut(now, waiter.arrivedAt, waiter.getUnits()))
+	})
+	for _, current := range pool.decrements {
+		if current.uncoveredUnits = current.units; current.isCombining {
+			reserved, units := requests.TakeOldest(current.units, current.units)
+			for _, index := range reserved {
+				requests.requests[index].isReserved = true
+			}
+			current.uncoveredUnits -= units
+		}
+		if current.stage == stageInvalidating {
+			pool.neededSlack += current.uncoveredUnits
 		}
 	}
-	return units
 }

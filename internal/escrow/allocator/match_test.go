@@ -11,6 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/escrow/release"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
@@ -48,7 +49,7 @@ func (*singleShard) GetShard() topology.ShardID                    { return 0 }
 func (shard *singleShard) GetTerm() uint64                         { return shard.term }
 func (shard *singleShard) GetOpenBatchSize() int                   { return shard.openBatchSize }
 func (shard *singleShard) CanPropose(time.Duration) bool           { return !shard.isStalled }
-func (*singleShard) PostponeLeadershipReturn(time.Duration)        {}
+func (*singleShard) GetLeaderTerm(topology.ShardID) uint64         { return 1 }
 func (shard *singleShard) GetProposedCount() uint64                { return shard.batchCount }
 func (shard *singleShard) GetCommittedCount() uint64               { return shard.batchCount }
 func (*singleShard) IsReachable(topology.ShardID) bool             { return true }
@@ -96,12 +97,20 @@ func (shard *singleShard) runTurns(turnCount int) {
 		envelopes := shard.envelopes
 		shard.envelopes = nil
 		for _, envelope := range envelopes {
-			shard.allocator.Receive(shard.now, envelope)
+			if envelope.To == shard.allocator.shard {
+				shard.allocator.Receive(shard.now, envelope)
+			}
 		}
 		if err := shard.allocator.Advance(shard.now); err != nil {
 			shard.t.Fatal(err)
 		}
 	}
+}
+
+// requestLease makes releases wait, as a busy member that never acknowledges.
+func (shard *singleShard) requestLease(pool string) {
+	request := protocol.LeaseRequest{Pool: pool, Shortage: protocol.Shortage{Rate: release.FrequentRequestRate}}
+	shard.allocator.Receive(shard.now, &protocol.Envelope{From: 1, Term: 1, Incarnation: 1, LeaseRequests: []protocol.LeaseRequest{request}})
 }
 
 // burst is a number of releases and of buyers that reach a sold-out pool in one turn.
@@ -139,10 +148,18 @@ func newSingleShard(t testing.TB) *singleShard {
 func (shard *singleShard) startLeader() {
 	shard.term++
 	shard.envelopes = nil
+	shard.startAllocator(&topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1}}}, shard)
+}
+
+// startAllocator takes shard itself as host, or a type that embeds it.
+func (shard *singleShard) startAllocator(cluster *topology.Cluster, host interface {
+	Log
+	Network
+}) {
 	var err error
 	if shard.allocator, err = New(shard.now, Config{
-		Cluster: &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1}}},
-		Log:     shard, Network: shard, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), Counters: &protocol.Counters{},
+		Cluster: cluster, Log: host, Network: host, Random: rand.New(rand.NewPCG(uint64(host.GetShard()), shard.term)),
+		Logger: slog.New(slog.DiscardHandler), Counters: &protocol.Counters{},
 	}); err != nil {
 		shard.t.Fatal(err)
 	}
@@ -159,7 +176,7 @@ func measureBurst(t testing.TB, burst burst, callCount int) (parkTime, matchTime
 	for index := range callCount {
 		shard.grantUnits(fmt.Sprint("seller-", index), burst.getReleaseUnits(index))
 	}
-	shard.grantUnits("refused", burst.freeUnits+1)
+	shard.requestLease(showPool)
 	shard.runTurns(50)
 	clear(shard.answerCounts)
 
@@ -174,7 +191,7 @@ func measureBurst(t testing.TB, burst burst, callCount int) (parkTime, matchTime
 	}
 	shard.runTurns(1)
 	matchTime = time.Since(start) - parkTime
-	if waitingCount := len(shard.allocator.pools[showPool].lowerings); waitingCount > callCount/4 {
+	if waitingCount := len(shard.allocator.pools[showPool].decrements); waitingCount > callCount/4 {
 		t.Fatalf("waitingCount=%d releases and answerCounts=%v after one turn", waitingCount, shard.answerCounts)
 	}
 	return parkTime, matchTime

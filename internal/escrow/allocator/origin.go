@@ -8,7 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // distributionTimeout ends a creation's wait for links that sales keep busy.
@@ -19,7 +19,7 @@ func (allocator *Allocator) executeCreate(current *call) {
 	pool := allocator.touchPool(request.Pool)
 	switch {
 	case pool.rights.Account == nil && !protocol.IsPathSafe(request.Pool):
-		allocator.finishWithCode(current, protocol.CodeUnsafeName)
+		allocator.completeWithCode(current, protocol.CodeUnsafeName)
 		return
 	case pool.rights.Account == nil:
 		var weights []int64
@@ -28,17 +28,17 @@ func (allocator *Allocator) executeCreate(current *call) {
 		}
 		allocator.openAccount(pool, request.Quantity)
 		pool.rights.Account.AdjustLimit(request.Quantity)
-		pool.rights.Distribute(allocator.now.Monotonic, request.Quantity, weights)
+		pool.rights.Distribute(request.Quantity, weights)
 		allocator.ledger.SaveAnswer(current.caller, protocol.CodeOK)
 	case pool.rights.Account.IsDeleted():
 		// An earlier copy of this call may be what created the pool.
-		allocator.finishWithCode(current, cmp.Or(allocator.ledger.GetAnswer(current.caller), protocol.CodePoolDeleted))
+		allocator.completeWithCode(current, cmp.Or(allocator.ledger.GetAnswer(current.caller), protocol.CodePoolDeleted))
 		return
 	case pool.rights.Account.GetCreatedLimit() != request.Quantity:
-		allocator.finishWithCode(current, protocol.CodePoolExists)
+		allocator.completeWithCode(current, protocol.CodePoolExists)
 		return
 	}
-	if parked := allocator.park(pool, current); parked != nil {
+	if parked := allocator.parkCall(pool, current); parked != nil {
 		pool.creators = append(pool.creators, creator{parked, allocator.ledger.GetAnswer(current.caller) == 0})
 	}
 }
@@ -55,10 +55,10 @@ func (allocator *Allocator) advanceCreation(pool *pool) time.Duration {
 	}
 	now := allocator.now.Monotonic
 	if !pool.rights.IsDistributed() && now-pool.creators[0].call.arrivedAt < distributionTimeout {
-		return deadline.AlignUp(now+1, broker.UrgentRetryInterval)
+		return deadline.AlignUp(now+1, retry.UrgentInterval)
 	}
 	for _, creator := range pool.creators {
-		allocator.finish(creator.call, &protocol.Response{Code: protocol.CodeOK, Replayed: creator.isReplay})
+		allocator.completeCall(creator.call, &protocol.Response{Code: protocol.CodeOK, Replayed: creator.isReplay})
 	}
 	pool.creators = nil
 	return deadline.Never
@@ -71,7 +71,7 @@ func (allocator *Allocator) executeDelete(current *call) {
 		// An earlier copy of this call is waiting, and its answer serves both.
 	case account == nil || (account.IsDeleted() && !account.GetRow().IsDeleting):
 		// An earlier copy of this call may be what deleted the pool.
-		allocator.finishWithCode(current, cmp.Or(allocator.ledger.GetAnswer(current.caller), protocol.CodePoolNotFound))
+		allocator.completeWithCode(current, cmp.Or(allocator.ledger.GetAnswer(current.caller), protocol.CodePoolNotFound))
 	case account.IsDeleted() || current.request.Query.Force:
 		allocator.startDeletion(pool, current)
 	default:
@@ -84,7 +84,7 @@ func (allocator *Allocator) executeDelete(current *call) {
 func (allocator *Allocator) startDeletion(pool *pool, current *call) {
 	pool.rights.Account.SetDeleted(true)
 	allocator.ledger.SaveAnswer(current.caller, protocol.CodeOK)
-	if parked := allocator.park(pool, current); parked != nil {
+	if parked := allocator.parkCall(pool, current); parked != nil {
 		pool.deleters = append(pool.deleters, parked)
 	}
 }
@@ -102,10 +102,10 @@ func (allocator *Allocator) advanceDeletion(pool *pool) time.Duration {
 	isFinished := pool.tombstone.isFinished()
 	pool.deleters = slices.DeleteFunc(pool.deleters, func(deleter *call) bool {
 		if isFinished {
-			allocator.finishWithCode(deleter, protocol.CodeOK)
+			allocator.completeWithCode(deleter, protocol.CodeOK)
 		} else if now-deleter.arrivedAt >= callTimeout {
 			report := &protocol.Report{PendingSites: pool.tombstone.listPendingSites(allocator.Cluster)}
-			allocator.finish(deleter, &protocol.Response{Code: protocol.CodeRightsUnreachable, Report: report})
+			allocator.completeCall(deleter, &protocol.Response{Code: protocol.CodeRightsUnreachable, Report: report})
 		}
 		return !deleter.isParked
 	})
@@ -128,7 +128,7 @@ func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *prot
 		reply.Kind = protocol.PoolNoticeExists
 		if pool.rights.Account == nil || pool.rights.Account.IsDeleted() {
 			reply.Kind = protocol.PoolNoticeAbsent
-			allocator.outbox.requireNewEntry()
+			allocator.outbox.RequireNewEntry()
 		}
 		allocator.sendPoolNotice(from, reply)
 	case protocol.PoolNoticeExists:

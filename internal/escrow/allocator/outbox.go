@@ -18,6 +18,8 @@ type answer struct {
 // output is what may leave once the log has committed batchCount batches.
 type output struct {
 	batchCount uint64
+	// proposedAt is no later than the proposal of that batch.
+	proposedAt time.Duration
 	answers    []answer
 	envelopes  []*protocol.Envelope
 }
@@ -38,6 +40,8 @@ type outbox struct {
 	needsNewEntry bool
 	sealed        []output
 	spareAnswers  [][]answer
+	// These are the output.proposedAt of the last proposed batch, and of the last emitted one.
+	lastProposedAt, emittedProposedAt time.Duration
 }
 
 // envelopeSet holds one envelope per destination, in order of first use.
@@ -66,7 +70,7 @@ func (set *envelopeSet) takeEnvelopes() []*protocol.Envelope {
 }
 
 func newOutbox(config Config, ledger *ledger.Ledger) *outbox {
-	outbox := &outbox{Config: config, FailureDetector: config.Network, ledger: ledger}
+	outbox := &outbox{Config: config, FailureDetector: config.Network, ledger: ledger, lastProposedAt: -time.Hour, emittedProposedAt: -time.Hour}
 	outbox.immediate.byShard = map[topology.ShardID]*protocol.Envelope{}
 	outbox.durable.byShard = map[topology.ShardID]*protocol.Envelope{}
 	return outbox
@@ -83,16 +87,36 @@ func (outbox *outbox) GetDurableEnvelope(to topology.ShardID) *protocol.Envelope
 	return outbox.durable.getEnvelope(to)
 }
 
-// requireNewEntry makes the open output wait for an entry appended from now on. Its commit proves
+// RequireNewEntry makes the open output wait for an entry appended from now on. Its commit proves
 // that no newer leader existed when the output was computed.
-func (outbox *outbox) requireNewEntry() { outbox.needsNewEntry = true }
+func (outbox *outbox) RequireNewEntry() { outbox.needsNewEntry = true }
+
+// GetWriteBatch implements lease.Log.
+func (outbox *outbox) GetWriteBatch() uint64 {
+	if outbox.needsBatch() {
+		return outbox.Log.GetProposedCount() + 1
+	}
+	return outbox.Log.GetProposedCount()
+}
+
+// GetCommittedBatch implements lease.Log.
+func (outbox *outbox) GetCommittedBatch() uint64 { return outbox.Log.GetCommittedCount() }
+
+// GetConfirmationTime implements lease.Log.
+func (outbox *outbox) GetConfirmationTime() time.Duration {
+	proposedAt := outbox.emittedProposedAt
+	for index := 0; index < len(outbox.sealed) && outbox.sealed[index].batchCount <= outbox.Log.GetCommittedCount(); index++ {
+		proposedAt = outbox.sealed[index].proposedAt
+	}
+	return proposedAt
+}
 
 func (outbox *outbox) addAnswer(caller Caller, response *protocol.Response) {
 	outbox.openAnswers = append(outbox.openAnswers, answer{caller, *response})
 	outbox.openItemCount++
 	// A retryable code claims nothing. During a cut, retries would otherwise fill the log.
 	if !response.Code.IsRetryable() {
-		outbox.requireNewEntry()
+		outbox.RequireNewEntry()
 	}
 }
 
@@ -113,7 +137,7 @@ func (outbox *outbox) flush(now time.Duration) {
 	case needsBatch && outbox.Log.CanPropose(now):
 		outbox.ledger.Flush()
 		outbox.Log.Propose()
-		outbox.needsNewEntry = false
+		outbox.needsNewEntry, outbox.lastProposedAt = false, now
 		outbox.sealOpenOutput()
 	case !needsBatch && len(outbox.durable.envelopes)+len(outbox.openAnswers) > 0:
 		outbox.sealOpenOutput()
@@ -124,7 +148,7 @@ func (outbox *outbox) flush(now time.Duration) {
 }
 
 func (outbox *outbox) sealOpenOutput() {
-	outbox.sealed = append(outbox.sealed, output{outbox.Log.GetProposedCount(), outbox.openAnswers, outbox.durable.takeEnvelopes()})
+	outbox.sealed = append(outbox.sealed, output{outbox.Log.GetProposedCount(), outbox.lastProposedAt, outbox.openAnswers, outbox.durable.takeEnvelopes()})
 	outbox.openAnswers, outbox.openItemCount = nil, 0
 	if lastIndex := len(outbox.spareAnswers) - 1; lastIndex >= 0 {
 		outbox.openAnswers, outbox.spareAnswers = outbox.spareAnswers[lastIndex], outbox.spareAnswers[:lastIndex]
@@ -145,6 +169,7 @@ func (outbox *outbox) emitCommitted() {
 			clear(output.answers)
 			outbox.spareAnswers = append(outbox.spareAnswers, output.answers[:0])
 		}
+		outbox.emittedProposedAt = output.proposedAt
 		emittedCount++
 	}
 	outbox.sealed = slices.Delete(outbox.sealed, 0, emittedCount)

@@ -15,8 +15,8 @@ const (
 	maxParkedCalls    = 65536
 	maxParkedExpiries = 8192
 	maxParkedHandoffs = 16384
-	// maxFollowers admits a full batch on one id. Running them costs up to its square.
-	maxFollowers = 1024
+	// maxBlockedCalls admits a full batch on one id. Running them costs up to its square.
+	maxBlockedCalls = 1024
 	// parkingReportDelay is below the latency at which a router would mistake the wait for a queue.
 	parkingReportDelay = 50 * time.Millisecond
 )
@@ -55,11 +55,11 @@ func (allocator *Allocator) canPark(pool *pool, current *call) bool {
 	return allocator.slots.selectTable(current).HasRoom(pool)
 }
 
-// park returns a heap copy of a call that must wait. Until it finishes, it alone acts on its id. If the pool
-// has no slot left, park rejects the call and returns nil.
-func (allocator *Allocator) park(pool *pool, current *call) *call {
+// parkCall returns a heap copy of a call that must wait. Until it finishes, it alone acts on its id. If the pool
+// has no slot left, it rejects the call and returns nil.
+func (allocator *Allocator) parkCall(pool *pool, current *call) *call {
 	if current.isParked {
-		allocator.unpark(current)
+		allocator.unparkCall(current)
 	} else if !allocator.canPark(pool, current) {
 		allocator.rejectCall(pool, current)
 		return nil
@@ -81,17 +81,17 @@ func (allocator *Allocator) rejectCall(pool *pool, current *call) {
 	if current.isRejected = true; current.isScheduledExpiry() {
 		pool.deferredExpiries = append(pool.deferredExpiries, current.request.ID)
 	}
-	allocator.finishWithCode(current, protocol.CodeOverloaded)
+	allocator.completeWithCode(current, protocol.CodeOverloaded)
 }
 
-func (allocator *Allocator) unpark(parked *call) {
+func (allocator *Allocator) unparkCall(parked *call) {
 	parked.isParked = false
 	delete(allocator.parkedByID, parked.request.ID)
 	allocator.releaseSlot(parked)
-	for _, follower := range parked.followers {
-		allocator.releaseSlot(follower)
+	for _, blocked := range parked.blockedCalls {
+		allocator.releaseSlot(blocked)
 	}
-	allocator.resumedCalls = append(allocator.resumedCalls, parked.followers...)
+	allocator.resumedCalls = append(allocator.resumedCalls, parked.blockedCalls...)
 }
 
 // takeSlot returns a heap copy of a call, which holds a slot of the pool.
@@ -110,22 +110,22 @@ func (allocator *Allocator) releaseSlot(waiting *call) {
 	waiting.slotOwner = nil
 }
 
-// addFollower queues a call until owner has finished. The only internal follower is the one expiry of the id.
-func (allocator *Allocator) addFollower(owner, current *call) {
-	if !current.isInternal && (len(owner.followers) >= maxFollowers || !allocator.canPark(owner.slotOwner, current)) {
+// addBlockedCall queues a call until owner has finished. The only internal one is the one expiry of the id.
+func (allocator *Allocator) addBlockedCall(owner, current *call) {
+	if !current.isInternal && (len(owner.blockedCalls) >= maxBlockedCalls || !allocator.canPark(owner.slotOwner, current)) {
 		allocator.rejectCall(owner.slotOwner, current)
 		return
 	}
-	owner.followers = append(owner.followers, allocator.takeSlot(owner.slotOwner, current))
+	owner.blockedCalls = append(owner.blockedCalls, allocator.takeSlot(owner.slotOwner, current))
 }
 
-// timeOutFollowers answers the followers of a call that has no timeout of its own.
-func (allocator *Allocator) timeOutFollowers(owner *call, timeout time.Duration, code protocol.Code) {
-	owner.followers = slices.DeleteFunc(owner.followers, func(follower *call) bool {
-		isStale := !follower.isInternal && allocator.now.Monotonic-follower.arrivedAt >= timeout
+// timeOutBlockedCalls answers the calls blocked by one that has no timeout of its own.
+func (allocator *Allocator) timeOutBlockedCalls(owner *call, timeout time.Duration, code protocol.Code) {
+	owner.blockedCalls = slices.DeleteFunc(owner.blockedCalls, func(blocked *call) bool {
+		isStale := !blocked.isInternal && allocator.now.Monotonic-blocked.arrivedAt >= timeout
 		if isStale {
-			allocator.releaseSlot(follower)
-			allocator.finishWithCode(follower, code)
+			allocator.releaseSlot(blocked)
+			allocator.completeWithCode(blocked, code)
 		}
 		return isStale
 	})
@@ -150,7 +150,7 @@ func (allocator *Allocator) redirectParkedCalls() {
 	calls := allocator.resumedCalls
 	for _, pool := range allocator.slots.listOwners() {
 		for _, parked := range pool.takeParkedCalls() {
-			calls = append(append(calls, parked), parked.followers...)
+			calls = append(append(calls, parked), parked.blockedCalls...)
 		}
 	}
 	for _, abandoned := range calls {

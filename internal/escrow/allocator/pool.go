@@ -7,21 +7,23 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
-	"github.com/escrowd/escrowd/internal/escrow/lease"
+	"github.com/escrowd/escrowd/internal/escrow/proof"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // pool is the leader's volatile state for one pool name, which need not exist.
 type pool struct {
 	name   string
 	rights broker.Pool
-	// leases and market are nil unless the pool is near its limit.
-	leases    *lease.Pool
-	market    *broker.Market
-	nextBidAt time.Duration
+	// proof is nil unless the pool is near its limit.
+	proof *proof.Pool
 
-	waiters   []*call
-	lowerings []*lowering
+	waiters    []*call
+	decrements []*decrement
+	// neededSlack is the uncovered units of the decrements that are invalidating leases.
+	neededSlack int64
 	// deferredExpiries are the ids of overdue holds whose expiries found no slot.
 	deferredExpiries []string
 	// creators and deleters wait at the origin until the other shards have been told.
@@ -30,20 +32,21 @@ type pool struct {
 
 	// isKnownToExist matters only while the shard has no account for the pool.
 	isKnownToExist bool
-	queryAt        time.Duration
+	queryTimer     retry.Timer
 	// tombstone is nil until this leader has started to spread a deletion.
 	tombstone *broadcast
 	// burnPoll is the origin's latest one, or nil.
 	burnPoll *burnPoll
 
-	isTouched bool
-	wakeAt    time.Duration
+	isTouched        bool
+	isAwaitingCommit bool
+	wakeAt           time.Duration
 }
 
-func (pool *pool) hasWaitingRequests() bool { return len(pool.waiters) > 0 || len(pool.lowerings) > 0 }
+func (pool *pool) hasWaitingRequests() bool { return len(pool.waiters) > 0 || len(pool.decrements) > 0 }
 
 func (pool *pool) dropFinishedCalls() {
-	pool.lowerings = slices.DeleteFunc(pool.lowerings, func(lowering *lowering) bool { return !lowering.call.isParked })
+	pool.decrements = slices.DeleteFunc(pool.decrements, func(decrement *decrement) bool { return !decrement.call.isParked })
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool { return !waiter.isParked })
 }
 
@@ -52,13 +55,13 @@ func (pool *pool) takeParkedCalls() []*call {
 	for _, creator := range pool.creators {
 		calls = append(calls, creator.call)
 	}
-	for _, lowering := range pool.lowerings {
-		calls = append(calls, lowering.call)
+	for _, decrement := range pool.decrements {
+		calls = append(calls, decrement.call)
 	}
 	if pool.burnPoll != nil && pool.burnPoll.owner != nil {
 		calls = append(calls, pool.burnPoll.owner)
 	}
-	pool.waiters, pool.lowerings, pool.creators, pool.deleters, pool.burnPoll = nil, nil, nil, nil, nil
+	pool.waiters, pool.decrements, pool.creators, pool.deleters, pool.burnPoll = nil, nil, nil, nil, nil
 	return calls
 }
 
@@ -69,7 +72,7 @@ func (allocator *Allocator) getPool(name string) *pool {
 		found = &pool{name: name, rights: broker.NewPool(allocator.tree, name, allocator.ledger.GetPool(name)), wakeAt: deadline.Never}
 		allocator.pools[name] = found
 		if account := found.rights.Account; account != nil && account.GetRow().IsLeased {
-			allocator.getLeases(found) // The floors of earlier terms apply before anything lowers the count.
+			allocator.getProof(found) // The leases of earlier terms apply before anything lowers the count.
 		}
 	}
 	return found
@@ -89,12 +92,11 @@ func (allocator *Allocator) markTouched(pool *pool) {
 	}
 }
 
-func (allocator *Allocator) getLeases(pool *pool) *lease.Pool {
-	if pool.leases == nil {
-		pool.leases = lease.NewPool(allocator.leases, pool.name, pool.rights.Account)
-		pool.market = broker.NewMarket(allocator.tree, pool.name)
+func (allocator *Allocator) getProof(pool *pool) *proof.Pool {
+	if pool.proof == nil {
+		pool.proof = proof.NewPool(allocator.prover, pool.name, pool.rights.Account)
 	}
-	return pool.leases
+	return pool.proof
 }
 
 func (allocator *Allocator) openAccount(pool *pool, createdLimit int64) {
@@ -102,8 +104,8 @@ func (allocator *Allocator) openAccount(pool *pool, createdLimit int64) {
 		return
 	}
 	pool.rights.Account = allocator.ledger.AddPool(pool.name, createdLimit)
-	if pool.leases != nil {
-		pool.leases.SetAccount(pool.rights.Account)
+	if pool.proof != nil {
+		pool.proof.SetAccount(pool.rights.Account)
 	}
 }
 
@@ -111,56 +113,78 @@ func (allocator *Allocator) isOrigin(pool *pool) bool {
 	return allocator.Cluster.GetOrigin(pool.name) == allocator.shard
 }
 
+func (allocator *Allocator) isInOwnSite(shard topology.ShardID) bool {
+	return shard.GetSiteIndex() == allocator.shard.GetSiteIndex()
+}
+
 // advancePool runs a pool's state machines in the order that wastes least: local requests use units
-// before peers get them, and releases use slack before a new promise removes it.
+// before peers get them, and releases use slack before a new lease removes it.
 func (allocator *Allocator) advancePool(pool *pool) {
-	now, wakeAt := allocator.now.Monotonic, deadline.Never
-	var need broker.Need
-	nextExpiryAt := allocator.resumeExpiries(pool)
+	now, wakeAt := allocator.now.Monotonic, allocator.resumeExpiries(pool)
 	for isProgressing := true; isProgressing && pool.hasWaitingRequests() && !pool.rights.Account.IsDeleted(); {
-		// No step is skipped: with a slack of one unit, the first two would finish only one call per round.
-		hasApplied, hasGranted, hasMatched := allocator.applyLowerings(pool), allocator.grantWaiters(pool), allocator.matchLowerings(pool)
-		isProgressing = hasApplied || hasGranted || hasMatched
+		isProgressing = allocator.grantWaiters(pool) || allocator.applyDecrements(pool)
 	}
 	if pool.rights.Account.IsDeleted() {
 		allocator.failPoolRequests(pool)
-		wakeAt = min(allocator.advanceDeletion(pool), allocator.advanceLowerings(pool))
-	} else if pool.leases != nil {
-		need, wakeAt = allocator.resolveWaiters(pool)
-		wakeAt = min(wakeAt, allocator.advanceLowerings(pool))
+		wakeAt = min(wakeAt, allocator.advanceDeletion(pool))
 	}
-	wakeAt = min(wakeAt, nextExpiryAt, pool.rights.Advance(now, need, pool.leases), allocator.advanceCreation(pool), allocator.advanceBurnPoll(pool))
-	if pool.rights.IsScarce() {
-		allocator.getLeases(pool).PrepareBound(now)
-	}
-	if pool.leases != nil {
-		pool.leases.SetMarketHints(pool.market.GetShortageRate(now), pool.market.WantsBids(now))
-		allocator.Log.PostponeLeadershipReturn(pool.leases.GetEarliestReturnTime())
-		leaseWakeAt := pool.leases.Advance(now)
-		if leaseWakeAt == deadline.Never && !pool.hasWaitingRequests() {
-			pool.leases, pool.market = nil, nil
-		}
-		wakeAt = min(wakeAt, leaseWakeAt)
-	}
+	wakeAt = min(wakeAt, allocator.advanceDecrements(pool))
+	allocator.reserveWaiters(pool)
+	unitNeed, proofNeed, waiterWakeAt := allocator.resolveWaiters(pool)
+	wakeAt = min(wakeAt, waiterWakeAt, pool.rights.Advance(now, unitNeed, pool.proof.GetRebalancingHints(now)),
+		allocator.advanceCreation(pool), allocator.advanceBurnPoll(pool), allocator.advanceProof(pool, proofNeed))
 
 	if wakeAt != pool.wakeAt {
 		pool.wakeAt = wakeAt
 		allocator.poolTimers.Set(pool, wakeAt)
 	}
-	if wakeAt == deadline.Never && pool.rights.Account == nil {
+	if wakeAt == deadline.Never && pool.rights.Account == nil && pool.proof == nil && !pool.isAwaitingCommit {
 		delete(allocator.pools, pool.name)
 	}
+}
+
+// advanceProof returns the next deadline.
+func (allocator *Allocator) advanceProof(pool *pool, need proof.Need) time.Duration {
+	now := allocator.now.Monotonic
+	if pool.rights.IsScarce() {
+		allocator.getProof(pool).PrepareBound(now)
+	}
+	if pool.proof == nil {
+		return deadline.Never
+	}
+	need.Slack = pool.neededSlack
+	wakeAt := pool.proof.Advance(now, need)
+	switch {
+	case pool.proof.IsAwaitingCommit() && !pool.isAwaitingCommit:
+		pool.isAwaitingCommit = true
+		allocator.poolsAwaitingCommit = append(allocator.poolsAwaitingCommit, pool)
+	case pool.proof.IsIdle() && !pool.hasWaitingRequests():
+		pool.proof = nil
+	}
+	return wakeAt
+}
+
+func (allocator *Allocator) touchPoolsAwaitingCommit() {
+	if allocator.Log.GetCommittedCount() == allocator.advancedBatch {
+		return
+	}
+	allocator.advancedBatch = allocator.Log.GetCommittedCount()
+	for _, pool := range allocator.poolsAwaitingCommit {
+		pool.isAwaitingCommit = false
+		allocator.markTouched(pool)
+	}
+	allocator.poolsAwaitingCommit = allocator.poolsAwaitingCommit[:0]
 }
 
 // failPoolRequests answers the requests that were waiting when the pool was deleted.
 func (allocator *Allocator) failPoolRequests(pool *pool) {
 	for _, waiter := range pool.waiters {
-		allocator.finishWithCode(waiter, protocol.CodePoolNotFound)
+		allocator.completeWithCode(waiter, protocol.CodePoolNotFound)
 	}
-	for _, lowering := range pool.lowerings {
+	for _, decrement := range pool.decrements {
 		// A handoff may have been applied before the deletion, so it still needs its answer.
-		if lowering.stage != stageHandedOff {
-			allocator.finishWithCode(lowering.call, protocol.CodePoolNotFound)
+		if decrement.stage != stageHandedOff {
+			allocator.completeWithCode(decrement.call, protocol.CodePoolNotFound)
 		}
 	}
 	pool.dropFinishedCalls()

@@ -18,7 +18,7 @@ func (allocator *Allocator) claimID(current *call) {
 
 func (allocator *Allocator) finishClaim(current *call) {
 	if claim, err := allocator.ledger.GetClaim(current.request.ID); !allocator.failOn(err) {
-		allocator.finish(current, &protocol.Response{Code: protocol.CodeOK, Claim: claim})
+		allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Claim: claim})
 	}
 }
 
@@ -34,7 +34,7 @@ func (allocator *Allocator) executeUnclaim(current *call) {
 	}
 	// A late copy of the first step must not claim the id again.
 	allocator.ledger.SaveAnswer(Caller{Node: current.caller.Node, CallID: query.ClaimCallID}, protocol.CodeIDConflict)
-	allocator.finishWithCode(current, protocol.CodeOK)
+	allocator.completeWithCode(current, protocol.CodeOK)
 }
 
 // executeMint decides a claim at the pool's origin.
@@ -47,7 +47,7 @@ func (allocator *Allocator) executeMint(current *call) {
 	pool := allocator.touchPool(request.Pool)
 	switch account := pool.rights.Account; {
 	case isMinted && account.IsDeleted():
-		allocator.finishWithCode(current, protocol.CodePoolDeleted)
+		allocator.completeWithCode(current, protocol.CodePoolDeleted)
 	case isMinted:
 		allocator.finishMint(current, true)
 	case account == nil || account.IsDeleted():
@@ -57,7 +57,7 @@ func (allocator *Allocator) executeMint(current *call) {
 	case account.GetKnownLimit()+request.Quantity > protocol.MaxUnits:
 		allocator.awaitBurnPoll(pool, current)
 	case isDecided:
-		allocator.finishWithCode(current, protocol.CodeCancelled)
+		allocator.completeWithCode(current, protocol.CodeCancelled)
 	default:
 		allocator.reserveMint(pool, current)
 	}
@@ -65,29 +65,28 @@ func (allocator *Allocator) executeMint(current *call) {
 
 func (allocator *Allocator) rejectMint(current *call, code protocol.Code) {
 	allocator.ledger.RejectMint(current.request.ID, current.request.Query.Claim)
-	allocator.finishWithCode(current, code)
+	allocator.completeWithCode(current, code)
 }
 
 // reserveMint starts a raise if the limit has room for it and for every waiting raise, so that their
 // sum cannot overflow a floor. Otherwise it runs again when one of those has finished.
 func (allocator *Allocator) reserveMint(pool *pool, current *call) {
 	limit := pool.rights.Account.GetKnownLimit() + current.request.Quantity
-	for _, waiting := range pool.lowerings {
+	for _, waiting := range pool.decrements {
 		if !waiting.isMint() {
 			continue
 		}
 		if limit += waiting.units; limit > protocol.MaxUnits {
-			allocator.addFollower(waiting.call, current)
+			allocator.addBlockedCall(waiting.call, current)
 			return
 		}
 	}
-	// Minted units are spread over the sites, so no grant request can be their match.
-	allocator.lowerCount(pool, &lowering{units: current.request.Quantity, stage: stageUnmatched}, current)
+	allocator.startDecrement(pool, &decrement{units: current.request.Quantity}, current)
 }
 
 func (allocator *Allocator) applyMint(pool *pool, current *call) {
 	request := &current.request
-	pool.rights.Mint(allocator.now.Monotonic, request.ID, request.Query.Claim, request.Quantity)
+	pool.rights.Mint(request.ID, request.Query.Claim, request.Quantity)
 	allocator.finishMint(current, false)
 }
 

@@ -32,7 +32,7 @@ func (allocator *Allocator) executeReadPools(current *call) {
 	for index, account := range accounts {
 		report.Pools[index] = account.GetCounters(query.IncludeLinks)
 	}
-	allocator.finish(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
+	allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
 }
 
 // executeListGrants walks the pool's list of granted ids from the newest. Its cost depends on the
@@ -48,11 +48,11 @@ func (allocator *Allocator) executeListGrants(current *call) {
 			return
 		}
 		if !found {
-			allocator.finishWithCode(current, protocol.CodeInvalidRequest)
+			allocator.completeWithCode(current, protocol.CodeInvalidRequest)
 			return
 		}
 		report.Grants = append(report.Grants, record.Describe(report.NextCursor))
 		report.NextCursor = record.PreviousGrantID
 	}
-	allocator.finish(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
+	allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 )
 
-const leaseTurnCount = int(lease.Duration / time.Millisecond)
+const leaseTurnCount = int((lease.ConfirmationDuration + lease.Duration) / time.Millisecond)
 
-// failOverSoldOutPools returns a new leader whose predecessor promised a floor for each pool. Pool N has grant N.
+// failOverSoldOutPools returns a new leader whose predecessor granted a lease for each pool. Pool N has grant N.
 func failOverSoldOutPools(t *testing.T, poolCount int) *singleShard {
 	shard := newSingleShard(t)
 	for index := range poolCount {
@@ -20,6 +20,7 @@ func failOverSoldOutPools(t *testing.T, poolCount int) *singleShard {
 		for _, id := range []string{name, "refused-" + name} {
 			shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: name, Quantity: 1})
 		}
+		shard.requestLease(name)
 	}
 	shard.runTurns(100)
 	if refusalCount := shard.answerCounts[protocol.CodeSoldOut]; refusalCount != poolCount {

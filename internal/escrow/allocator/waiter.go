@@ -9,16 +9,17 @@ import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
-	"github.com/escrowd/escrowd/internal/escrow/lease"
+	"github.com/escrowd/escrowd/internal/escrow/proof"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 const (
 	// callTimeout ends a wait that neither rights nor a proof have ended.
 	callTimeout = 3 * time.Second
-	// gatherTime covers a recall from another site and the reports that follow it.
-	gatherTime = 400 * time.Millisecond
-	// starvationTime is how long a request waits before it asks for a pause in publications.
-	starvationTime = 250 * time.Millisecond
+	// gatherTimeout covers a recall from another site and the reports that follow it.
+	gatherTimeout = 400 * time.Millisecond
+	// starvationTime is how long a request waits before it asks for a pause in invalidations.
+	starvationTime = 450 * time.Millisecond
 	// queryDelay gives the broker time to send rights, which also proves that the pool exists.
 	queryDelay = 20 * time.Millisecond
 )
@@ -37,74 +38,70 @@ func (allocator *Allocator) grantWaiters(pool *pool) bool {
 	return len(pool.waiters) < waiterCount
 }
 
-// resolveWaiters answers the waiters that cannot be served. It returns the need of the others, and
-// the next deadline.
-func (allocator *Allocator) resolveWaiters(pool *pool) (need broker.Need, wakeAt time.Duration) {
-	now, leases := allocator.now.Monotonic, pool.leases
-	bound := leases.GetBound(now)
-	reservableUnits := allocator.getReservableUnits(pool)
-	var proofQuantity int64
-	isStarving := false
-	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
-		units, age := waiter.getUnits(), now-waiter.arrivedAt
-		// Under thin demand, most buyers arrive at a shard that has no bound yet.
-		if bound.ProvesSoldOut(units) && allocator.shouldBid(pool, bound, waiter) {
-			allocator.sendBid(pool, waiter)
-		}
-		switch {
-		case bound.ProvesSoldOut(units) && now < waiter.refusalPostponedUntil:
-			return false
-		case bound.ProvesSoldOut(units) && units <= reservableUnits && age < reservationTime:
-			failpoint.Count("grant_waits_for_pending_release")
-			reservableUnits -= units
-			return false
-		case bound.ProvesSoldOut(units):
-			allocator.refuse(waiter)
-			return true
-		case isOutOfReach(now, bound, waiter):
-			allocator.finishWithCode(waiter, protocol.CodeRightsUnreachable)
-			return true
-		case age >= callTimeout:
-			allocator.finishWithCode(waiter, protocol.CodeTimeout)
-			return true
-		case !bound.IsComplete && age < gatherTime && pool.rights.IsOversized(units):
-			proofQuantity = protocol.MaxUnits // No broker holds this many, so a proof starts.
-		default:
-			need.Add(units, units)
-			isStarving = isStarving || (age >= starvationTime && !bound.HasUnreachable)
-		}
-		return false
-	})
-	leases.SetStarving(isStarving)
-	if len(pool.waiters) == 0 {
-		pool.queryAt = 0
-		return need, deadline.Never
+// resolveWaiters responds to the waiters that cannot be served. It returns what the others need, and the next deadline.
+func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, proofNeed proof.Need, wakeAt time.Duration) {
+	now := allocator.now.Monotonic
+	var estimate proof.Estimate
+	if len(pool.waiters) > 0 {
+		estimate = pool.proof.GetEstimate(now)
 	}
-	leases.RequestBound(now, max(proofQuantity, need.Units, 1))
-	pool.isKnownToExist = pool.isKnownToExist || bound.HasOrigin
+	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
+		switch units, age := waiter.getUnits(), now-waiter.arrivedAt; {
+		case waiter.isReserved && len(pool.decrements) > 0:
+			failpoint.Count("grant_waits_for_pending_release")
+		case pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units):
+			allocator.refuse(waiter)
+		case exceedsReachableUnits(now, estimate, waiter):
+			allocator.completeWithCode(waiter, protocol.CodeRightsUnreachable)
+		case age >= callTimeout:
+			allocator.completeWithCode(waiter, protocol.CodeTimeout)
+		default:
+			isOversized := pool.rights.IsOversized(units)
+			if !isOversized || estimate.HasCounts || age >= gatherTimeout {
+				unitNeed.Add(units, units)
+			}
+			proofNeed.AddRequest(units, waiter.arrivedAt)
+			proofNeed.RequestsCounts = proofNeed.RequestsCounts || isOversized
+			proofNeed.RequestsPause = proofNeed.RequestsPause || (age >= starvationTime && estimate.IsComplete && !estimate.HasUnreachable)
+		}
+		return !waiter.isParked
+	})
+	if len(pool.waiters) == 0 {
+		pool.queryTimer.Reset()
+		return unitNeed, proofNeed, deadline.Never
+	}
+	pool.isKnownToExist = pool.isKnownToExist || estimate.MaxUnallocated != protocol.NoBound
 	allocator.queryExistence(pool)
-	return need, deadline.AlignUp(now+1, broker.TimerResolution)
+	return unitNeed, proofNeed, retry.GetNextTick(now)
 }
 
-// isOutOfReach reports whether the reachable shards have too few units for a waiter. Their reports
+// exceedsReachableUnits reports whether the reachable shards have too few units for a waiter. Their reports
 // are not taken at one instant, so the figure is trusted only after a full round of gathering.
-func isOutOfReach(now time.Duration, bound lease.Bound, waiter *call) bool {
-	if !bound.IsComplete || !bound.HasUnreachable || bound.FreeUnits >= waiter.getUnits() {
+func exceedsReachableUnits(now time.Duration, estimate proof.Estimate, waiter *call) bool {
+	if !estimate.IsComplete || !estimate.HasUnreachable || estimate.FreeUnits >= waiter.getUnits() {
 		waiter.shortageSince = 0
 		return false
 	}
-	waiter.shortageSince = cmp.Or(waiter.shortageSince, bound.ChangedAt)
-	return now-waiter.shortageSince >= gatherTime
+	if estimate.HasFallback {
+		estimate.ChangedAt = now // Only this request's own recall shows what that site holds.
+	}
+	waiter.shortageSince = cmp.Or(waiter.shortageSince, estimate.ChangedAt)
+	return now-waiter.shortageSince >= gatherTimeout
 }
 
 // queryExistence asks the origin about a pool that this shard has never heard of.
 func (allocator *Allocator) queryExistence(pool *pool) {
 	now := allocator.now.Monotonic
-	if pool.rights.Account != nil || pool.isKnownToExist || now < max(pool.queryAt, pool.waiters[0].arrivedAt+queryDelay) {
+	if pool.rights.Account != nil || pool.isKnownToExist || now < pool.waiters[0].arrivedAt+queryDelay {
 		return
 	}
-	pool.queryAt = now + broker.UrgentRetryInterval
-	envelope := allocator.outbox.GetEnvelope(allocator.Cluster.GetOrigin(pool.name))
+	origin := allocator.Cluster.GetOrigin(pool.name)
+	originTerm := allocator.outbox.GetLeaderTerm(origin)
+	if now < pool.queryTimer.GetDueTime(retry.Interval, originTerm) {
+		return
+	}
+	pool.queryTimer.RecordSend(now, originTerm)
+	envelope := allocator.outbox.GetEnvelope(origin)
 	envelope.PoolNotices = append(envelope.PoolNotices, protocol.PoolNotice{
 		Pool: pool.name, Kind: protocol.PoolNoticeQuery, QueryTerm: allocator.Log.GetTerm(), QueriedAt: now,
 	})
@@ -112,10 +109,11 @@ func (allocator *Allocator) queryExistence(pool *pool) {
 
 // failAbsentWaiters answers the waiters during whose call the origin did not have the pool.
 func (allocator *Allocator) failAbsentWaiters(pool *pool, queriedAt time.Duration) {
+	pool.queryTimer.Reset()
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
 		arrivedBeforeQuery := waiter.arrivedAt < queriedAt
 		if arrivedBeforeQuery {
-			allocator.finishWithCode(waiter, protocol.CodePoolNotFound)
+			allocator.completeWithCode(waiter, protocol.CodePoolNotFound)
 		}
 		return arrivedBeforeQuery
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 const (
@@ -31,15 +32,21 @@ type outboundDemand struct {
 	current protocol.Demand
 	sent    protocol.Demand
 	sentAt  time.Duration
+	// timer paces the repeats that bring no units.
+	timer retry.Timer
 }
 
-func isEmpty(demand *protocol.Demand) bool { return demand.Waiting <= 0 && demand.Prefetch <= 0 }
+func isEmpty(demand *protocol.Demand) bool {
+	return demand.Waiting <= 0 && demand.Prefetch <= 0 && !demand.RequestsCount
+}
 
 // HandleDemand replaces a peer's standing request.
 func (pool *Pool) HandleDemand(now time.Duration, from topology.ShardID, demand *protocol.Demand) {
 	updated := inboundDemand{Demand: *demand, peer: from, expiresAt: now + demandLifetime}
 	if isEmpty(demand) {
 		updated.expiresAt = now
+	} else if demand.Waiting > 0 && demand.Direction != protocol.DirectionDown {
+		updated.expiresAt = now + retry.MaxInterval + retry.Interval
 	}
 	for index := range pool.inbound {
 		if pool.inbound[index].peer == from {
@@ -66,18 +73,20 @@ func (pool *Pool) dropExpiredDemands(now time.Duration) {
 
 // dropRefusedDemands forgets the demands between a shard and its broker whose requests all exceed
 // maxUnallocated. Both ends do so, which saves the search for units and the withdrawal.
-func (pool *Pool) dropRefusedDemands(maxUnallocated int64) {
+func (pool *Pool) dropRefusedDemands(need Need, maxUnallocated int64) {
 	isRefused := func(demand *protocol.Demand) bool {
 		return demand.Direction == protocol.DirectionUp && demand.Waiting > 0 && demand.Minimum > maxUnallocated
 	}
 	pool.inbound = slices.DeleteFunc(pool.inbound, func(demand inboundDemand) bool { return isRefused(&demand.Demand) })
-	pool.outbound = slices.DeleteFunc(pool.outbound, func(demand outboundDemand) bool { return isRefused(&demand.sent) })
+	if need.Units == 0 {
+		pool.outbound = slices.DeleteFunc(pool.outbound, func(demand outboundDemand) bool { return isRefused(&demand.sent) })
+	}
 }
 
 func (pool *Pool) getEarliestInboundExpiry() time.Duration {
 	earliest := deadline.Never
 	for index := range pool.inbound {
-		earliest = min(earliest, GetRetryTime(pool.inbound[index].expiresAt, 0))
+		earliest = min(earliest, retry.Align(pool.inbound[index].expiresAt))
 	}
 	return earliest
 }
@@ -112,14 +121,19 @@ func (pool *Pool) sendDemands(now time.Duration) time.Duration {
 	earliest, keptCount := deadline.Never, 0
 	for _, demand := range pool.outbound {
 		demand.current.Pool, demand.current.Received = pool.name, pool.Account.GetTotals(demand.peer).Received
-		if demand.getSendTime() <= now {
+		peerTerm := pool.tree.Peers.GetLeaderTerm(demand.peer)
+		if demand.getSendTime(peerTerm) <= now {
+			if demand.current.Received != demand.sent.Received || demand.sent.Waiting == 0 || now-demand.sentAt < retry.UrgentInterval {
+				demand.timer.Reset()
+			}
+			demand.timer.RecordSend(now, peerTerm)
 			envelope := pool.tree.Peers.GetEnvelope(demand.peer)
 			envelope.Demands = append(envelope.Demands, demand.current)
 			demand.sent, demand.sentAt = demand.current, now
 		}
 		// A recall is remembered until it lapses, so that the next shortage does not repeat it.
-		if sendAt := demand.getSendTime(); sendAt != deadline.Never || (demand.isRecall() && now < demand.sentAt+RetryInterval) {
-			earliest = min(earliest, sendAt, GetRetryTime(demand.sentAt, demandLifetime))
+		if sendAt := demand.getSendTime(peerTerm); sendAt != deadline.Never || (demand.isRecall() && now < demand.sentAt+retry.Interval) {
+			earliest = min(earliest, sendAt, deadline.AlignUp(now+1, retry.UrgentInterval)) // No event reports a new term.
 			pool.outbound[keptCount] = demand
 			keptCount++
 		}
@@ -135,28 +149,30 @@ func (demand *outboundDemand) isRecall() bool { return demand.sent.Direction == 
 // getSendTime returns when the peer should hear of the current demand. A peer that has sent nothing
 // still holds the request, so it hears again only when the need has doubled. That bounds the
 // messages of a shortage by its logarithm, not by the number of buyers.
-func (demand *outboundDemand) getSendTime() time.Duration {
+func (demand *outboundDemand) getSendTime(peerTerm uint64) time.Duration {
 	current, sent := &demand.current, &demand.sent
 	delivered := int64(current.Received - sent.Received)
 	knownWaiting, knownPrefetch := sent.Waiting-delivered, sent.Prefetch-delivered
 	switch {
 	case demand.isRecall() && isEmpty(current):
 		return deadline.Never
-	case demand.isRecall() && delivered == 0 && (knownWaiting > 0 || current.Waiting == 0):
-		return GetRetryTime(demand.sentAt, RetryInterval)
+	case demand.isRecall() && delivered == 0 && (knownWaiting > 0 || current.Waiting == 0) && (sent.RequestsCount || !current.RequestsCount):
+		return demand.timer.GetDueTime(retry.Interval, peerTerm)
 	case demand.isRecall() && current.Waiting == 0:
-		return GetRetryTime(demand.sentAt, TimerResolution)
+		return retry.Align(demand.sentAt + retry.Resolution)
 	case current.Waiting > 0 && (current.Waiting > 2*knownWaiting || current.Minimum < sent.Minimum):
 		return demand.sentAt
+	case current.Waiting > 0 && current.Direction == protocol.DirectionAcross:
+		return demand.timer.GetDueTime(retry.Interval, peerTerm)
 	case current.Waiting > 0:
-		return GetRetryTime(demand.sentAt, UrgentRetryInterval)
+		return demand.timer.GetDueTime(retry.UrgentInterval, peerTerm)
 	case knownWaiting > 0:
 		return demand.sentAt + withdrawalDelay
 	case current.Prefetch <= 0:
 		return deadline.Never
-	case current.Prefetch > 2*knownPrefetch || 2*current.Stock < sent.Stock+delivered || current.Rate > 2*sent.Rate:
+	case current.Prefetch > 2*knownPrefetch || 2*current.FreeUnits < sent.FreeUnits+delivered || current.Rate > 2*sent.Rate:
 		return demand.sentAt + prefetchUpdateDelay
 	default:
-		return GetRetryTime(demand.sentAt, RetryInterval)
+		return retry.Align(demand.sentAt + retry.Interval)
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/rate"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // The reasons for these values are in journal/rebalancing.md.
@@ -14,7 +16,7 @@ const (
 	outflowTimeConstant = time.Second
 	// A shard or site prefetches only this long after its last attempt.
 	prefetchIdleTimeout = 300 * time.Millisecond
-	// A shard asks for a refill when its stock covers fewer seconds or fewer requests than these,
+	// A shard asks for a refill when its free units cover fewer seconds or fewer requests than these,
 	// and asks for refillFactor times as much.
 	memberLowWaterSeconds  = 0.25
 	memberLowWaterRequests = 6
@@ -23,13 +25,13 @@ const (
 	busyShardFactor = 2
 	// A broker keeps this many seconds of its site's demand, many inter-site round trips.
 	siteHorizonSeconds = 1
-	// A broker whose stock covers less than this starts the sold-out proof ahead of need.
+	// A broker whose free units cover less than this starts the sold-out proof ahead of need.
 	scarceSeconds = 0.5
 	// After this long without giving, a drained site takes back what the busy one no longer needs,
 	// so that it can still sell if it is cut off.
 	restoreDelay = 3 * time.Second
-	// A pool that is known to have fewer unallocated units is exhausted: none are worth prefetching.
-	exhaustionThreshold = 64
+	// ExhaustionThreshold is the number of unallocated units below which a pool is exhausted: none are worth prefetching.
+	ExhaustionThreshold = 64
 	// smallQuantity is the largest request that always counts as an ordinary one.
 	smallQuantity = 64
 )
@@ -37,25 +39,25 @@ const (
 // IsOversized reports whether a quantity exceeds what a broker starts with. Gathering it would drain
 // other sites, so such a request should first see a bound that allows it.
 func (pool *Pool) IsOversized(quantity int64) bool {
-	brokerStock := pool.Account.GetCreatedLimit() / int64(2*len(pool.tree.Cluster.Sites))
-	return quantity > max(smallQuantity, brokerStock, int64(minSpreadUnits*pool.tree.getSiteShardCount()))
+	brokerUnits := pool.Account.GetCreatedLimit() / int64(2*len(pool.tree.Cluster.Sites))
+	return quantity > max(smallQuantity, brokerUnits, int64(minSpreadUnits*pool.tree.getSiteShardCount()))
 }
 
-// hasAmpleStock is the fast path of Advance. It is conservative for both roles.
-func (pool *Pool) hasAmpleStock(now time.Duration) bool {
-	if now-pool.outflow.lastEventAt > prefetchIdleTimeout {
+// hasAmpleUnits is the fast path of Advance. It is conservative for both roles.
+func (pool *Pool) hasAmpleUnits(now time.Duration) bool {
+	if now-pool.outflow.GetLastEventTime() > prefetchIdleTimeout {
 		return true
 	}
-	if pool.tree.IsPrimary(pool.name, pool.tree.Shard) {
+	if pool.IsPrimary() {
 		return pool.getSitePrefetch(now, pool.getSiteRate(now, &pool.outflow)) == 0
 	}
 	return pool.getMemberPrefetch(now) == 0
 }
 
 func (pool *Pool) getMemberPrefetch(now time.Duration) int64 {
-	lowWater := max(pool.attempts.getRate(now)*memberLowWaterSeconds, pool.attempts.getMeanUnits()*memberLowWaterRequests)
+	lowWater := max(pool.attempts.GetRate(now)*memberLowWaterSeconds, pool.attempts.GetMeanUnits()*memberLowWaterRequests)
 	free := float64(pool.Account.GetFree())
-	if free >= lowWater || pool.isExhausted || now-pool.attempts.lastEventAt > prefetchIdleTimeout {
+	if free >= lowWater || pool.isExhausted || now-pool.attempts.GetLastEventTime() > prefetchIdleTimeout {
 		return 0
 	}
 	return roundUnits(refillFactor*lowWater - free)
@@ -71,7 +73,7 @@ func (pool *Pool) getSitePrefetch(now time.Duration, siteRate float64) int64 {
 		// Usually one site has the units, so each is asked for all of them.
 		return roundUnits(float64(equalShare/2)-free) * int64(len(pool.tree.Cluster.Sites)-1)
 	}
-	if free >= lowWater || pool.isExhausted || now-pool.outflow.lastEventAt > prefetchIdleTimeout {
+	if free >= lowWater || pool.isExhausted || now-pool.outflow.GetLastEventTime() > prefetchIdleTimeout {
 		return 0
 	}
 	return roundUnits(1.5*lowWater - free)
@@ -79,31 +81,31 @@ func (pool *Pool) getSitePrefetch(now time.Duration, siteRate float64) int64 {
 
 // getSiteRate sums the shards that have reported. It cannot extrapolate to the others, since clients choose
 // their shards. A shard reports once it has under memberLowWaterSeconds of its demand left.
-func (pool *Pool) getSiteRate(now time.Duration, outflow *rateEstimator) float64 {
-	rateSum := pool.attempts.getRate(now)
+func (pool *Pool) getSiteRate(now time.Duration, outflow *rate.Estimator) float64 {
+	rateSum := pool.attempts.GetRate(now)
 	for index := range pool.inbound {
 		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
 			rateSum += demand.Rate
 		}
 	}
-	return max(rateSum, outflow.getRate(now))
+	return max(rateSum, outflow.GetRate(now))
 }
 
 func (pool *Pool) rebalanceAsMember(now time.Duration, need Need, broker topology.ShardID) {
-	rate := pool.attempts.getRate(now)
+	ownRate := pool.attempts.GetRate(now)
 	for index := range pool.inbound {
 		pool.serveWaiting(now, &pool.inbound[index], false)
 		if need.Units == 0 {
-			pool.serveByRate(now, &pool.inbound[index], rate)
+			pool.serveByRate(now, &pool.inbound[index], ownRate)
 		}
 	}
 	pool.setDemand(broker, protocol.Demand{
 		Direction: protocol.DirectionUp, Waiting: need.Units, Minimum: need.Minimum,
-		Prefetch: pool.getMemberPrefetch(now), Stock: pool.Account.GetFree(), Rate: rate,
+		Prefetch: pool.getMemberPrefetch(now), FreeUnits: pool.Account.GetFree(), Rate: ownRate,
 	})
 }
 
-func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, leases Leases) {
+func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, hints Hints) {
 	for index := range pool.inbound {
 		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
 			if lacking := pool.serveWaiting(now, demand, true); lacking > 0 {
@@ -129,14 +131,14 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, leases Lea
 
 	free, donorCount := pool.Account.GetFree(), int64(max(1, len(pool.tree.Cluster.Sites)-1))
 	request := protocol.Demand{
-		Direction: protocol.DirectionAcross, Minimum: siteNeed.Minimum, Stock: free, Rate: pool.getSiteRate(now, &pool.netOutflow),
-		// Equal parts drain the other sites evenly, so each has stock left if the demand moves there.
+		Direction: protocol.DirectionAcross, Minimum: siteNeed.Minimum, FreeUnits: free, Rate: pool.getSiteRate(now, &pool.netOutflow),
+		// Equal parts drain the other sites evenly, so each has free units left if the demand moves there.
 		Prefetch: (pool.getSitePrefetch(now, siteRate) + donorCount - 1) / donorCount,
 	}
 	if siteNeed.Units > 0 {
 		request.Waiting = max(1, siteNeed.Units-free)
 	}
-	recall.Waiting = request.Waiting + remoteWaiting
+	recall.Waiting, recall.RequestsCount = request.Waiting+remoteWaiting, hints.RequestsCounts
 	pool.isScarce = siteNeed.Units > 0 || (request.Prefetch > 0 && float64(free) < siteRate*scarceSeconds)
 
 	for siteIndex := range pool.tree.Cluster.Sites {
@@ -145,10 +147,8 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, leases Lea
 		}
 	}
 	if !isEmpty(&recall) {
-		for _, member := range pool.tree.ListMembers(pool.name, pool.Account) {
-			if !leases.IsMemberEmpty(now, member) {
-				pool.setDemand(member, recall)
-			}
+		for _, member := range pool.listNonEmptyMembers() {
+			pool.setDemand(member, recall)
 		}
 	}
 }
@@ -159,13 +159,13 @@ func (pool *Pool) recallForBusyShard(now time.Duration, siteRate float64, recall
 	free, minRate := pool.Account.GetFree(), busyShardFactor*siteRate/float64(pool.tree.getSiteShardCount())
 	considerShard := func(prefetch, units int64, rate float64) {
 		if rate > max(minRate, recall.Rate) && float64(units) < rate*memberLowWaterSeconds {
-			recall.Prefetch, recall.Stock, recall.Rate = prefetch, units, rate
+			recall.Prefetch, recall.FreeUnits, recall.Rate = prefetch, units, rate
 		}
 	}
-	considerShard(pool.getMemberPrefetch(now), free, pool.attempts.getRate(now))
+	considerShard(pool.getMemberPrefetch(now), free, pool.attempts.GetRate(now))
 	for index := range pool.inbound {
 		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
-			considerShard(demand.Prefetch, free+demand.Stock+pool.getInFlight(demand), demand.Rate)
+			considerShard(demand.Prefetch, free+demand.FreeUnits+pool.getInFlight(demand), demand.Rate)
 		}
 	}
 }
@@ -187,23 +187,24 @@ func (pool *Pool) serveWaiting(now time.Duration, demand *inboundDemand, keepsPa
 		}
 		units = max(units, demand.Minimum)
 	}
-	pool.serve(now, demand, units)
+	pool.serveDemand(now, demand, units)
 	return max(0, lacking-units)
 }
 
 // servePrefetch serves prefetch demands at a broker. If a much busier site needs more than the
-// broker has, it returns the demand that recalls the members' stock for that site.
+// broker has, it returns the demand that recalls the members' free units for that site.
 func (pool *Pool) servePrefetch(now time.Duration, siteRate float64) protocol.Demand {
 	recall := protocol.Demand{Direction: protocol.DirectionDown}
 	shardCount := int64(pool.tree.getSiteShardCount())
 	for index := range pool.inbound {
 		demand := &pool.inbound[index]
 		if demand.Direction == protocol.DirectionUp {
-			// Refills shrink with the broker's stock, so scatter shrinks as the pool drains.
+			// Refills shrink with the broker's free units, so scatter shrinks as the pool drains.
 			inFlight := pool.getInFlight(demand)
-			stock := demand.Stock + inFlight
-			if units := min(demand.Prefetch-inFlight, pool.Account.GetFree()/shardCount-stock); units > stock/2 {
-				pool.serve(now, demand, units)
+			peerUnits, free := demand.FreeUnits+inFlight, pool.Account.GetFree()
+			share := max(free/shardCount, roundUnits(float64(free)*demand.Rate/max(siteRate, 1)))
+			if units := min(demand.Prefetch-inFlight, share-peerUnits); units > peerUnits/2 {
+				pool.serveDemand(now, demand, units)
 			}
 			continue
 		}
@@ -212,7 +213,7 @@ func (pool *Pool) servePrefetch(now time.Duration, siteRate float64) protocol.De
 		lacking := demand.Prefetch - inFlight - pool.Account.GetFree()
 		if lacking > 0 && demand.Direction == protocol.DirectionAcross && demand.Rate > max(2*siteRate, recall.Rate*float64(shardCount)) {
 			recall.Prefetch = (lacking + shardCount - 1) / shardCount
-			recall.Stock, recall.Rate = (demand.Stock+inFlight)/shardCount, demand.Rate/float64(shardCount)
+			recall.FreeUnits, recall.Rate = (demand.FreeUnits+inFlight)/shardCount, demand.Rate/float64(shardCount)
 		}
 	}
 	return recall
@@ -229,24 +230,24 @@ func (pool *Pool) serveByRate(now time.Duration, demand *inboundDemand, ownRate 
 		peerRate, ownRate = 1, 1
 	}
 	inFlight, free := pool.getInFlight(demand), pool.Account.GetFree()
-	stock := demand.Stock + inFlight
-	surplus := roundUnits((float64(free)*peerRate - float64(stock)*ownRate) / (peerRate + ownRate))
-	// A surplus that is small beside the donor's stock is noise in the rates.
+	peerUnits := demand.FreeUnits + inFlight
+	surplus := roundUnits((float64(free)*peerRate - float64(peerUnits)*ownRate) / (peerRate + ownRate))
+	// A surplus that is small beside the donor's free units is noise in the rates.
 	if surplus > free/8 {
-		pool.serve(now, demand, min(surplus, free, demand.Prefetch-inFlight))
+		pool.serveDemand(now, demand, min(surplus, free, demand.Prefetch-inFlight))
 	}
 }
 
-func (pool *Pool) serve(now time.Duration, demand *inboundDemand, units int64) {
+func (pool *Pool) serveDemand(now time.Duration, demand *inboundDemand, units int64) {
 	// Units sent to a peer that can speak but not hear would be lost to everyone until it can.
 	if units <= 0 || !pool.tree.Peers.IsReachable(demand.peer) {
 		return
 	}
-	pool.give(now, demand.peer, units)
+	pool.transferUnits(demand.peer, units)
 	if demand.Direction == protocol.DirectionUp {
 		pool.recordOutflow(now, units)
 	} else if demand.Direction == protocol.DirectionAcross && demand.Rate > 0 {
-		pool.restoreAt = GetRetryTime(now, restoreDelay)
+		pool.restoreAt = retry.Align(now + restoreDelay)
 	}
 }
 

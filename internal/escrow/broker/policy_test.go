@@ -6,65 +6,59 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/ledger"
-	"github.com/escrowd/escrowd/internal/storage/rowtable"
+	"github.com/escrowd/escrowd/internal/testing/escrowtest"
 )
 
-// stub is an empty store, reachable peers that share one envelope, and no leases.
-type stub struct {
-	ledger.Store
-	protocol.FailureDetector
-	sent protocol.Envelope
+var noHints = Hints{MaxUnallocated: protocol.NoBound}
+
+func newTestPool(id topology.ShardID) (*escrowtest.Shard, *Pool) {
+	shard := escrowtest.NewShard(id, 10_000)
+	return shard, new(NewPool(&Tree{Cluster: shard.Cluster, Shard: id, Peers: shard, Counters: &protocol.Counters{}}, escrowtest.PoolName, shard.Account))
 }
 
-func (*stub) GetRows() *rowtable.Table                                    { return rowtable.New(ledger.RankRow) }
-func (stub *stub) GetEnvelope(topology.ShardID) *protocol.Envelope        { return &stub.sent }
-func (stub *stub) GetDurableEnvelope(topology.ShardID) *protocol.Envelope { return &stub.sent }
-func (*stub) IsReachable(topology.ShardID) bool                           { return true }
-func (*stub) IsSuspected(topology.ShardID) bool                           { return false }
-func (*stub) GetMaxUnallocated(time.Duration) int64                       { return protocol.MaxUnits }
-func (*stub) IsMemberEmpty(time.Duration, topology.ShardID) bool          { return false }
-
-func TestRefillsOfRecalledUnitsAreNotReportedAsDemand(t *testing.T) {
-	const poolName, refillUnits, maxRate = "show", 10, 100
-	cluster := &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 2}, {Name: "iad", ShardCount: 1}}}
-	peers, broker := &stub{}, cluster.GetBroker(poolName, 0)
-	member := topology.MakeShardID(0, 1-broker.GetIndex())
-	loaded, err := ledger.Load(peers)
-	if err != nil {
+func receiveTransfer(t *testing.T, pool *Pool, now time.Duration, from topology.ShardID, sent uint64) {
+	t.Helper()
+	if _, err := pool.HandleTransfer(now, from, &protocol.Transfer{Sent: sent}); err != nil {
 		t.Fatal(err)
 	}
-	pool := NewPool(&Tree{Cluster: cluster, Shard: broker, Peers: peers, Counters: &protocol.Counters{}}, poolName, loaded.AddPool(poolName, 10_000))
-	receiveTransfer := func(now time.Duration, from topology.ShardID, sent uint64) {
-		if _, err := pool.HandleTransfer(now, from, &protocol.Transfer{Sent: sent}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	receiveTransfer(0, cluster.GetBroker(poolName, 1), 100)
+}
+
+func TestRefillsOfRecalledUnitsAreNotReportedAsDemand(t *testing.T) {
+	const refillUnits, maxRate = 10, 100
+	member, remoteBroker := escrowtest.GetShardID(1, 1), escrowtest.GetShardID(2, 0)
+	shard, pool := newTestPool(escrowtest.GetShardID(1, 0))
+	receiveTransfer(t, pool, 0, remoteBroker, 100)
 	for now := time.Duration(0); now < time.Second; now += 10 * time.Millisecond {
 		refilledUnits := pool.Account.GetTotals(member).Sent
-		receiveTransfer(now, member, refilledUnits)
+		receiveTransfer(t, pool, now, member, refilledUnits)
 		pool.HandleDemand(now, member, &protocol.Demand{Direction: protocol.DirectionUp, Prefetch: refillUnits, Received: refilledUnits})
-		pool.Advance(now, Need{}, peers)
+		pool.Advance(now, Need{}, noHints)
 	}
-	refilledUnits, rate := pool.Account.GetTotals(member).Sent, peers.sent.Demands[len(peers.sent.Demands)-1].Rate
-	if refilledUnits < 100*refillUnits || rate > maxRate {
-		t.Errorf("refilledUnits=%d and rate=%.0f, expected at least %d and at most %d", refilledUnits, rate, 100*refillUnits, maxRate)
+	sent, _ := shard.TakeMessages(remoteBroker)
+	refilledUnits, reportedRate := pool.Account.GetTotals(member).Sent, sent.Demands[len(sent.Demands)-1].Rate
+	if refilledUnits < 100*refillUnits || reportedRate > maxRate {
+		t.Errorf("refilledUnits=%d and rate=%.0f, expected at least %d and at most %d", refilledUnits, reportedRate, 100*refillUnits, maxRate)
 	}
 }
 
 func TestFirstCreditIsNotSpreadWhileARequestNeedsIt(t *testing.T) {
-	const poolName, creditedUnits = "show", 1000
-	cluster := &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 2}, {Name: "iad", ShardCount: 2}}}
-	peers, origin := &stub{}, cluster.GetOrigin(poolName)
-	loaded, err := ledger.Load(peers)
-	if err != nil {
-		t.Fatal(err)
+	const creditedUnits = 1000
+	_, pool := newTestPool(escrowtest.GetShardID(1, 0))
+	pool.Advance(0, Need{Units: creditedUnits + 1, Minimum: creditedUnits + 1}, noHints)
+	if receiveTransfer(t, pool, 0, escrowtest.GetShardID(0, 0), creditedUnits); pool.Account.GetFree() != creditedUnits {
+		t.Errorf("freeUnits=%d, expected %d", pool.Account.GetFree(), creditedUnits)
 	}
-	tree := &Tree{Cluster: cluster, Shard: cluster.GetBroker(poolName, 1-origin.GetSiteIndex()), Peers: peers, Counters: &protocol.Counters{}}
-	pool := NewPool(tree, poolName, loaded.AddPool(poolName, 10_000))
-	pool.Advance(0, Need{Units: creditedUnits + 1, Minimum: creditedUnits + 1}, peers)
-	if _, err := pool.HandleTransfer(0, origin, &protocol.Transfer{Sent: creditedUnits}); err != nil || pool.Account.GetFree() != creditedUnits {
-		t.Errorf("freeUnits=%d err=%v, expected %d", pool.Account.GetFree(), err, creditedUnits)
+}
+
+func TestRefillFollowsTheMembersShareOfTheRate(t *testing.T) {
+	_, pool := newTestPool(escrowtest.GetShardID(1, 0))
+	receiveTransfer(t, pool, 0, escrowtest.GetShardID(2, 0), 800)
+	for rank, memberRate := range []float64{0, 100, 100} {
+		pool.HandleDemand(0, escrowtest.GetShardID(1, rank+1), &protocol.Demand{Direction: protocol.DirectionUp, Prefetch: 800, Rate: memberRate})
+	}
+	pool.Advance(0, Need{}, noHints)
+	idleUnits, busyUnits := pool.Account.GetTotals(escrowtest.GetShardID(1, 1)).Sent, pool.Account.GetTotals(escrowtest.GetShardID(1, 2)).Sent
+	if idleUnits != 100 || busyUnits != 350 {
+		t.Errorf("idleUnits=%d busyUnits=%d, expected an eighth of 800, and half of the rest", idleUnits, busyUnits)
 	}
 }

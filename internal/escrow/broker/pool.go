@@ -7,16 +7,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
-)
-
-const (
-	// RetryInterval is the period of retransmissions and renewals that no request is waiting for.
-	RetryInterval = 250 * time.Millisecond
-	// UrgentRetryInterval replaces it while a request waits, so that a failover costs little more
-	// than its election.
-	UrgentRetryInterval = 100 * time.Millisecond
-	// TimerResolution aligns the periodic messages of different pools.
-	TimerResolution = 25 * time.Millisecond
+	"github.com/escrowd/escrowd/internal/escrow/rate"
+	"github.com/escrowd/escrowd/internal/escrow/transfer"
 )
 
 // Need summarises requests that are waiting for rights.
@@ -34,35 +26,36 @@ func (need *Need) Add(units, minimum int64) {
 	need.Units = min(need.Units+units, protocol.MaxUnits)
 }
 
-// Leases is what the sold-out leases tell a shard about a pool. Only waits and message counts depend on it.
-type Leases interface {
-	// GetMaxUnallocated returns an upper bound on the pool's unallocated units, or math.MaxInt64.
-	GetMaxUnallocated(now time.Duration) int64
-	// IsMemberEmpty reports whether a shard of this site has no free units, and will report any that it gets.
-	IsMemberEmpty(now time.Duration, member topology.ShardID) bool
+// Hints is what the sold-out leases tell a shard about a pool. Only waits and message counts depend on it.
+type Hints struct {
+	// MaxUnallocated is a recent upper bound on the pool's unallocated units, or protocol.NoBound.
+	MaxUnallocated int64
+	// RequestsCounts makes a broker ask its members for count reports.
+	RequestsCounts bool
 }
 
 // Pool is one shard leader's volatile rebalancing state for one pool.
 type Pool struct {
 	name string
 	tree *Tree
+	// primary is the pool's broker in this site.
+	primary topology.ShardID
 	// Account is the shard's part of the pool in the ledger. It is nil until the shard first has one.
 	Account *ledger.Pool
 
-	attempts rateEstimator
+	attempts rate.Estimator
 	width    widthEstimator
 	// outflow measures a whole site at its broker, when each shard alone sees too few attempts.
-	outflow rateEstimator
+	outflow rate.Estimator
 	// netOutflow discounts recalled units. Other sites are told this one, because the refills that follow a
 	// recall would look like demand, and cause recalls there.
-	netOutflow rateEstimator
+	netOutflow rate.Estimator
 	// restoreAt is when a broker that gave units to another site asks whether it still needs them.
 	restoreAt time.Duration
 
-	inbound  []inboundDemand
-	outbound []outboundDemand
-	// announceAt is when unsettled links are announced again.
-	announceAt  time.Duration
+	inbound     []inboundDemand
+	outbound    []outboundDemand
+	announcer   transfer.Announcer
 	isExhausted bool
 	isScarce    bool
 }
@@ -72,19 +65,21 @@ func NewPool(tree *Tree, name string, account *ledger.Pool) Pool {
 	if account != nil {
 		account.UpgradeAdjustments(tree.Shard, tree.Cluster.GetOrigin(name))
 	}
-	return Pool{
-		name: name, tree: tree, Account: account,
-		attempts: newRateEstimator(attemptTimeConstant), outflow: newRateEstimator(outflowTimeConstant),
-		netOutflow: newRateEstimator(outflowTimeConstant), restoreAt: deadline.Never,
+	pool := Pool{
+		name: name, tree: tree, primary: tree.Cluster.GetBroker(name, tree.GetSiteIndex()), Account: account,
+		attempts: rate.NewEstimator(attemptTimeConstant), outflow: rate.NewEstimator(outflowTimeConstant),
+		netOutflow: rate.NewEstimator(outflowTimeConstant), restoreAt: deadline.Never,
 		width: newWidthEstimator(tree.Cluster, tree.Shard, name),
 	}
+	pool.announcer.AnnounceUnsettled(account)
+	return pool
 }
 
 // RecordAttempt counts a request for units, granted or not, towards the shard's demand.
 func (pool *Pool) RecordAttempt(now time.Duration, quantity int64) {
 	// One huge request says nothing about the next second.
 	quantity = min(quantity, max(smallQuantity, pool.Account.GetCreatedLimit()/256))
-	pool.attempts.addEvent(now, quantity)
+	pool.attempts.AddEvent(now, quantity)
 	pool.recordOutflow(now, quantity)
 	pool.width.recordAttempt(now)
 }
@@ -93,12 +88,15 @@ func (pool *Pool) RecordAttempt(now time.Duration, quantity int64) {
 func (pool *Pool) GetWidthHint(now time.Duration) uint16 { return pool.width.getHint(now) }
 
 func (pool *Pool) recordOutflow(now time.Duration, units int64) {
-	pool.outflow.addEvent(now, units)
-	pool.netOutflow.addEvent(now, units)
+	pool.outflow.AddEvent(now, units)
+	pool.netOutflow.AddEvent(now, units)
 }
 
-// GetLastAttemptTime returns the time of the latest RecordAttempt.
-func (pool *Pool) GetLastAttemptTime() time.Duration { return pool.attempts.lastEventAt }
+// GetPrimary returns the pool's broker in this site.
+func (pool *Pool) GetPrimary() topology.ShardID { return pool.primary }
+
+// IsPrimary reports whether this shard is that broker.
+func (pool *Pool) IsPrimary() bool { return pool.primary == pool.tree.Shard }
 
 // IsScarce reports whether this shard, as a broker, has run out or expects to soon.
 func (pool *Pool) IsScarce() bool { return pool.isScarce }
@@ -106,35 +104,33 @@ func (pool *Pool) IsScarce() bool { return pool.isScarce }
 // Advance serves other shards' demands and updates this shard's own. The caller has already
 // granted every request that the free units cover; need describes the rest. It returns the next
 // deadline.
-func (pool *Pool) Advance(now time.Duration, need Need, leases Leases) time.Duration {
-	maxUnallocated := leases.GetMaxUnallocated(now)
-	pool.isExhausted = maxUnallocated < exhaustionThreshold
-	pool.dropRefusedDemands(maxUnallocated)
-	pool.announceLinks(now)
+func (pool *Pool) Advance(now time.Duration, need Need, hints Hints) time.Duration {
+	wakeAt := pool.rebalance(now, need, hints)
+	pool.reportCountIfNeeded()
+	return min(wakeAt, pool.announcer.Advance(now, pool.Account, pool.tree.Peers))
+}
+
+func (pool *Pool) rebalance(now time.Duration, need Need, hints Hints) time.Duration {
+	pool.isExhausted, pool.isScarce = hints.MaxUnallocated < ExhaustionThreshold, false
+	pool.dropRefusedDemands(need, hints.MaxUnallocated)
 	pool.dropExpiredDemands(now)
-	pool.isScarce = false
 	if pool.Account.IsDeleted() {
 		pool.inbound, pool.outbound = nil, nil
-		return pool.announceAt
+		return deadline.Never
 	}
-	if len(pool.inbound) == 0 && len(pool.outbound) == 0 && need.Units == 0 && now < pool.restoreAt && pool.hasAmpleStock(now) {
-		return min(pool.announceAt, pool.restoreAt)
+	if len(pool.inbound) == 0 && len(pool.outbound) == 0 && need.Units == 0 && !hints.RequestsCounts && now < pool.restoreAt && pool.hasAmpleUnits(now) {
+		return pool.restoreAt
 	}
 	for index := range pool.outbound {
 		pool.outbound[index].current = protocol.Demand{}
 	}
 	if broker := pool.tree.SelectBroker(pool.name, pool.tree.GetSiteIndex()); broker == pool.tree.Shard || pool.isAddressedAsBroker() {
-		pool.rebalanceAsBroker(now, need, leases)
+		pool.rebalanceAsBroker(now, need, hints)
 	} else {
 		pool.rebalanceAsMember(now, need, broker)
 	}
 	if now >= pool.restoreAt {
 		pool.restoreAt = deadline.Never
 	}
-	return min(pool.sendDemands(now), pool.getEarliestInboundExpiry(), pool.announceAt, pool.restoreAt)
-}
-
-// GetRetryTime returns when to repeat a message, rounded up so that many pools share an envelope.
-func GetRetryTime(sentAt, interval time.Duration) time.Duration {
-	return deadline.AlignUp(sentAt+interval, TimerResolution)
+	return min(pool.sendDemands(now), pool.getEarliestInboundExpiry(), pool.restoreAt)
 }

@@ -4,11 +4,9 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/base/deadline"
-	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/escrow/transfer"
 )
 
 // minSpreadUnits is the smallest part worth giving to every shard in advance. A pool with smaller
@@ -17,46 +15,34 @@ const minSpreadUnits = 20
 
 // HandleTransfer merges a peer's totals into Account, which must exist, and returns the units
 // credited. An error means that this shard has lost committed state.
-func (pool *Pool) HandleTransfer(now time.Duration, from topology.ShardID, transfer *protocol.Transfer) (int64, error) {
-	link := pool.Account.OpenLink(from)
-	isFirstCredit := link.GetRow().Received == 0
-	credited, err := link.Merge(transfer.Sent, transfer.Received)
+func (pool *Pool) HandleTransfer(now time.Duration, from topology.ShardID, announcement *protocol.Transfer) (int64, error) {
+	link, isFromOwnSite := pool.Account.OpenLink(from), from.GetSiteIndex() == pool.tree.GetSiteIndex()
+	isFirstCredit, limitVersion := link.GetRow().Received == 0, pool.Account.GetRow().LimitVersion
+	credited, err := transfer.Merge(link, announcement, pool.IsPrimary())
 	if err != nil {
 		return 0, err
 	}
-	if err := pool.mergeLimit(now, link, &transfer.Limit); err != nil {
-		return 0, err
+	if pool.announcer.RecordMerge(link, announcement); pool.Account.GetRow().LimitVersion > limitVersion {
+		pool.announcer.AnnounceUnsettled(pool.Account)
 	}
 	if credited > 0 {
-		pool.endPrefetchRecall(from)
-		if from.GetSiteIndex() == pool.tree.GetSiteIndex() {
-			pool.netOutflow.removeUnits(now, credited)
+		if pool.endPrefetchRecall(from); isFromOwnSite {
+			pool.netOutflow.RemoveUnits(now, credited)
 		}
 	}
 	if owed := link.GetRow().Owed; owed > 0 {
 		link.SetOwed(0)
-		pool.give(now, from, min(owed, pool.Account.GetFree()))
+		pool.transferUnits(from, min(owed, pool.Account.GetFree()))
 	}
-	if !transfer.IsReply {
-		pool.announce(now, link, true)
-	}
-	switch primary := pool.tree.Cluster.GetBroker(pool.name, pool.tree.GetSiteIndex()); {
-	case primary == pool.tree.Shard:
-		if isFirstCredit && from == pool.tree.Cluster.GetOrigin(pool.name) {
-			pool.spreadInSite(now, credited)
-		}
-	case !pool.Account.GetTotals(primary).IsEstablished:
-		// Rights came through a stand-in. The link tells the primary to include this shard in
-		// recalls and proofs.
-		pool.announce(now, pool.Account.OpenLink(primary), false)
-		failpoint.Count("transfer_from_fallback_broker")
+	if pool.IsPrimary() && isFirstCredit && from == pool.tree.Cluster.GetOrigin(pool.name) {
+		pool.spreadInSite(credited)
 	}
 	return credited, nil
 }
 
 // Distribute shares units that the origin has just minted among the sites, equally unless weights
 // gives one relative share per site.
-func (pool *Pool) Distribute(now time.Duration, units int64, weights []int64) {
+func (pool *Pool) Distribute(units int64, weights []int64) {
 	getWeight := func(siteIndex int) uint64 {
 		if len(weights) != len(pool.tree.Cluster.Sites) {
 			return 1
@@ -78,9 +64,9 @@ func (pool *Pool) Distribute(now time.Duration, units int64, weights []int64) {
 		ownPart, totalWeight = ownPart-int64(part), totalWeight-getWeight(siteIndex)
 		link := pool.Account.OpenLink(pool.tree.Cluster.GetBroker(pool.name, siteIndex))
 		link.SetOwed(min(link.GetRow().Owed+int64(part), protocol.MaxUnits))
-		pool.announce(now, link, false)
+		pool.announcer.Announce(link)
 	}
-	pool.spreadInSite(now, ownPart)
+	pool.spreadInSite(ownPart)
 }
 
 // IsDistributed reports whether every reachable peer has confirmed its part.
@@ -94,61 +80,35 @@ func (pool *Pool) IsDistributed() bool {
 }
 
 // spreadInSite hands half of a site's new part to its shards and keeps half for refills.
-func (pool *Pool) spreadInSite(now time.Duration, units int64) {
+func (pool *Pool) spreadInSite(units int64) {
 	spareUnits := pool.Account.GetFree()
 	for index := range pool.outbound {
 		// Units that a waiting request needs would be stranded at a shard whose failure is not yet known.
 		spareUnits = min(spareUnits, pool.Account.GetFree()-pool.outbound[index].sent.Waiting)
 	}
-	part := min(units, spareUnits) / int64(2*pool.tree.getSiteShardCount())
-	if part < minSpreadUnits {
-		return
-	}
-	for _, peer := range pool.tree.listSitePeers() {
-		if pool.tree.Peers.IsReachable(peer) {
-			pool.give(now, peer, part)
+	site := &pool.tree.Cluster.Sites[pool.tree.GetSiteIndex()]
+	// Clients choose among the brokers. A thin pool's ids go to its second shard while the first is slow.
+	for _, shardCount := range []int{site.ShardCount, site.GetBrokerCount(), min(2, site.ShardCount)} {
+		part := min(units, spareUnits) / int64(2*shardCount)
+		if part < minSpreadUnits {
+			continue
 		}
+		for rank := 1; rank < shardCount; rank++ {
+			if peer := pool.tree.Cluster.GetRankedShard(pool.primary, rank); pool.tree.Peers.IsReachable(peer) {
+				pool.transferUnits(peer, part)
+			}
+		}
+		return
 	}
 }
 
-// give debits units for a peer. The announcement leaves when the debit has committed.
-func (pool *Pool) give(now time.Duration, peer topology.ShardID, units int64) {
+// transferUnits debits units for a peer. The announcement leaves when the debit has committed.
+func (pool *Pool) transferUnits(peer topology.ShardID, units int64) {
 	if units <= 0 {
 		return
 	}
 	link := pool.Account.OpenLink(peer)
 	link.Debit(units)
-	pool.announce(now, link, false)
+	pool.announcer.Announce(link)
 	pool.tree.Counters.Transfers++
-}
-
-func (pool *Pool) announce(now time.Duration, link *ledger.Link, isReply bool) {
-	envelope, totals := pool.tree.Peers.GetDurableEnvelope(link.Peer), link.GetRow()
-	if failpoint.IsEnabled("announce_before_commit") {
-		envelope = pool.tree.Peers.GetEnvelope(link.Peer)
-	}
-	envelope.Transfers = append(envelope.Transfers, protocol.Transfer{
-		Pool: pool.name, CreatedLimit: pool.Account.GetCreatedLimit(),
-		Sent: totals.Sent, Received: totals.Received, IsReply: isReply, Limit: link.GetLimitReport(),
-	})
-	if !isReply {
-		pool.announceAt = min(pool.announceAt, GetRetryTime(now, RetryInterval))
-	}
-}
-
-// announceLinks repeats announcements until they are confirmed. A transfer never times out.
-func (pool *Pool) announceLinks(now time.Duration) {
-	if now < pool.announceAt {
-		return
-	}
-	pool.announceAt = deadline.Never
-	for _, link := range pool.Account.GetLinks() {
-		if link.IsSettled() {
-			continue
-		}
-		pool.announceAt = GetRetryTime(now, RetryInterval)
-		if pool.tree.Peers.IsReachable(link.Peer) {
-			pool.announce(now, link, false)
-		}
-	}
 }

@@ -8,10 +8,9 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-// maxBrokerCandidates bounds the probes that one pool sends to a silent site.
+// maxBrokerCandidates bounds the probes that one pool sends to an unresponsive site.
 const maxBrokerCandidates = 8
 
 // Tree is one shard leader's position in every pool's two-level tree.
@@ -31,13 +30,13 @@ func (tree *Tree) IsPrimary(pool string, shard topology.ShardID) bool {
 }
 
 // SelectBroker returns a site's primary broker for the pool or, while that is unreachable, the
-// first reachable stand-in. Shards may disagree about the result for a while.
+// first reachable fallback broker. Shards may disagree about the result for a while.
 func (tree *Tree) SelectBroker(pool string, siteIndex int) topology.ShardID {
 	primary := tree.Cluster.GetBroker(pool, siteIndex)
 	if !tree.Peers.IsSuspected(primary) {
 		return primary
 	}
-	// Probing every candidate at once finds a stand-in in one timeout, however many have failed.
+	// Probing every candidate at once finds a fallback broker in one timeout, however many have failed.
 	candidates := tree.listBrokerCandidates(primary)
 	for _, candidate := range candidates {
 		tree.Peers.ProbeShard(candidate)
@@ -51,37 +50,16 @@ func (tree *Tree) SelectBroker(pool string, siteIndex int) topology.ShardID {
 	return primary
 }
 
-// listBrokerCandidates returns a primary broker and its stand-ins, in order of preference.
+// listBrokerCandidates returns a primary broker and its fallback brokers, in order of preference.
 func (tree *Tree) listBrokerCandidates(primary topology.ShardID) []topology.ShardID {
-	shardCount := tree.Cluster.Sites[primary.GetSiteIndex()].ShardCount
 	candidates := make([]topology.ShardID, 0, maxBrokerCandidates+1)
-	// Neighbours on the ring share replicas and fail together, so the first pass skips them.
-	stride := tree.Cluster.ReplicaCount
-	for firstOffset := range stride {
-		for offset := firstOffset; offset < shardCount && len(candidates) < maxBrokerCandidates; offset += stride {
-			candidates = append(candidates, topology.MakeShardID(primary.GetSiteIndex(), (primary.GetIndex()+offset)%shardCount))
-		}
+	for rank := range min(maxBrokerCandidates, tree.Cluster.Sites[primary.GetSiteIndex()].ShardCount) {
+		candidates = append(candidates, tree.Cluster.GetRankedShard(primary, rank))
 	}
 	if serving, found := tree.Peers.FindServingShard(primary.GetSiteIndex()); found {
 		candidates = append(candidates, serving)
 	}
 	return candidates
-}
-
-// ListMembers returns the other shards of this site that may hold or have granted units of the
-// pool. The primary broker has a link with each of them, so a small pool involves few shards. A
-// stand-in must assume all.
-func (tree *Tree) ListMembers(pool string, account *ledger.Pool) []topology.ShardID {
-	if !tree.IsPrimary(pool, tree.Shard) {
-		return tree.listSitePeers()
-	}
-	var members []topology.ShardID
-	for _, link := range account.GetLinks() {
-		if link.Peer.GetSiteIndex() == tree.GetSiteIndex() {
-			members = append(members, link.Peer)
-		}
-	}
-	return members
 }
 
 func (tree *Tree) getSiteShardCount() int {

@@ -1,100 +1,81 @@
 package lease
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/broker"
-	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/testing/escrowtest"
 )
 
 const (
-	poolName = "show"
-	// ownTerm is the term of the leader under test, and peerTerm that of every other leader.
-	ownTerm, peerTerm = 5, 9
+	ownTerm = 5
+	// start is long after the election.
+	start = time.Minute
 )
 
 var (
-	testCluster = &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 2}, {Name: "iad", ShardCount: 2}}}
-
-	localBroker, remoteBroker = testCluster.GetBroker(poolName, 0), testCluster.GetBroker(poolName, 1)
-	localMember, remoteMember = topology.MakeShardID(0, 1-localBroker.GetIndex()), topology.MakeShardID(1, 1-remoteBroker.GetIndex())
+	origin, thirdBroker = escrowtest.GetShardID(0, 0), escrowtest.GetShardID(2, 0)
+	broker, member      = escrowtest.GetShardID(1, 0), escrowtest.GetShardID(1, 1)
 )
 
-// fixture is one leader's Pool, elected at time 0. It is also the Pool's Peers, and records what is sent.
+// fixture is a shard outside the origin's site, with a committed count of 10.
 type fixture struct {
 	*Pool
-	t      *testing.T
-	sent   map[topology.ShardID]*protocol.Envelope
-	isDown map[topology.ShardID]bool
+	t     *testing.T
+	shard *escrowtest.Shard
 }
 
-func newFixture(t *testing.T, shard topology.ShardID, account *ledger.Pool) *fixture {
-	f := &fixture{t: t, sent: map[topology.ShardID]*protocol.Envelope{}, isDown: map[topology.ShardID]bool{}}
-	f.Pool = NewPool(NewLeader(0, &broker.Tree{Cluster: testCluster, Shard: shard, Peers: f}, ownTerm), poolName, account)
-	return f
+func newFixture(t *testing.T, id topology.ShardID) *fixture {
+	created := &fixture{t: t, shard: escrowtest.NewShard(id, 10)}
+	created.shard.AddCount(origin, 10)
+	created.startTerm(0, ownTerm)
+	return created
 }
 
-func (f *fixture) GetEnvelope(to topology.ShardID) *protocol.Envelope {
-	if f.sent[to] == nil {
-		f.sent[to] = &protocol.Envelope{}
-	}
-	return f.sent[to]
+func (fixture *fixture) startTerm(now time.Duration, term uint64) {
+	shard := fixture.shard
+	fixture.Pool = NewPool(NewLeader(now, shard.Cluster, shard, shard.ID, term), escrowtest.PoolName, shard.Account)
+	shard.Commit(now)
 }
 
-func (f *fixture) GetDurableEnvelope(to topology.ShardID) *protocol.Envelope {
-	return f.GetEnvelope(to)
+// grantLease responds to a request that has just arrived.
+func (fixture *fixture) grantLease(now time.Duration, to topology.ShardID, term uint64, maxCount int64) protocol.LeaseGrant {
+	fixture.Grant(now, Request{Shard: to, Term: term, ReceivedAt: now}, GrantOptions{MaxCount: maxCount})
+	return fixture.shard.TakeGrants(to)[0]
 }
 
-func (f *fixture) IsReachable(shard topology.ShardID) bool { return !f.isDown[shard] }
-func (f *fixture) IsSuspected(shard topology.ShardID) bool { return f.isDown[shard] }
-func (*fixture) ProbeShard(topology.ShardID)               {}
-
-func (*fixture) FindServingShard(int) (topology.ShardID, bool) { return 0, false }
-
-// requestBound makes the leader subscribe to its broker.
-func (f *fixture) requestBound(now time.Duration) {
-	f.RequestBound(now, 1)
-	f.Advance(now)
+// makeOriginGrant returns a response to a request of time start, which leaves no unit beside the fixture's count.
+func makeOriginGrant(version uint64) protocol.LeaseGrant {
+	return protocol.LeaseGrant{HolderTerm: ownTerm, Version: version, Floor: protocol.Floor{Count: -10, HasOrigin: true}, RequestedAt: start, Duration: Duration}
 }
 
-func (f *fixture) receiveSubscription(now time.Duration, from topology.ShardID, level protocol.LeaseLevel) {
-	f.HandleSubscription(now, from, peerTerm, &protocol.Subscription{Level: level, RequestedAt: now, Quantity: 1})
-	f.Advance(now)
-}
-
-func (f *fixture) receiveLease(now time.Duration, from topology.ShardID, lease protocol.Promise) {
-	f.HandlePromise(now, from, peerTerm, &lease)
-	f.Advance(now)
-}
-
-func (f *fixture) receiveAck(now time.Duration, from topology.ShardID, grantorTerm uint64, lease protocol.Promise) {
-	f.HandleAck(from, peerTerm, &protocol.LeaseAck{Level: lease.Level, GrantorTerm: grantorTerm, Version: lease.Version})
-	f.Advance(now)
-}
-
-func (f *fixture) getLastLease(holder topology.ShardID) protocol.Promise {
-	f.t.Helper()
-	leases := f.GetEnvelope(holder).Promises
-	if len(leases) == 0 {
-		f.t.Fatalf("holder=%d was sent no lease", holder)
-	}
-	return leases[len(leases)-1]
-}
-
-func (f *fixture) expectSoldOut(now time.Duration, expected bool) {
-	f.t.Helper()
-	if bound := f.GetBound(now); bound.ProvesSoldOut(1) != expected {
-		f.t.Fatalf("provesSoldOut=%t at now=%v with count=%d, expected %t", !expected, now, bound.Count, expected)
+func (fixture *fixture) expectMinCount(now time.Duration, expected int64) {
+	fixture.t.Helper()
+	fixture.Advance(now)
+	if actual := fixture.GetMinCount(now); actual != expected {
+		fixture.t.Fatalf("minCount=%d at now=%v, expected %d", actual, now, expected)
 	}
 }
 
-// makeLease returns a response to a subscription sent at time 0. Its floor includes the origin's.
-func makeLease(level protocol.LeaseLevel, version uint64, count int64) protocol.Promise {
-	return protocol.Promise{
-		Level: level, HolderTerm: ownTerm, Version: version, Duration: Duration,
-		Floor: protocol.Floor{Count: count, HasOrigin: true, IsComplete: true},
+func (fixture *fixture) expectMaxUnallocated(now, since time.Duration, expected int64) {
+	fixture.t.Helper()
+	if actual := fixture.GetMaxUnallocated(now, since); actual != expected {
+		fixture.t.Fatalf("maxUnallocated=%d at now=%v and since=%v, expected %d", actual, now, since, expected)
+	}
+}
+
+func (fixture *fixture) expectAckedVersions(now time.Duration, to topology.ShardID, expected ...uint64) {
+	fixture.t.Helper()
+	fixture.Advance(now)
+	var actual []uint64
+	sent, _ := fixture.shard.TakeMessages(to)
+	for _, ack := range sent.LeaseAcks {
+		actual = append(actual, ack.Version)
+	}
+	if !slices.Equal(actual, expected) {
+		fixture.t.Fatalf("ackedVersions=%v at now=%v, expected %v", actual, now, expected)
 	}
 }

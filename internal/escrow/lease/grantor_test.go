@@ -5,83 +5,113 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/broker"
-	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-func TestAckEndsOnlyEarlierPoolLevelHoldersOfItsShard(t *testing.T) {
-	const grantorTerm, holderTerm = 1, 2
-	for level := range protocol.LeaseLevelCount {
-		for sender := range topology.ShardID(2) {
-			for senderTerm := uint64(holderTerm - 1); senderTerm <= holderTerm+1; senderTerm++ {
-				pool := NewPool(NewLeader(0, &broker.Tree{}, grantorTerm), "show", nil)
-				pool.HandleSubscription(0, 0, holderTerm, &protocol.Subscription{Level: level})
-				pool.HandleAck(sender, senderTerm, &protocol.LeaseAck{Level: level, GrantorTerm: grantorTerm})
-				expected := level == protocol.LeaseLevelPool && sender == 0 && senderTerm > holderTerm
-				if hasEnded := pool.grantors[level].findHolder(0, holderTerm) == nil; hasEnded != expected {
-					t.Errorf("level=%d sender=%d senderTerm=%d: hasEnded=%t, expected %t", level, sender, senderTerm, hasEnded, expected)
-				}
-			}
+func TestGrantIsOutstandingUntilALaterOneIsAcked(t *testing.T) {
+	fixture := newFixture(t, broker)
+	fixture.expectMinCount(start, NoMinCount)
+	first := fixture.grantLease(start, origin, 1, 10)
+	lower := fixture.grantLease(start, origin, 2, 7)
+	if first.RequestsAck || !lower.RequestsAck {
+		t.Fatalf("first=%+v lower=%+v, expected only the lower floor to request an ack", first, lower)
+	}
+	fixture.HandleAck(origin, 2, protocol.LeaseAck{GrantorTerm: ownTerm, Version: first.Version})
+	fixture.HandleAck(origin, 2, protocol.LeaseAck{GrantorTerm: ownTerm - 1, Version: lower.Version})
+	fixture.HandleAck(origin, 1, protocol.LeaseAck{GrantorTerm: ownTerm, Version: lower.Version})
+	fixture.HandleAck(thirdBroker, 2, protocol.LeaseAck{GrantorTerm: ownTerm, Version: lower.Version})
+	fixture.expectMinCount(start, 10)
+	fixture.HandleAck(origin, 3, protocol.LeaseAck{GrantorTerm: ownTerm, Version: lower.Version})
+	fixture.expectMinCount(start+Duration-1, 7)
+	if fixture.expectMinCount(start+Duration, NoMinCount); !fixture.IsIdle() {
+		t.Errorf("row=%+v, expected no flag after the last expiry", *fixture.shard.Account.GetRow())
+	}
+}
+
+func TestAbandonedInvalidationAddsNoSlack(t *testing.T) {
+	fixture := newFixture(t, broker)
+	fixture.grantLease(start, origin, 1, 10)
+	lower := fixture.grantLease(start, origin, 1, 7)
+	fixture.grantLease(start, origin, 1, 10)
+	fixture.HandleAck(origin, 1, protocol.LeaseAck{GrantorTerm: ownTerm, Version: lower.Version})
+	fixture.expectMinCount(start, 10)
+}
+
+func TestFloorRisesAfterTheCommitAndFallsAtOnce(t *testing.T) {
+	fixture := newFixture(t, broker)
+	for _, step := range []struct {
+		change      int64
+		isCommitted bool
+		expected    int64
+	}{{5, false, 10}, {0, true, 15}, {-3, false, 12}, {3, false, 12}, {0, true, 15}} {
+		if fixture.shard.AddCount(origin, step.change); step.isCommitted {
+			fixture.shard.Commit(start)
+		}
+		if actual := fixture.grantLease(start, origin, 1, 100).Floor.Count; actual != step.expected {
+			t.Fatalf("floor=%d after step=%+v", actual, step)
 		}
 	}
 }
 
-func TestOnlyASoleHolderOfThePreviousTermIsInherited(t *testing.T) {
-	for _, test := range []struct {
-		holderCount     topology.ShardID
-		hasPredecessors bool
-		nextTerm        uint64
-		isInherited     bool
-	}{{1, false, 3, true}, {2, false, 3, false}, {1, true, 3, false}, {1, false, 4, false}} {
-		account := &ledger.Pool{}
-		account.GetRow().IsLeased = test.hasPredecessors
-		previous := NewPool(NewLeader(0, &broker.Tree{}, 2), "show", account)
-		for shard := range test.holderCount {
-			previous.HandleSubscription(0, shard+1, 1, &protocol.Subscription{Level: protocol.LeaseLevelShard})
+func TestGrantWaitsForTheHolderListAndForAConfirmation(t *testing.T) {
+	fixture := newFixture(t, broker)
+	expectWait := func(now time.Duration, term uint64, isDurable, needsNewEntry bool) {
+		t.Helper()
+		fixture.shard.Commit(start)
+		fixture.Grant(now, Request{Shard: origin, Term: term, ReceivedAt: now}, GrantOptions{})
+		if _, durable := fixture.shard.TakeMessages(origin); (len(durable.LeaseGrants) > 0) != isDurable || fixture.shard.NeedsNewEntry != needsNewEntry {
+			t.Fatalf("durable=%+v needsNewEntry=%v, expected isDurable=%v and %v", durable.LeaseGrants, fixture.shard.NeedsNewEntry, isDurable, needsNewEntry)
 		}
-		pool := NewPool(NewLeader(0, &broker.Tree{}, test.nextTerm), "show", nil)
-		pool.inheritHolders(previous.getSoleHolder(0))
-		publication := pool.Publish(0, 1)
-		if pool.FinishPublication(0, publication) {
-			t.Errorf("test=%+v: the publication finished without an Ack", test)
-		}
-		pool.HandleAck(1, 1, &protocol.LeaseAck{Level: protocol.LeaseLevelShard, GrantorTerm: test.nextTerm, Version: publication.barrier.version})
-		if hasFinished := pool.FinishPublication(0, publication); hasFinished != test.isInherited {
-			t.Errorf("test=%+v: hasFinished=%t after the first holder's Ack", test, hasFinished)
-		}
+	}
+	expectWait(start, 1, true, false)
+	expectWait(start, 1, false, false)
+	expectWait(start, 2, true, false)
+	expectWait(start+ConfirmationDuration-1, 2, true, true)
+}
+
+func TestNewLeaderWaitsForConfirmedPredecessors(t *testing.T) {
+	fixture := newFixture(t, broker)
+	fixture.Grant(start, Request{Shard: member, Term: 1, ReceivedAt: start}, GrantOptions{IsInstant: true})
+	fixture.expectMinCount(start, NoMinCount)
+	for _, term := range []uint64{ownTerm + 1, ownTerm + 2} {
+		fixture.startTerm(start, term)
+		fixture.expectMinCount(start, 10)
+	}
+	fixture.HandleGrant(start, origin, 1, protocol.LeaseGrant{Version: 1, RequestsAck: true})
+	fixture.expectAckedVersions(start+ConfirmationDuration-1, origin)
+	fixture.expectAckedVersions(start+ConfirmationDuration, origin, 1)
+	fixture.expectMinCount(start+ConfirmationDuration, NoMinCount)
+}
+
+func TestInheritedHoldersAckOrExpire(t *testing.T) {
+	fixture := newFixture(t, broker)
+	fixture.grantLease(start, origin, 1, 10)
+	fixture.grantLease(start, thirdBroker, 1, 10)
+	fixture.startTerm(start, ownTerm+1)
+	early, due := fixture.grantLease(start, origin, 0, 7), fixture.grantLease(start+ConfirmationDuration, origin, 0, 7)
+	if early.RequestsAck || !due.RequestsAck || due.Duration != 0 {
+		t.Fatalf("early=%+v due=%+v, expected void grants that request an ack only after the takeover", early, due)
+	}
+	if fixture.HandleAck(origin, 1, protocol.LeaseAck{GrantorTerm: ownTerm + 1, Version: due.Version}); fixture.GetObligation(origin).IsOutstanding {
+		t.Fatal("the ack did not end the inherited grant")
+	}
+	fixture.expectMinCount(start+ConfirmationDuration+Duration-1, 10)
+	fixture.expectMinCount(start+ConfirmationDuration+Duration, NoMinCount)
+}
+
+func TestBoundExpiresWithItsFloors(t *testing.T) {
+	fixture := newFixture(t, broker)
+	fixture.SendRequest(start, origin, protocol.Shortage{})
+	fixture.HandleGrant(start, origin, 1, makeOriginGrant(1))
+	const delay = Duration / 2
+	if bound := fixture.grantLease(start+delay, member, 1, 10); bound.Floor.GetMaxUnallocated() != 0 || bound.Duration <= 0 || delay+bound.Duration > Duration {
+		t.Errorf("bound=%+v, expected no unallocated unit for at most %v", bound, Duration-delay)
 	}
 }
 
-func TestDerivedLeaseExpiresWithItsInput(t *testing.T) {
-	const renewalTime = Duration / 2
-	f := newFixture(t, localBroker, nil)
-	f.receiveSubscription(0, localMember, protocol.LeaseLevelPool)
-	f.receiveLease(0, remoteBroker, makeLease(protocol.LeaseLevelSite, 1, 0))
-	f.receiveSubscription(renewalTime, localMember, protocol.LeaseLevelPool)
-	if lease := f.getLastLease(localMember); lease.RequestedAt != renewalTime || !lease.Floor.HasOrigin {
-		t.Errorf("lease=%+v, expected a renewal that includes the origin", lease)
-	} else if expiry := lease.RequestedAt + lease.Duration; expiry > Duration {
-		t.Errorf("expiry=%v exceeds inputExpiry=%v", expiry, Duration)
+func TestFallbackBrokerLeasesAFloorOfZero(t *testing.T) {
+	fixture := newFixture(t, member)
+	if floor := fixture.grantLease(start, origin, 1, 10).Floor; floor != (protocol.Floor{}) {
+		t.Errorf("floor=%+v, expected 0 without the origin", floor)
 	}
-}
-
-func TestBarrierNeedsAnAckOfItsVersionAndTerm(t *testing.T) {
-	const now = 10 * time.Millisecond
-	f := newFixture(t, localMember, nil)
-	f.receiveSubscription(0, localBroker, protocol.LeaseLevelShard)
-	earlierLease, invalidation := f.getLastLease(localBroker), f.Publish(now, 1)
-	f.Advance(now)
-	barrierLease := f.getLastLease(localBroker)
-	for _, ack := range []struct {
-		grantorTerm uint64
-		lease       protocol.Promise
-		isValid     bool
-	}{{ownTerm, earlierLease, false}, {ownTerm - 1, barrierLease, false}, {ownTerm, barrierLease, true}} {
-		f.receiveAck(now, localBroker, ack.grantorTerm, ack.lease)
-		if isSettled := f.FinishPublication(now, invalidation); isSettled != ack.isValid {
-			t.Fatalf("barrier=%d of term=%d has isSettled=%t after an Ack of version=%d and grantorTerm=%d",
-				barrierLease.Barrier, ownTerm, isSettled, ack.lease.Version, ack.grantorTerm)
-		}
-	}
+	fixture.expectMinCount(start, NoMinCount)
 }

@@ -1,220 +1,139 @@
 package lease
 
 import (
-	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/broker"
 )
 
-// input is the holding side of one lease.
+// input is the holding side of the lease from one site.
 type input struct {
+	isOpen bool
 	source topology.ShardID
-	// createdAt excludes answers to an earlier input from the same source, whose versions are forgotten.
-	createdAt   time.Duration
-	requestedAt time.Duration
-	wantsPause  bool // as last sent
-	// renewAt is the tick that follows the first use since requestedAt, and at most requestedAt until that
-	// use. All pools have the same ticks, so their renewals share one packet per peer.
-	renewAt time.Duration
+	// openedAt excludes the responses to an earlier input from the same source, whose versions are forgotten.
+	openedAt time.Duration
 
-	term    uint64
-	version uint64
-	floor   protocol.Floor
-	// startsAt is the time of the request that floor responds to. Read expiresAt through Leader.getExpiry.
-	startsAt, expiresAt time.Duration
-
-	seenBarrier  uint64
-	ackedVersion uint64
-	pendingAcks  []pendingAck
+	term, version uint64
+	// floor and duration are zero if the grant is void.
+	floor                 protocol.Floor
+	requestedAt, duration time.Duration
 }
 
-// pendingAck is an acknowledgement that waits for the holders of the next level.
+// pendingAck is due at once for a bound. For a floor it waits for the takeover, and for the bounds from before epoch.
 type pendingAck struct {
-	version uint64
-	barrier barrier
+	to    topology.ShardID
+	ack   protocol.LeaseAck
+	epoch uint64
 }
 
-func (pool *Pool) findInput(level protocol.LeaseLevel, source topology.ShardID) *input {
-	if index := slices.IndexFunc(pool.inputs[level], func(input input) bool { return input.source == source }); index >= 0 {
-		return &pool.inputs[level][index]
+// SendRequest asks source for a lease. It drops any lease from another shard of that site.
+func (pool *Pool) SendRequest(now time.Duration, source topology.ShardID, shortage protocol.Shortage) {
+	if current := &pool.inputs[source.GetSiteIndex()]; !current.isOpen || current.source != source {
+		*current = input{isOpen: true, source: source, openedAt: now}
 	}
-	return nil
+	envelope := pool.leader.log.GetEnvelope(source)
+	envelope.LeaseRequests = append(envelope.LeaseRequests, protocol.LeaseRequest{Pool: pool.name, RequestedAt: now, Shortage: shortage})
 }
 
-// HandlePromise accepts a newer promise from the source of an input.
-func (pool *Pool) HandlePromise(now time.Duration, from topology.ShardID, term uint64, promise *protocol.Promise) {
-	if promise.Level == protocol.LeaseLevelPool && promise.HolderTerm < pool.leader.term && promise.Barrier != 0 {
-		// An Ack of no version tells the broker that the holder that it is waiting for has been deposed.
-		pool.sendAck(promise.Level, &input{source: from, term: term}, 0)
+// HandleGrant implements holder rules 2 and 3. It reports whether the grant is now the lease from its site.
+func (pool *Pool) HandleGrant(now time.Duration, from topology.ShardID, term uint64, grant protocol.LeaseGrant) (isAccepted bool) {
+	if grant.RequestsAck {
+		pending := pendingAck{to: from, ack: protocol.LeaseAck{Pool: pool.name, GrantorTerm: term, Version: grant.Version}}
+		if !pool.leader.isInOwnSite(from) {
+			pool.epoch++
+			pending.epoch = pool.epoch
+		}
+		pool.pendingAcks = append(pool.pendingAcks, pending)
 	}
-	if promise.Level >= protocol.LeaseLevelCount || promise.HolderTerm != pool.leader.term && !failpoint.IsEnabled("lease_for_other_term_accepted") {
-		return
+	current := &pool.inputs[from.GetSiteIndex()]
+	if failpoint.IsEnabled("older_version_accepted") {
+		current.version = 0
 	}
-	input := pool.findInput(promise.Level, from)
-	if input == nil {
-		return
+	if !current.isOpen || current.source != from || term < current.term || (term == current.term && grant.Version <= current.version) {
+		return false
 	}
-	if promise.RequestedAt < input.createdAt && !failpoint.IsEnabled("recreated_input_accepts_old_lease") {
-		return
+	if failpoint.IsEnabled("lease_for_other_term_accepted") {
+		grant.HolderTerm = pool.leader.term
 	}
-	if term < input.term || (term == input.term && promise.Version <= input.version && !failpoint.IsEnabled("older_version_accepted")) {
-		return
+	if failpoint.IsEnabled("recreated_input_accepts_old_lease") {
+		current.openedAt = 0
 	}
-	if term > input.term {
-		input.term, input.seenBarrier, input.ackedVersion, input.pendingAcks = term, 0, 0, nil
+	current.term, current.version, current.floor, current.duration = term, grant.Version, protocol.Floor{}, 0
+	if grant.HolderTerm != pool.leader.term || grant.RequestedAt < current.openedAt {
+		return false
 	}
-	if promise.Level == protocol.LeaseLevelPool && (promise.Floor != input.floor || pool.leader.getExpiry(input) <= now) {
-		pool.boundChangedAt = now
-	}
-	input.version, input.floor, input.startsAt = promise.Version, promise.Floor, promise.RequestedAt
-	input.expiresAt = promise.RequestedAt + promise.Duration - promise.Duration/clockRateTolerance
+	current.floor, current.requestedAt, current.duration = grant.Floor, grant.RequestedAt, grant.Duration
 	if failpoint.IsEnabled("lease_timed_from_receipt") {
-		input.expiresAt += now - promise.RequestedAt
+		current.requestedAt = now
 	}
-	if failpoint.IsEnabled("no_drift_margin") {
-		input.expiresAt = promise.RequestedAt + promise.Duration
-	}
-	pool.isDirty = true
-
-	switch {
-	case promise.Barrier == 0:
-	case promise.Level == protocol.LeaseLevelPool:
-		pool.sendAck(promise.Level, input, promise.Version)
-	case promise.Barrier > input.seenBarrier:
-		input.seenBarrier = promise.Barrier
-		input.pendingAcks = append(input.pendingAcks, pendingAck{promise.Version, pool.startBarrier(now, promise.Level+1)})
-	case promise.Barrier <= input.ackedVersion:
-		failpoint.Count("lease_ack_repeated")
-		pool.sendAck(promise.Level, input, input.ackedVersion) // The first one was lost.
-	}
+	return true
 }
 
-func (pool *Pool) sendSettledAcks(now time.Duration, level protocol.LeaseLevel) {
-	for index := range pool.inputs[level] {
-		input := &pool.inputs[level][index]
-		for len(input.pendingAcks) > 0 &&
-			(pool.grantors[level+1].isSettled(now, input.pendingAcks[0].barrier) || failpoint.IsEnabled("broker_acks_before_its_holders")) {
-			if failpoint.IsEnabled("broker_acks_latest_version") {
-				input.pendingAcks[0].version = input.version
-			}
-			pool.sendAck(level, input, input.pendingAcks[0].version)
-			input.pendingAcks = input.pendingAcks[1:]
+// sendAcks returns the next deadline, apart from those of the outstanding grants.
+func (pool *Pool) sendAcks(now time.Duration) time.Duration {
+	wakeAt, takeoverEnd, keptCount := deadline.Never, pool.leader.GetTakeoverEnd(), 0
+	for _, pending := range pool.pendingAcks {
+		if failpoint.IsEnabled("broker_acks_before_its_holders") {
+			pending.epoch = 0
 		}
-	}
-}
-
-func (pool *Pool) sendAck(level protocol.LeaseLevel, input *input, version uint64) {
-	input.ackedVersion = version
-	envelope := pool.leader.tree.Peers.GetEnvelope(input.source)
-	envelope.LeaseAcks = append(envelope.LeaseAcks,
-		protocol.LeaseAck{Pool: pool.name, Level: level, GrantorTerm: input.term, Version: version})
-}
-
-// listSources returns the shards whose leases make up one level. No shard's count appears twice in
-// their sum, because the site level has exactly one source per site.
-func (pool *Pool) listSources(level protocol.LeaseLevel) []topology.ShardID {
-	tree := pool.leader.tree
-	switch level {
-	case protocol.LeaseLevelShard:
-		return append([]topology.ShardID{tree.Shard}, tree.ListMembers(pool.name, pool.account)...)
-	case protocol.LeaseLevelSite:
-		sources := make([]topology.ShardID, len(tree.Cluster.Sites))
-		for siteIndex := range sources {
-			sources[siteIndex] = tree.SelectBroker(pool.name, siteIndex)
+		isTakingOver := now < takeoverEnd && !pool.leader.isInOwnSite(pending.to)
+		if isTakingOver {
+			wakeAt = takeoverEnd
 		}
-		return sources
-	default:
-		return []topology.ShardID{tree.SelectBroker(pool.name, tree.GetSiteIndex())}
-	}
-}
-
-// renewInputs subscribes to each source of a level if the level was used since the last request.
-// An unused lease thus lapses by itself. It returns the next deadline.
-func (pool *Pool) renewInputs(now time.Duration, level protocol.LeaseLevel, wantsPause bool) time.Duration {
-	usedAt := pool.usedAt[level]
-	if now >= usedAt+Duration+broker.RetryInterval+broker.TimerResolution {
-		pool.inputs[level] = nil
-		return deadline.Never
-	}
-	for index, source := range pool.listSources(level) {
-		added := input{source: source, createdAt: now, requestedAt: -time.Hour}
-		if index == len(pool.inputs[level]) {
-			pool.inputs[level] = append(pool.inputs[level], added)
-		} else if pool.inputs[level][index].source != source {
-			failpoint.Count("lease_source_changed")
-			if failpoint.IsEnabled("site_counted_twice") {
-				pool.inputs[level] = append(pool.inputs[level], pool.inputs[level][index])
-			}
-			pool.inputs[level][index] = added
-		}
-	}
-	earliest := usedAt + Duration + broker.RetryInterval + broker.TimerResolution
-	for index := range pool.inputs[level] {
-		input := &pool.inputs[level][index]
-		if usedAt > input.requestedAt && input.renewAt <= input.requestedAt {
-			input.renewAt = deadline.AlignUp(usedAt, broker.RetryInterval)
-		}
-		expiresAt := pool.leader.getExpiry(input)
-		if input.getRenewalTime(now, usedAt, expiresAt, wantsPause) <= now {
-			input.requestedAt, input.renewAt, input.wantsPause = now, now, wantsPause
-			envelope := pool.leader.tree.Peers.GetEnvelope(input.source)
-			envelope.Subscriptions = append(envelope.Subscriptions, protocol.Subscription{
-				Pool: pool.name, Level: level, RequestedAt: now, Quantity: pool.neededQuantity, WantsPause: wantsPause,
-				ShortageRate: pool.getShortageRate(now, level),
-			})
-		}
-		earliest = min(earliest, input.getRenewalTime(now, usedAt, expiresAt, wantsPause))
-		if expiresAt > now {
-			earliest = min(earliest, expiresAt)
-		}
-	}
-	return earliest
-}
-
-func (input *input) getRenewalTime(now, usedAt, expiresAt time.Duration, wantsPause bool) time.Duration {
-	switch {
-	case wantsPause != input.wantsPause:
-		return now
-	case usedAt <= input.requestedAt:
-		return deadline.Never
-	case wantsPause || expiresAt <= now || !input.floor.IsComplete:
-		return broker.GetRetryTime(input.requestedAt, broker.UrgentRetryInterval)
-	case expiresAt-input.renewAt < minRemainingLease:
-		return min(input.renewAt, broker.GetRetryTime(input.requestedAt, broker.RetryInterval))
-	default:
-		return input.renewAt
-	}
-}
-
-// sumInputs adds up the unexpired leases of a level, and returns when the sum stops being valid.
-func (pool *Pool) sumInputs(now time.Duration, level protocol.LeaseLevel) (sum protocol.Floor, expiresAt time.Duration) {
-	tree := pool.leader.tree
-	sum.IsComplete, expiresAt = len(pool.inputs[level]) > 0, deadline.Never
-	for index := range pool.inputs[level] {
-		input := &pool.inputs[level][index]
-		inputExpiry := pool.leader.getExpiry(input)
-		if inputExpiry <= now {
-			if tree.Peers.IsReachable(input.source) {
-				sum.IsComplete = false
-			} else {
-				sum.HasUnreachable = true
-			}
+		if isTakingOver || pool.hasBoundBefore(pending.epoch) {
+			pool.pendingAcks[keptCount] = pending
+			keptCount++
 			continue
 		}
-		sum.Count += input.floor.Count
-		sum.FreeUnits += input.floor.FreeUnits
-		sum.HasOrigin = sum.HasOrigin || input.floor.HasOrigin
-		sum.IsComplete = sum.IsComplete && input.floor.IsComplete
-		sum.HasUnreachable = sum.HasUnreachable || input.floor.HasUnreachable
-		// A floor of 0 without the origin is true for ever.
-		if input.floor.Count != 0 || input.floor.HasOrigin {
-			expiresAt = min(expiresAt, inputExpiry)
+		envelope := pool.leader.log.GetEnvelope(pending.to)
+		envelope.LeaseAcks = append(envelope.LeaseAcks, pending.ack)
+	}
+	pool.pendingAcks = pool.pendingAcks[:keptCount]
+	return wakeAt
+}
+
+// GetExpiry returns when the lease from a site ends, which may be in the past.
+func (pool *Pool) GetExpiry(siteIndex int) time.Duration {
+	return pool.leader.getExpiry(pool.inputs[siteIndex].requestedAt, pool.inputs[siteIndex].duration)
+}
+
+// GetRemoteFloor returns the sum of the unexpired floors of other sites.
+func (pool *Pool) GetRemoteFloor(now time.Duration) protocol.Floor {
+	sum, _ := pool.addRemoteFloors(now, protocol.Floor{})
+	return sum
+}
+
+// addRemoteFloors adds the unexpired floors of other sites to floor, and returns when the sum stops being valid.
+func (pool *Pool) addRemoteFloors(now time.Duration, floor protocol.Floor) (sum protocol.Floor, expiresAt time.Duration) {
+	sum, expiresAt = floor, deadline.Never
+	for siteIndex := range pool.inputs {
+		remote, remoteExpiresAt := pool.inputs[siteIndex].floor, pool.GetExpiry(siteIndex)
+		if siteIndex != pool.leader.shard.GetSiteIndex() && now < remoteExpiresAt && remote != (protocol.Floor{}) {
+			sum = sum.Add(remote)
+			expiresAt = min(expiresAt, remoteExpiresAt)
 		}
 	}
 	return sum, expiresAt
+}
+
+// GetMaxUnallocated returns a number that the pool's unallocated units did not exceed at some instant from since to
+// now, or protocol.NoBound.
+func (pool *Pool) GetMaxUnallocated(now, since time.Duration) int64 {
+	ownFloor, _ := pool.GetOwnFloor()
+	sum, _ := pool.addRemoteFloors(now, ownFloor)
+	siteIndex := pool.leader.shard.GetSiteIndex()
+	bound := &pool.inputs[siteIndex]
+	if failpoint.IsEnabled("bound_without_origin") {
+		sum.HasOrigin = true
+	}
+	if failpoint.IsEnabled("instant_lease_reused") {
+		since = 0
+	}
+	if now < pool.GetExpiry(siteIndex) || (since <= bound.requestedAt && !pool.leader.precedesSuspend(bound.requestedAt)) {
+		return min(sum.GetMaxUnallocated(), bound.floor.GetMaxUnallocated())
+	}
+	return sum.GetMaxUnallocated()
 }

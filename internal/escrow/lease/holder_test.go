@@ -1,106 +1,78 @@
 package lease
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/escrowtest"
 )
 
-func TestReorderedOlderLeaseIsIgnored(t *testing.T) {
-	f := newFixture(t, localMember, nil)
-	f.requestBound(0)
-	soldOut := makeLease(protocol.LeaseLevelPool, 1, 0)
-	f.receiveLease(0, localBroker, soldOut)
-	f.expectSoldOut(0, true)
-	f.receiveLease(0, localBroker, makeLease(protocol.LeaseLevelPool, 2, -1))
-	f.receiveLease(0, localBroker, soldOut)
-	f.expectSoldOut(0, false)
-}
-
-// A switch to a fallback broker and back discards the version of the last lease.
-func TestRecreatedInputIgnoresLeasesForEarlierSubscriptions(t *testing.T) {
-	const failureTime, recoveryTime = time.Millisecond, 2 * time.Millisecond
-	f := newFixture(t, remoteMember, nil)
-	f.requestBound(0)
-	f.receiveLease(0, remoteBroker, makeLease(protocol.LeaseLevelPool, 2, -1))
-	f.isDown[remoteBroker] = true
-	f.requestBound(failureTime)
-	f.isDown[remoteBroker] = false
-	f.requestBound(recoveryTime)
-
-	f.receiveLease(recoveryTime, remoteBroker, makeLease(protocol.LeaseLevelPool, 1, 0))
-	f.expectSoldOut(recoveryTime, false)
-
-	renewed := makeLease(protocol.LeaseLevelPool, 3, 0)
-	renewed.RequestedAt = recoveryTime
-	f.receiveLease(recoveryTime, remoteBroker, renewed)
-	f.expectSoldOut(recoveryTime, true)
-}
-
-// RequestedAt in a lease for another term is a reading of another process's clock.
-func TestLeaseForAnotherTermIsIgnored(t *testing.T) {
-	for _, holderTerm := range []uint64{ownTerm - 1, ownTerm, ownTerm + 1} {
-		f := newFixture(t, localMember, nil)
-		f.requestBound(0)
-		lease := makeLease(protocol.LeaseLevelPool, 1, 0)
-		lease.HolderTerm = holderTerm
-		f.receiveLease(0, localBroker, lease)
-		f.expectSoldOut(0, holderTerm == ownTerm)
+func TestOnlyTheNewestGrantForThisInputIsUsed(t *testing.T) {
+	for name, test := range map[string]struct {
+		term     uint64
+		edit     func(*protocol.LeaseGrant)
+		expected int64
+	}{
+		"newer version":     {2, func(grant *protocol.LeaseGrant) { grant.Version = 6 }, 0},
+		"newer term":        {3, func(grant *protocol.LeaseGrant) { grant.Version = 1 }, 0},
+		"older version":     {2, func(grant *protocol.LeaseGrant) { grant.Version = 4 }, 3},
+		"older term":        {1, func(*protocol.LeaseGrant) {}, 3},
+		"other holder term": {2, func(grant *protocol.LeaseGrant) { grant.HolderTerm-- }, protocol.NoBound},
+		"forgotten request": {2, func(grant *protocol.LeaseGrant) { grant.RequestedAt-- }, protocol.NoBound},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fixture, first, second := newFixture(t, broker), makeOriginGrant(5), makeOriginGrant(9)
+			first.Floor.Count -= 3
+			test.edit(&second)
+			fixture.SendRequest(start, origin, protocol.Shortage{})
+			fixture.HandleGrant(start, origin, 2, first)
+			fixture.HandleGrant(start, origin, test.term, second)
+			fixture.expectMaxUnallocated(start, start, test.expected)
+		})
 	}
-}
-
-func TestDelayedLeaseExpiresFirstAtAHolderWithASlowClock(t *testing.T) {
-	const delay = 50 * time.Millisecond
-	// The reading of the slowest permitted clock when the lease expires at the grantor.
-	const grantorExpiry = Duration * 15 / 16
-	f := newFixture(t, localMember, nil)
-	f.requestBound(0)
-	f.receiveLease(delay, localBroker, makeLease(protocol.LeaseLevelPool, 1, 0))
-	f.expectSoldOut(grantorExpiry-1, true)
-	f.expectSoldOut(grantorExpiry, false)
 }
 
 func TestFallbackBrokerReplacesThePrimaryInTheSum(t *testing.T) {
-	const limit, remoteAllocated, failureTime = 10, 5, 100 * time.Millisecond
-	f := newFixture(t, localBroker, nil)
-	f.receiveSubscription(0, localMember, protocol.LeaseLevelPool)
-	f.receiveLease(0, localBroker, makeLease(protocol.LeaseLevelSite, 1, -limit))
-	remoteLease := makeLease(protocol.LeaseLevelSite, 1, remoteAllocated)
-	remoteLease.Floor.HasOrigin = false
-	f.receiveLease(0, remoteBroker, remoteLease)
-
-	f.isDown[remoteBroker] = true
-	f.receiveSubscription(failureTime, localMember, protocol.LeaseLevelPool)
-	remoteLease.RequestedAt = failureTime
-	f.receiveLease(failureTime, remoteMember, remoteLease)
-	if maxUnallocated := f.GetMaxUnallocated(failureTime); maxUnallocated != limit-remoteAllocated {
-		t.Errorf("maxUnallocated=%d, expected %d", maxUnallocated, limit-remoteAllocated)
-	}
+	fixture := newFixture(t, broker)
+	fixture.SendRequest(start, origin, protocol.Shortage{})
+	fixture.HandleGrant(start, origin, 1, makeOriginGrant(1))
+	fixture.expectMaxUnallocated(start, start, 0)
+	fixture.SendRequest(start, escrowtest.GetShardID(0, 1), protocol.Shortage{})
+	fixture.HandleGrant(start, origin, 1, makeOriginGrant(2))
+	fixture.expectMaxUnallocated(start, start, protocol.NoBound)
 }
 
-func TestBrokerAcksOnlyTheBarriersThatItsHoldersHaveAcked(t *testing.T) {
-	f, now := newFixture(t, localBroker, nil), time.Duration(0)
-	f.receiveSubscription(now, localMember, protocol.LeaseLevelPool)
-	f.receiveLease(now, remoteBroker, makeLease(protocol.LeaseLevelSite, 1, 0))
-	barrierVersions := []uint64{2, 3}
-	var derivedLeases []protocol.Promise
-	for _, version := range barrierVersions {
-		now += 10 * time.Millisecond
-		lease := makeLease(protocol.LeaseLevelSite, version, -int64(version))
-		lease.Barrier = version
-		f.receiveLease(now, remoteBroker, lease)
-		derivedLeases = append(derivedLeases, f.getLastLease(localMember))
+func TestDelayedLeaseExpiresFirstAtAHolderWithASlowClock(t *testing.T) {
+	fixture := newFixture(t, broker)
+	fixture.SendRequest(start, origin, protocol.Shortage{})
+	fixture.HandleGrant(start+Duration/2, origin, 1, makeOriginGrant(1))
+	const expiresAt = start + Duration - Duration/clockRateTolerance
+	fixture.expectMaxUnallocated(expiresAt-1, start, 0)
+	fixture.expectMaxUnallocated(expiresAt, start, protocol.NoBound)
+}
+
+func TestInstantLeaseRefusesOnlyEarlierRequests(t *testing.T) {
+	fixture, bound := newFixture(t, member), makeOriginGrant(1)
+	bound.Duration = 0
+	fixture.SendRequest(start, broker, protocol.Shortage{})
+	fixture.HandleGrant(start+time.Second, broker, 1, bound)
+	fixture.expectMaxUnallocated(start+time.Second, start, 10)
+	fixture.expectMaxUnallocated(start+time.Second, start+1, protocol.NoBound)
+}
+
+func TestBrokerAcksAFloorAfterItsMembersHaveAckedNewBounds(t *testing.T) {
+	fixture := newFixture(t, broker)
+	fixture.SendRequest(start, origin, protocol.Shortage{})
+	var bounds []protocol.LeaseGrant
+	for version := range uint64(3) {
+		floor := makeOriginGrant(version + 1)
+		floor.RequestsAck = version > 0
+		fixture.HandleGrant(start, origin, 1, floor)
+		bounds = append(bounds, fixture.grantLease(start, member, 1, 10))
 	}
-	for index, derived := range derivedLeases {
-		f.receiveAck(now, localMember, ownTerm, derived)
-		var ackedVersions []uint64
-		for _, ack := range f.GetEnvelope(remoteBroker).LeaseAcks {
-			ackedVersions = append(ackedVersions, ack.Version)
-		}
-		if expected := barrierVersions[:index+1]; !slices.Equal(ackedVersions, expected) {
-			t.Fatalf("ackedVersions=%v, expected %v", ackedVersions, expected)
-		}
-	}
+	fixture.expectAckedVersions(start, origin)
+	fixture.HandleAck(member, 1, protocol.LeaseAck{GrantorTerm: ownTerm, Version: bounds[1].Version})
+	fixture.expectAckedVersions(start, origin, 2)
+	fixture.expectAckedVersions(start+Duration, origin, 3)
 }

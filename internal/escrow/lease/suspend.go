@@ -30,10 +30,6 @@ func (leader *Leader) ObserveClocks(monotonic time.Duration, wallMillis int64) {
 	detector.monotonic, detector.wall = monotonic, wall
 }
 
-// getExpiry returns when the lease of input ends, or 0 if it was requested before a suspend.
-func (leader *Leader) getExpiry(input *input) time.Duration {
-	if input.startsAt < leader.suspendDetector.minRequestTime {
-		return 0
-	}
-	return input.expiresAt
+func (leader *Leader) precedesSuspend(reading time.Duration) bool {
+	return reading < leader.suspendDetector.minRequestTime
 }

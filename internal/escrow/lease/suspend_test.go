@@ -20,13 +20,13 @@ func TestHeldLeaseExpiresOnlyWhenTheWallClockGains(t *testing.T) {
 		{"many short suspends", 10, time.Millisecond, 3 * time.Millisecond, true},
 	} {
 		monotonic, wall := time.Second, time.Unix(1_800_000_000, 0)
-		leader, held := NewLeader(monotonic, nil, 1), &input{startsAt: monotonic, expiresAt: time.Hour}
+		leader, requestedAt := NewLeader(monotonic, nil, nil, 0, 1), monotonic
 		leader.ObserveClocks(monotonic, wall.UnixMilli())
 		for range test.stepCount {
 			monotonic, wall = monotonic+test.monotonicStep, wall.Add(test.wallStep)
 			leader.ObserveClocks(monotonic, wall.UnixMilli())
 		}
-		if isExpired := leader.getExpiry(held) <= monotonic; isExpired != test.isExpired {
+		if isExpired := leader.getExpiry(requestedAt, time.Hour) <= monotonic; isExpired != test.isExpired {
 			t.Errorf("%s: isExpired=%t, expected %t", test.name, isExpired, test.isExpired)
 		}
 	}

@@ -1,22 +1,27 @@
 package ledger
 
-import "github.com/escrowd/escrowd/internal/cluster/protocol"
+import (
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:replace protocol.Operation with:uint8
-//msgp:tuple HandoffRow Identity SoleHolder AnswerRow Record ReleaseRecord
+//msgp:tuple HandoffRow Identity LeaseHolder AnswerRow Record ReleaseRecord
 //msgp:vartuple PoolRow LinkRow
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.State with:uint8
+//msgp:replace topology.ShardID with:uint32
+//msgp:limit arrays:1048576
 
 // formatVersion covers every key and value in this file.
-const formatVersion = 2
+const formatVersion = 3
 
 // Row keys start with one of these bytes.
 const (
 	identityRowPrefix = "i"
 	pinRowPrefix      = "k" // + big-endian peer: that peer's incarnation
-	poolRowPrefix     = "p" // + pool name: PoolRow, and then an optional SoleHolder
+	poolRowPrefix     = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
 	linkRowPrefix     = "l" // + big-endian peer + pool name: LinkRow
 	handoffRowPrefix  = "o" // + grant id: HandoffRow
 	holdRowPrefix     = "h" // + id: expiry in Unix milliseconds
@@ -57,9 +62,10 @@ type PoolRow struct {
 	Held int64
 	// LastGrantID heads the list of this shard's granted ids, linked by Record.PreviousGrantID.
 	LastGrantID string
-	// Lender is the shard whose release was last applied here, plus 1, or 0. It still counts those units.
+	// Lender is the home shard of the last handoff from another site that was applied here, plus 1, or 0. That site
+	// still counts those units.
 	Lender uint32
-	// IsLeased is set while a floor that this shard promised may be in force.
+	// IsLeased is set while the shard grants leases: see spec/sold-out.md.
 	IsLeased  bool
 	IsDeleted bool
 	// IsDeleting is set at the origin until every shard has saved the tombstone.
@@ -70,14 +76,17 @@ type PoolRow struct {
 	// LimitChange is the sum of the pool's adjustments, as the origin knew it at LimitVersion.
 	LimitVersion uint64
 	LimitChange  int64
+
+	// Format 2 ends here.
+
+	// LeaseHolders is sorted by shard.
+	LeaseHolders []LeaseHolder
 }
 
-// SoleHolder names the only holder of the floors that a shard has promised for a pool. It is valid only at the
-// end of GrantorTerm, because a later leader that does not read it may have left it in the row.
-type SoleHolder struct {
-	GrantorTerm uint64
-	Shard       uint32
-	Term        uint64
+// LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.
+type LeaseHolder struct {
+	Shard topology.ShardID
+	Term  uint64
 }
 
 // LinkRow holds the cumulative transfers of one pool with one peer. The totals wrap around at 2^64
@@ -105,6 +114,14 @@ type LinkRow struct {
 	// CountedBurns is the part of BurnsSent - BurnsReceived that dates from format 1, and therefore
 	// stays in the count of the shard that burned it.
 	CountedBurns int64
+
+	// Format 2 ends here.
+
+	// These are the newest protocol.CountReport of a member to its broker. ReportedCount is negated at the member.
+	ReportVersion          uint64
+	ConfirmedReportVersion uint64
+	ReportedCount          int64
+	ExternalUnits          int64
 }
 
 // AnswerRow is the result code that one call was given.
@@ -146,7 +163,7 @@ type ReleaseRecord struct {
 type HandoffRow struct {
 	ID         uint64
 	Target     uint32
-	MayPublish bool
+	MayPublish bool // Unused since format 3.
 	Pool       string
 	Units      int64
 	// These are the request that the release answers.

@@ -49,11 +49,9 @@ func (ledger *Ledger) GetHandoffDecision(key string) (isApplied, found bool, err
 }
 
 // ApplyHandoff frees units that were granted at the home shard, for an undecided handoff.
-func (pool *Pool) ApplyHandoff(key string, home topology.ShardID, units int64) {
+func (pool *Pool) ApplyHandoff(key string, units int64) {
 	pool.addFree(units)
-	row := pool.editRow()
-	row.Allocated -= units
-	row.Lender = uint32(home) + 1
+	pool.editRow().Allocated -= units
 	pool.ledger.store.PutRecord(key, msgp.AppendBool(nil, true))
 }
 
@@ -62,7 +60,10 @@ func (ledger *Ledger) RejectHandoff(key string) {
 	ledger.store.PutRecord(key, msgp.AppendBool(nil, false))
 }
 
-// GetLender returns the home shard of the last handoff that was applied here.
+// SetLender saves a hint for the releases that this shard's count cannot cover.
+func (pool *Pool) SetLender(lender topology.ShardID) { pool.editRow().Lender = uint32(lender) + 1 }
+
+// GetLender returns the last argument of SetLender.
 func (pool *Pool) GetLender() (lender topology.ShardID, found bool) {
 	return topology.ShardID(pool.row.Lender - 1), pool.row.Lender != 0
 }

@@ -31,7 +31,7 @@ func RankRow(key, value string) (ranks rowtable.Ranks) {
 			return ranks
 		}
 	case strings.HasPrefix(key, poolRowPrefix):
-		if row, _, err := decodePoolRow(value); err == nil {
+		if row, err := decodePoolRow(value); err == nil {
 			if row.IsLeased || row.IsDeleting || row.needsUpgrade() {
 				ranks[unfinishedIndex] = rankPool(getPoolName(key))
 			}
@@ -62,12 +62,9 @@ func getPoolName(key string) string {
 	return key[len(linkRowPrefix)+peerKeySize:]
 }
 
-func decodePoolRow(value string) (row PoolRow, soleHolder SoleHolder, err error) {
-	remainder, err := row.UnmarshalMsg([]byte(value))
-	if err == nil && len(remainder) > 0 {
-		_, err = soleHolder.UnmarshalMsg(remainder)
-	}
-	return row, soleHolder, err
+func decodePoolRow(value string) (row PoolRow, err error) {
+	_, err = row.UnmarshalMsg([]byte(value))
+	return row, err
 }
 
 func decodeLinkRow(value string) (row LinkRow, err error) {

@@ -90,12 +90,11 @@ func (ledger *Ledger) HasUnflushedRows() bool { return len(ledger.dirtyPools) > 
 // Flush writes each changed pool and link to the open batch, once. It must precede every proposal,
 // so that a record and its effect on the counters commit together.
 func (ledger *Ledger) Flush() {
+	if ledger.identity.FormatVersion < formatVersion && ledger.HasUnflushedRows() {
+		ledger.SetIdentity(ledger.identity) // An earlier build would drop the fields that it does not know.
+	}
 	for _, pool := range ledger.dirtyPools {
-		value := ledger.encode(&pool.row)
-		if pool.soleHolder != (SoleHolder{}) {
-			value, _ = pool.soleHolder.MarshalMsg(value) // Integers cannot fail.
-		}
-		ledger.store.PutRow(pool.rowKey, value)
+		ledger.store.PutRow(pool.rowKey, ledger.encode(&pool.row))
 		for _, link := range pool.dirtyLinks {
 			ledger.store.PutRow(linkRowPrefix+encodePeer(link.Peer)+pool.Name, ledger.encode(&link.row))
 			link.isDirty = false

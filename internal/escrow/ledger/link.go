@@ -25,7 +25,7 @@ func (pool *Pool) GetLinks() []*Link {
 
 // GetTotals returns the totals with a peer, which are zero if there is no link.
 func (pool *Pool) GetTotals(peer topology.ShardID) LinkRow {
-	if link := pool.findLink(peer); link != nil {
+	if link := pool.FindLink(peer); link != nil {
 		return link.row
 	}
 	return LinkRow{}
@@ -33,7 +33,7 @@ func (pool *Pool) GetTotals(peer topology.ShardID) LinkRow {
 
 // OpenLink returns the link with a peer, and saves a new one if there is none.
 func (pool *Pool) OpenLink(peer topology.ShardID) *Link {
-	link := pool.findLink(peer)
+	link := pool.FindLink(peer)
 	if link == nil {
 		link = pool.addLink(peer)
 		link.editRow()
@@ -41,7 +41,8 @@ func (pool *Pool) OpenLink(peer topology.ShardID) *Link {
 	return link
 }
 
-func (pool *Pool) findLink(peer topology.ShardID) *Link {
+// FindLink returns the link with a peer, or nil.
+func (pool *Pool) FindLink(peer topology.ShardID) *Link {
 	for _, link := range pool.GetLinks() {
 		if link.Peer == peer {
 			return link
@@ -64,7 +65,7 @@ func (link *Link) GetUnconfirmed() int64 { return int64(link.row.Sent - link.row
 
 // IsSettled reports whether the peer has nothing left to confirm or to collect.
 func (link *Link) IsSettled() bool {
-	return link.row.IsEstablished && link.GetUnconfirmed() == 0 && link.row.Owed == 0 && link.IsLimitSettled()
+	return link.row.IsEstablished && link.GetUnconfirmed() == 0 && link.row.Owed == 0 && link.IsLimitSettled() && link.IsCountSettled()
 }
 
 // Debit moves free units into flight. It is never undone.

@@ -9,13 +9,14 @@ import (
 
 // Pool is one shard's part of a pool.
 type Pool struct {
-	Name       string
-	ledger     *Ledger
-	row        PoolRow
-	soleHolder SoleHolder
+	Name   string
+	ledger *Ledger
+	row    PoolRow
 	// free is row.Limit - row.Allocated + the links' balances. It is derived, never stored.
 	free  int64
 	links []*Link
+	// reportedCount is the sum of the links' ReportedCount.
+	reportedCount int64
 
 	rowKey     string
 	isDirty    bool
@@ -38,7 +39,7 @@ func (pool *Pool) GetCount() int64 {
 	if pool == nil {
 		return 0
 	}
-	return pool.row.Allocated - pool.row.Limit
+	return pool.row.Allocated - pool.row.Limit + pool.reportedCount
 }
 
 // GetCreatedLimit returns the limit that the pool was created with, or 0 for a nil pool.
@@ -56,7 +57,7 @@ func (pool *Pool) IsDeleted() bool { return pool != nil && pool.row.IsDeleted }
 func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	counters := protocol.PoolCounters{
 		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held,
-		Free: pool.free, Deleted: pool.row.IsDeleted,
+		Free: pool.free, ReportedCount: pool.reportedCount, Deleted: pool.row.IsDeleted,
 	}
 	if failpoint.IsEnabled("held_counted_twice") {
 		counters.Held *= 2
@@ -77,16 +78,11 @@ func (pool *Pool) AdjustLimit(delta int64) {
 	pool.editRow().Limit += delta
 }
 
-// SetLeased records whether a floor that this shard promised may be in force. soleHolder is zero unless all such
-// floors have one holder.
-func (pool *Pool) SetLeased(isLeased bool, soleHolder SoleHolder) {
-	if pool.row.IsLeased != isLeased || pool.soleHolder != soleHolder {
-		pool.editRow().IsLeased, pool.soleHolder = isLeased, soleHolder
-	}
+// SetLeased saves the flag and the holder list of spec/sold-out.md. It keeps holders.
+func (pool *Pool) SetLeased(isLeased bool, holders []LeaseHolder) {
+	row := pool.editRow()
+	row.IsLeased, row.LeaseHolders = isLeased, holders
 }
-
-// GetSoleHolder returns the last argument of SetLeased.
-func (pool *Pool) GetSoleHolder() SoleHolder { return pool.soleHolder }
 
 // SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.
 func (pool *Pool) SetDeleted(isDeleting bool) {

@@ -71,7 +71,7 @@ func (ledger *Ledger) newPool(rowKey string) *Pool {
 // decodePool cannot fail, because Load rejects a store that has an invalid row.
 func (ledger *Ledger) decodePool(rowKey, value string) *Pool {
 	pool := ledger.newPool(rowKey)
-	pool.row, pool.soleHolder, _ = decodePoolRow(value)
+	pool.row, _ = decodePoolRow(value)
 	pool.free = pool.row.Limit - pool.row.Allocated
 	for linkKey := range ledger.rows.GetIndex(linkIndex).RangeKeys(rankPool(pool.Name).Value) {
 		if getPoolName(linkKey) == pool.Name {
@@ -79,6 +79,7 @@ func (ledger *Ledger) decodePool(rowKey, value string) *Pool {
 			link := pool.addLink(decodePeer(linkKey[len(linkRowPrefix):]))
 			link.row, _ = decodeLinkRow(linkValue)
 			pool.free += link.row.getBalance()
+			pool.reportedCount += link.row.ReportedCount
 		}
 	}
 	return pool

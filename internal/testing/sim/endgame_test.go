@@ -12,7 +12,7 @@ import (
 // endgame describes the sale of one pool's last seats under even demand at five sites.
 type endgame struct {
 	shardsPerSite, seatCount, attemptsPerSecond int
-	// isScattered sells and releases every seat first, which leaves the units at random shards.
+	// isScattered sells and releases every seat first, which leaves the units in every site.
 	isScattered bool
 }
 
@@ -78,7 +78,7 @@ func (simulator *Simulator) scatterUnits(unitCount int) {
 		simulator.RunFor(time.Millisecond)
 	}
 	simulator.WaitForAnswers(grants...)
-	simulator.RunFor(4 * time.Second) // The leases lapse, so that the releases are local.
+	simulator.RunFor(4 * time.Second) // The leases lapse, so that the releases stay in their sites.
 	for _, grant := range grants {
 		releases = append(releases, simulator.SubmitUntilFinal(grant.node.GetSiteIndex(), makeRelease(grant.Request.ID, "", 0), nil))
 	}

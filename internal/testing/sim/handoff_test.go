@@ -44,12 +44,20 @@ func (resale *resale) hasHandoff() bool {
 	return len(resale.committed.getShard(resale.home).ledger.GetLoadedHandoffs()) > 0
 }
 
-// waitForHandoff returns the target of the first handoff that home commits.
-func (resale *resale) waitForHandoff() topology.ShardID {
+// waitForHandoff returns the target of the first handoff to buyerSite that home commits.
+func (resale *resale) waitForHandoff() (target topology.ShardID) {
 	resale.t.Helper()
-	resale.WaitUntil("home has committed a handoff", 5*time.Second, resale.hasHandoff)
-	resale.require(resale.hasHandoff(), "home has no handoff")
-	return topology.ShardID(resale.committed.getShard(resale.home).ledger.GetLoadedHandoffs()[0].Row.Target)
+	hasRemoteHandoff := func() bool {
+		for _, handoff := range resale.committed.getShard(resale.home).ledger.GetLoadedHandoffs() {
+			if target = topology.ShardID(handoff.Row.Target); target.GetSiteIndex() == resale.buyerSite {
+				return true
+			}
+		}
+		return false
+	}
+	resale.WaitUntil("home has committed a handoff to the other site", 5*time.Second, hasRemoteHandoff)
+	resale.require(hasRemoteHandoff(), "home has no handoff")
+	return target
 }
 
 // releaseAll releases every grant at once, and checks that each returns one unit.
@@ -126,8 +134,8 @@ func TestMassReleaseAtShardsWithMoreGrantsThanCount(t *testing.T) {
 	resale.releaseAll(grants)
 	resale.RunFor(time.Second)
 	grants = resale.stopBuyers()
-	retained := resale.committed.getShard(resale.home).ledger.GetPool(showPool).GetCount()
-	resale.require(len(grants) == seatCount && retained > seatCount/2, "grantCount=%d, and home has count=%d", len(grants), retained)
+	retained := resale.committed.getShard(resale.GetCluster().GetBroker(showPool, resale.home.GetSiteIndex())).ledger.GetPool(showPool).GetCount()
+	resale.require(len(grants) == seatCount && retained > seatCount/2, "grantCount=%d, and the home's broker has count=%d", len(grants), retained)
 	resale.releaseAll(grants)
 	resale.expectUnits(0, 0)
 	resale.finish()

@@ -49,7 +49,8 @@ var onSales = []onSale{
 	{"small pool", 3, 500, []float64{100, 100, 100, 100, 100}, nil, 5 * time.Second, remoteWait, localWait, releaseWait},
 }
 
-// TestOnSaleWaits holds the rebalancing and release policies to their waits, in simulated time.
+// TestOnSaleWaits holds the rebalancing and release policies to their waits, in simulated time. -seed selects
+// another random sequence.
 func TestOnSaleWaits(t *testing.T) {
 	t.Parallel()
 	for _, sale := range onSales {
@@ -57,7 +58,7 @@ func TestOnSaleWaits(t *testing.T) {
 			t.Parallel()
 			var total onSaleResult
 			// The p99 of a few releases is their maximum, so a small pool takes many seeds.
-			for seed := uint64(0); len(total.releases) < minReleaseCount; seed++ {
+			for seed := (*firstSeed - 1) * 1000; len(total.releases) < minReleaseCount; seed++ {
 				result := measureOnSale(t, seed, sale, makeHashedIDs)
 				total = onSaleResult{append(total.withSeats, result.withSeats...), append(total.refusals, result.refusals...), append(total.releases, result.releases...)}
 			}
@@ -89,7 +90,7 @@ func measureOnSale(t *testing.T, seed uint64, sale onSale, ids idSource) onSaleR
 	countEvents := func(name string) uint64 { return after["event: "+name] - before["event: "+name] }
 	messagesPerAttempt := float64(countEvents("rebalance message")) / float64(len(attempts))
 	t.Logf("seed=%d: releases=%d handedOff=%d published=%d messagesPerAttempt=%.2f",
-		seed, len(releases), countEvents("handed-off release"), countEvents("published release"), messagesPerAttempt)
+		seed, len(releases), countEvents("handed-off release"), countEvents("invalidating release"), messagesPerAttempt)
 	scenario.require(messagesPerAttempt <= maxMessagesPerAttempt, "expected at most maxMessagesPerAttempt=%v", maxMessagesPerAttempt)
 	scenario.finish()
 	return onSaleResult{withSeats, refusals, releases}

@@ -207,16 +207,16 @@ func (process *process) setTimer(reading, nextDeadline time.Duration) {
 func (process *process) getStatistics() Statistics {
 	counters, hostCounters := process.engine.GetStatus().Counters, process.engine.GetHost().GetCounters()
 	return Statistics{
-		"event: transfer":           counters.Transfers,
-		"event: rebalance message":  counters.RebalanceMessages,
-		"event: matched release":    counters.MatchedReleases,
-		"event: published release":  counters.PublishedReleases,
-		"event: handed-off release": counters.HandedOffReleases,
-		"event: fsync":              hostCounters.Fsyncs,
-		"event: election":           hostCounters.Elections,
-		"event: checkpoint":         hostCounters.Checkpoints,
-		"event: snapshot installed": hostCounters.SnapshotsInstalled,
-		"event: membership change":  hostCounters.MembershipChanges,
-		"event: replica rebuilt":    hostCounters.Rebuilds,
+		"event: transfer":             counters.Transfers,
+		"event: rebalance message":    counters.RebalanceMessages,
+		"event: matched release":      counters.MatchedReleases,
+		"event: invalidating release": counters.InvalidatingReleases,
+		"event: handed-off release":   counters.HandedOffReleases,
+		"event: fsync":                hostCounters.Fsyncs,
+		"event: election":             hostCounters.Elections,
+		"event: checkpoint":           hostCounters.Checkpoints,
+		"event: snapshot installed":   hostCounters.SnapshotsInstalled,
+		"event: membership change":    hostCounters.MembershipChanges,
+		"event: replica rebuilt":      hostCounters.Rebuilds,
 	}
 }

@@ -11,18 +11,15 @@ import (
 func TestEndgameSellsEveryScatteredSeat(t *testing.T) {
 	t.Parallel()
 	const seatCount, seatsPerShard = 600, 3
-	scenario := newScenario(t, Config{ShardCounts: slices.Repeat([]int{40}, 5)}, seatCount)
-	// A release leaves its units at the shard that granted them.
-	var grants, releases []*Call
-	for _, shard := range scenario.GetCluster().ListShards() {
-		grants = append(grants, scenario.SubmitUntilFinal(shard.GetSiteIndex(), makeGrant(scenario.MakeHomedID(shard), seatsPerShard), nil))
-	}
-	scenario.WaitForAnswers(grants...)
+	scenario := newScenario(t, Config{ShardCounts: slices.Repeat([]int{40}, 5)}, 60_000)
 	scenario.waitForQuiescence()
-	for _, grant := range grants {
-		releases = append(releases, scenario.SubmitUntilFinal(grant.node.GetSiteIndex(), makeRelease(grant.Request.ID, "", 0), nil))
+	// Every shard has a part of the pool, and a decrease takes its home shard's units.
+	var decreases []*Call
+	for _, shard := range scenario.GetCluster().ListShards() {
+		decrease := makeAdjustment(scenario.MakeHomedID(shard), seatsPerShard-scenario.GetFreeUnits(shard, showPool))
+		decreases = append(decreases, scenario.SubmitUntilFinal(shard.GetSiteIndex(), decrease, nil))
 	}
-	scenario.WaitForAnswers(releases...)
+	scenario.WaitForAnswers(decreases...)
 	for _, shard := range scenario.GetCluster().ListShards() {
 		free := scenario.GetFreeUnits(shard, showPool)
 		scenario.require(free == seatsPerShard, "shard %s has free=%d, expected %d", formatID(shard), free, seatsPerShard)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,10 @@ import (
 // replayOptions selects a file of the directory workloads, and how its attempts are sent. Its faults are ignored.
 type replayOptions struct {
 	name string
+	// shardsPerSite, unless 0, replaces the workload's.
+	shardsPerSite int
+	// diskLatency is that of Config.
+	diskLatency time.Duration
 	// duration cuts the workload short.
 	duration time.Duration
 	// hasHashedIDs selects ids that name only a site. Otherwise they follow the pool's width, as the Go client's do.
@@ -56,7 +61,7 @@ type widthKey struct {
 // BenchmarkWorkloads logs the figures of journal/instant-leases.md. One row takes up to several minutes.
 func BenchmarkWorkloads(b *testing.B) {
 	for _, options := range []replayOptions{
-		{name: "onsale-200", duration: 12 * time.Second}, {name: "onsale-1000", duration: 9 * time.Second},
+		{name: "onsale-200", duration: 12 * time.Second}, {name: "onsale-200", shardsPerSite: 200, duration: 9 * time.Second},
 		{name: "tiers-200", duration: 12 * time.Second}, {name: "tiers-1000", duration: 8 * time.Second},
 		{name: "sold-out-200", duration: 14 * time.Second}, {name: "bulk-cancel-200", duration: 15 * time.Second},
 		{name: "resale-churn", duration: 20 * time.Second}, {name: "moving-hot-spot", duration: 25 * time.Second},
@@ -64,7 +69,7 @@ func BenchmarkWorkloads(b *testing.B) {
 		{name: "small-pools", duration: 20 * time.Second}, {name: "onsale-15", duration: 20 * time.Second},
 	} {
 		for _, options.hasHashedIDs = range []bool{false, true} {
-			b.Run(fmt.Sprintf("%s/hashed=%v", options.name, options.hasHashedIDs), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%s/hashed=%v,shards=%d", options.name, options.hasHashedIDs, options.shardsPerSite), func(b *testing.B) {
 				b.Log(replayWorkload(b, loadWorkload(b, options.name), options))
 			})
 		}
@@ -113,7 +118,7 @@ func replayWorkload(tb testing.TB, loaded *workloadfile.Workload, options replay
 	return replayResult{
 		messages: float64(countEvents("rebalance message")) / responseCount, fsyncs: float64(countEvents("fsync")) / responseCount,
 		packets: float64(replay.network.packetCount-packetCount) / responseCount,
-		calls:   replay.calls, invalidatingReleaseCount: countEvents("published release"),
+		calls:   replay.calls, invalidatingReleaseCount: countEvents("invalidating release"),
 	}
 }
 
@@ -122,8 +127,8 @@ func startReplay(loaded *workloadfile.Workload, options replayOptions) *replay {
 	siteCount := loaded.Cluster.SiteCount
 	replay := &replay{
 		Simulator: New(Config{
-			Seed: *firstSeed, ShardCounts: slices.Repeat([]int{loaded.Cluster.NodesPerSite}, siteCount),
-			BrokerCount: replayBrokerCount, SkipsStateChecks: true,
+			Seed: *firstSeed, ShardCounts: slices.Repeat([]int{cmp.Or(options.shardsPerSite, loaded.Cluster.NodesPerSite)}, siteCount),
+			BrokerCount: replayBrokerCount, DiskLatency: options.diskLatency, SkipsStateChecks: true,
 		}),
 		replayOptions: options, widths: map[widthKey]int{}, firstRefusalAt: map[uint32]time.Duration{}, calls: map[string][]*Call{},
 	}

@@ -71,10 +71,9 @@ func (simulator *Simulator) tracePacket(verb string, from, to topology.NodeID, p
 		traceMessages(simulator, prefix, envelope.Transfers)
 		traceMessages(simulator, prefix, envelope.Demands)
 		traceMessages(simulator, prefix, envelope.PoolNotices)
-		traceMessages(simulator, prefix, envelope.Subscriptions)
-		traceMessages(simulator, prefix, envelope.Promises)
+		traceMessages(simulator, prefix, envelope.LeaseRequests)
+		traceMessages(simulator, prefix, envelope.LeaseGrants)
 		traceMessages(simulator, prefix, envelope.LeaseAcks)
-		traceMessages(simulator, prefix, envelope.MarketNotices)
 		traceMessages(simulator, prefix, envelope.Handoffs)
 	}
 }

@@ -1,4 +1,5 @@
-package broker
+// Package rate estimates the rate of requests.
+package rate
 
 import (
 	"math"
@@ -14,9 +15,9 @@ const (
 	maxSilentEvents = 5
 )
 
-// rateEstimator is an exponentially decaying average that follows a sudden start or stop much faster
+// Estimator is an exponentially decaying average that follows a sudden start or stop much faster
 // than its time constant.
-type rateEstimator struct {
+type Estimator struct {
 	timeConstant time.Duration
 	updatedAt    time.Duration
 	lastEventAt  time.Duration
@@ -26,11 +27,16 @@ type rateEstimator struct {
 	windowSeconds float64
 }
 
-func newRateEstimator(timeConstant time.Duration) rateEstimator {
-	return rateEstimator{timeConstant: timeConstant, lastEventAt: -time.Hour}
+// NewEstimator returns an estimator that has seen no event.
+func NewEstimator(timeConstant time.Duration) Estimator {
+	return Estimator{timeConstant: timeConstant, lastEventAt: -time.Hour}
 }
 
-func (estimator *rateEstimator) addEvent(now time.Duration, units int64) {
+// GetLastEventTime returns the time of the latest AddEvent.
+func (estimator *Estimator) GetLastEventTime() time.Duration { return estimator.lastEventAt }
+
+// AddEvent counts one event of the given size.
+func (estimator *Estimator) AddEvent(now time.Duration, units int64) {
 	estimator.decay(now)
 	if now-estimator.lastEventAt > 3*estimator.timeConstant {
 		estimator.windowSeconds = 0
@@ -40,14 +46,14 @@ func (estimator *rateEstimator) addEvent(now time.Duration, units int64) {
 	estimator.lastEventAt = now
 }
 
-// removeUnits discounts units of earlier events.
-func (estimator *rateEstimator) removeUnits(now time.Duration, units int64) {
+// RemoveUnits discounts units of earlier events.
+func (estimator *Estimator) RemoveUnits(now time.Duration, units int64) {
 	estimator.decay(now)
 	estimator.units = max(0, estimator.units-float64(units))
 }
 
-// getEventRate returns events per second. It is noisy at low rates, but sums well over many shards.
-func (estimator *rateEstimator) getEventRate(now time.Duration) float64 {
+// GetEventRate returns events per second. It is noisy at low rates, but sums well over many shards.
+func (estimator *Estimator) GetEventRate(now time.Duration) float64 {
 	estimator.decay(now)
 	window := estimator.timeConstant.Seconds()
 	if estimator.events >= minSignificantEvents {
@@ -56,22 +62,23 @@ func (estimator *rateEstimator) getEventRate(now time.Duration) float64 {
 	return min(estimator.events/window, maxSilentEvents/(now-estimator.lastEventAt).Seconds())
 }
 
-// getRate returns units per second, or 0 if there are too few recent events to tell.
-func (estimator *rateEstimator) getRate(now time.Duration) float64 {
-	if eventRate := estimator.getEventRate(now); estimator.events >= minSignificantEvents && now-estimator.lastEventAt < estimator.timeConstant {
-		return eventRate * estimator.getMeanUnits()
+// GetRate returns units per second, or 0 if there are too few recent events to tell.
+func (estimator *Estimator) GetRate(now time.Duration) float64 {
+	if eventRate := estimator.GetEventRate(now); estimator.events >= minSignificantEvents && now-estimator.lastEventAt < estimator.timeConstant {
+		return eventRate * estimator.GetMeanUnits()
 	}
 	return 0
 }
 
-func (estimator *rateEstimator) getMeanUnits() float64 {
+// GetMeanUnits returns the mean size of the recent events.
+func (estimator *Estimator) GetMeanUnits() float64 {
 	if estimator.events == 0 {
 		return 0
 	}
 	return estimator.units / estimator.events
 }
 
-func (estimator *rateEstimator) decay(now time.Duration) {
+func (estimator *Estimator) decay(now time.Duration) {
 	if now == estimator.updatedAt {
 		return
 	}

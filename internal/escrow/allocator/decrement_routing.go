@@ -1,0 +1,85 @@
+package allocator
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
+	"github.com/escrowd/escrowd/internal/escrow/release"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
+)
+
+// maxInvalidationPause is the longest that waiting requests can postpone a decrement's invalidation.
+const maxInvalidationPause = 2 * lease.Duration
+
+// advanceDecrements moves each waiting decrement to its next stage when due, and returns the next deadline.
+func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
+	if len(pool.decrements) == 0 {
+		return deadline.Never
+	}
+	now := allocator.now.Monotonic
+	wakeAt, router, isPaused := retry.GetNextTick(now), pool.proof.GetReleaseRouter(now), pool.proof.IsPauseRequested(now)
+	// spareCount is what the count can cover beyond the invalidations of older decrements.
+	spareCount, isOrigin := pool.rights.Account.GetCount(), allocator.isOrigin(pool)
+	for index, current := range pool.decrements {
+		isCovered := isOrigin || (pool.rights.IsPrimary() && current.units <= spareCount)
+		decision := allocator.routeDecrement(pool, &router, current, index)
+		switch {
+		case current.stage == stageHandedOff:
+		case decision.Action == release.ActionRedirect:
+			allocator.handOff(pool, current, decision.Target)
+		case decision.Action != release.ActionEscalate:
+			current.isCombining = current.isCombining || decision.Action == release.ActionCombine
+			wakeAt = min(wakeAt, now+max(decision.Duration, time.Millisecond))
+		case !isCovered:
+			allocator.handOffShortfall(pool, current)
+		case current.stage == stageSearching && (!isPaused || now-current.call.arrivedAt >= maxInvalidationPause):
+			current.stage, current.isCombining = stageInvalidating, !current.isMint()
+			allocator.Counters.InvalidatingReleases++
+		}
+		if current.stage == stageInvalidating {
+			spareCount -= current.units
+		}
+		if current.stage == stageHandedOff {
+			allocator.repeatHandoff(pool, current)
+		}
+		switch {
+		case !current.call.isParked:
+		case current.stage == stageHandedOff || !isCovered: // A handoff can wait for as long as a cut lasts.
+			allocator.timeOutBlockedCalls(current.call, callTimeout, protocol.CodeRightsUnreachable)
+		default:
+			allocator.timeOutBlockedCalls(current.call, maxInvalidationPause+lease.Duration, protocol.CodeTimeout)
+		}
+	}
+	pool.dropFinishedCalls()
+	return wakeAt
+}
+
+func (allocator *Allocator) routeDecrement(pool *pool, router *release.Router, current *decrement, olderCount int) release.Decision {
+	if current.stage == stageHandedOff || current.isMint() {
+		return release.Decision{Action: release.ActionEscalate}
+	}
+	now := allocator.now.Monotonic
+	if current.searchStartedAt == 0 {
+		current.searchStartedAt = now
+		pool.proof.RecordRelease(now)
+	}
+	pending := release.Pending{Units: current.units, Age: now - current.call.arrivedAt, LocalAge: now - current.searchStartedAt, OlderCount: olderCount}
+	if foreign := current.foreign; foreign != nil {
+		pending.Age += foreign.request.Age
+		pending.HomeRoundTrip = allocator.prover.GetRoundTrip(foreign.home.GetSiteIndex())
+	}
+	// A release from another site would keep the member's request waiting for a round trip to its home.
+	if pending.Age < release.MaxSearchTime && (current.foreign == nil || allocator.isInOwnSite(current.foreign.home)) {
+		if member, found := pool.proof.TakeWaitingMember(now, current.units); found {
+			failpoint.Count("release_redirected_to_member")
+			return release.Decision{Action: release.ActionRedirect, Target: member}
+		}
+	}
+	if current.stage == stageInvalidating {
+		return release.Decision{Action: release.ActionEscalate}
+	}
+	return router.Route(pending)
+}

@@ -1,0 +1,100 @@
+package proof
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
+)
+
+// Estimate is what a shard believes about the whole pool. Only waits and the reason of a 503 depend on it.
+type Estimate struct {
+	protocol.Availability
+	MaxUnallocated int64
+	// HasCounts is set once MaxUnallocated includes the counts that Need.RequestsCounts asked for.
+	HasCounts bool
+	// ChangedAt is when another field was last seen to change.
+	ChangedAt time.Duration
+}
+
+// GetEstimate returns the hints of the last bound or, at a broker, of the floors.
+func (pool *Pool) GetEstimate(now time.Duration) Estimate {
+	estimate := Estimate{MaxUnallocated: pool.estimateMaxUnallocated(now), ChangedAt: pool.estimate.ChangedAt}
+	if pool.tree.SelectBroker(pool.name, pool.tree.GetSiteIndex()) == pool.tree.Shard {
+		estimate.Availability = pool.addRemoteAvailability(now, pool.getOwnAvailability(now))
+	} else {
+		estimate.Availability = pool.getRecentBound(now).Availability
+	}
+	if estimate.HasCounts = estimate.IsComplete && pool.need.RequestsCounts; estimate != pool.estimate {
+		estimate.ChangedAt = now
+	}
+	pool.estimate = estimate
+	return estimate
+}
+
+// GetRebalancingHints returns what the leases tell the rebalancer. A nil pool has none.
+func (pool *Pool) GetRebalancingHints(now time.Duration) broker.Hints {
+	if pool == nil {
+		return broker.Hints{MaxUnallocated: protocol.NoBound}
+	}
+	return broker.Hints{MaxUnallocated: pool.estimateMaxUnallocated(now), RequestsCounts: pool.areCountsRequested(now)}
+}
+
+// IsExhausted reports whether the pool is believed to have too few units for an invalidation to go unnoticed.
+func (pool *Pool) IsExhausted(now time.Duration) bool {
+	return pool.estimateMaxUnallocated(now) < broker.ExhaustionThreshold
+}
+
+func (pool *Pool) estimateMaxUnallocated(now time.Duration) int64 {
+	return min(pool.leases.GetMaxUnallocated(now, now), pool.getRecentBound(now).Floor.GetMaxUnallocated())
+}
+
+func (pool *Pool) getRecentBound(now time.Duration) protocol.LeaseGrant {
+	if grant := pool.sources[pool.tree.GetSiteIndex()].grant; now-grant.RequestedAt < lease.Duration {
+		return grant
+	}
+	return protocol.LeaseGrant{}
+}
+
+// getOwnAvailability describes this shard's site, as far as its links show it.
+func (pool *Pool) getOwnAvailability(now time.Duration) protocol.Availability {
+	isFallback := !pool.tree.IsPrimary(pool.name, pool.tree.Shard)
+	availability := protocol.Availability{
+		IsComplete: true, HasUnreachable: isFallback, HasFallback: isFallback, FreeUnits: pool.account.GetFree() + pool.need.Slack,
+	}
+	for _, link := range pool.account.GetLinks() {
+		isMember := !isFallback && link.Peer.GetSiteIndex() == pool.tree.GetSiteIndex()
+		switch {
+		case isMember && link.IsMemberEmpty(), !isMember && link.GetUnconfirmed() == 0:
+		case !pool.tree.Peers.IsReachable(link.Peer):
+			availability.HasUnreachable = true
+		case isMember:
+			availability.FreeUnits += link.EstimateMemberUnits()
+			availability.IsComplete = pool.countsDueAt == deadline.Never || now >= pool.countsDueAt
+		default:
+			availability.FreeUnits += link.GetUnconfirmed()
+		}
+	}
+	return availability
+}
+
+func (pool *Pool) addRemoteAvailability(now time.Duration, sum protocol.Availability) protocol.Availability {
+	for siteIndex := range pool.sources {
+		switch source := &pool.sources[siteIndex]; {
+		case siteIndex == pool.tree.GetSiteIndex():
+		case now < pool.leases.GetExpiry(siteIndex):
+			remote := source.grant.Availability
+			sum = protocol.Availability{
+				IsComplete: sum.IsComplete && remote.IsComplete, HasUnreachable: sum.HasUnreachable || remote.HasUnreachable,
+				HasFallback: sum.HasFallback || remote.HasFallback, FreeUnits: sum.FreeUnits + remote.FreeUnits,
+			}
+		case source.isOpen && !pool.tree.Peers.IsReachable(source.shard):
+			sum.HasUnreachable = true
+		default:
+			sum.IsComplete = false
+		}
+	}
+	return sum
+}

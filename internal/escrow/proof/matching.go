@@ -1,0 +1,85 @@
+package proof
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/release"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
+)
+
+// A broker grants instant leases until it sees minVisibleRate requests per second beyond twice its
+// releases, enough to match almost every
+// release. That also bounds its load, however large its site is.
+const minVisibleRate = 400
+
+// RecordRelease counts a release that starts to search for a match at this shard.
+func (pool *Pool) RecordRelease(now time.Duration) { pool.releases.AddEvent(now, 1) }
+
+// GetReleaseRouter returns what the shard knows about the requests that could match a release.
+func (pool *Pool) GetReleaseRouter(now time.Duration) release.Router {
+	router := release.Router{IsBroker: pool.tree.IsPrimary(pool.name, pool.tree.Shard), Quantities: pool.seenQuantities}
+	// The broker sees every request of a member without a lease.
+	if router.IsBroker || pool.holdsBound(now) {
+		router.Rate = pool.getMatchRate(now)
+	}
+	router.SpareRate = router.Rate - pool.releases.GetEventRate(now)
+	for _, current := range pool.subscribers {
+		roundTrip := pool.GetRoundTrip(current.Shard.GetSiteIndex())
+		router.InvalidationTime = max(router.InvalidationTime, roundTrip)
+		if !pool.isMember(current) && current.hasRecentHints(now) && !pool.tree.Peers.IsSuspected(current.Shard) {
+			router.Targets = append(router.Targets, release.Target{Shard: current.Shard, SpareRate: current.shortage.Rate, RoundTrip: roundTrip})
+		}
+	}
+	if pool.account.GetCount() > protocol.MaxUnits {
+		router.Targets = nil // A release that is resold elsewhere leaves its count here, which must not overflow.
+	}
+	return router
+}
+
+// TakeWaitingMember returns a member whose waiting requests would take exactly units, and keeps those from being
+// refused. If no release arrives there, the member asks again.
+func (pool *Pool) TakeWaitingMember(now time.Duration, units int64) (member topology.ShardID, found bool) {
+	for _, current := range pool.subscribers {
+		isWaiting := pool.isMember(current) && current.isUnproven && !current.isTaken && now-current.ReceivedAt < retry.Interval
+		takesUnits := current.shortage.Sums>>units&1 == 1 || current.shortage.Quantity == units
+		if !isWaiting || !takesUnits || pool.tree.Peers.IsSuspected(current.Shard) {
+			continue
+		}
+		if current.isTaken = true; pool.ProvesSoldOut(now, now, units) {
+			current.needsResponse, current.isUnproven = false, false
+		}
+		return current.Shard, true
+	}
+	return 0, false
+}
+
+// getMatchRate returns the requests per second that a release should wait for here. A few shortages in a pool that
+// has units elsewhere do not count, since an invalidation would not prolong them.
+func (pool *Pool) getMatchRate(now time.Duration) float64 {
+	if rate := pool.getVisibleRate(now); rate >= release.FrequentRequestRate || pool.IsExhausted(now) {
+		return rate
+	}
+	return 0
+}
+
+// getVisibleRate returns the requests without units per second that this shard sees one by one: its own, and those
+// of the members that get instant leases.
+func (pool *Pool) getVisibleRate(now time.Duration) float64 {
+	rate := pool.shortages.GetEventRate(now)
+	for _, current := range pool.subscribers {
+		if pool.isMember(current) && !current.isBusy && now-current.ReceivedAt < shortageTimeConstant {
+			rate += current.shortage.Rate
+		}
+	}
+	return rate
+}
+
+func (pool *Pool) shouldHoldLease(now time.Duration, member *subscriber) bool {
+	otherRate := pool.getVisibleRate(now)
+	if !member.isBusy {
+		otherRate -= member.shortage.Rate
+	}
+	return member.shortage.Rate >= release.FrequentRequestRate || otherRate >= minVisibleRate+2*pool.releases.GetEventRate(now)
+}

@@ -1,0 +1,43 @@
+// Package proof decides when a shard's leader requests, renews, grants and invalidates the leases that prove a pool
+// to be sold out. Package lease keeps every such choice safe. The reasons for the values are in journal/instant-leases.md.
+package proof
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
+)
+
+// defaultRoundTrip is assumed for another site until it has been measured.
+const defaultRoundTrip = 150 * time.Millisecond
+
+// Prover is the state that all pools of one shard's leader share.
+type Prover struct {
+	tree   *broker.Tree
+	leader *lease.Leader
+	// roundTrips is indexed by site, and 0 where nothing was measured.
+	roundTrips []time.Duration
+}
+
+// NewProver returns the state for one term.
+func NewProver(tree *broker.Tree, leader *lease.Leader) *Prover {
+	return &Prover{tree: tree, leader: leader, roundTrips: make([]time.Duration, len(tree.Cluster.Sites))}
+}
+
+// GetRoundTrip returns the estimate for a site, which is 0 for the own one.
+func (prover *Prover) GetRoundTrip(siteIndex int) time.Duration {
+	if siteIndex == prover.tree.GetSiteIndex() {
+		return 0
+	}
+	return cmp.Or(prover.roundTrips[siteIndex], defaultRoundTrip)
+}
+
+// recordRoundTrip follows a longer sample only slowly, since that may include a commit or a failover.
+func (prover *Prover) recordRoundTrip(siteIndex int, sample time.Duration) {
+	const smoothingFactor = 8
+	if estimate := cmp.Or(prover.roundTrips[siteIndex], sample); sample > 0 {
+		prover.roundTrips[siteIndex] = min(sample, estimate+(sample-estimate)/smoothingFactor)
+	}
+}

@@ -1,0 +1,61 @@
+package proof
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// Hints about waiting requests travel with lease requests, which flow exactly while a pool is short and in demand.
+const (
+	// hintLifetime spans the time between two renewals.
+	hintLifetime = time.Second
+	// minReportedRateChange is the rise of a rate, beyond a doubling, that is reported before the next renewal.
+	minReportedRateChange = 30
+	// countReportTime is how long members take to report their counts.
+	countReportTime = 50 * time.Millisecond
+)
+
+func (subscriber *subscriber) hasRecentHints(now time.Duration) bool {
+	return now-subscriber.ReceivedAt < hintLifetime
+}
+
+func (pool *Pool) getOwnShortage(now time.Duration) protocol.Shortage {
+	return protocol.Shortage{
+		Quantity: pool.need.MaxQuantity, Sums: pool.need.sums, Rate: pool.shortages.GetEventRate(now),
+		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause,
+	}
+}
+
+// getSiteShortage adds the members' hints to the shard's own.
+func (pool *Pool) getSiteShortage(now time.Duration) protocol.Shortage {
+	shortage := pool.getOwnShortage(now)
+	shortage.Rate = max(0, pool.getMatchRate(now)-pool.releases.GetEventRate(now))
+	for _, current := range pool.subscribers {
+		if pool.isMember(current) && pool.isWaiting(now, current) {
+			shortage.Quantity = max(shortage.Quantity, current.shortage.Quantity)
+			shortage.RequestsCounts = shortage.RequestsCounts || current.shortage.RequestsCounts
+			shortage.RequestsPause = shortage.RequestsPause || current.shortage.RequestsPause
+		}
+	}
+	return shortage
+}
+
+// IsPauseRequested reports whether invalidations have kept a request waiting for long.
+func (pool *Pool) IsPauseRequested(now time.Duration) bool {
+	return slices.ContainsFunc(pool.subscribers, func(current *subscriber) bool {
+		return current.shortage.RequestsPause && pool.isWaiting(now, current)
+	})
+}
+
+func (pool *Pool) areCountsRequested(now time.Duration) bool {
+	return pool.need.RequestsCounts || slices.ContainsFunc(pool.subscribers, func(current *subscriber) bool {
+		return current.shortage.RequestsCounts && pool.isWaiting(now, current)
+	})
+}
+
+// isWaiting reports whether a subscriber probably still has the requests that its hints describe.
+func (pool *Pool) isWaiting(now time.Duration, subscriber *subscriber) bool {
+	return subscriber.hasRecentHints(now) && (subscriber.isUnproven || !subscriber.sent.IsInstant)
+}

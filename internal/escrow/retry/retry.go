@@ -1,0 +1,57 @@
+// Package retry schedules the repeats of messages between shards. Only waits and message counts depend on it.
+package retry
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+)
+
+const (
+	// Interval exceeds an inter-site round trip.
+	Interval = 250 * time.Millisecond
+	// UrgentInterval replaces it inside a site while a request waits.
+	UrgentInterval = 100 * time.Millisecond
+	// MaxInterval leaves time for a recall within the 2 s that the progress guarantee allows after a heal.
+	MaxInterval = 750 * time.Millisecond
+	// Resolution aligns the timers of different pools, so that their messages share an envelope.
+	Resolution = 25 * time.Millisecond
+)
+
+// Align rounds a deadline up to Resolution.
+func Align(at time.Duration) time.Duration { return deadline.AlignUp(at, Resolution) }
+
+// GetNextTick returns the first aligned time after now.
+func GetNextTick(now time.Duration) time.Duration { return Align(now + 1) }
+
+// Timer doubles the interval between the copies of a message that get no response, so that a slow peer gets
+// fewer messages than a healthy one. A new term of the peer restarts it. Its zero value is due at once.
+type Timer struct {
+	sentAt    time.Duration
+	sendCount int
+	peerTerm  uint64
+}
+
+// RecordSend counts a copy that is sent to the peer's leader of peerTerm.
+func (timer *Timer) RecordSend(now time.Duration, peerTerm uint64) {
+	if peerTerm != timer.peerTerm {
+		timer.sendCount = 0
+	}
+	timer.sentAt, timer.peerTerm = now, peerTerm
+	timer.sendCount++
+}
+
+// Reset records a response, or a change of the message.
+func (timer *Timer) Reset() { timer.sendCount = 0 }
+
+// IsRunning reports whether a copy was sent since Reset.
+func (timer *Timer) IsRunning() bool { return timer.sendCount > 0 }
+
+// GetDueTime returns when to send the next copy. The first repeat follows after interval.
+func (timer *Timer) GetDueTime(interval time.Duration, peerTerm uint64) time.Duration {
+	if timer.sendCount == 0 || peerTerm != timer.peerTerm {
+		return timer.sentAt
+	}
+	const maxDoublingCount = 3
+	return Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), MaxInterval))
+}

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	workloadfile "github.com/escrowd/escrowd/internal/testing/workload"
+)
+
+// The workload has a twentieth of the pools of tiers-200 at the same rate per pool, so that many small ones sell out.
+func TestMessagesPerResponseDoNotGrowWithTheCluster(t *testing.T) {
+	t.Parallel()
+	const maxMessages = 0.5
+	for _, shardsPerSite := range []int{40, 200} {
+		t.Run(fmt.Sprint("shardsPerSite=", shardsPerSite), func(t *testing.T) {
+			t.Parallel()
+			loaded := loadWorkload(t, "tiers-200")
+			dividePools(loaded, 20)
+			result := replayWorkload(t, loaded, replayOptions{shardsPerSite: shardsPerSite, duration: 15 * time.Second})
+			if t.Log(result); result.messages > maxMessages || len(result.calls["lateRefusals"]) == 0 {
+				t.Errorf("expected late refusals, and at most maxMessages=%v", maxMessages)
+			}
+		})
+	}
+}
+
+func TestManySellOutsKeepTheirWaits(t *testing.T) {
+	t.Parallel()
+	const maxMessages = 3.3
+	loaded := loadWorkload(t, "sold-out-200")
+	loaded.Pools, loaded.Streams, loaded.Streams[0].Pools.First = loaded.Pools[1:], loaded.Streams[:1], 0
+	dividePools(loaded, 10)
+	result := replayWorkload(t, loaded, replayOptions{shardsPerSite: 4, duration: 14 * time.Second})
+	refusalWait, releaseP99 := getWaitQuantile(result.calls["lateRefusals"], 0.95), getWaitQuantile(result.calls["releases"], 0.99)
+	if t.Log(result); result.messages > maxMessages || refusalWait > localWait || releaseP99 > releaseWait {
+		t.Errorf("refusalP95=%v, expected at most %v, maxMessages=%v and releaseP99=%v", refusalWait, localWait, maxMessages, releaseWait)
+	}
+}
+
+// dividePools reduces a workload's pools and its rates by the same factor.
+func dividePools(loaded *workloadfile.Workload, divisor int) {
+	for index := range loaded.Pools {
+		loaded.Pools[index].Count /= divisor
+	}
+	for index := range loaded.Streams {
+		stream := &loaded.Streams[index]
+		stream.Rate /= float64(divisor)
+		stream.Pools.First /= divisor
+		*stream.Pools.Count /= divisor
+	}
+}

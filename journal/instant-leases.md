@@ -1,0 +1,64 @@
+# Matching releases without a market
+
+## Problem
+
+A release into a sold-out pool is free if a request takes its units in the same log entry. Otherwise an invalidation stops every site's
+refusals for about a round trip. The market found such requests with offers and bids: seven kinds of message, five timers, and a search of
+up to 0.7 s, so the releases' p99 was 0.4 to 1.2 s. Its bids also went to the wrong shards once ids followed a pool's rights.
+
+## Design
+
+| Part | Idea |
+| --- | --- |
+| Instant leases | A quiet member asks its broker for each refusal. The question is a bid: it lists the sums of the member's waiting requests, and the broker responds with a release if it has one that fits. |
+| The broker chooses who holds a lease | It grants instant leases until it sees 400 requests a second, plus twice its releases. That bounds its load at any site size. |
+| A time budget | A release has 310 ms, less the measured round trip of its invalidation. It uses all of it only if 40 spare requests are expected. |
+| Partial invalidation | Smaller requests wait for the release, so only the rest is invalidated. An invalidation of one unit delays only requests for one. |
+| Slowest holders first | The broker's own site keeps refusing and matching until the other sites have acknowledged. |
+| Busier sites | Lease requests carry each site's spare rate. A release moves there if that at least doubles its chances. |
+
+## Result
+
+Simulated time, one seed, 40 brokers per site. The simulator does not charge for CPU. Both sides have the same ids, so the gain of
+[pool affinity](pool-affinity.md) is not included. Before → after; waits are p99 in ms.
+
+    go test ./internal/testing/sim -run '^$' -v -timeout 0 -benchtime 1x -bench Workloads
+
+TABLE
+
+## Each part alone
+
+On the final design with one part removed:
+
+| Removed | Workload | Late refusals | Releases | Messages |
+| --- | --- | --- | --- | --- |
+| Nothing | `sold-out-200` | 35 | 315 | 1.63 |
+| Partial invalidation | The same | 76 | 316 | 1.69 |
+| The search: invalidate at once | The same | 88 | 156 | 1.98 |
+| Nothing | `resale-churn`, hashed ids | 109 | 275 | 2.32 |
+| Instant leases | The same | 173 | 246 | 1.94 |
+| Redirects to members during an invalidation | The same | 123 | 283 | 2.28 |
+
+Refills in proportion to a member's rate, instead of one part per shard of the site, were measured on a hot show alone with 6 ms disks. On
+200 shards per site, in four runs, they took its p99 from 39–40 to 28–36 ms, and its messages from 0.32–0.37 to 0.15–0.22.
+
+## What is left
+
+**Hashed ids on `resale-churn` refuse more slowly than before.** There releases arrive almost as fast as requests. With ids that follow the
+pool, the broker combines any releases with any requests. With hashed ids, only an exact sum at one member matches. The market had the same
+limit, and hid it by searching for 0.7 s. None of these moved the p99 by more than 10%: combining earlier, searching longer at lower rates, fewer
+moves between sites, fewer leases, an earlier pause in invalidations, unpaced pushes. The likely cure is to hand the *request* to the broker,
+which needs a second kind of handoff.
+
+## Wrong guesses
+
+- **A fixed rate per member chose between instant and timed leases** in the prototype: 50 a second on 200 nodes, and 10 on 1,000. Just above it the
+  broker sees too few requests, and just below it too many.
+- **The budget first always reserved an invalidation.** That left 10 ms at a site 150 ms away, so `remote-releases` invalidated everything,
+  and refusals had a p99 of 798 ms.
+- **Rates were first reported only for an exhausted pool.** Invalidations then made the pool look unexhausted, which caused more of them.
+- **Sites first reported all their requests, not the spare ones.** The busiest site then got more releases than it had requests.
+- **A member first searched only above 150 requests a second.** On 200 shards with hashed ids each had 67, so all releases went to one broker, and late refusals
+  took 213 ms instead of 12. A member now searches whenever it holds a lease, since the broker then sees none of its requests.
+- **The longer search first depended on the time left.** A release that missed its member once was then invalidated early, which failed
+  `TestOnSaleWaits` on 1 of 12 random sequences.
