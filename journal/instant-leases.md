@@ -42,6 +42,16 @@ On the final design with one part removed:
 Refills in proportion to a member's rate, instead of one part per shard of the site, were measured on a hot show alone with 6 ms disks. On
 200 shards per site, in four runs, they took its p99 from 39–40 to 28–36 ms, and its messages from 0.32–0.37 to 0.15–0.22.
 
+A thin pool keeps a quarter of each site's units at its second shard, so that it sells while its broker is slow. Brokers then traded single units
+with each other while that quarter lay idle. 200 pools of 560 units at 600 attempts a second, each rule added to the one before:
+
+| Rule | Messages | Grant p99 | With hashed ids |
+| --- | --- | --- | --- |
+| None | 2.87 | 63 | 3.53; 71 |
+| A broker recalls its idle members' units before it asks other sites | 1.14 | 34 | 3.43; 67 |
+| No transfer below the square root of both sides' units | 1.00 | 33 | 3.21; 66 |
+| A site with a few recent requests does not count as idle | 0.97 | 33 | 3.10; 35 |
+
 ## What is left
 
 **Hashed ids on `resale-churn` refuse more slowly than before.** There releases arrive almost as fast as requests. With ids that follow the

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -127,13 +128,14 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, hints Hint
 	if siteNeed.Units == 0 {
 		recall = pool.servePrefetch(now, siteRate)
 	}
+	sitePrefetch := pool.recallIdleUnits(pool.getSitePrefetch(now, siteRate), siteRate, &recall)
 	pool.recallForBusyShard(now, siteRate, &recall)
 
 	free, donorCount := pool.Account.GetFree(), int64(max(1, len(pool.tree.Cluster.Sites)-1))
 	request := protocol.Demand{
 		Direction: protocol.DirectionAcross, Minimum: siteNeed.Minimum, FreeUnits: free, Rate: pool.getSiteRate(now, &pool.netOutflow),
 		// Equal parts drain the other sites evenly, so each has free units left if the demand moves there.
-		Prefetch: (pool.getSitePrefetch(now, siteRate) + donorCount - 1) / donorCount,
+		Prefetch: (sitePrefetch + donorCount - 1) / donorCount,
 	}
 	if siteNeed.Units > 0 {
 		request.Waiting = max(1, siteNeed.Units-free)
@@ -151,6 +153,24 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, hints Hint
 			pool.setDemand(member, recall)
 		}
 	}
+}
+
+// recallIdleUnits covers a broker's prefetch from its own members first, if none of them asks for units. It returns
+// what remains for the other sites.
+func (pool *Pool) recallIdleUnits(prefetch int64, siteRate float64, recall *protocol.Demand) int64 {
+	if prefetch == 0 || !pool.IsPrimary() || slices.ContainsFunc(pool.inbound, func(demand inboundDemand) bool { return demand.Direction == protocol.DirectionUp }) {
+		return prefetch
+	}
+	var idleUnits, memberCount int64
+	for _, link := range pool.Account.GetLinks() {
+		if units := link.EstimateMemberUnits(); link.Peer.GetSiteIndex() == pool.tree.GetSiteIndex() && units > 0 && !pool.tree.Peers.IsSuspected(link.Peer) {
+			idleUnits, memberCount = idleUnits+units, memberCount+1
+		}
+	}
+	if memberCount > 0 {
+		recall.Prefetch, recall.FreeUnits, recall.Rate = refillFactor*prefetch/memberCount+1, 0, max(1, siteRate/float64(memberCount))
+	}
+	return max(0, prefetch-idleUnits)
 }
 
 // recallForBusyShard sets the prefetch of recall if a busy shard of this site and the broker are together about
@@ -208,7 +228,7 @@ func (pool *Pool) servePrefetch(now time.Duration, siteRate float64) protocol.De
 			}
 			continue
 		}
-		pool.serveByRate(now, demand, siteRate)
+		pool.serveByRate(now, demand, pool.getDonorRate(now, demand, siteRate))
 		inFlight := pool.getInFlight(demand)
 		lacking := demand.Prefetch - inFlight - pool.Account.GetFree()
 		if lacking > 0 && demand.Direction == protocol.DirectionAcross && demand.Rate > max(2*siteRate, recall.Rate*float64(shardCount)) {
@@ -232,8 +252,9 @@ func (pool *Pool) serveByRate(now time.Duration, demand *inboundDemand, ownRate 
 	inFlight, free := pool.getInFlight(demand), pool.Account.GetFree()
 	peerUnits := demand.FreeUnits + inFlight
 	surplus := roundUnits((float64(free)*peerRate - float64(peerUnits)*ownRate) / (peerRate + ownRate))
-	// A surplus that is small beside the donor's free units is noise in the rates.
-	if surplus > free/8 {
+	// A smaller surplus is noise in the rates or in the arrivals, and would soon be sent back.
+	noise := max(free/8, int64(math.Sqrt(float64(free+peerUnits))))
+	if surplus > noise || surplus >= free {
 		pool.serveDemand(now, demand, min(surplus, free, demand.Prefetch-inFlight))
 	}
 }
@@ -253,4 +274,12 @@ func (pool *Pool) serveDemand(now time.Duration, demand *inboundDemand, units in
 
 func roundUnits(units float64) int64 {
 	return int64(math.Round(max(0, min(units, protocol.MaxUnits))))
+}
+
+// getDonorRate keeps a site whose rate is too low to measure from counting as idle beside one that is just measurable.
+func (pool *Pool) getDonorRate(now time.Duration, demand *inboundDemand, siteRate float64) float64 {
+	if demand.Rate == 0 {
+		return siteRate
+	}
+	return max(siteRate, pool.outflow.GetEventRate(now)*pool.outflow.GetMeanUnits())
 }

@@ -27,7 +27,7 @@ func TestMessagesPerResponseDoNotGrowWithTheCluster(t *testing.T) {
 
 func TestManySellOutsKeepTheirWaits(t *testing.T) {
 	t.Parallel()
-	const maxMessages = 3.3
+	const maxMessages = 2.5
 	loaded := loadWorkload(t, "sold-out-200")
 	loaded.Pools, loaded.Streams, loaded.Streams[0].Pools.First = loaded.Pools[1:], loaded.Streams[:1], 0
 	dividePools(loaded, 10)
