@@ -12,7 +12,7 @@ up to 0.7 s, so the releases' p99 was 0.4 to 1.2 s. Its bids also went to the wr
 | --- | --- |
 | Instant leases | A quiet member asks its broker for each refusal. The question is a bid: it lists the sums of the member's waiting requests, and the broker responds with a release if it has one that fits. |
 | The broker chooses who holds a lease | It grants instant leases until it sees 400 requests a second, plus twice its releases. That bounds its load at any site size. |
-| A time budget | A release has 310 ms, less the measured round trip of its invalidation. It uses all of it only if 40 spare requests are expected. |
+| A time budget | A release has 310 ms, less the measured round trip of its invalidation. If 40 spare requests are expected within it, and its size has been requested, it may search for twice as long. |
 | Partial invalidation | Smaller requests wait for the release, so only the rest is invalidated. An invalidation of one unit delays only requests for one. |
 | Slowest holders first | The broker's own site keeps refusing and matching until the other sites have acknowledged. |
 | Busier sites | Lease requests carry each site's spare rate. A release moves there if that at least doubles its chances. |
@@ -24,7 +24,24 @@ Simulated time, one seed, 40 brokers per site. The simulator does not charge for
 
     go test ./internal/testing/sim -run '^$' -v -timeout 0 -benchtime 1x -bench Workloads
 
-TABLE
+| Workload | Ids | Messages per response | Packets | Late refusals | Releases |
+| --- | --- | --- | --- | --- | --- |
+| `bulk-cancel-200` | By pool | 0.41 → 0.27 | 4.13 → 4.11 | 5 → 5 | 974 → 246 |
+| `bulk-cancel-200` | Hashed | 1.58 → 0.81 | 6.04 → 5.42 | 12 → 5 | 1202 → 303 |
+| `checkout-holds` | By pool | 0.02 → 0.00 | 1.43 → 1.42 | 6 → 6 | 13 → 14 |
+| `checkout-holds` | Hashed | 0.02 → 0.00 | 1.44 → 1.43 | 6 → 5 | 13 → 14 |
+| `moving-hot-spot` | By pool | 0.10 → 0.05 | 1.82 → 1.78 | 6 → 6 | 609 → 136 |
+| `moving-hot-spot` | Hashed | 0.08 → 0.05 | 1.80 → 1.78 | 6 → 6 | 641 → 135 |
+| `onsale-200` | By pool | 0.11 → 0.03 | 3.60 → 3.48 | 5 → 5 | 22 → 21 |
+| `onsale-200` | Hashed | 0.10 → 0.03 | 3.92 → 3.81 | 6 → 6 | 34 → 35 |
+| `resale-churn` | By pool | 0.28 → 0.26 | 1.74 → 1.76 | 6 → 21 | 315 → 221 |
+| `resale-churn` | Hashed | 1.79 → 2.30 | 3.18 → 3.41 | 40 → 111 | 520 → 275 |
+| `sold-out-200` | By pool | 2.39 → 1.58 | 6.36 → 5.79 | 102 → 39 | 378 → 316 |
+| `sold-out-200` | Hashed | 18.49 → 5.50 | 17.68 → 11.72 | 124 → 98 | 901 → 325 |
+| `tiers-200` | By pool | 0.82 → 0.50 | 5.04 → 4.85 | 189 → 160 | 92 → 86 |
+| `tiers-200` | Hashed | 2.59 → 1.72 | 8.24 → 7.63 | 210 → 250 | 147 → 81 |
+
+These runs predate the rules for thin pools below. `TestOnSaleWaits` passed on 40 of 40 random sequences.
 
 ## Each part alone
 
