@@ -19,7 +19,7 @@ archives=()
 for platform in $platforms; do
   name="escrowd-$version-${platform/\//-}"
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
-    -ldflags "-s -w -X github.com/escrowd/escrowd/internal/cli.releaseVersion=$version" \
+    -ldflags "-s -w -X github.com/escrowd/escrowd/internal/base/buildinfo.releaseVersion=$version" \
     -o "$staging_directory/$name/escrowd" ./cmd/escrowd
   cp -R LICENSE README.md CHANGELOG.md docs deploy/escrowd@.service "$staging_directory/$name"
   mkdir "$staging_directory/$name/deploy"

@@ -93,7 +93,7 @@ func TestOperatorEditsAnInitializedCluster(t *testing.T) {
 	checkCommandLine(t, "node add fra f", false, "fra-6")
 	checkCommandLine(t, "node drain fra-3", false, "fra-3")
 	checkCommandLine(t, "node undrain fra-3", false, "fra-3")
-	checkCommandLine(t, "node remove fra-0", false, "permanent")
+	checkCommandLine(t, "node remove fra-0 --url "+serveClusterStatus(t), false, "permanent")
 	checkCommandLine(t, "node undrain fra-0", true, "removed=true")
 	checkCommandLine(t, "config check --previous founding.toml", false, "spare")
 	checkCommandLine(t, "config check --config founding.toml --previous cluster.toml", true, "shrank")

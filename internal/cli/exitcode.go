@@ -29,6 +29,7 @@ const exitCodeHelp = `Exit codes:
 var (
 	errIncomplete = errors.New("the result is incomplete: some shards did not answer")
 	errDegraded   = errors.New("the cluster is degraded")
+	errNodeNeeded = errors.New("the cluster may still need it")
 	errUnbalanced = errors.New("the audit does not balance")
 )
 
@@ -42,7 +43,8 @@ func GetExitCode(err error) int {
 		return exitRefused
 	case errors.Is(err, errUnbalanced):
 		return exitUnbalanced
-	case errors.Is(err, errIncomplete), errors.Is(err, errDegraded), errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, errIncomplete), errors.Is(err, errDegraded), errors.Is(err, errNodeNeeded),
+		errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return exitUnavailable
 	case !isProblem:
 		return exitFailure

@@ -17,14 +17,14 @@ would give the same node id to different nodes.`
 	drainRisk = `The node's replicas are copied to other hosts of its site, which loads their disks and network.
 Keep it running until it holds no replica; until then, stopping it is one failure for its shards.`
 	undrainRisk = `The node may receive replicas again, which loads its site's disks and network while they are copied.`
-	removeRisk  = `Removal is permanent, and every node disconnects from the removed one. This command cannot see
-whether replicas remain on it: each that does counts as failed until it is replaced, and with
-replicas=1 its shard is lost. Check GET /v1/cluster before you distribute the file.`
+	replaceRisk = `The node keeps its name and its votes, and gets addresses on HOST. Start it there on its old data
+directory if that survives, and otherwise on an empty one. The old machine must stay off.`
 )
 
 func newNodeCommand() *cobra.Command {
-	return newCommandGroup("node", "Add, drain and remove nodes by editing the configuration file",
-		newNodeAddCommand(),
+	return newCommandGroup("node", "Add, replace, drain and remove nodes by editing the configuration file",
+		newNodePlacementCommand("add SITE HOST", "Add a spare node, and issue its certificate", addRisk, addNode),
+		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, moveNode),
 		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, func(node *topology.Node) error {
 			node.Drained = true
 			return nil
@@ -33,26 +33,38 @@ func newNodeCommand() *cobra.Command {
 			node.Drained = false
 			return nil
 		}),
-		newNodeEditCommand("remove", "Remove a drained node permanently", removeRisk, func(node *topology.Node) error {
-			if !node.Drained {
-				return fmt.Errorf("node=%s is not drained; drain it and wait until it holds no replica", node.Name)
-			}
-			node.ClientAddress, node.PeerAddress = "", ""
-			return nil
-		}),
+		newNodeRemoveCommand(),
 	)
 }
 
-func newNodeAddCommand() *cobra.Command {
-	command := &cobra.Command{Use: "add SITE HOST", Short: "Add a spare node, and issue its certificate", Long: addRisk, Args: cobra.ExactArgs(2)}
-	basePort := command.Flags().Int("base-port", config.DefaultBasePort, "the node takes the host's first two unused ports from here")
+// nodePlacer gives the node that subject selects its addresses on host.
+type nodePlacer func(file *config.File, subject, host string, basePort int) (*topology.Node, error)
+
+func addNode(file *config.File, site, host string, basePort int) (*topology.Node, error) {
+	siteIndex, found := file.Cluster.FindSite(site)
+	if !found {
+		return nil, fmt.Errorf("%s: site=%q is not listed, and sites are fixed at creation", file.Path, site)
+	}
+	return config.AppendNode(file.Cluster, siteIndex, host, basePort)
+}
+
+func moveNode(file *config.File, name, host string, basePort int) (*topology.Node, error) {
+	id, err := file.FindNode(name)
+	if err != nil {
+		return nil, err
+	}
+	return file.Cluster.GetNode(id), config.MoveNode(file.Cluster, id, host, basePort)
+}
+
+func newNodePlacementCommand(use, short, risk string, placeNode nodePlacer) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Long: risk, Args: cobra.ExactArgs(2)}
+	basePort := command.Flags().Int("base-port", 0, "the node takes the host's first two unused ports from here (default: the cluster's lowest port)")
 	getAuthorityPath := addAuthorityFlag(command)
 	return bindConfigAction(command, func(command *cobra.Command, file *config.File, arguments []string) error {
-		siteIndex, found := file.Cluster.FindSite(arguments[0])
-		if !found {
-			return fmt.Errorf("%s: site=%q is not listed, and sites are fixed at creation", file.Path, arguments[0])
+		if !command.Flags().Changed("base-port") {
+			*basePort = config.FindBasePort(file.Cluster)
 		}
-		node, err := config.AppendNode(file.Cluster, siteIndex, arguments[1], *basePort)
+		node, err := placeNode(file, arguments[0], arguments[1], *basePort)
 		if err != nil {
 			return err
 		}
@@ -64,7 +76,8 @@ func newNodeAddCommand() *cobra.Command {
 				return err
 			}
 		}
-		return saveNodeChange(command, file, node)
+		fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes.\n", node.Name, node.ClientAddress, node.PeerAddress)
+		return saveNodeChange(command, file, node.Name)
 	})
 }
 
@@ -79,15 +92,15 @@ func newNodeEditCommand(verb, short, risk string, edit func(*topology.Node) erro
 		if err := edit(node); err != nil {
 			return err
 		}
-		return saveNodeChange(command, file, node)
+		return saveNodeChange(command, file, node.Name)
 	})
 }
 
-func saveNodeChange(command *cobra.Command, file *config.File, node *topology.Node) error {
+func saveNodeChange(command *cobra.Command, file *config.File, nodeName string) error {
 	if err := file.Save(); err != nil {
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Updated %s for node %s. Copy it to every host; running nodes reload it within 2 s.\n\n%s\n",
-		file.Path, node.Name, command.Long)
+		file.Path, nodeName, command.Long)
 	return nil
 }

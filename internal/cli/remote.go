@@ -80,17 +80,7 @@ func (flags *remoteFlags) addCommand(group *cobra.Command, use, short string, ac
 	command := &cobra.Command{
 		Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " ")), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if flags.timeout <= 0 {
-				return fmt.Errorf("--timeout=%s must be positive", flags.timeout)
-			}
-			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
-			defer cancel()
-			connection, err := flags.connectClient(ctx)
-			if err != nil {
-				return err
-			}
-			defer connection.Close()
-			return action(ctx, &remote{connection, command, flags.isJSON}, arguments)
+			return flags.runAction(command, arguments, action)
 		},
 	}
 	if strings.HasPrefix(use, command.Name()+" POOL") {
@@ -98,6 +88,21 @@ func (flags *remoteFlags) addCommand(group *cobra.Command, use, short string, ac
 	}
 	group.AddCommand(command)
 	return command
+}
+
+// runAction connects to the cluster, and runs action within --timeout.
+func (flags *remoteFlags) runAction(command *cobra.Command, arguments []string, action remoteAction) error {
+	if flags.timeout <= 0 {
+		return fmt.Errorf("--timeout=%s must be positive", flags.timeout)
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
+	defer cancel()
+	connection, err := flags.connectClient(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return action(ctx, &remote{connection, command, flags.isJSON}, arguments)
 }
 
 // readToken returns the token in the file that --token-file names, or else that in the environment.

@@ -112,7 +112,7 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 		{"pool export split --partial", exitUnavailable, "@fra:kept split 1 granted confirmed 1 - Error: escrowd: unavailable (home_unreachable): " +
 			"the export is incomplete: shards=iad/0,iad/1,iad/2 did not"},
 		{"cluster status", exitUnavailable, "unreachable"},
-		{"cluster status", exitUnavailable, "shard=iad/0 has no reachable leader"},
+		{"cluster status", exitUnavailable, "shards=iad/0,iad/1,iad/2 unreachable: no node of site=iad responds"},
 	})
 	for _, name := range []string{"fra-1", "fra-2"} {
 		if err := cluster.KillNode(name); err != nil {
@@ -121,7 +121,7 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 	}
 	runRemoteSteps(t, []remoteStep{
 		{"grant get @fra:kept --timeout 3s", exitUnavailable, ""}, // Outlasts the loss of quorum.
-		{"cluster status", exitUnavailable, "shard=fra/0 has no reachable leader; shard=fra/1 has no"},
+		{"cluster status", exitUnavailable, "shards=fra/0,fra/1,fra/2 stopped: no quorum, because voters=fra-1,fra-2 are unreachable"},
 	})
 }
 

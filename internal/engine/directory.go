@@ -40,6 +40,7 @@ type route struct {
 	isScheduled   bool
 	// hasStarted is set once a leader has reported that the shard is serving or halted.
 	hasStarted bool
+	isHalted   bool
 	// admission limits pendingCount, the number of calls with an id that this node has at the shard.
 	pendingCount int
 	admission    admission
@@ -107,6 +108,7 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 			directory.engine.router.resendCalls(notice.Shard)
 		}
 	}
+	route.isHalted = notice.IsHalted || (route.isHalted && !notice.IsServing)
 	route.hasStarted = route.hasStarted || notice.IsHalted
 	if notice.IsServing && notice.Term == route.term && notice.Node == route.node {
 		route.hasStarted = true

@@ -31,6 +31,8 @@ type Config struct {
 	Tuning   shard.Tuning
 	// Watermarks is described in shard.Config.
 	Watermarks []byte
+	// DiskWrittenAt is the time of the last write to FS before this process started, or zero.
+	DiskWrittenAt time.Time
 	// Send transmits a packet, which is valid only during the call.
 	Send func(to topology.NodeID, packet *protocol.Packet)
 	// Respond answers a Submit. The response is valid only during the call.
@@ -55,6 +57,7 @@ type Engine struct {
 	hasNewLeader   bool
 	counters       protocol.Counters
 	poolShards     affinity.Selector
+	survey         survey
 }
 
 type leader struct {
@@ -125,6 +128,9 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 		} else {
 			engine.directory.sendNotice(from, envelope.To)
 		}
+	}
+	for _, message := range packet.StatusMessages {
+		engine.receiveStatusMessage(from, message)
 	}
 	for index := range packet.Responses {
 		engine.router.handleResponse(from, &packet.Responses[index])

@@ -7,18 +7,19 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// IsReady reports whether the node's replicas have caught up and its own shard is being served. A
+// IsReady reports whether the node's replicas have caught up and have leaders, and its own shard is being served. A
 // halted shard does not count, since waiting cannot change that. Readiness depends on
 // nothing outside the site, except while a shard needs its witnesses. While the result is false, calling
 // it also makes the node look for that shard's leader.
 func (engine *Engine) IsReady() bool {
 	node := engine.config.Node
 	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
-	if route := engine.directory.getRoute(ownShard); !route.hasStarted {
+	route, replicas := engine.directory.getRoute(ownShard), engine.getReplicaStatuses()
+	if !route.hasStarted || len(replicas) == 0 { // Only probes tell a node without replicas that its site has stopped.
 		engine.directory.expectReply(route)
-		return false
+		return route.hasStarted && (route.isHalted || engine.directory.isReachable(route))
 	}
-	for _, replica := range engine.getReplicaStatuses() {
+	for _, replica := range replicas {
 		if replica.Problem != "" && !replica.IsHalted {
 			return false
 		}
@@ -51,6 +52,8 @@ func (engine *Engine) getReplicaStatuses() []protocol.ReplicaStatus {
 			Shard: replica.Shard, Role: replica.Role, Term: replica.Term,
 			AppliedIndex: replica.AppliedIndex, Voters: replica.Voters, HealthyVoterCount: replica.HealthyVoterCount,
 			Problem: replica.Problem, CanVouch: replica.CanVouch, IsHalted: replica.IsHalted, IsStalled: replica.IsStalled,
+			LastTerm: replica.LastTerm, LastIndex: replica.LastIndex, IsProven: replica.IsProven,
+			TransitionVoters: slices.Concat(replica.OutgoingVoters, replica.PendingVoters),
 		}
 		if leader := engine.findLeader(replica.Shard); leader != nil && status.Problem == "" {
 			status.Problem, status.IsHalted = leader.GetProblem(), leader.IsHalted()

@@ -176,7 +176,7 @@ func TestOnlyAnExplicitlyEmptyListRevokesEveryToken(t *testing.T) {
 	for _, text := range []string{"", "# comment\n"} {
 		requireNoError(t, os.WriteFile(store.tokensPath, []byte(text), 0o600))
 		requireErrorText(t, store.Reload(), "tokens = []")
-		if tokenCount := len(*store.roles.Load()); tokenCount != len(tokens.Tokens) {
+		if tokenCount := len(*store.tokens.Load()); tokenCount != len(tokens.Tokens) {
 			t.Errorf("text=%q: tokenCount=%d, expected %d", text, tokenCount, len(tokens.Tokens))
 		}
 		_, err := Open(file, 0, false)
@@ -187,7 +187,7 @@ func TestOnlyAnExplicitlyEmptyListRevokesEveryToken(t *testing.T) {
 	}
 	requireNoError(t, config.WriteTOML(store.tokensPath, tokens))
 	requireNoError(t, store.Reload())
-	if tokenCount := len(*store.roles.Load()); tokenCount != 0 {
+	if tokenCount := len(*store.tokens.Load()); tokenCount != 0 {
 		t.Errorf("tokenCount=%d after the last revocation, expected 0", tokenCount)
 	}
 }

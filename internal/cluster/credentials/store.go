@@ -27,7 +27,7 @@ type Store struct {
 	tokensPath      string
 
 	identity atomic.Pointer[identity]
-	roles    atomic.Pointer[map[[sha256.Size]byte]Role]
+	tokens   atomic.Pointer[map[Digest]Token]
 }
 
 type identity struct {
@@ -77,7 +77,7 @@ func (store *Store) Watch(ctx context.Context, logger *slog.Logger) {
 	config.WatchFiles(ctx, []string{store.caPath, store.certificatePath, store.tokensPath}, func() error {
 		err := store.Reload()
 		if err == nil {
-			logger.Info("credentials loaded", "token_count", len(*store.roles.Load()), "certificate_expires", store.GetCertificateExpiry())
+			logger.Info("credentials loaded", "token_count", len(*store.tokens.Load()), "certificate_expires", store.GetCertificateExpiry())
 		}
 		return err
 	}, func(err error) { logger.Error("credentials rejected; the previous ones stay in force", "error", err) })
@@ -149,19 +149,24 @@ func (store *Store) reloadTokens() error {
 	if tokens.Tokens == nil {
 		return fmt.Errorf("security.tokens_file: %s has no key=\"tokens\" and may be truncated; to refuse every token, write tokens = []", store.tokensPath)
 	}
-	roles := map[[sha256.Size]byte]Role{}
+	tokensByDigest := map[Digest]Token{}
 	for _, token := range tokens.Tokens {
-		roles[token.Digest] = token.Role
+		tokensByDigest[token.Digest] = token
 	}
-	store.roles.Store(&roles)
+	store.tokens.Store(&tokensByDigest)
 	return nil
 }
 
 // Authenticate returns the role of a bearer token. The lookup is by digest, so its timing reveals
 // nothing about a stored token.
 func (store *Store) Authenticate(token []byte) (role Role, found bool) {
-	role, found = (*store.roles.Load())[sha256.Sum256(token)]
-	return role, found
+	stored, found := (*store.tokens.Load())[sha256.Sum256(token)]
+	return stored.Role, found
+}
+
+// GetTokenName returns the name of a bearer token, or "" if the token is unknown.
+func (store *Store) GetTokenName(token []byte) string {
+	return (*store.tokens.Load())[sha256.Sum256(token)].Name
 }
 
 // GetCertificateExpiry returns when the node certificate or, if earlier, the authority that signed it expires.

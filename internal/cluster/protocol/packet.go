@@ -20,17 +20,19 @@ import (
 type Packet struct {
 	// Replication holds opaque messages between the replicas of a shard. The decoder's limit also
 	// applies to the size of each, and a snapshot chunk or a full batch exceeds the default.
-	Replication   [][]byte `msg:",limit=16777216"`
-	Requests      []ForwardedRequest
-	Responses     []ForwardedResponse
-	Envelopes     []Envelope
-	LeaderQueries []topology.ShardID
-	LeaderNotices []LeaderNotice
+	Replication    [][]byte `msg:",limit=16777216"`
+	StatusMessages []StatusMessage
+	Requests       []ForwardedRequest
+	Responses      []ForwardedResponse
+	Envelopes      []Envelope
+	LeaderQueries  []topology.ShardID
+	LeaderNotices  []LeaderNotice
 }
 
 // Reset empties the packet and keeps its capacity.
 func (packet *Packet) Reset() {
 	packet.Replication = packet.Replication[:0] // No reader keeps a message, so the decoder reuses their memory.
+	packet.StatusMessages = resetSlice(packet.StatusMessages)
 	packet.Requests = resetSlice(packet.Requests)
 	packet.Responses = resetSlice(packet.Responses)
 	packet.Envelopes = resetSlice(packet.Envelopes)

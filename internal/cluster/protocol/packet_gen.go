@@ -1196,45 +1196,53 @@ func (z *LimitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replication)))
 	for za0001 := range z.Replication {
 		o = msgp.AppendBytes(o, z.Replication[za0001])
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
-	for za0002 := range z.Requests {
-		o, err = z.Requests[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StatusMessages)))
+	for za0002 := range z.StatusMessages {
+		o, err = z.StatusMessages[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0002)
+			err = msgp.WrapError(err, "StatusMessages", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
+	for za0003 := range z.Requests {
+		o, err = z.Requests[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Requests", za0003)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Responses)))
-	for za0003 := range z.Responses {
-		o, err = z.Responses[za0003].MarshalMsg(o)
+	for za0004 := range z.Responses {
+		o, err = z.Responses[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Responses", za0003)
+			err = msgp.WrapError(err, "Responses", za0004)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Envelopes)))
-	for za0004 := range z.Envelopes {
-		o, err = z.Envelopes[za0004].MarshalMsg(o)
+	for za0005 := range z.Envelopes {
+		o, err = z.Envelopes[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Envelopes", za0004)
+			err = msgp.WrapError(err, "Envelopes", za0005)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LeaderQueries)))
-	for za0005 := range z.LeaderQueries {
-		o = msgp.AppendUint32(o, uint32(z.LeaderQueries[za0005]))
+	for za0006 := range z.LeaderQueries {
+		o = msgp.AppendUint32(o, uint32(z.LeaderQueries[za0006]))
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LeaderNotices)))
-	for za0006 := range z.LeaderNotices {
-		o, err = z.LeaderNotices[za0006].MarshalMsg(o)
+	for za0007 := range z.LeaderNotices {
+		o, err = z.LeaderNotices[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaderNotices", za0006)
+			err = msgp.WrapError(err, "LeaderNotices", za0007)
 			return
 		}
 	}
@@ -1249,8 +1257,8 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1294,114 +1302,136 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Requests")
+		err = msgp.WrapError(err, "StatusMessages")
 		return
 	}
 	if zb0004 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Requests) >= int(zb0004) {
-		z.Requests = (z.Requests)[:zb0004]
+	if cap(z.StatusMessages) >= int(zb0004) {
+		z.StatusMessages = (z.StatusMessages)[:zb0004]
 	} else {
-		z.Requests = make([]ForwardedRequest, zb0004)
+		z.StatusMessages = make([]StatusMessage, zb0004)
 	}
-	for za0002 := range z.Requests {
-		bts, err = z.Requests[za0002].UnmarshalMsg(bts)
+	for za0002 := range z.StatusMessages {
+		bts, err = z.StatusMessages[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0002)
+			err = msgp.WrapError(err, "StatusMessages", za0002)
 			return
 		}
 	}
 	var zb0005 uint32
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Responses")
+		err = msgp.WrapError(err, "Requests")
 		return
 	}
 	if zb0005 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Responses) >= int(zb0005) {
-		z.Responses = (z.Responses)[:zb0005]
+	if cap(z.Requests) >= int(zb0005) {
+		z.Requests = (z.Requests)[:zb0005]
 	} else {
-		z.Responses = make([]ForwardedResponse, zb0005)
+		z.Requests = make([]ForwardedRequest, zb0005)
 	}
-	for za0003 := range z.Responses {
-		bts, err = z.Responses[za0003].UnmarshalMsg(bts)
+	for za0003 := range z.Requests {
+		bts, err = z.Requests[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Responses", za0003)
+			err = msgp.WrapError(err, "Requests", za0003)
 			return
 		}
 	}
 	var zb0006 uint32
 	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Envelopes")
+		err = msgp.WrapError(err, "Responses")
 		return
 	}
 	if zb0006 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Envelopes) >= int(zb0006) {
-		z.Envelopes = (z.Envelopes)[:zb0006]
+	if cap(z.Responses) >= int(zb0006) {
+		z.Responses = (z.Responses)[:zb0006]
 	} else {
-		z.Envelopes = make([]Envelope, zb0006)
+		z.Responses = make([]ForwardedResponse, zb0006)
 	}
-	for za0004 := range z.Envelopes {
-		bts, err = z.Envelopes[za0004].UnmarshalMsg(bts)
+	for za0004 := range z.Responses {
+		bts, err = z.Responses[za0004].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Envelopes", za0004)
+			err = msgp.WrapError(err, "Responses", za0004)
 			return
 		}
 	}
 	var zb0007 uint32
 	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "LeaderQueries")
+		err = msgp.WrapError(err, "Envelopes")
 		return
 	}
 	if zb0007 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.LeaderQueries) >= int(zb0007) {
-		z.LeaderQueries = (z.LeaderQueries)[:zb0007]
+	if cap(z.Envelopes) >= int(zb0007) {
+		z.Envelopes = (z.Envelopes)[:zb0007]
 	} else {
-		z.LeaderQueries = make([]topology.ShardID, zb0007)
+		z.Envelopes = make([]Envelope, zb0007)
 	}
-	for za0005 := range z.LeaderQueries {
-		{
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LeaderQueries", za0005)
-				return
-			}
-			z.LeaderQueries[za0005] = topology.ShardID(zb0008)
+	for za0005 := range z.Envelopes {
+		bts, err = z.Envelopes[za0005].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Envelopes", za0005)
+			return
 		}
 	}
-	var zb0009 uint32
-	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaderQueries")
+		return
+	}
+	if zb0008 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.LeaderQueries) >= int(zb0008) {
+		z.LeaderQueries = (z.LeaderQueries)[:zb0008]
+	} else {
+		z.LeaderQueries = make([]topology.ShardID, zb0008)
+	}
+	for za0006 := range z.LeaderQueries {
+		{
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaderQueries", za0006)
+				return
+			}
+			z.LeaderQueries[za0006] = topology.ShardID(zb0009)
+		}
+	}
+	var zb0010 uint32
+	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "LeaderNotices")
 		return
 	}
-	if zb0009 > z578d7aaclimitArrays {
+	if zb0010 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.LeaderNotices) >= int(zb0009) {
-		z.LeaderNotices = (z.LeaderNotices)[:zb0009]
+	if cap(z.LeaderNotices) >= int(zb0010) {
+		z.LeaderNotices = (z.LeaderNotices)[:zb0010]
 	} else {
-		z.LeaderNotices = make([]LeaderNotice, zb0009)
+		z.LeaderNotices = make([]LeaderNotice, zb0010)
 	}
-	for za0006 := range z.LeaderNotices {
-		bts, err = z.LeaderNotices[za0006].UnmarshalMsg(bts)
+	for za0007 := range z.LeaderNotices {
+		bts, err = z.LeaderNotices[za0007].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaderNotices", za0006)
+			err = msgp.WrapError(err, "LeaderNotices", za0007)
 			return
 		}
 	}
@@ -1416,20 +1446,24 @@ func (z *Packet) Msgsize() (s int) {
 		s += msgp.BytesPrefixSize + len(z.Replication[za0001])
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Requests {
-		s += z.Requests[za0002].Msgsize()
+	for za0002 := range z.StatusMessages {
+		s += z.StatusMessages[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Responses {
-		s += z.Responses[za0003].Msgsize()
+	for za0003 := range z.Requests {
+		s += z.Requests[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Envelopes {
-		s += z.Envelopes[za0004].Msgsize()
+	for za0004 := range z.Responses {
+		s += z.Responses[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Envelopes {
+		s += z.Envelopes[za0005].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.LeaderQueries) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
-	for za0006 := range z.LeaderNotices {
-		s += z.LeaderNotices[za0006].Msgsize()
+	for za0007 := range z.LeaderNotices {
+		s += z.LeaderNotices[za0007].Msgsize()
 	}
 	return
 }

@@ -32,7 +32,7 @@ func (packet *Packet) Split(maxBytes int, visit func(*Packet)) {
 }
 
 func (packet *Packet) countElements() int {
-	return len(packet.Replication) + len(packet.LeaderNotices) + len(packet.LeaderQueries) +
+	return len(packet.Replication) + len(packet.LeaderNotices) + len(packet.LeaderQueries) + len(packet.StatusMessages) +
 		len(packet.Envelopes) + len(packet.Responses) + len(packet.Requests)
 }
 
@@ -41,6 +41,7 @@ func cutPacket(head, tail *Packet, headCount int) {
 	cutSlice(&head.Replication, &tail.Replication, &headCount)
 	cutSlice(&head.LeaderNotices, &tail.LeaderNotices, &headCount)
 	cutSlice(&head.LeaderQueries, &tail.LeaderQueries, &headCount)
+	cutSlice(&head.StatusMessages, &tail.StatusMessages, &headCount)
 	cutSlice(&head.Envelopes, &tail.Envelopes, &headCount)
 	cutSlice(&head.Responses, &tail.Responses, &headCount)
 	cutSlice(&head.Requests, &tail.Requests, &headCount)

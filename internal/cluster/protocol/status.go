@@ -27,28 +27,6 @@ type ShardStatus struct {
 	IsLeaderMissing bool
 }
 
-// ReplicaStatus describes a replica on the reporting node.
-type ReplicaStatus struct {
-	Shard        topology.ShardID
-	Role         string
-	Term         uint64
-	AppliedIndex uint64
-	Voters       []topology.NodeID
-	// HealthyVoterCount counts, on a leader, the Voters that keep up with it.
-	HealthyVoterCount int
-	// Problem says why the replica cannot serve, or is "".
-	Problem string
-	// CanVouch is set while the node would accept a vouch for the shard.
-	CanVouch bool
-	// IsHalted is set if the shard has lost committed state, and will not serve on these disks.
-	IsHalted bool
-	// IsStalled is set if the replica leads but commits nothing, or its disk completes no write.
-	IsStalled bool
-}
-
-// IsLeader reports whether the replica leads its shard.
-func (replica *ReplicaStatus) IsLeader() bool { return replica.Role == "leader" }
-
 // LinkStatus describes the path to one peer.
 type LinkStatus struct {
 	Peer      topology.NodeID

@@ -36,6 +36,8 @@ type election struct {
 	// messageGap is the longest recent time between two messages of a leader, at most tickInterval.
 	messageGap time.Duration
 	lastLeader memberID
+	// leaderChangedAt is when the replica last gained, changed or lost its leader.
+	leaderChangedAt time.Duration
 	// campaignCount is the number of terms that this replica has started since it last knew a leader.
 	campaignCount int
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,6 +49,8 @@ type logRecord struct {
 type witnessRecord struct {
 	Shard    topology.ShardID
 	Evidence evidence
+	// savedAt is a Host.clock value, or 0 for a record that an earlier process saved.
+	savedAt time.Duration `msg:"-"`
 }
 
 // watermark describes the last write of a replica on which an output may depend. See watermark.go.

@@ -240,6 +240,9 @@ func (r *replica) sendEnvelope(message *envelope) {
 
 func (r *replica) setRole(role raft.StateType, leader memberID) {
 	wasLeader := r.role == raft.StateLeader
+	if leader != r.leader {
+		r.election.leaderChangedAt = r.host.clock
+	}
 	r.role, r.leader = role, leader
 	if leader != 0 {
 		r.election.lastLeader, r.election.campaignCount = leader, 0

@@ -3,11 +3,16 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
+
+// leaderlessTimeout outlasts an ordinary election, so that a failover does not make the surviving nodes unready.
+const leaderlessTimeout = time.Second
 
 // Values of ReplicaStatus.Role.
 const (
@@ -38,8 +43,10 @@ type ReplicaStatus struct {
 	Problem string
 	// CanVouch means that Vouch would succeed. IsHalted means that no voter holds all committed entries. IsStalled
 	// means that the replica leads but commits nothing, or that its disk completes no write.
-	CanVouch, IsHalted, IsStalled        bool
-	LastIndex, CommitIndex, AppliedIndex uint64
+	CanVouch, IsHalted, IsStalled bool
+	// IsProven means that the disk matches the watermark, or that the replica has caught up.
+	IsProven                                       bool
+	LastTerm, LastIndex, CommitIndex, AppliedIndex uint64
 }
 
 // Counters are cumulative since the Host was created.
@@ -94,6 +101,8 @@ func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 			CanVouch:       r.checkVouch() == nil,
 			IsHalted:       r.isHalted(),
 			IsStalled:      h.isDiskStalled() || r.isCommitStalled(),
+			IsProven:       r.isProven,
+			LastTerm:       r.log.getLast().Term,
 			LastIndex:      r.log.getLast().Index,
 			CommitIndex:    r.hardState.Commit,
 			AppliedIndex:   r.state.applied.Index,
@@ -106,6 +115,20 @@ func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 		}
 		status.Leader, _, status.HasLeader = h.GetLeader(r.shard)
 		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// ListWitnessed describes this node's records of other nodes' shards.
+func (h *Host) ListWitnessed() (statuses []protocol.WitnessStatus) {
+	for _, record := range h.witness.records {
+		status := protocol.WitnessStatus{Shard: record.Shard, Term: record.Evidence.Committed.Term, Index: record.Evidence.Committed.Index}
+		if record.savedAt != 0 {
+			status.Age = h.clock - record.savedAt
+		}
+		if status.Index > 0 {
+			statuses = append(statuses, status)
+		}
 	}
 	return statuses
 }
@@ -193,6 +216,8 @@ func (r *replica) describeProblem() string {
 	case r.newest.isJoint() && !slices.Contains(r.newest.Outgoing, r.id) && r.role != raft.StateLeader:
 		return fmt.Sprintf("waiting for most of witnesses=%v to save this promotion; until then the shard also needs two of voters=%v",
 			r.host.listNames(r.selectIndependentWitnesses(r.newest.Outgoing).local), r.host.listNames(listNodes(r.newest.Outgoing)))
+	case r.leader == 0 && r.host.clock-r.election.leaderChangedAt >= leaderlessTimeout:
+		return fmt.Sprintf("no leader: most of voters=%v must run and reach each other", r.host.listNames(listNodes(r.newest.Voters)))
 	}
 	return ""
 }

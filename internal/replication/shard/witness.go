@@ -62,7 +62,7 @@ func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardI
 func (h *Host) saveEvidence(shard topology.ShardID, known evidence) {
 	saved := h.witness.getEvidence(shard)
 	if known.getPoint() != saved.getPoint() || known.Incarnation != saved.Incarnation {
-		changed := []witnessRecord{{Shard: shard, Evidence: known}}
+		changed := []witnessRecord{{Shard: shard, Evidence: known, savedAt: h.clock}}
 		h.witness.restoreRecords(changed)
 		h.saveWitnessRecords(changed)
 	}

@@ -10,7 +10,9 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/clusterstatus"
 )
 
 //go:embed openapi.yaml
@@ -18,7 +20,21 @@ var openAPIDocument []byte
 
 func (server *Server) handleGetCluster(exchange *exchange) {
 	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
-	document := client.Cluster{ID: cluster.ID, Node: formatNodeName(cluster, status.Node)}
+	if len(exchange.http.Request.Header.Peek(linestream.SubsetHeader)) > 0 {
+		offset := computeSubsetOffset(status.Node.GetIndex(), cluster.Sites[status.Node.GetSiteIndex()].ShardCount, server.subsetCount.Add(1)-1)
+		exchange.http.Response.Header.Set(linestream.SubsetHeader, strconv.Itoa(offset))
+	}
+	exchange.writeDocument(server.makeClusterDocument(cluster, &status))
+}
+
+func (server *Server) handleGetClusterStatus(exchange *exchange) {
+	reports := server.backend.SurveyNodes()
+	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
+	exchange.writeDocument(clusterstatus.Summarize(cluster, server.makeClusterDocument(cluster, &status), reports))
+}
+
+func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *protocol.NodeStatus) *client.Cluster {
+	document := &client.Cluster{ID: cluster.ID, Node: cluster.FormatNode(status.Node)}
 	scheme := "http://"
 	if server.credentials != nil {
 		scheme = "https://"
@@ -36,31 +52,27 @@ func (server *Server) handleGetCluster(exchange *exchange) {
 	for _, shard := range status.Shards {
 		document.Shards = append(document.Shards, client.Shard{
 			Name: cluster.FormatShard(shard.Shard), Site: cluster.Sites[shard.Shard.GetSiteIndex()].Name,
-			Index: shard.Shard.GetIndex(), Leader: formatNodeName(cluster, shard.Leader), Term: shard.Term,
+			Index: shard.Shard.GetIndex(), Leader: cluster.FormatNode(shard.Leader), Term: shard.Term,
 			LeaderMissing: shard.IsLeaderMissing,
 		})
 	}
 	for _, link := range status.Links {
 		document.Links = append(document.Links, client.Link{
-			From: document.Node, To: formatNodeName(cluster, link.Peer), Reachable: link.Reachable, Relayed: link.Relayed,
+			From: document.Node, To: cluster.FormatNode(link.Peer), Reachable: link.Reachable, Relayed: link.Relayed,
 			RoundTripMillis: float64(link.RoundTrip.Microseconds()) / 1000,
 		})
 	}
 	for _, replica := range status.Replicas {
 		var voters []string
 		for _, voter := range replica.Voters {
-			voters = append(voters, formatNodeName(cluster, voter))
+			voters = append(voters, cluster.FormatNode(voter))
 		}
 		document.Replicas = append(document.Replicas, client.Replica{
 			Shard: cluster.FormatShard(replica.Shard), Role: replica.Role, Term: replica.Term,
 			AppliedIndex: replica.AppliedIndex, Voters: voters, Problem: replica.Problem, CanVouch: replica.CanVouch,
 		})
 	}
-	if len(exchange.http.Request.Header.Peek(linestream.SubsetHeader)) > 0 {
-		offset := computeSubsetOffset(status.Node.GetIndex(), cluster.Sites[status.Node.GetSiteIndex()].ShardCount, server.subsetCount.Add(1)-1)
-		exchange.http.Response.Header.Set(linestream.SubsetHeader, strconv.Itoa(offset))
-	}
-	exchange.writeDocument(document)
+	return document
 }
 
 // computeSubsetOffset spreads clients over a site's shards, however many of its nodes are their endpoints. Any number
@@ -68,14 +80,6 @@ func (server *Server) handleGetCluster(exchange *exchange) {
 func computeSubsetOffset(nodeIndex, shardCount int, clientIndex uint32) int {
 	_, fraction := math.Modf(float64(nodeIndex)*math.Sqrt2 + float64(clientIndex)*math.Phi)
 	return int(fraction * float64(shardCount))
-}
-
-// formatNodeName also names a node that its peers know but this node's configuration does not yet.
-func formatNodeName(cluster *topology.Cluster, id topology.NodeID) string {
-	if node := cluster.GetNode(id); node != nil {
-		return node.Name
-	}
-	return fmt.Sprintf("unknown-%d-%d", id.GetSiteIndex(), id.GetIndex())
 }
 
 func (server *Server) handleVouch(exchange *exchange) {
@@ -101,7 +105,7 @@ func (exchange *exchange) writeHealth() {
 
 func (server *Server) handleReadiness(exchange *exchange) {
 	if !server.backend.IsReady() {
-		exchange.writeProblem(problemNotReady, "the node is starting, recovering, stalled or stopping; GET /v1/cluster names the problem")
+		exchange.writeProblem(problemNotReady, "the node is starting, recovering, leaderless, stalled or stopping; `escrowd cluster status` names the problem")
 		return
 	}
 	server.handleHealth(exchange)

@@ -24,7 +24,7 @@ func (server *Server) handleAsset(exchange *exchange) {
 }
 
 func (server *Server) handleOverview(exchange *exchange) {
-	nodeName := formatNodeName(server.backend.GetCluster(), server.backend.GetStatus().Node)
+	nodeName := server.backend.GetCluster().FormatNode(server.backend.GetStatus().Node)
 	exchange.writeDocument(server.dashboard.GetOverview(nodeName, string(exchange.http.Request.Header.Peek("Authorization"))))
 }
 

@@ -324,6 +324,16 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/cluster/status:
+    get:
+      operationId: getClusterStatus
+      summary: Ask every node for its state (role read)
+      description: Takes about 3 s if a node does not respond.
+      responses:
+        "200":
+          description: The state of every node and shard, whether or not the cluster is healthy.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /v1/cluster:
     get:
       operationId: getCluster
@@ -642,6 +652,74 @@ components:
                 description: Units granted here less units freed here. It may be negative, because a shard can free another shard's grant.
               held: {type: integer, format: int64}
               free: {type: integer, format: int64}
+    ClusterStatus:
+      type: object
+      additionalProperties: false
+      required: [id, node, sites, nodes, shards, links, replicas, findings]
+      properties:
+        id: {type: string}
+        node: {type: string, description: The node that collected the reports. The links and replicas are its own.}
+        sites: {$ref: "#/components/schemas/Cluster/properties/sites"}
+        links: {$ref: "#/components/schemas/Cluster/properties/links"}
+        replicas: {$ref: "#/components/schemas/Cluster/properties/replicas"}
+        nodes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, site, host, url, drained, state, version]
+            properties:
+              name: {type: string}
+              site: {type: string}
+              host: {type: string}
+              url: {type: string}
+              drained: {type: boolean}
+              state: {type: string, enum: [ready, not_ready, unreachable]}
+              version: {type: string, description: Empty if the node is unreachable.}
+        shards:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, site, index, leader, term, leader_missing, state, voters, positions]
+            properties:
+              name: {type: string}
+              site: {type: string}
+              index: {type: integer}
+              leader: {type: string, description: Empty unless a responding node leads the shard.}
+              term: {type: integer}
+              leader_missing: {type: boolean}
+              state: {type: string, enum: [serving, degraded, stopped, unreachable]}
+              voters: {type: array, items: {type: string}}
+              positions:
+                type: array
+                description: The responding replicas and, if the shard does not serve, its witnesses.
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [node, role, term, index, proven]
+                  properties:
+                    node: {type: string}
+                    role: {type: string}
+                    term: {type: integer}
+                    index: {type: integer}
+                    proven: {type: boolean, description: The disk is known to hold everything that it has acknowledged.}
+                    age_ms: {type: integer, description: "Since a witness saved the position, or since the last write to an unproven disk before its node started."}
+                    problem: {type: string}
+                    can_vouch: {type: boolean}
+        findings:
+          type: array
+          description: Empty if the cluster is healthy. Those that stop sales come first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [problem, action, runbook]
+            properties:
+              shards: {type: array, items: {type: string}}
+              nodes: {type: array, items: {type: string}}
+              problem: {type: string}
+              action: {type: string}
+              runbook: {type: string, description: The anchor of a section in docs/runbook.md.}
     Cluster:
       type: object
       additionalProperties: false

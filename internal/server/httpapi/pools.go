@@ -12,13 +12,14 @@ import (
 
 func (server *Server) handleCreatePool(exchange *exchange) {
 	request := parsePoolCreation(exchange.parseBody(), exchange.parameter, server.backend.GetCluster())
-	if server.answerRequest(exchange, request) == protocol.CodeOK {
+	if server.answerPoolChange(exchange, request, "pool creation", "limit", request.Quantity) == protocol.CodeOK {
 		server.view.RecordCreation()
 	}
 }
 
 func (server *Server) handleAdjustment(exchange *exchange) {
-	server.answerRequest(exchange, parseAdjustment(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey()))
+	request := parseAdjustment(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey())
+	server.answerPoolChange(exchange, request, "pool adjustment", "id", request.ID, "delta", request.Quantity)
 }
 
 func (server *Server) handleGetPool(exchange *exchange) {
@@ -56,7 +57,7 @@ func (server *Server) handleDeletePool(exchange *exchange) {
 			return
 		}
 	}
-	if server.answerRequest(exchange, request) == protocol.CodeOK {
+	if server.answerPoolChange(exchange, request, "pool deletion", "force", force) == protocol.CodeOK {
 		server.view.RecordDeletion(request.Pool)
 	}
 }

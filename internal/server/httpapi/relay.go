@@ -72,7 +72,7 @@ func selectRelayHandler(pattern string) relayHandler {
 	case "/v1/grants/{id}":
 		return makeItemHandler(makeIDParser(protocol.OperationGetGrant))
 	}
-	if strings.HasPrefix(pattern, "/v1/pools") || pattern == "/v1/audits" || pattern == "/v1/cluster" {
+	if strings.HasPrefix(pattern, "/v1/pools") || pattern == "/v1/audits" || pattern == "/v1/cluster" || pattern == "/v1/cluster/status" {
 		return (*Relay).relayRequest
 	}
 	return nil

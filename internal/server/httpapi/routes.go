@@ -53,6 +53,7 @@ var routes = compileRoutes([]route{
 	{method: http.MethodGet, pattern: linestream.Path, role: credentials.RoleRead, handle: (*Server).handleStream},
 	{method: http.MethodGet, pattern: "/v1/cluster", role: credentials.RoleRead, handle: (*Server).handleGetCluster},
 	{method: http.MethodPost, pattern: "/v1/cluster/bootstrap", role: credentials.RoleAdmin, handle: (*Server).handleBootstrap},
+	{method: http.MethodGet, pattern: "/v1/cluster/status", role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus},
 	{method: http.MethodPost, pattern: "/v1/shards/{shard}/vouch", role: credentials.RoleAdmin, handle: (*Server).handleVouch},
 	{method: http.MethodGet, pattern: "/metrics", role: credentials.RoleRead, handle: (*Server).handleMetrics},
 	{method: http.MethodGet, pattern: "/healthz", role: rolePublic, handle: (*Server).handleHealth},

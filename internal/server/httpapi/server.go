@@ -40,6 +40,8 @@ type Backend interface {
 	GetStatus() protocol.NodeStatus
 	// Bootstrap takes one step toward creating a new cluster's shards, and returns the problems of those that remain.
 	Bootstrap() (problems map[topology.ShardID]string, err error)
+	// SurveyNodes returns the report of each node that responds.
+	SurveyNodes() map[topology.NodeID]*protocol.NodeReport
 	// Vouch declares this node's disk current for a stalled shard.
 	Vouch(shard topology.ShardID) error
 }

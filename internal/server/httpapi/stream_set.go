@@ -32,7 +32,7 @@ type streamSet struct {
 
 func (server *Server) handleStream(exchange *exchange) {
 	upgrader := ws.Upgrader{Header: ws.HandshakeHeaderHTTP(http.Header{
-		linestream.NodeHeader: {formatNodeName(server.backend.GetCluster(), server.backend.GetNodeID())},
+		linestream.NodeHeader: {server.backend.GetCluster().FormatNode(server.backend.GetNodeID())},
 	})}
 	var handshake bytes.Buffer
 	_, err := upgrader.Upgrade(struct {
@@ -82,7 +82,7 @@ func (set *streamSet) runTicker(backend Backend) {
 	for ticks := time.Tick(streamTickInterval); ; {
 		select {
 		case id := <-backend.GetStallNotices():
-			set.broadcastEvent(streamEvent{stalledNode: formatNodeName(backend.GetCluster(), id)})
+			set.broadcastEvent(streamEvent{stalledNode: backend.GetCluster().FormatNode(id)})
 		case <-ticks:
 			if !set.tickStreams() {
 				return

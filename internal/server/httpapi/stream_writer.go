@@ -48,7 +48,7 @@ func (batch *streamBatch) ObserveParked(index int) {
 }
 
 func (batch *streamBatch) ObserveForwarded(index int, leader topology.NodeID) {
-	batch.leaders[index] = formatNodeName(batch.stream.server.backend.GetCluster(), leader)
+	batch.leaders[index] = batch.stream.server.backend.GetCluster().FormatNode(leader)
 }
 
 func (batch *streamBatch) ObserveResponse(index int) {

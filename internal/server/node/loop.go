@@ -21,6 +21,8 @@ var packetPool = sync.Pool{New: func() any { return &protocol.Packet{} }}
 func (node *Node) openEngine() (err error) {
 	node.executor = &executor{node: node}
 	node.engine, err = engine.New(engine.Config{
+		DiskWrittenAt: findLastWriteTime(node.config.DataDirectory),
+
 		Cluster: node.GetCluster(), Node: node.config.Node, FS: node.directory, Executor: node.executor, Watermarks: node.watermarks.Bytes,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
 		Send:     node.sendPacket,

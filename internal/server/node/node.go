@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -54,6 +56,7 @@ type Node struct {
 	stopped    chan struct{}
 	refusals   refusalPacer
 	timer      *time.Timer
+	surveys    singleflight.Group
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64

@@ -149,6 +149,11 @@ func (backend *Backend) IsOverloaded() bool { return backend.IsFull.Load() }
 // GetNodeID returns backend.Node.
 func (backend *Backend) GetNodeID() topology.NodeID { return backend.Node }
 
+// SurveyNodes reports only this node.
+func (backend *Backend) SurveyNodes() map[topology.NodeID]*protocol.NodeReport {
+	return map[topology.NodeID]*protocol.NodeReport{backend.Node: {Version: "test", IsReady: true, Replicas: backend.GetStatus().Replicas}}
+}
+
 // GetStatus reports every shard at its preferred node, one link and one replica.
 func (backend *Backend) GetStatus() protocol.NodeStatus {
 	status := protocol.NodeStatus{

@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+)
+
+const (
+	removeRisk = `Removal is permanent, and every node disconnects from the removed one. So the command first asks the
+running cluster, and waits up to --timeout until every shard serves and none has the node as a voter.`
+	removalPollInterval = time.Second
+)
+
+func newNodeRemoveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "remove NODE", Short: "Remove a drained node permanently", Long: removeRisk, Args: cobra.ExactArgs(1)}
+	var values remoteFlags
+	flags := command.Flags()
+	flags.StringSliceVar(&values.urls, "url", nil, "URLs of one or more nodes (default: those in the configuration file)")
+	flags.StringVar(&values.caFile, "ca-file", "", "the CA certificate of those URLs (default: the one in the configuration file)")
+	flags.StringVar(&values.tokenFile, "token-file", "", "file that holds a bearer token (default: $ESCROWD_TOKEN, or private/read.token)")
+	flags.DurationVar(&values.timeout, "timeout", 30*time.Second, "how long to wait until no shard needs the node")
+	return bindConfigAction(command, func(command *cobra.Command, file *config.File, arguments []string) error {
+		if err := markRemoved(file, arguments[0]); err != nil {
+			return err
+		}
+		values.applyFileDefaults(file)
+		err := values.runAction(command, arguments, func(ctx context.Context, remote *remote, _ []string) error {
+			return waitUntilRemovable(ctx, remote, file.Cluster.ID, arguments[0])
+		})
+		if err != nil {
+			return fmt.Errorf("node=%s was not removed: %w", arguments[0], err)
+		}
+		// Another command may have edited the file during the wait.
+		if file, err = config.Load(file.Path); err != nil {
+			return err
+		}
+		if err := markRemoved(file, arguments[0]); err != nil {
+			return err
+		}
+		return saveNodeChange(command, file, arguments[0])
+	})
+}
+
+func markRemoved(file *config.File, name string) error {
+	id, err := file.FindNode(name)
+	if err != nil {
+		return err
+	}
+	node := file.Cluster.GetNode(id)
+	if !node.Drained {
+		return fmt.Errorf("node=%s is not drained; run `escrowd node drain` first", name)
+	}
+	node.ClientAddress, node.PeerAddress = "", ""
+	return nil
+}
+
+// applyFileDefaults points the unset flags at the cluster that file describes.
+func (flags *remoteFlags) applyFileDefaults(file *config.File) {
+	scheme := "http://"
+	if file.Security != nil {
+		scheme, flags.caFile = "https://", cmp.Or(flags.caFile, file.ResolvePath(file.Security.CAFile))
+		if flags.tokenFile == "" && os.Getenv("ESCROWD_TOKEN") == "" {
+			flags.tokenFile = file.ResolvePath(filepath.Join(credentials.PrivateDirectory, "read.token"))
+		}
+	}
+	if len(flags.urls) > 0 {
+		return
+	}
+	for _, id := range file.Cluster.ListNodes() {
+		if node := file.Cluster.GetNode(id); !node.Drained {
+			flags.urls = append(flags.urls, scheme+node.ClientAddress)
+		}
+	}
+}
+
+func waitUntilRemovable(ctx context.Context, remote *remote, clusterID, name string) (refusal error) {
+	for ; ; time.Sleep(removalPollInterval) {
+		status, err := remote.GetClusterStatus(ctx)
+		if err != nil {
+			return cmp.Or(refusal, err)
+		}
+		if status.ID != clusterID {
+			return fmt.Errorf("the responding node has cluster_id=%q: expected %q", status.ID, clusterID)
+		}
+		if refusal = checkRemoval(&status, name); refusal == nil {
+			return nil
+		}
+	}
+}
+
+// checkRemoval requires the shards of every site to serve, because the recovery of any may need the node as a witness.
+func checkRemoval(status *client.ClusterStatus, name string) error {
+	var stoppedShards, votedShards []string
+	for _, shard := range status.Shards {
+		if !shard.IsServing() {
+			stoppedShards = append(stoppedShards, shard.Name)
+		} else if slices.Contains(shard.Voters, name) {
+			votedShards = append(votedShards, shard.Name)
+		}
+	}
+	switch {
+	case len(stoppedShards) > 0:
+		return fmt.Errorf("%w to recover shards=%s; `escrowd cluster status` names the remedy", errNodeNeeded, formatNames(stoppedShards))
+	case slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return node.Name == name && !node.Drained }):
+		return fmt.Errorf("%w: node=%s does not know that it is drained; copy the file to every host", errNodeNeeded, status.Node)
+	case len(votedShards) > 0:
+		return fmt.Errorf("%w as a voter of shards=%s; check that a spare runs, and repeat the command", errNodeNeeded, formatNames(votedShards))
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/config"
+)
+
+// serveClusterStatus returns the URL of a mock node of the current directory's cluster, whose one shard needs no node.
+func serveClusterStatus(t *testing.T) string {
+	file, err := config.Load(config.FileName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.MarshalWrite(writer, client.ClusterStatus{
+			ID: file.Cluster.ID, Node: "fra-1", Sites: []client.Site{{Name: "fra", ShardCount: 1}},
+			Nodes:  []client.NodeStatus{{Node: client.Node{Name: "fra-1", Site: "fra", URL: "http://" + request.Host}}},
+			Shards: []client.ShardStatus{{Shard: client.Shard{Name: "fra/0", Site: "fra", Leader: "fra-1"}, State: client.ShardServing}},
+		})
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestNewAddressesAreInTheClustersPortRange(t *testing.T) {
+	t.Chdir(t.TempDir())
+	checkCommandLine(t, "init --dir . --base-port 17400 fra=a,b,c", false, "a:17400")
+	checkCommandLine(t, "node add fra d", false, "fra-3 listens on d:17400 for clients, and on d:17401 for nodes")
+	checkCommandLine(t, "node add fra a", false, "fra-4 listens on a:17402")
+	checkCommandLine(t, "node add fra e --base-port 18000", false, "e:18000")
+	for range 2 {
+		checkCommandLine(t, "node replace fra-1 f", false, "fra-1 listens on f:17400")
+	}
+}
+
+func TestReplacedNodeSharesNoMachineWithAnotherFailureDomain(t *testing.T) {
+	t.Chdir(t.TempDir())
+	checkCommandLine(t, "init --dir . fra=a,b,c", false, "")
+	checkCommandLine(t, "node replace fra-1 a", true, "two replicas of one shard")
+	checkCommandLine(t, "node replace fra-1 d", false, "")
+	checkCommandLine(t, "node replace fra-2 d", true, "two replicas of one shard")
+	checkCommandLine(t, "node add fra d", false, "")
+	if layout := strings.Join(strings.Fields(checkCommandLine(t, "config check", false, "")), " "); !strings.Contains(layout, "fra-3 b d:7402") {
+		t.Errorf("layout=%q: expected fra-3 to have the host label of fra-1", layout)
+	}
+}
+
+func TestRemovalAsksOnlyItsOwnCluster(t *testing.T) {
+	t.Chdir(t.TempDir())
+	checkCommandLine(t, "init --dir . fra=a,b,c", false, "")
+	foreignURL := serveClusterStatus(t)
+	t.Chdir(t.TempDir())
+	checkCommandLine(t, "init --dir . fra=a,b,c,d", false, "")
+	checkCommandLine(t, "node drain fra-0", false, "")
+	checkCommandLine(t, "node remove fra-0 --url "+foreignURL, true, "cluster_id")
+	checkCommandLine(t, "node undrain fra-0", false, "")
+}
+
+func TestRemovalIsRefusedWhileAShardMayNeedTheNode(t *testing.T) {
+	for expected, status := range map[string]client.ClusterStatus{
+		"recover shards=iad/0":  {Shards: []client.ShardStatus{{Shard: client.Shard{Name: "iad/0"}, State: client.ShardUnreachable}}},
+		"recover shards=fra/1":  {Shards: []client.ShardStatus{{Shard: client.Shard{Name: "fra/1"}, State: client.ShardStopped}}},
+		"voter of shards=fra/0": {Shards: []client.ShardStatus{{Shard: client.Shard{Name: "fra/0"}, State: client.ShardDegraded, Voters: []string{"fra-0"}}}},
+		"copy the file":         {Nodes: []client.NodeStatus{{Node: client.Node{Name: "fra-0"}}}},
+	} {
+		if err := checkRemoval(&status, "fra-0"); !errors.Is(err, errNodeNeeded) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("err=%v: expected %q", err, expected)
+		}
+	}
+}

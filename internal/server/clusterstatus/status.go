@@ -1,0 +1,130 @@
+// Package clusterstatus derives the state of every node and shard, and the operator's next action, from the nodes' own
+// reports. It uses no cached route, so it never names a leader that has not just responded.
+package clusterstatus
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// Reports holds the report of each node that has responded.
+type Reports = map[topology.NodeID]*protocol.NodeReport
+
+// replicaReport is a replica's status, and the node that reported it.
+type replicaReport struct {
+	*protocol.ReplicaStatus
+	node topology.NodeID
+}
+
+// shardReports is what the responding nodes hold of one shard, in the order of their ids.
+type shardReports struct {
+	replicas  []replicaReport
+	witnesses []client.LogPosition
+}
+
+type survey struct {
+	cluster         *topology.Cluster
+	reports         Reports
+	shards          map[topology.ShardID]shardReports
+	respondingSites map[int]bool
+}
+
+// Summarize extends view, the document of the node that collected reports. Both were made with cluster.
+func Summarize(cluster *topology.Cluster, view *client.Cluster, reports Reports) client.ClusterStatus {
+	survey := indexReports(cluster, reports)
+	status := client.ClusterStatus{ID: view.ID, Node: view.Node, Sites: view.Sites, Links: view.Links, Replicas: view.Replicas}
+	var outages, warnings findingList
+	for _, id := range cluster.ListShards() {
+		shard, finding := survey.describeShard(id)
+		status.Shards = append(status.Shards, shard)
+		if finding.Shards = []string{shard.Name}; shard.State == client.ShardDegraded {
+			warnings.addFinding(finding)
+		} else {
+			outages.addFinding(finding)
+		}
+	}
+	for _, node := range view.Nodes {
+		id, _ := cluster.FindNode(node.Name)
+		described, finding := describeNode(node, reports[id])
+		status.Nodes = append(status.Nodes, described)
+		if finding.Nodes = []string{node.Name}; survey.respondingSites[id.GetSiteIndex()] && !node.Drained {
+			warnings.addFinding(finding)
+		}
+	}
+	status.Findings = slices.Concat(outages, warnings)
+	return status
+}
+
+func indexReports(cluster *topology.Cluster, reports Reports) *survey {
+	survey := &survey{cluster: cluster, reports: reports, shards: map[topology.ShardID]shardReports{}, respondingSites: map[int]bool{}}
+	for _, node := range slices.Sorted(maps.Keys(reports)) {
+		report := reports[node]
+		survey.respondingSites[node.GetSiteIndex()] = true
+		for index, replica := range report.Replicas {
+			shard := survey.shards[replica.Shard]
+			shard.replicas = append(shard.replicas, replicaReport{&report.Replicas[index], node})
+			survey.shards[replica.Shard] = shard
+		}
+		for _, record := range report.Witnessed {
+			shard := survey.shards[record.Shard]
+			shard.witnesses = append(shard.witnesses, client.LogPosition{
+				Node: cluster.FormatNode(node), Role: "witness", Term: record.Term, Index: record.Index, AgeMillis: record.Age.Milliseconds(),
+			})
+			survey.shards[record.Shard] = shard
+		}
+	}
+	return survey
+}
+
+func (survey *survey) describeShard(id topology.ShardID) (client.ShardStatus, client.Finding) {
+	reports := survey.shards[id]
+	shard := client.ShardStatus{Shard: client.Shard{
+		Name: survey.cluster.FormatShard(id), Site: survey.cluster.Sites[id.GetSiteIndex()].Name, Index: id.GetIndex(), LeaderMissing: true,
+	}}
+	newest := reports.findNewestReplica()
+	shard.Term, shard.Voters = newest.Term, survey.formatNodes(slices.Concat(newest.Voters, newest.TransitionVoters))
+	if newest.IsLeader() {
+		shard.Leader, shard.LeaderMissing = survey.cluster.FormatNode(newest.node), false
+	}
+	for _, replica := range reports.replicas {
+		position := client.LogPosition{
+			Node: survey.cluster.FormatNode(replica.node), Role: replica.Role, Term: replica.LastTerm, Index: replica.LastIndex,
+			Proven: replica.IsProven, Problem: replica.Problem, CanVouch: replica.CanVouch,
+		}
+		if !replica.IsProven {
+			position.AgeMillis = survey.reports[replica.node].DiskAge.Milliseconds()
+		}
+		shard.Positions = append(shard.Positions, position)
+	}
+	var finding client.Finding
+	if shard.State, finding = survey.diagnoseShard(id, newest); !shard.IsServing() {
+		shard.Positions = append(shard.Positions, reports.witnesses...)
+	}
+	return shard, finding
+}
+
+// findNewestReplica returns the leader of the highest term, or else the replica that has applied the most entries, or
+// else an empty status.
+func (reports shardReports) findNewestReplica() replicaReport {
+	if len(reports.replicas) == 0 {
+		return replicaReport{ReplicaStatus: &protocol.ReplicaStatus{}}
+	}
+	computeRank := func(replica replicaReport) []uint64 {
+		if replica.IsLeader() {
+			return []uint64{1, replica.Term}
+		}
+		return []uint64{0, replica.AppliedIndex}
+	}
+	return slices.MaxFunc(reports.replicas, func(left, right replicaReport) int { return slices.Compare(computeRank(left), computeRank(right)) })
+}
+
+func (survey *survey) formatNodes(nodes []topology.NodeID) (names []string) {
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		names = append(names, survey.cluster.FormatNode(node))
+	}
+	return names
+}

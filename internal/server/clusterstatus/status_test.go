@@ -1,0 +1,108 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
+)
+
+// makeHealthyReports places each shard on its preferred node and the next two. A node leads its first replica.
+func makeHealthyReports(cluster *topology.Cluster) Reports {
+	reports := Reports{}
+	for _, node := range cluster.ListNodes() {
+		reports[node] = &protocol.NodeReport{Version: "v1", IsReady: true, DiskAge: time.Hour}
+	}
+	for rank, role := range []string{"leader", "follower", "follower"} {
+		for _, shard := range cluster.ListShards() {
+			var voters []topology.NodeID
+			for offset := range 3 {
+				voters = append(voters, topology.MakeNodeID(shard.GetSiteIndex(), (shard.GetIndex()+offset)%cluster.Sites[0].ShardCount))
+			}
+			report := reports[voters[rank]]
+			report.Replicas = append(report.Replicas, protocol.ReplicaStatus{
+				Shard: shard, Role: role, Term: 2, LastTerm: 2, LastIndex: 9, Voters: voters, HealthyVoterCount: 3, IsProven: true,
+			})
+		}
+	}
+	return reports
+}
+
+func summarizeReports(cluster *topology.Cluster, reports Reports) client.ClusterStatus {
+	var view client.Cluster
+	for _, id := range cluster.ListNodes() {
+		view.Nodes = append(view.Nodes, client.Node{Name: cluster.FormatNode(id)})
+	}
+	cluster.ReplicaCount = 3
+	return Summarize(cluster, &view, reports)
+}
+
+func TestEachFaultOfAShardLeadsToItsRunbookSection(t *testing.T) {
+	cluster := apitest.NewCluster(3, "fra", "iad")
+	for expected, editReplica := range map[string]func(*protocol.ReplicaStatus){
+		"stopped halted-shard":               func(r *protocol.ReplicaStatus) { r.IsHalted, r.Problem = true, "halted" },
+		"stopped shard-that-commits-nothing": func(r *protocol.ReplicaStatus) { r.IsStalled, r.Problem = true, "stalled" },
+		"stopped stalled-shard":              func(r *protocol.ReplicaStatus) { r.Role, r.CanVouch = "recovering", true },
+		"stopped halted-shard In a new":      func(r *protocol.ReplicaStatus) { r.Role, r.LastIndex = "recovering", 0 },
+		"stopped node-that-is-not-ready":     func(r *protocol.ReplicaStatus) { r.Role = "candidate" },
+		"degraded node-that-is-not-ready":    func(r *protocol.ReplicaStatus) { r.HealthyVoterCount = 2 },
+	} {
+		reports := makeHealthyReports(cluster)
+		for index := range 3 {
+			editReplica(&reports[topology.MakeNodeID(1, index)].Replicas[index])
+		}
+		status := summarizeReports(cluster, reports)
+		if len(status.Findings) != 1 || !slices.Equal(status.Findings[0].Shards, []string{"iad/0"}) ||
+			!strings.HasPrefix(status.Shards[3].State+" "+status.Findings[0].Runbook+" "+status.Findings[0].Action, expected) {
+			t.Errorf("state=%s findings=%+v: expected %q for iad/0", status.Shards[3].State, status.Findings, expected)
+		}
+	}
+}
+
+func TestStoppedShardListsDisksBesideWitnesses(t *testing.T) {
+	cluster := apitest.NewCluster(3, "fra", "iad")
+	reports := makeHealthyReports(cluster)
+	reports[0].Replicas[0].Role, reports[0].Replicas[0].IsProven = "recovering", false
+	delete(reports, topology.MakeNodeID(0, 2))
+	reports[topology.MakeNodeID(1, 0)].Witnessed = []protocol.WitnessStatus{{Shard: 0, Term: 2, Index: 7, Age: time.Minute}}
+	var positions []string
+	for _, position := range summarizeReports(cluster, reports).Shards[0].Positions {
+		positions = append(positions, fmt.Sprintf("%s %s %d %d", position.Node, position.Role, position.Index, position.AgeMillis))
+	}
+	if expected := []string{"fra-0 recovering 9 3600000", "fra-1 follower 9 0", "iad-0 witness 7 60000"}; !slices.Equal(positions, expected) {
+		t.Errorf("positions=%q: expected %q", positions, expected)
+	}
+}
+
+func TestRandomDeadNodesOfALargeClusterAreNeverLeaders(t *testing.T) {
+	cluster := apitest.NewCluster(200, "a", "b", "c", "d", "e")
+	for seed := range uint64(20) {
+		random, reports, deadNodes := rand.New(rand.NewPCG(seed, 0)), makeHealthyReports(cluster), map[string]bool{}
+		healthy := summarizeReports(cluster, reports)
+		for _, node := range cluster.ListNodes() {
+			if random.Uint64N(20) < seed {
+				deadNodes[cluster.FormatNode(node)] = true
+				delete(reports, node)
+			}
+		}
+		status := summarizeReports(cluster, reports)
+		if (len(status.Findings) == 0) != (len(deadNodes) == 0) {
+			t.Fatalf("seed=%d: finding_count=%d with dead_node_count=%d", seed, len(status.Findings), len(deadNodes))
+		}
+		for index, shard := range status.Shards {
+			before := healthy.Shards[index]
+			liveVoters := slices.DeleteFunc(before.Voters, func(name string) bool { return deadNodes[name] })
+			isNamed := slices.ContainsFunc(status.Findings, func(finding client.Finding) bool { return slices.Contains(finding.Shards, shard.Name) })
+			if deadNodes[shard.Leader] || shard.IsServing() != (len(liveVoters) >= 2 && !deadNodes[before.Leader]) || isNamed != (len(liveVoters) < 3) {
+				t.Fatalf("seed=%d: shard=%+v has live_voters=%q and is_named=%t", seed, shard, liveVoters, isNamed)
+			}
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const (
+	surveyPollInterval = 100 * time.Millisecond
+	// A survey asks every node again at this interval, which repairs a loss and keeps the early reports current.
+	surveyRepeatInterval = 500 * time.Millisecond
+	// surveyTimeout outlasts the transport's switch to another gateway or to a relay.
+	surveyTimeout = 2500 * time.Millisecond
+)
+
+// SurveyNodes returns the report of each node that responds within surveyTimeout. Concurrent calls share
+// one result, which must not be modified.
+func (node *Node) SurveyNodes() map[topology.NodeID]*protocol.NodeReport {
+	reports, _, _ := node.surveys.Do("", func() (any, error) { return node.collectReports(), nil })
+	return reports.(map[topology.NodeID]*protocol.NodeReport)
+}
+
+func (node *Node) collectReports() (reports map[topology.NodeID]*protocol.NodeReport) {
+	cluster := node.GetCluster()
+	targets := slices.DeleteFunc(cluster.ListNodes(), func(id topology.NodeID) bool { return cluster.GetNode(id).IsRemoved() })
+	node.runOnLoop(node.engine.BeginSurvey)
+	for elapsed := time.Duration(0); elapsed < surveyTimeout && len(reports) < len(targets); elapsed += surveyPollInterval {
+		if elapsed%surveyRepeatInterval == 0 {
+			node.runOnLoop(func() { node.engine.RequestReports(targets) })
+		}
+		time.Sleep(surveyPollInterval)
+		node.runOnLoop(func() { reports = node.engine.GetReports() })
+	}
+	return reports
+}
+
+// findLastWriteTime returns the latest modification time of the files in directory, or zero if it has none.
+func findLastWriteTime(directory string) (latest time.Time) {
+	entries, _ := os.ReadDir(directory) // A missing directory is empty, and opening the node reports any other error.
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && info.Size() > 0 && info.ModTime().After(latest) {
+			latest = info.ModTime()
+		}
+	}
+	return latest
+}
