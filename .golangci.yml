@@ -3,6 +3,7 @@ run:
   build-tags:
     - balancers
     - failpoints
+    - runbook
 linters:
   default: standard
   enable:

@@ -2,7 +2,7 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './build/*' -not -path './node_modules/*'))
 
-.PHONY: build test promise-check test-failpoints test-race test-browser test-alerts test-balancers model lint lint-js generate
+.PHONY: build test promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
@@ -34,6 +34,10 @@ test-alerts:
 # Needs nginx with its stream module, and haproxy.
 test-balancers: build
 	go test -tags balancers -count 1 ./tests/balancertest
+
+# Runs the procedures of docs/runbook.md and docs/deployment.md. Needs Linux and curl. The tests mostly wait.
+test-runbook: build
+	go test -tags runbook -count 1 -parallel 9 ./tests/runbooktest
 
 # Needs spin and a C compiler.
 model:

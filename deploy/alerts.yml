@@ -24,7 +24,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader, so its ids get 503"
-          runbook: stalled-shard
+          runbook: read-the-status
 
       - alert: EscrowdReplicaNotServing
         expr: escrowd_replica_problem == 1
@@ -32,7 +32,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The replica of {{ $labels.shard }} on {{ $labels.instance }} cannot serve"
-          runbook: stalled-shard
+          runbook: node-that-is-not-ready
 
       - alert: EscrowdShardUnderReplicated
         expr: max by (shard) (escrowd_shard_voters) < scalar(max(escrowd_configured_replicas))
@@ -59,7 +59,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Requests get 503 while {{ $value }} paths to nodes of {{ $labels.site }} are down"
-          runbook: cut-off-site
+          runbook: unreachable-site
 
       - alert: EscrowdLinkRelayed
         expr: sum by (site) (escrowd_links{state="relayed"}) > 0
