@@ -59,7 +59,7 @@ func (h *Host) createShards() (states []creationState) {
 		if r.isOutsideGroup() {
 			continue
 		}
-		state := creationState{Shard: r.shard, IsCreated: r.hasServed || r.isHalted(), Problem: "waiting for other shards to register it"}
+		state := creationState{Shard: r.shard, IsCreated: r.hasServed, Problem: "waiting for other shards to register it"}
 		if problem := r.describeProblem(); problem != "" {
 			state.Problem = h.getName(h.config.Node) + ": " + problem
 		}

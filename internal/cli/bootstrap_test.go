@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// startInProcessNode runs a `serve` command line until stop is called.
+func startInProcessNode(t *testing.T, line string) (stop func()) {
+	root := NewRootCommand()
+	root.SetArgs(strings.Fields(line))
+	root.SetErr(io.Discard)
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- root.ExecuteContext(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
+	clientListener, peerListener := occupyPort(t), occupyPort(t)
+	serveLine := writeSingleNodeConfig(t, clientListener.Addr().String(), peerListener.Addr().String())
+	urlFlag := " --url http://" + clientListener.Addr().String()
+	clientListener.Close()
+	peerListener.Close()
+
+	stop := startInProcessNode(t, serveLine)
+	checkCommandLine(t, "pool create show 10 --timeout 1s"+urlFlag, true, "")
+	checkCommandLine(t, "cluster bootstrap"+urlFlag, false, "Every shard has been created")
+	checkCommandLine(t, "pool create show 10"+urlFlag, false, "show")
+	checkCommandLine(t, "cluster bootstrap --json"+urlFlag, false, `"complete":true`)
+	checkCommandLine(t, "pool create show 11"+urlFlag, true, "pool_exists")
+	stop()
+
+	// The watermark shows that this directory is the wrong one.
+	startInProcessNode(t, serveLine+" --data-dir unmounted")
+	checkCommandLine(t, "cluster bootstrap --timeout 3s"+urlFlag, true, "shardCount=1 shards are pending")
+}
