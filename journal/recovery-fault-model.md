@@ -23,7 +23,8 @@ The goal is now [a fixed fault model](../docs/guarantees.md), and two principles
   which sends one message to each other node, so it works through a load balancer. Receivers act on that message and keep no permission.
   Six secured nodes took 0.8 s. `dev` keeps a marker file until it has bootstrapped, so that an interrupted first start can be repeated.
 - **A remote witness counts only with a record.** This was tried before and withdrawn, because it stalled intact sites in 21 of 10,000 seeds.
-  The model now permits that stall, and the simulator's operator vouches for it.
+  The model now permits that stall, and the simulator's operator vouches for it. The enumeration of fault sequences found that the
+  first version asked such a witness only once, and so kept waiting after its disk had returned.
 - **The same rule for a cluster of one site was a wrong guess.** On four nodes, a power loss with one wiped disk stalled the shard that this
   node witnessed, and 2 of 24 random runs failed. Those are ordinary faults. There, witnesses without a record still count once all have responded.
 - **Two empty voters need a vouch,** even if their watermarks survive. Counting watermarks would save that vouch only when all three do, since

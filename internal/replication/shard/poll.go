@@ -56,10 +56,18 @@ func (r *replica) sendPolls() {
 	for _, member := range recipients {
 		r.sendEnvelope(&envelope{To: member, PollRequest: &pollRequest{Nonce: r.recovery.nonce, Newest: r.newest}})
 	}
-	if r.phase != phaseActive {
-		for _, node := range r.listSilentWitnesses() {
-			r.sendWitnessRequest(node, witnessMessage{})
+	if r.phase == phaseActive {
+		return
+	}
+	witnesses := r.listSilentWitnesses()
+	for _, node := range r.witnesses.listConfirming() {
+		// One that had no record may have got its disk back. A cluster that awaits its bootstrap has none to find.
+		if r.hasWitnessResponded(node) && !r.recovery.witnessHasRecord[node] && r.knowsOfCommit() {
+			witnesses = append(witnesses, node)
 		}
+	}
+	for _, node := range witnesses {
+		r.sendWitnessRequest(node, witnessMessage{})
 	}
 }
 

@@ -40,3 +40,20 @@ func TestSiteRecoversFromAPowerLossWithoutAReplacedNode(t *testing.T) {
 	scenario.RunFor(20 * time.Second)
 	scenario.expectRecoveryWithout(1)
 }
+
+func TestRebootedSiteServesOnceItsWitnessesHaveTheirDisksBack(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	scenario.RunFor(witnessDelay)
+	witnesses := scenario.ListSiteNodes(1)
+	restoreWitnesses := scenario.stopAndBackUp((*Simulator).Kill, witnesses)
+	for index, id := range founders {
+		scenario.Crash(id)
+		scenario.WipeDisk(witnesses[index])
+	}
+	scenario.startNodes(scenario.cluster.ListNodes())
+	scenario.expectStoppedShard(0, "have no record")
+	restoreWitnesses()
+	scenario.startNodes(witnesses)
+	scenario.WaitForCommits("the witnesses have their records again", 0)
+}
