@@ -93,6 +93,17 @@ func TestProxyServesDuringShutdownDelay(t *testing.T) {
 	requireNoError(t, process.Wait())
 }
 
+func TestProxyIsNotReadyWhileItsSiteHasNoQuorum(t *testing.T) {
+	sale := startSale(t, 0, 0)
+	process := startProxyProcess(t, "--url", sale.getNode(0).URL)
+	process.waitForLog(`"ready"`)
+	for _, index := range []int{1, 2} {
+		requireNoError(t, sale.cluster.KillNode(sale.getNode(index).Name))
+	}
+	process.waitForLog(`"not ready"`)
+	sendHTTPCall(t, process.url, "GET /readyz").AssertContains(t, http.StatusServiceUnavailable, "not_ready")
+}
+
 func TestProxyFollowsCARotation(t *testing.T) {
 	t.Chdir(t.TempDir())
 	checkCommandLine(t, "init --dir . fra=127.0.0.1,127.0.0.2,127.0.0.3", false, "")
