@@ -16,15 +16,26 @@ const (
 	maxProblemSize       = 64 << 10
 )
 
-// recognizable is a response body that can tell itself from other JSON, which decodes to zero values.
-type recognizable interface{ isRecognized() bool }
+// isRecognized tells a decoded response body from other JSON, which decodes to zero values.
+func isRecognized(document any) bool {
+	switch document := document.(type) {
+	case *Cluster:
+		return len(document.Sites) > 0 && len(document.Nodes) > 0
+	case *ClusterStatus:
+		return len(document.Sites) > 0 && len(document.Nodes) > 0
+	case *Audit:
+		return len(document.Shards) > 0
+	case *AuditList:
+		return document.Audits != nil
+	case interface{ isRecognized() bool }:
+		return document.isRecognized()
+	}
+	return true
+}
 
-func (cluster *Cluster) isRecognized() bool       { return len(cluster.Sites) > 0 && len(cluster.Nodes) > 0 }
 func (grant *Grant) isRecognized() bool           { return grant.ID != "" && grant.State != "" }
 func (pool *Pool) isRecognized() bool             { return pool.Name != "" }
 func (list *PoolList) isRecognized() bool         { return list.Pools != nil }
-func (audit *Audit) isRecognized() bool           { return len(audit.Shards) > 0 }
-func (list *AuditList) isRecognized() bool        { return list.Audits != nil }
 func (adjustment *Adjustment) isRecognized() bool { return adjustment.Delta != 0 }
 
 func hasContentType(response *http.Response, expected string) bool {
@@ -75,8 +86,7 @@ func decodeDocument(response *http.Response, output any) error {
 	if err != nil {
 		return fmt.Errorf("escrowd: read the response of %s %s: %w", response.Request.Method, response.Request.URL.Redacted(), err)
 	}
-	document, isRecognizable := output.(recognizable)
-	if json.Unmarshal(body, output) != nil || isRecognizable && !document.isRecognized() {
+	if json.Unmarshal(body, output) != nil || !isRecognized(output) {
 		return makeUnexpectedResponseError(response)
 	}
 	return nil

@@ -5,16 +5,16 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-type findingList []client.Finding
+type findingList []api.Finding
 
 // addFinding merges findings that have the same problem, and ignores one that has none.
-func (list *findingList) addFinding(finding client.Finding) {
-	if index := slices.IndexFunc(*list, func(listed client.Finding) bool { return listed.Problem == finding.Problem }); index >= 0 {
+func (list *findingList) addFinding(finding api.Finding) {
+	if index := slices.IndexFunc(*list, func(listed api.Finding) bool { return listed.Problem == finding.Problem }); index >= 0 {
 		listed := &(*list)[index]
 		listed.Shards, listed.Nodes = append(listed.Shards, finding.Shards...), append(listed.Nodes, finding.Nodes...)
 	} else if finding.Problem != "" {
@@ -23,21 +23,21 @@ func (list *findingList) addFinding(finding client.Finding) {
 }
 
 // describeNode takes a nil report for a node that has not responded.
-func describeNode(node client.Node, report *protocol.NodeReport) (client.NodeStatus, client.Finding) {
+func describeNode(node api.Node, report *protocol.NodeReport) (api.NodeStatus, api.Finding) {
 	switch {
 	case report == nil:
-		return client.NodeStatus{Node: node, State: client.NodeUnreachable},
-			client.Finding{Problem: "unreachable", Action: "Start or reconnect them.", Runbook: "dead-node"}
+		return api.NodeStatus{Node: node, State: api.NodeUnreachable},
+			api.Finding{Problem: "unreachable", Action: "Start or reconnect them.", Runbook: "dead-node"}
 	case !report.IsReady:
-		return client.NodeStatus{Node: node, State: client.NodeNotReady, Version: report.Version},
-			client.Finding{Problem: "not ready", Action: "Restart no other node of their sites until they are.", Runbook: "node-that-is-not-ready"}
+		return api.NodeStatus{Node: node, State: api.NodeNotReady, Version: report.Version},
+			api.Finding{Problem: "not ready", Action: "Restart no other node of their sites until they are.", Runbook: "node-that-is-not-ready"}
 	}
-	return client.NodeStatus{Node: node, State: client.NodeReady, Version: report.Version}, client.Finding{}
+	return api.NodeStatus{Node: node, State: api.NodeReady, Version: report.Version}, api.Finding{}
 }
 
-func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (state string, finding client.Finding) {
+func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (state string, finding api.Finding) {
 	if !survey.respondingSites[id.GetSiteIndex()] {
-		return client.ShardUnreachable, client.Finding{
+		return api.ShardUnreachable, api.Finding{
 			Problem: fmt.Sprintf("unreachable: no node of site=%s responds", survey.cluster.Sites[id.GetSiteIndex()].Name),
 			Action:  "If its nodes are down, start them all. If they run, repair the network and restart nothing.", Runbook: "unreachable-site",
 		}
@@ -46,51 +46,51 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 	missingNames := strings.Join(survey.formatNodes(missingVoters), ",")
 	switch {
 	case 2*len(missingVoters) > len(newest.Voters):
-		return client.ShardStopped, client.Finding{
+		return api.ShardStopped, api.Finding{
 			Problem: fmt.Sprintf("stopped: no quorum, because voters=%s are unreachable", missingNames),
 			Action:  "Start them. If their machines are gone, use `escrowd node replace`, and do not drain them.", Runbook: "two-dead-machines",
 		}
 	case !newest.IsLeader() || newest.Problem != "":
-		return client.ShardStopped, survey.diagnoseStop(id)
+		return api.ShardStopped, survey.diagnoseStop(id)
 	case len(missingVoters) > 0:
-		return client.ShardDegraded, client.Finding{
+		return api.ShardDegraded, api.Finding{
 			Problem: "degraded: a voter is unreachable", Action: "Start it, and restart no other node of its site until then.", Runbook: "dead-node",
 		}
 	case len(newest.TransitionVoters) > 0 || newest.HealthyVoterCount < survey.cluster.ReplicaCount:
-		return client.ShardDegraded, client.Finding{
+		return api.ShardDegraded, api.Finding{
 			Problem: "degraded: a voter is catching up or being replaced",
 			Action:  "Wait. If it lasts, check that voter's disk and links.", Runbook: "node-that-is-not-ready",
 		}
 	}
-	return client.ShardServing, client.Finding{}
+	return api.ShardServing, api.Finding{}
 }
 
 // diagnoseStop explains a shard that does not serve, although it is not known to lack a quorum.
-func (survey *survey) diagnoseStop(id topology.ShardID) client.Finding {
+func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 	reports := survey.shards[id]
 	hasReplica := func(matches func(replicaReport) bool) bool { return slices.ContainsFunc(reports.replicas, matches) }
 	switch {
 	case len(reports.replicas) == 0:
-		return client.Finding{Problem: "stopped: no replica responds", Action: "Start the site's unreachable nodes on their own disks.", Runbook: "power-loss"}
+		return api.Finding{Problem: "stopped: no replica responds", Action: "Start the site's unreachable nodes on their own disks.", Runbook: "power-loss"}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsHalted }):
-		return client.Finding{
+		return api.Finding{
 			Problem: "stopped: the voters' disks lack committed entries", Action: "Start their nodes on the latest data directories.", Runbook: "halted-shard",
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsStalled }):
-		return client.Finding{Problem: "stopped: writes do not complete", Action: "Check the voters' disks and links.", Runbook: "shard-that-commits-nothing"}
+		return api.Finding{Problem: "stopped: writes do not complete", Action: "Check the voters' disks and links.", Runbook: "shard-that-commits-nothing"}
 	case len(reports.witnesses) == 0 && !hasReplica(func(replica replicaReport) bool { return replica.LastIndex > 0 }):
-		return client.Finding{
+		return api.Finding{
 			Problem: "stopped: every responding voter has an empty disk",
 			Action:  "In a new cluster, run `escrowd cluster bootstrap`. In any other, mount the data directories.", Runbook: "halted-shard",
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.CanVouch }):
-		return client.Finding{
+		return api.Finding{
 			Problem: "stopped: nothing confirms that the voters' disks are current",
 			Action:  "Start or reconnect the nodes that the replicas name. Only if that is impossible, compare the positions and run `escrowd cluster vouch`.",
 			Runbook: "stalled-shard",
 		}
 	}
-	return client.Finding{
+	return api.Finding{
 		Problem: "stopped: the voters have elected no leader",
 		Action:  "Repeat this command. If it lasts, act on the replicas' problems.", Runbook: "node-that-is-not-ready",
 	}

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -23,7 +23,7 @@ type replicaReport struct {
 // shardReports is what the responding nodes hold of one shard, in the order of their ids.
 type shardReports struct {
 	replicas  []replicaReport
-	witnesses []client.LogPosition
+	witnesses []api.LogPosition
 }
 
 type survey struct {
@@ -34,14 +34,14 @@ type survey struct {
 }
 
 // Summarize extends view, the document of the node that collected reports. Both were made with cluster.
-func Summarize(cluster *topology.Cluster, view *client.Cluster, reports Reports) client.ClusterStatus {
+func Summarize(cluster *topology.Cluster, view *api.Cluster, reports Reports) api.ClusterStatus {
 	survey := indexReports(cluster, reports)
-	status := client.ClusterStatus{ID: view.ID, Node: view.Node, Sites: view.Sites, Links: view.Links, Replicas: view.Replicas}
+	status := api.ClusterStatus{ID: view.ID, Node: view.Node, Sites: view.Sites, Links: view.Links, Replicas: view.Replicas}
 	var outages, warnings findingList
 	for _, id := range cluster.ListShards() {
 		shard, finding := survey.describeShard(id)
 		status.Shards = append(status.Shards, shard)
-		if finding.Shards = []string{shard.Name}; shard.State == client.ShardDegraded {
+		if finding.Shards = []string{shard.Name}; shard.State == api.ShardDegraded {
 			warnings.addFinding(finding)
 		} else {
 			outages.addFinding(finding)
@@ -71,7 +71,7 @@ func indexReports(cluster *topology.Cluster, reports Reports) *survey {
 		}
 		for _, record := range report.Witnessed {
 			shard := survey.shards[record.Shard]
-			shard.witnesses = append(shard.witnesses, client.LogPosition{
+			shard.witnesses = append(shard.witnesses, api.LogPosition{
 				Node: cluster.FormatNode(node), Role: "witness", Term: record.Term, Index: record.Index, AgeMillis: record.Age.Milliseconds(),
 			})
 			survey.shards[record.Shard] = shard
@@ -80,9 +80,9 @@ func indexReports(cluster *topology.Cluster, reports Reports) *survey {
 	return survey
 }
 
-func (survey *survey) describeShard(id topology.ShardID) (client.ShardStatus, client.Finding) {
+func (survey *survey) describeShard(id topology.ShardID) (api.ShardStatus, api.Finding) {
 	reports := survey.shards[id]
-	shard := client.ShardStatus{Shard: client.Shard{
+	shard := api.ShardStatus{Shard: api.Shard{
 		Name: survey.cluster.FormatShard(id), Site: survey.cluster.Sites[id.GetSiteIndex()].Name, Index: id.GetIndex(), LeaderMissing: true,
 	}}
 	newest := reports.findNewestReplica()
@@ -91,7 +91,7 @@ func (survey *survey) describeShard(id topology.ShardID) (client.ShardStatus, cl
 		shard.Leader, shard.LeaderMissing = survey.cluster.FormatNode(newest.node), false
 	}
 	for _, replica := range reports.replicas {
-		position := client.LogPosition{
+		position := api.LogPosition{
 			Node: survey.cluster.FormatNode(replica.node), Role: replica.Role, Term: replica.LastTerm, Index: replica.LastIndex,
 			Proven: replica.IsProven, Problem: replica.Problem, CanVouch: replica.CanVouch,
 		}
@@ -100,7 +100,7 @@ func (survey *survey) describeShard(id topology.ShardID) (client.ShardStatus, cl
 		}
 		shard.Positions = append(shard.Positions, position)
 	}
-	var finding client.Finding
+	var finding api.Finding
 	if shard.State, finding = survey.diagnoseShard(id, newest); !shard.IsServing() {
 		shard.Positions = append(shard.Positions, reports.witnesses...)
 	}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
@@ -35,10 +35,10 @@ func makeHealthyReports(cluster *topology.Cluster) Reports {
 	return reports
 }
 
-func summarizeReports(cluster *topology.Cluster, reports Reports) client.ClusterStatus {
-	var view client.Cluster
+func summarizeReports(cluster *topology.Cluster, reports Reports) api.ClusterStatus {
+	var view api.Cluster
 	for _, id := range cluster.ListNodes() {
-		view.Nodes = append(view.Nodes, client.Node{Name: cluster.FormatNode(id)})
+		view.Nodes = append(view.Nodes, api.Node{Name: cluster.FormatNode(id)})
 	}
 	cluster.ReplicaCount = 3
 	return Summarize(cluster, &view, reports)
@@ -99,7 +99,7 @@ func TestRandomDeadNodesOfALargeClusterAreNeverLeaders(t *testing.T) {
 		for index, shard := range status.Shards {
 			before := healthy.Shards[index]
 			liveVoters := slices.DeleteFunc(before.Voters, func(name string) bool { return deadNodes[name] })
-			isNamed := slices.ContainsFunc(status.Findings, func(finding client.Finding) bool { return slices.Contains(finding.Shards, shard.Name) })
+			isNamed := slices.ContainsFunc(status.Findings, func(finding api.Finding) bool { return slices.Contains(finding.Shards, shard.Name) })
 			if deadNodes[shard.Leader] || shard.IsServing() != (len(liveVoters) >= 2 && !deadNodes[before.Leader]) || isNamed != (len(liveVoters) < 3) {
 				t.Fatalf("seed=%d: shard=%+v has live_voters=%q and is_named=%t", seed, shard, liveVoters, isNamed)
 			}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/poolview"
@@ -24,14 +24,14 @@ func (server *Server) handleAudit(exchange *exchange) {
 	exchange.writeDocument(makeAuditDocument(server.backend.GetCluster(), &audit))
 }
 
-func makeAuditDocument(cluster *topology.Cluster, audit *poolview.Audit) client.Audit {
+func makeAuditDocument(cluster *topology.Cluster, audit *poolview.Audit) api.Audit {
 	totals := audit.Totals
-	document := client.Audit{
+	document := api.Audit{
 		Name: totals.Pool, Limit: totals.Limit, Allocated: totals.Allocated, Held: totals.Held, Free: totals.Free,
 		InFlight: audit.InFlight, Complete: audit.Complete, Balanced: audit.Balanced,
 	}
 	for _, part := range audit.Shards {
-		document.Shards = append(document.Shards, client.ShardAudit{
+		document.Shards = append(document.Shards, api.ShardAudit{
 			Shard: cluster.FormatShard(part.Shard), Site: cluster.Sites[part.Shard.GetSiteIndex()].Name,
 			Reachable: part.Reachable, Allocated: part.Allocated, Held: part.Held, Free: part.Free,
 		})
@@ -47,7 +47,7 @@ func (server *Server) handleAuditPage(exchange *exchange) {
 		return
 	}
 	cluster, page := server.backend.GetCluster(), server.view.AuditPools(exchange.query.Get("prefix"), cursor, pageSize)
-	document := client.AuditList{Complete: page.Complete, NextCursor: base64.RawURLEncoding.EncodeToString([]byte(page.NextCursor))}
+	document := api.AuditList{Complete: page.Complete, NextCursor: base64.RawURLEncoding.EncodeToString([]byte(page.NextCursor))}
 	for index := range page.Audits {
 		document.Audits = append(document.Audits, makeAuditDocument(cluster, &page.Audits[index]))
 	}

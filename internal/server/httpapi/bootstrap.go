@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/api"
 )
 
 func (server *Server) handleBootstrap(exchange *exchange) {
@@ -10,10 +10,10 @@ func (server *Server) handleBootstrap(exchange *exchange) {
 		exchange.writeProblem(problemNotReady, err.Error())
 		return
 	}
-	cluster, document := server.backend.GetCluster(), client.BootstrapStatus{Complete: len(problems) == 0}
+	cluster, document := server.backend.GetCluster(), api.BootstrapStatus{Complete: len(problems) == 0}
 	for _, shard := range cluster.ListShards() {
 		if problem, isPending := problems[shard]; isPending {
-			document.Pending = append(document.Pending, client.PendingShard{Shard: cluster.FormatShard(shard), Problem: problem})
+			document.Pending = append(document.Pending, api.PendingShard{Shard: cluster.FormatShard(shard), Problem: problem})
 		}
 	}
 	exchange.writeDocument(document)

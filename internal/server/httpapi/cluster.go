@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -33,31 +33,31 @@ func (server *Server) handleGetClusterStatus(exchange *exchange) {
 	exchange.writeDocument(clusterstatus.Summarize(cluster, server.makeClusterDocument(cluster, &status), reports))
 }
 
-func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *protocol.NodeStatus) *client.Cluster {
-	document := &client.Cluster{ID: cluster.ID, Node: cluster.FormatNode(status.Node)}
+func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *protocol.NodeStatus) *api.Cluster {
+	document := &api.Cluster{ID: cluster.ID, Node: cluster.FormatNode(status.Node)}
 	scheme := "http://"
 	if server.credentials != nil {
 		scheme = "https://"
 	}
 	for _, site := range cluster.Sites {
-		document.Sites = append(document.Sites, client.Site{Name: site.Name, ShardCount: site.ShardCount, BrokerCount: site.GetBrokerCount()})
+		document.Sites = append(document.Sites, api.Site{Name: site.Name, ShardCount: site.ShardCount, BrokerCount: site.GetBrokerCount()})
 		for _, node := range site.Nodes {
 			if !node.IsRemoved() {
-				document.Nodes = append(document.Nodes, client.Node{
+				document.Nodes = append(document.Nodes, api.Node{
 					Name: node.Name, Site: site.Name, Host: node.Host, URL: scheme + node.ClientAddress, Drained: node.Drained,
 				})
 			}
 		}
 	}
 	for _, shard := range status.Shards {
-		document.Shards = append(document.Shards, client.Shard{
+		document.Shards = append(document.Shards, api.Shard{
 			Name: cluster.FormatShard(shard.Shard), Site: cluster.Sites[shard.Shard.GetSiteIndex()].Name,
 			Index: shard.Shard.GetIndex(), Leader: cluster.FormatNode(shard.Leader), Term: shard.Term,
 			LeaderMissing: shard.IsLeaderMissing,
 		})
 	}
 	for _, link := range status.Links {
-		document.Links = append(document.Links, client.Link{
+		document.Links = append(document.Links, api.Link{
 			From: document.Node, To: cluster.FormatNode(link.Peer), Reachable: link.Reachable, Relayed: link.Relayed,
 			RoundTripMillis: float64(link.RoundTrip.Microseconds()) / 1000,
 		})
@@ -67,7 +67,7 @@ func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *pro
 		for _, voter := range replica.Voters {
 			voters = append(voters, cluster.FormatNode(voter))
 		}
-		document.Replicas = append(document.Replicas, client.Replica{
+		document.Replicas = append(document.Replicas, api.Replica{
 			Shard: cluster.FormatShard(replica.Shard), Role: replica.Role, Term: replica.Term,
 			AppliedIndex: replica.AppliedIndex, Voters: voters, Problem: replica.Problem, CanVouch: replica.CanVouch,
 		})

@@ -1,0 +1,65 @@
+package api
+
+// Cluster is the layout of a cluster, and one node's view of it.
+type Cluster struct {
+	ID string `json:"id"`
+	// Node names the node that answered. Links and Replicas are its own.
+	Node     string    `json:"node"`
+	Sites    []Site    `json:"sites"`
+	Nodes    []Node    `json:"nodes"`
+	Shards   []Shard   `json:"shards"`
+	Links    []Link    `json:"links"`
+	Replicas []Replica `json:"replicas"`
+}
+
+// Site is a region.
+type Site struct {
+	Name       string `json:"name"`
+	ShardCount int    `json:"shard_count"`
+	// BrokerCount is the number of shards, from index 0, that broker pools.
+	BrokerCount int `json:"broker_count"`
+}
+
+// Node is one server process.
+type Node struct {
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	Host    string `json:"host"`
+	URL     string `json:"url"`
+	Drained bool   `json:"drained"`
+}
+
+// Shard is one replicated share of every pool.
+type Shard struct {
+	// Name has the form "SITE/INDEX".
+	Name   string `json:"name"`
+	Site   string `json:"site"`
+	Index  int    `json:"index"`
+	Leader string `json:"leader"`
+	// Term is 0 if the answering node has heard of no leader. Leader is then the preferred node.
+	Term uint64 `json:"term"`
+	// LeaderMissing is set if the answering node finds no leader now. Leader is then the last known one.
+	LeaderMissing bool `json:"leader_missing"`
+}
+
+// Link is the path between two nodes.
+type Link struct {
+	From            string  `json:"from"`
+	To              string  `json:"to"`
+	Reachable       bool    `json:"reachable"`
+	Relayed         bool    `json:"relayed"`
+	RoundTripMillis float64 `json:"rtt_ms"`
+}
+
+// Replica is one node's copy of a shard.
+type Replica struct {
+	Shard        string   `json:"shard"`
+	Role         string   `json:"role"`
+	Term         uint64   `json:"term"`
+	AppliedIndex uint64   `json:"applied_index"`
+	Voters       []string `json:"voters"`
+	// Problem says why the replica cannot serve, or is "".
+	Problem string `json:"problem,omitempty"`
+	// CanVouch is set while the node would accept Vouch for the shard.
+	CanVouch bool `json:"can_vouch,omitzero"`
+}
