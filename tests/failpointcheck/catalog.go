@@ -74,7 +74,7 @@ var failpoints = []entry{
 	{"count_below_zero", "testing/sim", seedsTest},
 
 	// Recovery and membership (spec/recovery.md)
-	{"poll_one_voter", "replication/shard", "TestRestartWaitsForSilentVoter"},
+	{"poll_one_voter", "replication/shard", "TestRestoredVoterWaitsForSilentVoter"},
 	{"poll_without_nonce", "replication/shard", "TestAnswersFromBeforeTheRestartAreIgnored"},
 	{"poll_answered_before_fsync", "replication/shard", "TestVoteRequestsAndPollAnswersWaitForTheFsync"},
 	{"pending_voters_not_polled", "replication/shard", "TestPollWaitsForThePendingVoters"},

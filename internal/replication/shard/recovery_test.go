@@ -58,6 +58,20 @@ func TestRestartWaitsForSilentVoter(t *testing.T) {
 	s.requireSteadyState(5 * time.Second)
 }
 
+// Unlike an empty log, a restored one would complete a quorum with the lagging voter's.
+func TestRestoredVoterWaitsForSilentVoter(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	oldDisk := s.nodes[1].fs.Clone()
+	s.isDropped = isolateNode(2)
+	s.runFor(time.Second)
+	s.nodes[0].crash()
+	s.nodes[1].restartWith(oldDisk)
+	s.isDropped = nil
+	s.requireNoLeader(3 * time.Second)
+	s.nodes[0].start()
+	s.requireSteadyState(5 * time.Second)
+}
+
 func TestAnswersFromBeforeTheRestartAreIgnored(t *testing.T) {
 	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
 	var answers []*envelope
@@ -69,8 +83,10 @@ func TestAnswersFromBeforeTheRestartAreIgnored(t *testing.T) {
 	}
 	s.startAll()
 	s.runFor(time.Second)
+	s.nodes[1].restartWith(s.nodes[1].fs) // The first poll's answers describe empty logs, which confirm nothing.
+	s.runFor(time.Second)
 	s.isDropped = isolateNode(1)
-	s.nodes[1].restartWith(disk.NewMemoryFS())
+	s.nodes[1].restartWith(s.nodes[1].fs)
 	for _, answer := range answers {
 		s.nodes[1].deliverEnvelope(answer)
 	}

@@ -138,8 +138,9 @@ func upgradeWithDeadVoter(run *run) {
 	run.killNodes("fra-2")
 	run.sleepFor(8 * time.Second)
 	run.upgradeRunningNodes()
-	// The old binary left no watermark, so this start counts as a reboot while a node is down.
-	run.expectRecoveryByVouch("fra-0", "fra-1")
+	// No vouch is needed: the first version has demoted the dead voter, and later ones have left watermarks.
+	run.expectProgress()
+	run.expectRecovery()
 	run.waitUntilVoter("fra-2")
 }
 
