@@ -60,6 +60,8 @@ It costs an inter-site round trip, or the whole second while a node that it asks
 - The first version compared evidence only on arrival. The commit index lags on disk, so after a reboot a fork of exactly the same length
   looked one entry behind, reached the position, and served. A new leader now compares again, and with each witness's record,
   since merging the points of two histories keeps only one.
+- A wrong checksum is worse than none. After a failed disk operation, the dying process stored one in its watermark, and the next start halted
+  an intact shard for good. 1,264 seeds passed before 2 others showed it. A replica now publishes only the checksum that it holds in memory.
 - Transfers write no record. A fork that has only transferred rights is left to the ledger, which halts on a total that it never sent.
 - If both histories have decided requests, both halt for good. Either would sell the other's units again.
 

@@ -59,9 +59,11 @@ func (r *replica) compareHistory(point commitPoint) historyRelation {
 	return relationCovered
 }
 
+// getAppliedPoint names the records only if their checksum is in memory, and no failure has interrupted a batch. A wrong
+// one would halt every other replica.
 func (r *replica) getAppliedPoint() commitPoint {
-	if r.state.records == nil { // A tombstone.
-		return commitPoint{}
+	if r.state.records == nil || r.state.records.GetLength() != r.state.recordLength || r.host.err != nil {
+		return commitPoint{position: r.state.applied}
 	}
 	return commitPoint{r.state.applied, r.readRecordPrefix(r.state.recordLength)}
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -249,5 +250,17 @@ func TestWatermarkOfFormat2IsRead(t *testing.T) {
 	expected := watermark{Incarnation: 1, HasServed: true, Member: 2, RunID: 3, Sequence: 4, Committed: position{Term: 5, Index: 6}}
 	if loaded := host.loadWatermark(0); loaded != expected {
 		t.Errorf("watermark=%+v, expected %+v", loaded, expected)
+	}
+}
+
+// A failed write can end a batch after some of its records, and no replica has ever committed that record log.
+func TestInterruptedBatchLeavesNoRecordsInTheWatermark(t *testing.T) {
+	r := startTestSite(t, 3, 0).nodes[0].host.findReplica(0)
+	r.state.applied.Index++
+	r.state.recordLength += 100
+	r.host.setError(errors.New("injected write failure"))
+	r.storeCommittedPosition()
+	if loaded := r.host.loadWatermark(0); loaded.Committed != r.state.applied || loaded.Records.isKnown() {
+		t.Errorf("watermark=%+v, expected position=%v without records", loaded, r.state.applied)
 	}
 }
