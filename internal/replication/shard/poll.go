@@ -150,9 +150,15 @@ func (r *replica) listPendingMemberships() (pending []membership) {
 // listPolledMemberships returns, in no order, the newest committed membership and every later one in this log or an
 // answerer's. Earlier memberships are covered by newest.Position.
 func (r *replica) listPolledMemberships() []membership {
+	return r.listMembershipsKnownTo(r.hasAnswered)
+}
+
+func (r *replica) listMembershipsKnownTo(isCounted func(memberID) bool) []membership {
 	pending := r.listPendingMemberships()
-	for _, answer := range r.recovery.answers {
-		pending = append(pending, answer.Pending...)
+	for member, answer := range r.recovery.answers {
+		if isCounted(member) {
+			pending = append(pending, answer.Pending...)
+		}
 	}
 	return append(slices.DeleteFunc(pending, func(later membership) bool {
 		return later.Version <= r.newest.Version || failpoint.IsEnabled("pending_voters_not_polled")

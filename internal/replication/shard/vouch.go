@@ -35,6 +35,7 @@ func (r *replica) checkVouch() error {
 	if r.state.membership.hasVoter(r.id) && longest.isBefore(r.log.getLast()) {
 		longest = r.log.getLast()
 	}
+	lacksQuorum := func(known membership) bool { return !known.hasQuorum(r.isResponding) }
 	switch {
 	case r.phase > phaseCatchingUp || r.leader != 0:
 		return errors.New("the replica is not waiting for a vouch")
@@ -42,7 +43,7 @@ func (r *replica) checkVouch() error {
 		return errors.New("this node dropped damaged data when it started")
 	case r.host.isDiskStalled():
 		return fmt.Errorf("the disk has completed no write for timeout=%v", stallTimeout)
-	case !r.newest.hasMember(r.id) || !r.hasPolledQuorum(r.isResponding):
+	case !r.newest.hasMember(r.id) || slices.ContainsFunc(r.listMembershipsKnownTo(r.isResponding), lacksQuorum):
 		unresponsive := slices.DeleteFunc(r.listPolledVoters(), r.isResponding)
 		return fmt.Errorf("the responding voters are no quorum; start one of voters=%v", r.host.listNames(listNodes(unresponsive)))
 	case r.recovery.conflict != nil:

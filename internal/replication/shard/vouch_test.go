@@ -125,3 +125,17 @@ func TestDamagedDiskIsNotVouchedFor(t *testing.T) {
 	s.runFor(time.Second)
 	s.nodes[1].requireVouchError("damaged")
 }
+
+// A committed change would be in the log of a responding voter too.
+func TestVouchIgnoresAChangeThatOnlyAFailedVoterHeld(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[0].crash()
+	s.nodes[3].crash()
+	s.nodes[1].restartWith(s.nodes[1].fs)
+	r := s.nodes[1].host.findReplica(0)
+	swap := membership{Version: 2, Outgoing: r.newest.Voters, Voters: []memberID{makeMemberID(0, 0), r.id, makeMemberID(1, 3)}}
+	s.nodes[1].deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: r.id, PollAnswer: &pollAnswer{Nonce: r.recovery.nonce, Pending: []membership{swap}}})
+	s.runFor(2 * maxAnswerAge)
+	s.nodes[1].requireVouch()
+	s.waitForCommit(time.Second, 0)
+}
