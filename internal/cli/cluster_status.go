@@ -36,6 +36,9 @@ func makeNodeTable(status *client.ClusterStatus) *table {
 	}
 	nodes := &table{header: "NODE\tSITE\tHOST\tURL\tDRAINED\tLEADS\tVOTES IN\tSTATE\tVERSION\tLINK"}
 	for _, node := range status.Nodes {
+		if node.State == client.NodeUnreachable {
+			delete(links, node.Name) // The transport may still be trying a relay.
+		}
 		nodes.addRow(node.Name, node.Site, node.Host, node.URL, node.Drained, formatNames(ledShards[node.Name]), formatNames(votedShards[node.Name]),
 			node.State, cmp.Or(node.Version, "-"), cmp.Or(links[node.Name], "-"))
 	}
@@ -50,11 +53,14 @@ func makePositionTable(shards []client.ShardStatus) *table {
 			if shard.State != client.ShardStopped && position.Problem == "" {
 				continue
 			}
-			age := "-"
+			proven, age := "-", "-"
+			if position.Role != "witness" {
+				proven = fmt.Sprint(position.Proven)
+			}
 			if position.AgeMillis != 0 {
 				age = (time.Duration(position.AgeMillis) * time.Millisecond).Round(time.Second).String()
 			}
-			positions.addRow(shard.Name, position.Node, position.Role, position.Term, position.Index, position.Proven, age, cmp.Or(position.Problem, "-"))
+			positions.addRow(shard.Name, position.Node, position.Role, position.Term, position.Index, proven, age, cmp.Or(position.Problem, "-"))
 		}
 	}
 	return positions

@@ -70,7 +70,7 @@ func TestTwoDeadMachines(t *testing.T) {
 	f.loseTwoMachines()
 	status := f.waitForResult("escrowd cluster status --url https://127.0.3.2:7400", exitDegraded,
 		"shards=fra/0,fra/1,fra/2 stopped: no quorum, because voters=fra-1,fra-2 are unreachable", "#two-dead-machines", "fra 0/3 0/3")
-	f.requireRows(status, `fra-1 .* false - \S+ unreachable`, `fra-2 .* false - \S+ unreachable`)
+	f.requireRows(status, `fra-1 .* false - \S+ unreachable - -$`, `fra-2 .* false - \S+ unreachable - -$`)
 	f.waitForReadinessStatus("fra-0", http.StatusServiceUnavailable)
 	f.waitForSales("iad", "sin")
 	f.replaceTwoMachines()
@@ -119,7 +119,7 @@ func TestPowerLossWithAVoterThatStaysDown(t *testing.T) {
 	f.powerOn("fra-0", "fra-1")
 	f.requireResult(f.runAsOperator("control_node start fra-0; control_node start fra-1"), 0)
 	status := f.waitForSymptom("shards=fra/0,fra/1,fra/2 stopped: nothing confirms", "waiting for voters=[fra-2]", "#stalled-shard")
-	f.requireRows(status, `fra/0 fra-1 recovering \d+ [1-9]\d* false [1-9]\w*s `, `fra/0 iad-\d witness \d+ [1-9]\d* false [1-9]\w*s `)
+	f.requireRows(status, `fra/0 fra-1 recovering \d+ [1-9]\d* false [1-9]\w*s `, `fra/0 iad-\d witness \d+ [1-9]\d* - [1-9]\w*s `)
 	f.runBlock("Vouch")
 	f.waitForSales(idSources...)
 	f.powerOn("fra-2")

@@ -128,6 +128,17 @@ func (deployment *Deployment) AddNode(site string) error {
 	return deployment.EditConfig("node", "add", site, deployment.allocateHost(), "--base-port", deployment.ports.basePort)
 }
 
+// MarkRemoved sets a node's key "removed" in the configuration file, which "node remove" refuses for a voter.
+func (deployment *Deployment) MarkRemoved(name string) error {
+	path, nameLine := deployment.getPath("cluster.toml"), fmt.Sprintf("name = '%s'\n", name)
+	content, err := os.ReadFile(path)
+	before, after, found := strings.Cut(string(content), nameLine)
+	if !found {
+		return errors.Join(err, fmt.Errorf("path=%q has no line=%q", path, nameLine))
+	}
+	return errors.Join(os.WriteFile(path, []byte(before+nameLine+"removed = true\n"+after), 0o600), deployment.readNodes())
+}
+
 // RunAdminCommand runs a command that calls a node's API, such as "cluster vouch".
 func (deployment *Deployment) RunAdminCommand(node Node, arguments ...string) error {
 	caFile, tokenFile := deployment.GetCredentialPaths("admin")

@@ -212,7 +212,8 @@ func (run *randomRun) replaceNode() {
 		run.expectRecovery()
 		run.addNode(run.site)
 		run.interruptNodes(name)
-		run.editNodes("remove", name)
+		run.logAction("remove %s", name)
+		run.requireSuccess(run.deployment.MarkRemoved(name))
 		run.removedCount++
 		run.expectRecovery()
 		run.waitUntilReplaced(name)
