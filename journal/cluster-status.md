@@ -66,5 +66,5 @@ to be commands instead of prose such as "copy it to every host". Each host is a 
 procedure forgets to copy is really missing. `ssh`, `rsync`, `systemctl`, `install` and `useradd` are test doubles, and the nodes start from
 the shipped unit's `ExecStart`. File ownership, the unit's sandbox, Docker and orchestrators are therefore not tested.
 
-The 18 clusters take 72 to 74 s, nine at a time. With the leaderless rule, the spare's probe, the removal check and the change log
+The 18 clusters take 72 to 74 s, nine at a time, and 85 s on four shared cores. With the leaderless rule, the spare's probe, the removal check and the change log
 disabled, the four corresponding tests failed.
