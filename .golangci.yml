@@ -95,6 +95,13 @@ linters:
             - { pkg: github.com/escrowd/escrowd/internal/escrow/proof, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/release, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/allocator, desc: safety must not depend on tuning policy }
+        server:
+          files:
+            - "**/internal/server/**"
+            - "!**/internal/server/proxy/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/client, desc: nodes share only package api with the client }
         client:
           files:
             - "**/client/*.go"

@@ -56,6 +56,10 @@ Replacing every client drops working streams. `client.ConnectionPool` holds a re
 `/readyz`, which needs no token. It includes the nodes that a client has learned of, or one dead endpoint would take every
 application out of service while it still sells.
 
+**Failover** is the Go client's, which sees every result. With real processes in two sites, ids left a paused site after 0.7 s and one
+without a quorum after 1.4 and 1.6 s, and returned within 0.5 s (two runs). A proxy without a second site became unready after 4.3 and
+1.8 s. The latter first stayed ready, because a node without a leader reported itself ready.
+
 **The shutdown delay** is fixed. Stopping after a quiet period would end during a payment, between a hold and its confirm.
 
 ## Measurements
