@@ -38,8 +38,10 @@ func (simulator *Simulator) vouchForUnconfirmedShards() {
 		if simulator.config.SkipsStateChecks || simulator.hasLeadership(id) || simulator.hasQuorum(id) {
 			continue
 		}
+		hasIntactMajority := simulator.hasMajority(id, (*node).isIntact)
 		for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
-			if simulator.nodes[node].isIntact(id) && simulator.Vouch(node, id) == nil {
+			// Every voter responds, so beside an intact majority the vouch is safe on any disk. That one may hold the longest log.
+			if (simulator.nodes[node].isIntact(id) || hasIntactMajority) && simulator.Vouch(node, id) == nil {
 				simulator.statistics["event: vouch after healing"]++
 			}
 		}
@@ -96,12 +98,18 @@ func (simulator *Simulator) checkVouching() {
 		if simulator.countNodes(running, func(node *node) bool { return node.isIntact(id) }) < len(running) {
 			continue
 		}
-		isAccepted := false
-		for _, node := range running {
-			isAccepted = simulator.Vouch(node, id) == nil || isAccepted
+		vouchOnAll := func() (isAccepted bool) {
+			for _, node := range running {
+				isAccepted = simulator.Vouch(node, id) == nil || isAccepted
+			}
+			return isAccepted
+		}
+		isAccepted, hasHungDisk := vouchOnAll(), simulator.countNodes(running, (*node).isAvailable) < len(running)
+		if hasHungDisk { // Its voter responds until it next writes, and so may fail only after the first vouch.
+			simulator.Schedule(progressDelay/2, func() { vouchOnAll() })
 		}
 		isFounded := simulator.getGroup(id).status.AppliedIndex > 0 // A vouch never creates a shard.
-		if isFounded && simulator.hasMajority(id, (*node).isIntact) || isAccepted && simulator.countNodes(running, (*node).isAvailable) == len(running) {
+		if isFounded && simulator.hasMajority(id, (*node).isIntact) || isAccepted && !hasHungDisk {
 			expected = append(expected, id)
 		}
 	}
