@@ -47,7 +47,8 @@ A cluster of one site still requires them, since nothing else stops restored for
 
 A quorum that has been down waits up to 1 s for its witnesses, proven or not. In the simulator the reverted move went from about 520
 acknowledged grants to none. The wait is skipped only if a *quorum* is running: one running voter may be a lagging one that never moved.
-It costs an inter-site round trip, or the whole second while a node that it asks is down.
+It costs an inter-site round trip, or the whole second while a node that it asks is down. An election timeout and a split vote
+after that second exceeded the 2 s limit in 2 of 3,000 seeds, so the election now follows at once.
 
 | What identifies a history | Verdict |
 | --- | --- |

@@ -187,8 +187,12 @@ func (r *replica) adoptAnswers(longest position) {
 	}
 	r.checkForLostLog(longest)
 	r.checkCaughtUp()
-	if wasPolling && r.canCampaign() && r.getRank() == 0 {
-		r.election.deadline = r.host.clock // If there is a leader, its followers ignore the pre-vote.
+	switch { // If there is a leader, its followers ignore the pre-vote.
+	case !wasPolling || !r.canCampaign():
+	case r.getRank() == 0:
+		r.election.deadline = r.host.clock
+	case r.host.clock >= witnessTimeout: // The preferred node has had that long to start.
+		r.setElectionTimer(0)
 	}
 }
 

@@ -332,3 +332,13 @@ func TestWitnessRecordLeavesAnAbandonedFork(t *testing.T) {
 		t.Errorf("committed=%v version=%d, expected %v and 1", saved.Committed, saved.Membership.Version, expected.Committed)
 	}
 }
+
+func TestElectionFollowsTheWaitForAStoppedWitnessAtOnce(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	for _, node := range s.nodes {
+		node.kill()
+	}
+	s.nodes[1].start()
+	s.nodes[2].start()
+	s.waitForCommit(witnessTimeout+electionTimeout, 0)
+}
