@@ -42,4 +42,28 @@ between sites. Three alternating runs, each of which passed the checks.
 | Pages through the sites, one at a time | 3.2, 3.0, 3.1 |
 
 Of those 3.1 s, 2.7 are 18 round trips of 150 ms in sequence: four pages of names and 14 of audits. Pages are not pipelined,
-because that wait is what keeps an audit from competing with sales.
+because that wait limits the rate at which an audit competes with sales.
+
+On separate machines ([the setups](../docs/performance.md)), with one run per figure:
+
+| Audit | One pool per request | Through the sites |
+| --- | --- | --- |
+| 400 pools, 1,000 nodes | Over 17 s | 0.5 s |
+| 13,200 pools, 200 nodes | Over 45 s | 3.7, 3.4 s |
+| 13,200 pools, 1,000 nodes | Not measured | 3.7 to 4.5 s in five runs, and 4.0 to 4.8 s in ten audits during sales |
+
+## The first version disturbed sales
+
+I expected 14 reads per shard to go unnoticed. With audits repeated throughout `tiers-1000`, in two pairs of runs:
+
+| | Ordinary p50, ms | Ordinary p99, ms | Elections | CPU per response, µs |
+| --- | --- | --- | --- | --- |
+| Without audits | 7.1, 7.1 | 26.1, 24.7 | 15, 4 | 1,348, 1,301 |
+| With audits | 9.8, 9.6 | 43.5, 37.1 | 512, 387 | 1,508, 1,483 |
+
+**Wrong guess: the summing node would be the problem.** It used 5% of a core, and the machines stayed 40% idle. Two other things showed.
+A read commits an entry, so each page made all 200 shards of a site write at the same instant: 60 fsyncs on every machine, three times a second.
+And idle shards, for which those reads were nearly the only samples, judged themselves slow: 182 of the 201 yields in the second run were theirs.
+
+A site now reads one shard every 1.5 ms, over at most 300 ms. By calculation that makes the audit of 1,000 nodes take about 8 s.
+These runs predate the change, so they do not show its gain.

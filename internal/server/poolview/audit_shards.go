@@ -2,10 +2,17 @@ package poolview
 
 import (
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// A read commits an entry, so the reads of a whole site at once would queue sales behind three fsyncs per shard.
+const (
+	shardReadInterval = 1500 * time.Microsecond
+	maxShardReadDelay = siteTimeout * 3 / 10
 )
 
 // shardSources implements auditSources for the shards of one site.
@@ -42,7 +49,7 @@ func (sources *shardSources) readParts(poolIndexes [][]int) {
 			requests = append(requests, protocol.Request{Operation: protocol.OperationReadPools, Query: query})
 		}
 	}
-	for requestIndex, response := range executeWithin(sources.backend, sources.timeout, requests...) {
+	for requestIndex, response := range executePaced(sources.backend, sources.timeout, requests) {
 		shardIndex, isReachable := requests[requestIndex].Query.Shard.GetIndex(), response.Code == protocol.CodeOK
 		var remaining []protocol.PoolCounters // A report keeps the order of its query.
 		if isReachable {
@@ -56,6 +63,21 @@ func (sources *shardSources) readParts(poolIndexes [][]int) {
 			sources.parts[poolIndex][shardIndex] = part
 		}
 	}
+}
+
+// executePaced is executeWithin, except that it sends the requests one by one, over at most maxShardReadDelay.
+func executePaced(backend Backend, timeout time.Duration, requests []protocol.Request) []protocol.Response {
+	responses := make([]protocol.Response, len(requests))
+	var group sync.WaitGroup
+	for index, request := range requests {
+		group.Go(func() {
+			delay := time.Duration(index) * min(shardReadInterval, maxShardReadDelay/time.Duration(len(requests)))
+			time.Sleep(delay)
+			responses[index] = executeWithin(backend, timeout-delay, request)[0]
+		})
+	}
+	group.Wait()
+	return responses
 }
 
 func (sources *shardSources) addParts(builder *sumBuilder, poolIndex int) {

@@ -203,3 +203,21 @@ func TestResentAuditRequestStartsNoMoreReads(t *testing.T) {
 		}
 	})
 }
+
+func TestAuditSpreadsTheReadsOfASite(t *testing.T) {
+	const shardCount, windowCount = 200, 10
+	runOnCluster(t, shardCount, func(t *testing.T, cluster *testCluster) {
+		go cluster.aggregators[0].ReadSite(&protocol.Query{Pools: []string{"show"}, AuditID: "audit"})
+		totalCount := 0
+		for range windowCount {
+			time.Sleep(maxShardReadDelay / windowCount)
+			count := cluster.takeRequestCount()
+			if totalCount += count; count > shardCount/windowCount+1 {
+				t.Errorf("got request_count=%d in one of %d windows", count, windowCount)
+			}
+		}
+		if totalCount != shardCount {
+			t.Errorf("got request_count=%d within maxShardReadDelay: expected %d", totalCount, shardCount)
+		}
+	})
+}
