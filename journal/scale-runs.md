@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 [docs/performance.md](../docs/performance.md) has the current figures and the hardware. This
-page has the runs that went wrong. A figure is from one run unless it says otherwise, and other commits landed
+page has the runs that went wrong up to commit `8ae7aad`, and [scale-steps.md](scale-steps.md) the later ones. A figure is from one run unless it says otherwise, and other commits landed
 between some pairs, so small differences mean nothing.
 
 ## What the machines cost
