@@ -8,6 +8,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -23,6 +25,11 @@ const (
 	// handshakeAllowance is added to the round trips that a handshake needs. It is also the gap
 	// between handshakes with a peer that is paused or rejects them.
 	handshakeAllowance = time.Second
+	// The allowance doubles with each failed handshake, because one that is abandoned wastes a slow peer's CPU.
+	maxHandshakeAllowance = 4 * time.Second
+	// redialRate limits a node's attempts other than the first to each peer. A suspected site has its own limit.
+	redialRate  = rate.Limit(20)
+	redialBurst = 40
 )
 
 var errConnectionNotNeeded = errors.New("the connection is no longer needed")
@@ -35,8 +42,7 @@ type connectResult struct {
 
 // needsConnection requires the mutex.
 func (peer *peer) needsConnection(now time.Duration) bool {
-	return !peer.isClosed && now < peer.demandDeadline &&
-		(peer.current == nil || peer.silence > peer.getSilenceTimeout()+redialDelay)
+	return !peer.isClosed && now < peer.demandDeadline && (peer.current == nil || peer.hasConnectionFailed(redialDelay))
 }
 
 // startDialling starts the peer's only dialling goroutine if it is needed. It requires the mutex.
@@ -48,13 +54,13 @@ func (peer *peer) startDialling(now time.Duration) {
 }
 
 func (peer *peer) dialUntilConnected() {
-	hasLogged := false
-	for isDialling := true; isDialling; {
+	hasLogged, allowance := false, handshakeAllowance
+	for isDialling, isRetry := true, false; isDialling; isRetry = true {
 		startTime, retryInterval := time.Now(), dialInterval
-		result := peer.connectSocket()
+		result := peer.connectSocket(isRetry)
 		if result.err == nil {
-			if result.err = peer.establishConnection(result); result.err != nil {
-				retryInterval = handshakeAllowance
+			if result.err = peer.establishConnection(result, allowance); result.err != nil {
+				retryInterval, allowance = handshakeAllowance, min(2*allowance, maxHandshakeAllowance)
 			}
 		}
 		if !hasLogged && peer.allowDialErrorLog(result.err) {
@@ -81,11 +87,11 @@ func (peer *peer) allowDialErrorLog(err error) bool {
 
 // connectSocket starts overlapping TCP connection attempts, and returns the first result that is not
 // a timeout.
-func (peer *peer) connectSocket() connectResult {
+func (peer *peer) connectSocket(isRetry bool) connectResult {
 	ctx, cancel := context.WithCancel(peer.transport.lifetime)
 	defer cancel()
 	results := make(chan connectResult)
-	for {
+	for ; ; isRetry = true {
 		now := peer.transport.getNow()
 		peer.mutex.Lock()
 		isNeeded := peer.needsConnection(now)
@@ -93,7 +99,7 @@ func (peer *peer) connectSocket() connectResult {
 		if !isNeeded {
 			return connectResult{err: errConnectionNotNeeded}
 		}
-		if peer.site.acquireDialPermit() {
+		if peer.acquireDialPermit(isRetry) {
 			peer.transport.goroutines.Go(func() { peer.attemptConnect(ctx, results) })
 		}
 		select {
@@ -107,8 +113,11 @@ func (peer *peer) connectSocket() connectResult {
 	}
 }
 
-func (site *siteLink) acquireDialPermit() bool {
-	return site.silentPeerCount.Load() < suspicionThreshold || site.dialLimiter.Allow()
+func (peer *peer) acquireDialPermit(isRetry bool) bool {
+	if peer.site.silentPeerCount.Load() >= suspicionThreshold {
+		return peer.site.dialLimiter.Allow()
+	}
+	return !isRetry || peer.transport.redialLimiter.Allow()
 }
 
 func (peer *peer) attemptConnect(ctx context.Context, results chan<- connectResult) {
@@ -138,14 +147,14 @@ func (peer *peer) attemptConnect(ctx context.Context, results chan<- connectResu
 	}
 }
 
-func (peer *peer) establishConnection(result connectResult) error {
+func (peer *peer) establishConnection(result connectResult, allowance time.Duration) error {
 	connection, err := peer.transport.newConnection(result.conn)
 	if err != nil {
 		return err
 	}
 	peer.setHandshaking(true)
 	defer peer.setHandshaking(false)
-	ctx, cancel := context.WithTimeout(peer.transport.lifetime, handshakeAllowance+(handshakeRoundTrips-1)*result.elapsed)
+	ctx, cancel := context.WithTimeout(peer.transport.lifetime, allowance+(handshakeRoundTrips-1)*result.elapsed)
 	defer cancel()
 	if err := connection.runHandshake(ctx, func() error { return peer.transport.initiateHandshake(connection, peer.id) }); err != nil {
 		return err

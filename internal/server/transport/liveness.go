@@ -24,6 +24,9 @@ const (
 	// use until it is replaced or disconnected, because a peer that is short of CPU looks the same.
 	redialDelay     = 250 * time.Millisecond
 	disconnectDelay = 2 * time.Second
+	// slowPeerDelay is added to both while the peer's kernel acknowledges the data: a handshake would only slow that
+	// peer further. It is finite, because a TCP proxy on the path acknowledges too.
+	slowPeerDelay = 8 * time.Second
 	// handshakeRoundTrips covers the TCP, TLS and hello exchanges.
 	handshakeRoundTrips = 3
 	// assumedRoundTrip applies to another site until it has been measured.
@@ -129,6 +132,17 @@ func (peer *peer) getSilenceTimeout() time.Duration {
 	return silenceAllowance + roundTrip
 }
 
+// hasConnectionFailed reports whether the current connection is still silent delay after its timeout. It requires the mutex.
+func (peer *peer) hasConnectionFailed(delay time.Duration) bool {
+	excess := peer.silence - peer.getSilenceTimeout() - delay
+	return excess > slowPeerDelay || excess > 0 && (peer.isEmulated() || !peer.current.socket.isAcknowledged())
+}
+
+// isEmulated reports whether the link can be cut above TCP, where the kernel does not see it.
+func (peer *peer) isEmulated() bool {
+	return peer.transport.emulator != nil && peer.site != peer.transport.ownSite
+}
+
 func (peer *peer) advanceTimers(now time.Duration) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
@@ -157,7 +171,7 @@ func (peer *peer) advanceTimers(now time.Duration) {
 func (peer *peer) advanceSilence() {
 	peer.silence += tickInterval
 	timeout := peer.getSilenceTimeout()
-	if peer.silence > timeout+disconnectDelay {
+	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay) {
 		peer.closeConnections((*connection).discardAndClose)
 	}
 	if peer.silence <= timeout || peer.isSilent.Swap(true) {

@@ -21,8 +21,8 @@ type siteLink struct {
 	relayedUntil atomic.Int64
 	searchCount  atomic.Uint32
 
-	dialLimiter, extraGatewayLimiter, bypassLimiter, searchLimiter *rate.Limiter
-	relay                                                          learnedHop
+	dialLimiter, extraGatewayLimiter, bypassLimiter, searchLimiter, holdLimiter *rate.Limiter
+	relay                                                                       learnedHop
 }
 
 func newSiteLink(index int) *siteLink {
@@ -32,6 +32,7 @@ func newSiteLink(index int) *siteLink {
 		extraGatewayLimiter: rate.NewLimiter(rate.Every(extraGatewayInterval), 1),
 		bypassLimiter:       rate.NewLimiter(bypassRate, bypassBurst),
 		searchLimiter:       rate.NewLimiter(searchRate, searchBurst),
+		holdLimiter:         rate.NewLimiter(rate.Every(holdCopyInterval), 1),
 	}
 }
 

@@ -26,8 +26,9 @@ const (
 	bypassBurst = 4
 	// pathLifetime is how long a forwarded frame confirms the path that it took.
 	pathLifetime = 600 * time.Millisecond
-	// failureHoldTime keeps the relay in use while a link flaps.
-	failureHoldTime = time.Second
+	// failureHoldTime keeps the relay in use while a link flaps, with one copy per holdCopyInterval.
+	failureHoldTime  = time.Second
+	holdCopyInterval = pathLifetime / 4
 	// Without a confirmed relay, a frame goes through up to maxSearchWidth sites at once. The rate is
 	// limited, because a site that is cut off is probed for as long as the cut lasts.
 	maxSearchWidth = 3
@@ -81,12 +82,13 @@ func (transport *Transport) routeFrame(now time.Duration, destination *peer, hea
 		return
 	}
 	site := destination.site
-	if nextHop.isSilent.Load() || site.silentPeerCount.Load() > 0 {
+	switch {
+	case nextHop.isSilent.Load() || site.silentPeerCount.Load() > 0:
 		site.failedUntil.Store(int64(now + failureHoldTime))
-	}
-	if int64(now) < site.failedUntil.Load() {
 		header.flags = flagLinkFailed
-	} else if int64(now) >= site.relayRequestedUntil.Load() {
+	case int64(now) < site.relayRequestedUntil.Load():
+	// The link works again, or was only slow. These copies merely keep the relay known.
+	case int64(now) >= site.failedUntil.Load() || !site.holdLimiter.Allow():
 		return
 	}
 	transport.sendThroughRelays(now, site, header, payload)

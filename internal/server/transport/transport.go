@@ -75,6 +75,7 @@ type Transport struct {
 	hasDialledGateways atomic.Bool
 	// absenceLogLimiter is shared by the peers that have never been connected.
 	absenceLogLimiter *rate.Limiter
+	redialLimiter     *rate.Limiter
 
 	messagesSent, bytesSent, messagesRelayed, messagesDropped, dials atomic.Uint64
 }
@@ -110,6 +111,7 @@ func New(config Config) *Transport {
 		receive:          config.Receive,
 		reportDisconnect: config.ReportDisconnect,
 		startTime:        time.Now(),
+		redialLimiter:    rate.NewLimiter(redialRate, redialBurst),
 	}
 	transport.absenceLogLimiter = rate.NewLimiter(rate.Every(absenceLogInterval), 1)
 	transport.lifetime, transport.cancel = context.WithCancel(context.Background())
