@@ -50,6 +50,7 @@ type Engine struct {
 	directory *directory
 	router    *router
 	packets   packetSet
+	budget    packetBudget
 	// servingShards holds one shard of each other site, by site index.
 	servingShards map[int]topology.ShardID
 	// localEnvelopes are addressed to shards led by this node.
@@ -68,7 +69,7 @@ type leader struct {
 
 // New opens a node's state.
 func New(config Config) (*Engine, error) {
-	engine := &Engine{config: config, servingShards: map[int]topology.ShardID{}}
+	engine := &Engine{config: config, budget: newPacketBudget(len(config.Cluster.Sites)), servingShards: map[int]topology.ShardID{}}
 	engine.directory = newDirectory(engine)
 	engine.router = newRouter(engine)
 	var err error
@@ -118,7 +119,11 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 		engine.directory.sendNotice(from, shard)
 	}
 	if len(packet.LeaderQueries) > 0 {
+		engine.packets.getPacket(from).EchoedQueryTime = packet.QueriedAt
 		engine.advertiseServingShard(from)
+	}
+	if packet.EchoedQueryTime != 0 {
+		engine.directory.recordQueryResponse(from, now.Monotonic-packet.EchoedQueryTime)
 	}
 	for index := range packet.Envelopes {
 		envelope := &packet.Envelopes[index]
@@ -236,7 +241,7 @@ func (engine *Engine) findLeader(shard topology.ShardID) *leader {
 
 // GetNextDeadline returns when Advance must next be called, if no event comes first.
 func (engine *Engine) GetNextDeadline() time.Duration {
-	earliest := min(engine.host.GetNextDeadline(), engine.directory.probes.GetEarliest(), engine.router.scanAt)
+	earliest := min(engine.host.GetNextDeadline(), engine.directory.rounds.GetEarliest(), engine.router.scanAt)
 	for _, leader := range engine.leaders {
 		earliest = min(earliest, leader.GetNextDeadline())
 	}

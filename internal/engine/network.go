@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"slices"
-
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/allocator"
@@ -41,7 +39,7 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 		return
 	}
 	route := network.directory.getRoute(envelope.To)
-	if !envelope.HasReply() || len(envelope.Demands) > 0 || len(envelope.LeaseRequests) > 0 || slices.ContainsFunc(envelope.LeaseGrants, func(g protocol.LeaseGrant) bool { return g.RequestsAck }) {
+	if envelope.RequiresReply() {
 		network.directory.expectReply(route)
 	}
 	if route.node != network.config.Node {

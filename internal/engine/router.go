@@ -23,7 +23,7 @@ const (
 	slotMask = 1<<slotBits - 1
 
 	scanInterval = 25 * time.Millisecond
-	// resendInterval repairs a lost packet. A change of leader resends at once.
+	// resendInterval repairs a lost packet, and doubles with each repeat. A change of leader resends at once, and restarts that.
 	resendInterval = 500 * time.Millisecond
 	// callTimeout is longer than the allocator's, whose answer names the cause better.
 	callTimeout = 4 * time.Second
@@ -59,6 +59,7 @@ type call struct {
 	isInBurst        bool
 	startedAt        time.Duration
 	sentAt           time.Duration
+	repeatCount      int
 	hasStandbyCopies bool
 }
 
@@ -191,7 +192,10 @@ func (router *router) handleResponse(from topology.NodeID, forwarded *protocol.F
 	case forwarded.ParkedPool != "":
 		router.markParked(current.id, forwarded.ParkedPool)
 	case !forwarded.Redirected:
-		current.route.resetProbing()
+		router.engine.directory.recordReply(current.route)
+		if router.engine.now.Monotonic-current.startedAt < resendInterval {
+			current.route.promptCallStart = max(current.route.promptCallStart, current.startedAt)
+		}
 		router.reportForwarded(current)
 		router.finishCall(current.id, &forwarded.Response)
 	case current.state == callForwarded && current.route.node == from:
@@ -246,6 +250,7 @@ func (router *router) markReady(current *call) {
 func (router *router) resendCalls(shard topology.ShardID) {
 	for index := range router.calls {
 		if current := &router.calls[index]; (current.state == callUnsent || current.state == callForwarded) && current.route.shard == shard {
+			current.repeatCount = 0
 			router.markReady(current)
 		}
 	}
@@ -264,6 +269,21 @@ func (router *router) advance() {
 	}
 }
 
+// reserveRepeat reports whether a forwarded call is to be sent again now. If a later call has had a prompt response,
+// this one is lost and not late, so neither the backoff nor the budget applies.
+func (router *router) reserveRepeat(current *call) bool {
+	engine, elapsed := router.engine, router.engine.now.Monotonic-current.sentAt
+	if current.parkedPool == "" && current.route.promptCallStart > current.sentAt {
+		return elapsed >= resendInterval
+	}
+	priority := priorityHigh
+	if current.parkedPool != "" {
+		priority = priorityLow
+	}
+	timeout := resendInterval<<current.repeatCount + 2*engine.directory.getExcessDelay(current.route)
+	return elapsed >= timeout && engine.getBudgetedPacket(current.route.node, &engine.budget.repeats, priority) != nil
+}
+
 func (router *router) scanCalls() {
 	directory, now := router.engine.directory, router.engine.now.Monotonic
 	for index := range router.calls {
@@ -276,7 +296,8 @@ func (router *router) scanCalls() {
 		case current.state == callForwarded:
 			directory.expectReply(current.route)
 			router.sendStandbyCopies(current)
-			if now-current.sentAt >= resendInterval || !directory.isReachable(current.route) {
+			if !directory.isReachable(current.route) || router.reserveRepeat(current) {
+				current.repeatCount++
 				router.markReady(current)
 			}
 		}

@@ -27,15 +27,17 @@ type standbyRequest struct {
 
 func (router *router) sendStandbyCopies(current *call) {
 	config, route, now := &router.engine.config, current.route, router.engine.now.Monotonic
-	isOverdue := now-current.sentAt >= firstProbeDelay && now-route.awaitingSince >= minStandbySilence
+	isOverdue := now-current.sentAt >= firstProbeDelay+2*router.engine.directory.getExcessDelay(route) && now-route.awaitingSince >= minStandbySilence
 	if current.hasStandbyCopies || !isOverdue || route.shard.GetSiteIndex() == config.Node.GetSiteIndex() ||
 		current.request.ID == "" || current.parkedPool != "" {
 		return
 	}
 	current.hasStandbyCopies = true
 	for _, node := range config.Cluster.GetFoundingReplicas(route.shard) {
-		if node != route.node {
-			packet := router.engine.packets.getPacket(node)
+		if node == route.node {
+			continue
+		}
+		if packet := router.engine.getBudgetedPacket(node, &router.engine.budget.repeats, priorityHigh); packet != nil {
 			packet.Requests = append(packet.Requests, protocol.ForwardedRequest{CallID: current.id, Shard: route.shard, Request: current.request, IsStandby: true})
 		}
 	}

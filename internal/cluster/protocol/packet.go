@@ -27,6 +27,9 @@ type Packet struct {
 	Envelopes      []Envelope
 	LeaderQueries  []topology.ShardID
 	LeaderNotices  []LeaderNotice
+	// QueriedAt is the sender's clock if there are LeaderQueries. The response returns it as EchoedQueryTime.
+	QueriedAt       time.Duration
+	EchoedQueryTime time.Duration
 }
 
 // Reset empties the packet and keeps its capacity.
@@ -38,6 +41,7 @@ func (packet *Packet) Reset() {
 	packet.Envelopes = resetSlice(packet.Envelopes)
 	packet.LeaderQueries = packet.LeaderQueries[:0]
 	packet.LeaderNotices = packet.LeaderNotices[:0]
+	packet.QueriedAt, packet.EchoedQueryTime = 0, 0
 }
 
 // resetSlice zeroes the elements so that decoding into the spare capacity cannot overwrite memory

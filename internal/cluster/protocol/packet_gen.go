@@ -1196,8 +1196,8 @@ func (z *LimitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replication)))
 	for za0001 := range z.Replication {
 		o = msgp.AppendBytes(o, z.Replication[za0001])
@@ -1246,6 +1246,8 @@ func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.QueriedAt)
+	o = msgp.AppendDuration(o, z.EchoedQueryTime)
 	return
 }
 
@@ -1257,8 +1259,8 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1435,6 +1437,16 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "QueriedAt")
+		return
+	}
+	z.EchoedQueryTime, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "EchoedQueryTime")
+		return
+	}
 	o = bts
 	return
 }
@@ -1465,6 +1477,7 @@ func (z *Packet) Msgsize() (s int) {
 	for za0007 := range z.LeaderNotices {
 		s += z.LeaderNotices[za0007].Msgsize()
 	}
+	s += msgp.DurationSize + msgp.DurationSize
 	return
 }
 

@@ -36,6 +36,10 @@ type network struct {
 	// lastActivityAt is when a node last sent anything but replication messages.
 	lastActivityAt time.Duration
 	packetCount    uint64
+	// observePacket, unless nil, is called for each packet that is sent.
+	observePacket func(from, to topology.NodeID, packet *protocol.Packet)
+	// drawQueueingDelay, unless nil, returns a delay for each packet. Packets stay in order.
+	drawQueueingDelay func(from, to topology.NodeID) time.Duration
 	// windowBytes counts what all nodes have sent since windowStart.
 	windowStart time.Duration
 	windowBytes int
@@ -110,6 +114,9 @@ func (network *network) sendPacket(from, to topology.NodeID, packet *protocol.Pa
 	}
 	simulator.hashOutput(uint64(to), payload)
 	network.countPacket(len(payload))
+	if network.observePacket != nil {
+		network.observePacket(from, to, packet)
+	}
 	if len(packet.Requests)+len(packet.Responses)+len(packet.Envelopes)+len(packet.LeaderQueries)+len(packet.LeaderNotices) > 0 {
 		network.lastActivityAt = simulator.now
 	}
@@ -117,6 +124,9 @@ func (network *network) sendPacket(from, to topology.NodeID, packet *protocol.Pa
 	deliver := func() { simulator.nodes[to].receivePacket(from, payload) }
 	latency := network.roundTrips[from.GetSiteIndex()][to.GetSiteIndex()] / 2
 	latency += drawUniform(random, 0, siteRoundTrip/4+latency/50) + simulator.nodes[from].networkDelay + simulator.nodes[to].networkDelay
+	if network.drawQueueingDelay != nil {
+		latency += network.drawQueueingDelay(from, to)
+	}
 	var extraLatency time.Duration
 	for _, fault := range network.faults {
 		if !fault.coversLink(from, to) {
