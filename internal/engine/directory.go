@@ -53,6 +53,9 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 	// The known term can be that of a group which ran on the wrong disks and is gone.
 	isReplacement := notice.IsServing && (notice.Term < route.term || notice.Node != route.node) && route.probeCount >= suspectedProbeCount
 	if notice.Term > route.term || (isReplacement && !failpoint.IsEnabled("route_keeps_highest_term")) {
+		if notice.Node != route.node && notice.Shard.GetSiteIndex() == directory.engine.config.Node.GetSiteIndex() {
+			directory.engine.host.ReportLeaderChange()
+		}
 		hasMoved := notice.Node != route.node || route.term != 0
 		route.node, route.term = notice.Node, notice.Term
 		route.clearEvidence()

@@ -46,8 +46,9 @@ type Host struct {
 	clock    time.Duration
 	nextTick time.Duration
 	// tickDelays shows stalls of this process that peers miss, because they write nothing or stall at the same time.
-	tickDelays latencyWindow
-	tickDueAt  time.Duration // nextTick as a value of now.
+	tickDelays    latencyWindow
+	leaderChanges leaderChanges
+	tickDueAt     time.Duration // nextTick as a value of now.
 
 	// creationStates holds the responses to Bootstrap.
 	creationStates map[topology.ShardID]creationState

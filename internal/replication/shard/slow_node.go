@@ -21,32 +21,7 @@ const (
 	stalledWriteFactor = 4
 	// maxSuccessorLatency excludes sites in which all nodes are so slow that a window holds few independent samples.
 	maxSuccessorLatency = 60 * time.Millisecond
-	// confirmationDelay outlasts the age of a report, so that a slowdown of all nodes does not look like one of this node.
-	confirmationDelay = 280 * time.Millisecond
-	// A replica that has yielded or been deposed is not handed leadership for a backoff, which doubles each time. It
-	// starts again from its minimum after maxReturnBackoff without either.
-	minDeposedBackoff = time.Second
-	minYieldBackoff   = 4 * time.Second
-	maxReturnBackoff  = 256 * time.Second
 )
-
-// returnBackoff keeps leadership from a replica that has lost it. Times are Host.clock values.
-type returnBackoff struct {
-	duration, deadline time.Duration
-}
-
-func (b *returnBackoff) isActive(clock time.Duration) bool { return clock < b.deadline }
-
-func (b *returnBackoff) recordLoss(clock, minDuration time.Duration) {
-	if b.isActive(clock) {
-		return
-	}
-	if clock > b.deadline+maxReturnBackoff {
-		b.duration = 0
-	}
-	b.duration = min(max(2*b.duration, minDuration), maxReturnBackoff)
-	b.deadline = clock + b.duration
-}
 
 func isMuchHigher(latency, reference time.Duration) bool {
 	return latency > max(slowFactor*reference, reference+slowMargin)
@@ -117,6 +92,9 @@ func (s *supervisor) getOwnMedianLatency() time.Duration {
 func (s *supervisor) compareWithFollowers() {
 	s.ownWrites.handleTick()
 	s.commits.handleTick()
+	if !slices.ContainsFunc(s.followerList, func(member *follower) bool { return member.fasterSince != 0 }) {
+		s.healthyTicks++
+	}
 	for _, member := range s.followerList {
 		member.writes.handleTick()
 		if member.fasterSince = cmp.Or(member.fasterSince, s.replica.host.now); !s.isMuchFaster(member) {
@@ -131,7 +109,7 @@ func (s *supervisor) shouldYieldTo(candidate *follower) bool {
 		writes := &candidate.writes
 		return s.ownWrites.currentWait > stalledWriteFactor*slices.Max(writes.samples[:]) && writes.summary.UpperQuartile < maxSuccessorLatency
 	}
-	return candidate.fasterSince != 0 && s.replica.host.now-candidate.fasterSince >= confirmationDelay && !candidate.health.IsBackingOff
+	return candidate.fasterSince != 0 && s.replica.host.now-candidate.fasterSince >= s.getConfirmationDelay(candidate)
 }
 
 // isMuchFaster reports whether candidate's bad ticks are much better than this node's ordinary ones.
@@ -163,7 +141,7 @@ func (s *supervisor) yieldLeadership(successor memberID) {
 	r := s.replica
 	if s.handOver(successor) {
 		failpoint.Count("slow_leader_yields")
-		r.returnBackoff.recordLoss(r.host.clock, minYieldBackoff)
+		s.startYieldBackoff()
 		r.logger.Warn("yielding leadership because this node is slow", "to", r.host.getName(successor.getNode()),
 			"latency", s.getOwnMedianLatency(), "own_write_latency", max(s.ownWrites.summary.Median, s.ownWrites.currentWait),
 			"successor_latency", s.getFollower(successor).health.Latency.UpperQuartile, "backoff", r.returnBackoff.duration)

@@ -27,6 +27,7 @@ type supervisor struct {
 	// stalledTicks counts the consecutive ticks at which there were entries to apply and none had been.
 	stalledTicks       int
 	ownWrites, commits latencyMeter
+	healthyTicks       int
 
 	handOverTarget   memberID // 0 if there is no hand-over.
 	handOverDeadline time.Duration

@@ -179,3 +179,73 @@ func TestReturnsToSlowLeaderBackOff(t *testing.T) {
 		}
 	})
 }
+
+// startHostNoise makes all nodes of a host stall randomly in episodes of about 2 s, which take a fifth of the time.
+func (scenario *scenario) startHostNoise(nodes []topology.NodeID) {
+	random := scenario.random
+	scenario.Schedule(drawExponential(random, 8*time.Second), func() {
+		duration, meanStop := drawExponential(random, 2*time.Second), drawLogUniform(random, 4*time.Millisecond, 20*time.Millisecond)
+		for _, id := range nodes {
+			for offset := time.Duration(0); offset < duration; offset += drawExponential(random, 10*time.Millisecond) {
+				stopDuration := drawExponential(random, meanStop)
+				scenario.Schedule(offset, func() { scenario.SetCPUStalls(id, stopDuration, time.Hour) })
+				offset += stopDuration
+			}
+		}
+		scenario.Schedule(duration, func() { scenario.startHostNoise(nodes) })
+	})
+}
+
+// measureYield stops nodes for 200 of every 300 ms under load, and returns the last time at which one of them led a shard.
+func (scenario *scenario) measureYield(nodes []topology.NodeID, duration time.Duration) (yieldTime time.Duration) {
+	startedAt := scenario.GetTime()
+	for _, id := range nodes {
+		scenario.SetCPUStalls(id, 200*time.Millisecond, 100*time.Millisecond)
+		scenario.Schedule(duration, func() { scenario.RestoreSpeed(id) })
+	}
+	for offset := time.Duration(0); offset < duration; offset += pollInterval {
+		scenario.Schedule(offset, func() {
+			if slices.ContainsFunc(nodes, scenario.isLeader) {
+				yieldTime = scenario.GetTime() - startedAt
+			}
+		})
+	}
+	scenario.runHashedGrantsAtInterval(30*time.Millisecond, duration)
+	return yieldTime
+}
+
+const maxYieldTime = 2 * time.Second
+
+func TestNoisyHostsKeepTheirLeaders(t *testing.T) {
+	const hostCount, maxElectionCount = 10, 0
+	runSeeds(t, *slownessSeedCount, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{2 * hostCount}, HostCount: hostCount}, 1e9)
+		for index := 1; index < hostCount; index++ {
+			scenario.startHostNoise(scenario.ListHostNodes(topology.MakeNodeID(0, index)))
+		}
+		var electionCount uint64
+		for range 3 {
+			before := scenario.countElections()
+			p99 := getWaitQuantile(scenario.runHashedGrantsAtInterval(30*time.Millisecond, 20*time.Second), 0.99)
+			electionCount = scenario.countElections() - before
+			t.Logf("electionCount=%d p99=%v", electionCount, p99.Round(time.Millisecond))
+		}
+		yieldTime := scenario.measureYield(scenario.ListHostNodes(0), 8*time.Second)
+		t.Logf("yieldTime=%v", yieldTime)
+		scenario.require(electionCount <= maxElectionCount && yieldTime <= maxYieldTime, "expected at most maxElectionCount=%d and maxYieldTime=%v", maxElectionCount, maxYieldTime)
+	})
+}
+
+func TestLeadershipLeavesNodesThatAreSlowInTurn(t *testing.T) {
+	runSeeds(t, *slownessSeedCount, func(t *testing.T, seed uint64) {
+		scenario := newSlownessScenario(t, seed, 3)
+		var yieldTimes []time.Duration
+		for index := range 23 {
+			yieldTimes = append(yieldTimes, scenario.measureYield([]topology.NodeID{topology.MakeNodeID(0, index%3)}, 8*time.Second))
+		}
+		t.Logf("yieldTimes=%v", yieldTimes)
+		scenario.require(slices.Max(yieldTimes) <= maxYieldTime, "expected at most maxYieldTime=%v", maxYieldTime)
+		scenario.runHashedGrantsAtInterval(30*time.Millisecond, 35*time.Second)
+		scenario.require(scenario.isLeader(0) && scenario.isLeader(1) && scenario.isLeader(2), "a node leads no shard")
+	})
+}

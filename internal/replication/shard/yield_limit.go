@@ -1,0 +1,81 @@
+package shard
+
+import "time"
+
+// journal/yield-rate.md derives these values.
+const (
+	// confirmationDelay outlasts the age of a report, so that a slowdown of all nodes does not look like one of this node.
+	confirmationDelay = 280 * time.Millisecond
+	// A replica that has yielded or been deposed is not handed leadership for a backoff, which doubles each time. It
+	// starts again from its minimum after maxReturnBackoff without either.
+	minDeposedBackoff = time.Second
+	minYieldBackoff   = 4 * time.Second
+	maxReturnBackoff  = 256 * time.Second
+
+	// A median latency of severeLatency is always worth an election. A lower one must last for mildConfirmationDelay,
+	// unless the site's leaders are stable: on noisy hosts it usually ends by itself.
+	severeLatency         = 75 * time.Millisecond
+	mildConfirmationDelay = 15 * time.Second
+	// backoffConfirmationDelay spaces the yields of a shard that overloads whichever node leads it.
+	backoffConfirmationDelay = 2 * time.Second
+	// A site's leaders are stable after stablePeriod without a change. Changes within incidentDuration count as one, so
+	// that all nodes of a slow host can yield.
+	stablePeriod     = 256 * time.Second
+	incidentDuration = 2 * time.Second
+	// A node that has led for minHealthyTicks without being slow is not slow because it leads.
+	minHealthyTicks = 50
+)
+
+// returnBackoff keeps leadership from a replica that has lost it. Times are Host.clock values.
+type returnBackoff struct {
+	duration, deadline time.Duration
+}
+
+func (b *returnBackoff) isActive(clock time.Duration) bool { return clock < b.deadline }
+
+func (b *returnBackoff) recordLoss(clock, minDuration time.Duration) {
+	if b.isActive(clock) {
+		return
+	}
+	if clock > b.deadline+maxReturnBackoff {
+		b.duration = 0
+	}
+	b.duration = min(max(2*b.duration, minDuration), maxReturnBackoff)
+	b.deadline = clock + b.duration
+}
+
+// leaderChanges is the period in which the site's leaders are not stable. Times are Host.clock values.
+type leaderChanges struct {
+	unstableFrom, unstableUntil time.Duration
+}
+
+// ReportLeaderChange says that a shard of this site has moved to another node. Every node of the site learns that, so
+// the limit on yields is site-wide.
+func (h *Host) ReportLeaderChange() {
+	if h.clock >= h.leaderChanges.unstableUntil {
+		h.leaderChanges.unstableFrom = h.clock + incidentDuration
+	}
+	h.leaderChanges.unstableUntil = h.clock + stablePeriod
+}
+
+// getConfirmationDelay returns for how long candidate must have been much faster before this node yields to it.
+func (s *supervisor) getConfirmationDelay(candidate *follower) time.Duration {
+	h, isBackingOff := s.replica.host, candidate.health.IsBackingOff
+	isUnstable := h.clock >= h.leaderChanges.unstableFrom && h.clock < h.leaderChanges.unstableUntil
+	switch {
+	case (isUnstable || isBackingOff) && s.getOwnMedianLatency() < severeLatency:
+		return mildConfirmationDelay
+	case isBackingOff:
+		return backoffConfirmationDelay
+	default:
+		return confirmationDelay
+	}
+}
+
+func (s *supervisor) startYieldBackoff() {
+	r := s.replica
+	if s.healthyTicks >= minHealthyTicks {
+		r.returnBackoff = returnBackoff{}
+	}
+	r.returnBackoff.recordLoss(r.host.clock, minYieldBackoff)
+}
