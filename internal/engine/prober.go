@@ -156,7 +156,7 @@ func (prober *prober) advance() {
 	var sites []*siteProbe
 	for _, route := range routes {
 		// In the local site too: after restarts, only the shard's replicas may know its leader.
-		if site := prober.getSite(route); route.overdueRoundCount > 0 {
+		if site := prober.getSite(route); route.overdueRoundCount > 0 || prober.getExcessDelay(route) > 0 {
 			if site.overdueRoutes = append(site.overdueRoutes, route); len(site.overdueRoutes) == 1 {
 				sites = append(sites, site)
 			}
@@ -197,9 +197,9 @@ func (prober *prober) popOverdueRoutes() (overdue []*route) {
 }
 
 func (prober *prober) runRound(route *route) {
-	// In a slow site, the rounds of one query outlast the round trip.
-	now := prober.engine.now.Monotonic
-	if now < max(route.lastRoundAt, route.awaitingSince)+2*prober.getExcessDelay(route)/roundsPerQuery {
+	// In a slow site, the wait for the first query outlasts the round trip, and so do the rounds of each query.
+	now, allowance := prober.engine.now.Monotonic, 2*prober.getExcessDelay(route)
+	if now < max(route.awaitingSince+allowance, route.lastRoundAt+allowance/roundsPerQuery) {
 		return
 	}
 	route.lastRoundAt = now
