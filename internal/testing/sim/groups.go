@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,6 +22,8 @@ type raftGroup struct {
 	// rowHashes is keyed by applied index, and leaderships by term.
 	rowHashes   map[uint64]uint64
 	leaderships map[uint64]leadershipKey
+	// nextContactAt is the time from which trackCommit accepts another commit.
+	nextContactAt time.Duration
 }
 
 // leadershipKey tells apart two processes of one node.
@@ -113,6 +116,7 @@ func (node *node) observeReplica(host *shard.Host, id topology.ShardID, appliedI
 	if appliedIndex > group.status.AppliedIndex {
 		status, _ := node.findReplica(id)
 		group.setStatus(status)
+		node.simulator.trackCommit(id, appliedIndex)
 		if hostCount := node.simulator.countHosts(status.Voters); hostCount != node.simulator.cluster.ReplicaCount || hostCount != len(status.Voters) {
 			return fmt.Errorf("voters=%v are on hostCount=%d hosts", formatIDs(status.Voters), hostCount)
 		}

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -28,6 +30,8 @@ type node struct {
 	process      *process
 	stalls       stallCycle
 	networkDelay time.Duration
+	// staleCluster, unless nil, is an outdated configuration file that the node reads instead of the current one.
+	staleCluster *topology.Cluster
 
 	// watermarks is nil after a power loss.
 	watermarks  []byte
@@ -37,6 +41,8 @@ type node struct {
 	// isCorrupted is set from a bit flip until the disk is replaced.
 	isCorrupted     bool
 	hasReplacedDisk bool
+	// informedIndexes holds the last commit of each shard that the disk has had the opportunity to record.
+	informedIndexes map[topology.ShardID]uint64
 	// blockedActions wait while isDiskHung is set.
 	isDiskHung     bool
 	blockedActions []func()
@@ -48,15 +54,19 @@ type node struct {
 func (simulator *Simulator) addNode(id topology.NodeID) {
 	simulator.nodes[id] = &node{
 		simulator: simulator, id: id, fs: disk.NewMemoryFS(), diskLatency: simulator.config.DiskLatency,
-		replicas: map[topology.ShardID]*replicaRecord{},
+		replicas: map[topology.ShardID]*replicaRecord{}, informedIndexes: map[topology.ShardID]uint64{},
 	}
 	simulator.Start(id)
+}
+
+func (node *node) readCluster() *topology.Cluster {
+	return cmp.Or(node.staleCluster, node.simulator.cluster)
 }
 
 // Start starts a node, unless it is running or has been removed. On a hung disk, the start blocks.
 func (simulator *Simulator) Start(id topology.NodeID) {
 	node := simulator.nodes[id]
-	if node.process != nil || simulator.cluster.GetNode(id).IsRemoved() {
+	if node.process != nil || node.readCluster().GetNode(id).IsRemoved() {
 		return
 	}
 	if node.isDiskHung {
@@ -195,11 +205,11 @@ func (simulator *Simulator) WipeDisk(id topology.NodeID) {
 // BackUpDisk copies a node's data directory. Calling restore kills the node and puts the copy back.
 func (simulator *Simulator) BackUpDisk(id topology.NodeID) (restore func()) {
 	node := simulator.nodes[id]
-	backup, isCorrupted := node.fs.Clone(), node.isCorrupted
+	backup, isCorrupted, informedIndexes := node.fs.Clone(), node.isCorrupted, maps.Clone(node.informedIndexes)
 	return func() {
 		simulator.recordFault("disk rollback", id)
 		node.replaceDisk(backup.Clone())
-		node.isCorrupted = isCorrupted
+		node.isCorrupted, node.informedIndexes = isCorrupted, maps.Clone(informedIndexes)
 	}
 }
 
@@ -220,6 +230,7 @@ func (node *node) replaceDisk(fs *disk.MemoryFS) {
 	node.stopProcess()
 	node.fs, node.hasReplacedDisk = fs, true
 	clear(node.replicas)
+	clear(node.informedIndexes)
 	fs.SetFaults(node.diskFaults)
 }
 
@@ -278,8 +289,12 @@ func (simulator *Simulator) Vouch(id topology.NodeID, shardID topology.ShardID) 
 }
 
 func (node *node) receivePacket(from topology.NodeID, payload []byte) {
-	// The transport rejects a peer that the node's layout does not list yet.
-	if process := node.process; process != nil && process.cluster.GetNode(from) != nil {
+	// The transport connects two nodes only if the layout of each lists the other.
+	process, senderCluster := node.process, node.simulator.nodes[from].staleCluster
+	if process == nil || process.cluster.GetNode(from) == nil {
+		return
+	}
+	if senderCluster == nil || senderCluster.GetNode(node.id) != nil && !process.cluster.GetNode(from).IsRemoved() {
 		process.enqueue(input{from: from, payload: payload})
 	}
 }

@@ -59,7 +59,7 @@ type diskJob struct {
 func startProcess(node *node) (*process, error) {
 	simulator := node.simulator
 	process := &process{
-		simulator: simulator, node: node, cluster: simulator.cluster, timerAt: deadline.Never,
+		simulator: simulator, node: node, cluster: node.readCluster(), timerAt: deadline.Never,
 		hadDiskFault: node.diskFaults != (disk.Faults{}),
 	}
 	if node.watermarks == nil {
@@ -114,7 +114,7 @@ func (process *process) scheduleDiskJob(job *diskJob) {
 }
 
 func (process *process) reloadCluster() {
-	process.cluster = process.simulator.cluster
+	process.cluster = process.node.readCluster()
 	process.enqueueCallback(func() { process.engine.SetCluster(process.cluster) })
 }
 

@@ -69,14 +69,7 @@ func (simulator *Simulator) healRunningNodes() {
 // commit, and one request must get all the units that they hold.
 func (simulator *Simulator) checkProgressDuringOutage() {
 	simulator.healRunningNodes()
-	var detectionTime time.Duration
-	if simulator.countNodes(simulator.cluster.ListNodes(), func(node *node) bool { return node.isDiskHung }) > 0 {
-		detectionTime = hungDiskDetectionTime
-		for _, id := range simulator.cluster.ListShards() {
-			simulator.submitWrite(id)
-		}
-	}
-	simulator.RunFor(detectionTime)
+	detectionTime := simulator.waitForHungDiskDetection()
 	simulator.expectCommits(simulator.cluster.ListShards(), "it has a quorum", simulator.hasQuorum)
 	simulator.RunFor(outageSettlingTime - detectionTime)
 	// This check runs alongside the requests, so that it does not give those more time.
@@ -84,6 +77,18 @@ func (simulator *Simulator) checkProgressDuringOutage() {
 	simulator.requestReachableUnits()
 	waitForCommits()
 	simulator.checkVouching()
+}
+
+// waitForHungDiskDetection makes every shard write, if a disk hangs, and waits until that node counts as failed.
+func (simulator *Simulator) waitForHungDiskDetection() (detectionTime time.Duration) {
+	if simulator.countNodes(simulator.cluster.ListNodes(), func(node *node) bool { return node.isDiskHung }) > 0 {
+		detectionTime = hungDiskDetectionTime
+		for _, id := range simulator.cluster.ListShards() {
+			simulator.submitWrite(id)
+		}
+	}
+	simulator.RunFor(detectionTime)
+	return detectionTime
 }
 
 // checkVouching vouches for each shard whose running replicas are all intact. It must then commit if a majority of

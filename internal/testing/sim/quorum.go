@@ -7,7 +7,7 @@ import (
 	"github.com/escrowd/escrowd/internal/replication/shard"
 )
 
-// The functions of this file say when docs/replication.md promises that a shard serves. They use the faults that were
+// The functions of this file say when docs/guarantees.md promises that a shard serves. They use the faults that were
 // injected, and not the reasons that replicas give for waiting.
 
 func (node *node) isAvailable() bool { return node.process != nil && !node.isDiskHung }
@@ -63,21 +63,29 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 	}
 	voters := slices.Concat(simulator.listVoterSets(id)...)
 	return simulator.hasMajority(id, (*node).isProven) ||
-		simulator.countNodes(voters, (*node).isAvailable) == len(voters) && simulator.hasMajority(id, hasLog) && simulator.hasWitnessQuorum(id)
+		simulator.countNodes(voters, (*node).isAvailable) == len(voters) && simulator.hasMajority(id, hasLog) && simulator.canConfirmDisks(id)
 }
 
-// hasWitnessQuorum reports whether half of a shard's remote witnesses are available and have a record. In a cluster of
-// one site, it takes a majority of the local ones, or all of them with or without a record.
-func (simulator *Simulator) hasWitnessQuorum(id topology.ShardID) bool {
-	hasRecord := func(node *node) bool { return node.isAvailable() && node.process.engine.GetHost().HasWitnessRecord(id) }
+// canConfirmDisks reports whether voters without proof can reach enough nodes that have been in contact with their
+// shard: half of the other sites in full, or all of their nodes but one. In a cluster of one site, it takes most of
+// the nodes that are not voters, or all of them with or without that contact.
+func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
-		local, remote := shard.ListWitnesses(simulator.cluster, id, voters[0])
-		if len(remote) > 0 {
-			return 2*simulator.countNodes(remote, hasRecord) < len(remote)
+		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.isInformed(id, 0) }
+		if len(simulator.cluster.Sites) == 1 {
+			others := slices.DeleteFunc(simulator.listUndrainedNodes(0), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
+			return simulator.countNodes(others, (*node).isAvailable) < len(others) && 2*simulator.countNodes(others, canConfirm) <= len(others)
 		}
-		local = slices.DeleteFunc(local, func(node topology.NodeID) bool {
-			return slices.Contains(voters, node) || simulator.cluster.GetNode(node).Drained
-		})
-		return simulator.countNodes(local, (*node).isAvailable) < len(local) && 2*simulator.countNodes(local, hasRecord) <= len(local)
+		var fullSiteCount, confirmingCount, missingCount int
+		for siteIndex := range simulator.cluster.Sites {
+			if nodes := simulator.listUndrainedNodes(siteIndex); siteIndex != id.GetSiteIndex() {
+				count := simulator.countNodes(nodes, canConfirm)
+				confirmingCount, missingCount = confirmingCount+count, missingCount+len(nodes)-count
+				if count == len(nodes) {
+					fullSiteCount++
+				}
+			}
+		}
+		return 2*fullSiteCount < len(simulator.cluster.Sites)-1 && (missingCount > 1 || confirmingCount == 0)
 	})
 }

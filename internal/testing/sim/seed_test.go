@@ -19,7 +19,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("seed", 1, "first seed of TestSeeds")
 	seedCount   = flag.Uint64("seeds", 64, "number of seeds that TestSeeds runs, on GOMAXPROCS cores")
-	maxFailures = flag.Int64("max-failures", 5, "number of failing seeds after which TestSeeds stops")
+	maxFailures = flag.Int64("max-failures", 5, "number of failing seeds or sequences after which a test stops")
 	seedTimeout = flag.Duration("seed-timeout", 2*time.Minute, "real time after which one seed counts as an infinite loop")
 	variantName = flag.String("variant", "", "variant that every seed runs, instead of the one that it selects")
 	tracePath   = flag.String("trace-file", "", "file for the readable trace of one seed or scenario")
@@ -66,6 +66,30 @@ func runWithWatchdog(seed uint64, trace io.Writer) *Simulator {
 	return getVariant(seed).RunSeed(seed, trace)
 }
 
+// runOnAllCores calls runCase for each index below caseCount, until -max-failures have failed, and sums the counts.
+func runOnAllCores(caseCount uint64, runCase func(index uint64) (counts Statistics, hasFailed bool)) Statistics {
+	var startedCount atomic.Uint64
+	var failureCount atomic.Int64
+	var workers sync.WaitGroup
+	var mutex sync.Mutex
+	totals := Statistics{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := startedCount.Add(1) - 1; index < caseCount && failureCount.Load() < *maxFailures; index = startedCount.Add(1) - 1 {
+				counts, hasFailed := runCase(index)
+				if hasFailed {
+					failureCount.Add(1)
+				}
+				mutex.Lock()
+				totals.Add(counts)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return totals
+}
+
 func TestSeeds(t *testing.T) {
 	if *variantName != "" && findForcedVariant() < 0 {
 		t.Fatalf("variant=%q is not listed in variant.go", *variantName)
@@ -74,27 +98,15 @@ func TestSeeds(t *testing.T) {
 	if trace != nil {
 		count = 1
 	}
-	var startedCount atomic.Uint64
-	var failureCount atomic.Int64
-	var workers sync.WaitGroup
-	var mutex sync.Mutex
-	statistics := Statistics{}
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for index := startedCount.Add(1) - 1; index < count && failureCount.Load() < *maxFailures; index = startedCount.Add(1) - 1 {
-				simulator, name := runWithWatchdog(*firstSeed+index, trace), getVariant(*firstSeed+index).Name
-				if err := simulator.GetError(); err != nil {
-					failureCount.Add(1)
-					t.Errorf("%v (variant=%s)", err, name)
-				}
-				mutex.Lock()
-				statistics.Add(simulator.GetStatistics())
-				statistics["seeds: "+name]++
-				mutex.Unlock()
-			}
-		})
-	}
-	workers.Wait()
+	statistics := runOnAllCores(count, func(index uint64) (Statistics, bool) {
+		simulator, name := runWithWatchdog(*firstSeed+index, trace), getVariant(*firstSeed+index).Name
+		if err := simulator.GetError(); err != nil {
+			t.Errorf("%v (variant=%s)", err, name)
+		}
+		counts := simulator.GetStatistics()
+		counts["seeds: "+name]++
+		return counts, simulator.GetError() != nil
+	})
 	if t.Failed() {
 		t.Log("replay one with: go test ./internal/testing/sim -run TestSeeds -seed SEED -variant VARIANT -trace-file FILE")
 	} else {

@@ -57,6 +57,7 @@ type Simulator struct {
 	network   network
 	committed committedState
 	groups    map[topology.ShardID]*raftGroup
+	contacts  []*contact
 	oversell  oversellChecker
 	recorder  recorder
 	tracer    tracer

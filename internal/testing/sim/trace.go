@@ -44,6 +44,7 @@ func (simulator *Simulator) traceEvent(format string, arguments ...any) {
 
 // recordFault counts and traces a fault.
 func (simulator *Simulator) recordFault(name string, details ...any) {
+	simulator.Schedule(0, simulator.updateContacts) // The caller has yet to apply the fault.
 	simulator.statistics["fault: "+name]++
 	for index, detail := range details {
 		if id, isNode := detail.(topology.NodeID); isNode {

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+// This file derives, from the injected faults, which nodes have had the opportunity to record a commit. It never reads
+// which nodes are witnesses or what they have stored, so a defect in either cannot excuse a stall or a loss.
+
+// contactInterval is the shortest time between two tracked commits of a shard.
+const contactInterval = 500 * time.Millisecond
+
+// contact holds the processes that no fault has separated from a leader since one of its commits.
+type contact struct {
+	leader *process
+	peers  []*process
+}
+
+// trackCommit sets node.informedIndexes on each node that stays in contact with the shard's leader for witnessDelay.
+func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
+	group := simulator.getGroup(id)
+	if simulator.now < group.nextContactAt || !simulator.hasLeadership(id) {
+		return
+	}
+	group.nextContactAt = simulator.now + contactInterval
+	tracked, term := &contact{leader: simulator.nodes[simulator.GetLeader(id)].process}, simulator.committed.getShard(id).term
+	for _, node := range simulator.nodes { // The order has no effect.
+		if node.process != nil {
+			tracked.peers = append(tracked.peers, node.process)
+		}
+	}
+	tracked.dropSeparatedPeers()
+	simulator.contacts = append(simulator.contacts, tracked)
+	simulator.Schedule(witnessDelay, func() {
+		simulator.contacts = simulator.contacts[1:]
+		if simulator.hasLeadership(id) && simulator.committed.getShard(id).term == term {
+			for _, peer := range tracked.peers {
+				peer.node.informedIndexes[id] = index
+			}
+		}
+	})
+}
+
+// updateContacts runs after each injected fault.
+func (simulator *Simulator) updateContacts() {
+	for _, tracked := range simulator.contacts {
+		tracked.dropSeparatedPeers()
+	}
+}
+
+func (tracked *contact) dropSeparatedPeers() {
+	tracked.peers = slices.DeleteFunc(tracked.peers, func(peer *process) bool {
+		return !tracked.leader.isFaultFree() || !peer.isFaultFree() || !peer.node.isReachableFrom(tracked.leader.node.id)
+	})
+}
+
+func (process *process) isFaultFree() bool {
+	node := process.node
+	return !process.isStopped && !process.isPaused && !node.isDiskHung && !node.isCorrupted && node.diskFaults == (disk.Faults{}) &&
+		node.stalls == (stallCycle{}) && node.networkDelay == 0 && node.diskLatency == process.simulator.config.DiskLatency
+}
+
+// isReachableFrom reports whether the node can respond to peer, and no fault covers their link in either direction.
+func (node *node) isReachableFrom(peer topology.NodeID) bool {
+	return node.isAvailable() && !node.process.isPaused && !node.simulator.network.hasFault(node.id, peer)
+}
+
+func (network *network) hasFault(left, right topology.NodeID) bool {
+	return slices.ContainsFunc(network.faults, func(fault *LinkFault) bool { return fault.coversLink(left, right) || fault.coversLink(right, left) })
+}
+
+// isInformed reports whether the node's current disk has had the opportunity to record a shard's commit above index.
+func (node *node) isInformed(id topology.ShardID, index uint64) bool {
+	return !node.isCorrupted && node.informedIndexes[id] > index
+}
+
+func (simulator *Simulator) listUndrainedNodes(siteIndex int) []topology.NodeID {
+	return slices.DeleteFunc(simulator.ListSiteNodes(siteIndex), func(id topology.NodeID) bool { return simulator.cluster.GetNode(id).Drained })
+}

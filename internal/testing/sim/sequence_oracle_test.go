@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// This file compares a run with the fault model of docs/guarantees.md. hasQuorum states the permitted stalls, and
+// isLossPermitted the permitted loss.
+
+type verdict string
+
+const (
+	verdictServed         verdict = "tier 1: every shard with a running majority served"
+	verdictPermittedStall verdict = "tier 1: permitted stall"
+	verdictRecovered      verdict = "tier 2: recovered without an operator"
+	verdictRemedied       verdict = "tier 2: recovered after the runbook's remedy"
+	verdictPermittedLoss  verdict = "tier 2: permitted loss"
+	verdictViolation      verdict = "violation"
+
+	remedyStatistic = "event: remedy for a disaster"
+)
+
+// forkPattern matches the violations with which the state checks report a second history of a shard in site 0.
+var forkPattern = regexp.MustCompile(`(?:leads shard s0-(\d+) in term|shard s0-(\d+) on node \S+ second group)`)
+
+func (run *sequenceRun) checkFaultModel() verdict {
+	checkTier := run.checkTierOne
+	if run.disaster != nil {
+		checkTier = run.checkTierTwo
+	}
+	result := checkTier()
+	if result != verdictPermittedLoss && (run.err != nil || run.Finish() != nil) {
+		if index := slices.IndexFunc(run.cluster.ListShards(), func(id topology.ShardID) bool { return !run.hasLeadership(id) }); index >= 0 {
+			run.err = fmt.Errorf("%w%s", run.err, run.describeReplicas(run.cluster.ListShards()[index]))
+		}
+		return verdictViolation
+	}
+	return result
+}
+
+// checkTierOne requires commits during a cut between sites, after its heal, and after a vouch.
+func (run *sequenceRun) checkTierOne() verdict {
+	shards, result := run.listSiteShards(0), verdictServed
+	if run.endIsolation != nil {
+		run.endIsolation()
+	}
+	run.applyToSite(0, run.Resume)
+	run.waitForHungDiskDetection()
+	run.expectCommits(shards, "it has a quorum", run.hasQuorum)()
+	if slices.ContainsFunc(shards, func(id topology.ShardID) bool {
+		return !run.hasLeadership(id) && !run.hasQuorum(id) && run.hasMajority(id, (*node).isIntact)
+	}) {
+		result = verdictPermittedStall
+	}
+	if len(run.listServingShards()) < len(run.cluster.ListShards()) {
+		run.checkProgressDuringOutage()
+	}
+	return result
+}
+
+// checkTierTwo lets every node run on what the disaster has left, and then applies the runbook's remedy.
+func (run *sequenceRun) checkTierTwo() verdict {
+	if run.err == nil {
+		run.endTransientFaults()
+		run.applyToSite(0, run.Start)
+		run.runGrantStep(false)
+		run.runGrantStep(false)
+	}
+	run.permitsLoss = slices.ContainsFunc(run.listSiteShards(0), run.isLossPermitted)
+	if run.err != nil {
+		if match := forkPattern.FindStringSubmatch(run.err.Error()); match != nil {
+			if index, _ := strconv.Atoi(match[1] + match[2]); run.isLossPermitted(topology.MakeShardID(0, index)) {
+				return verdictPermittedLoss
+			}
+		}
+		return verdictViolation
+	}
+	run.traceEvent("action remedy")
+	if run.disaster.applyRemedy(); run.statistics[remedyStatistic] > 0 {
+		return verdictRemedied
+	}
+	return verdictRecovered
+}
+
+// isLossPermitted reports whether the faults so far make a shard's old disks indistinguishable from current ones.
+func (run *sequenceRun) isLossPermitted(id topology.ShardID) bool {
+	switch run.disaster.restored {
+	case nil:
+		return false
+	case run.move: // With matching watermarks, a quorum waits only briefly for a node that is unreachable at its start.
+		return !run.disaster.wasDetectable[id] || !run.canDetectLoss(id)
+	default:
+		return !run.hasNoRemoteRecord && !run.canDetectLoss(id)
+	}
+}
+
+// canDetectLoss reports whether a commit that the restored disks lack is known to a reachable node of site 0, or to the
+// whole of another reachable site.
+func (run *sequenceRun) canDetectLoss(id topology.ShardID) bool {
+	hasEvidence := func(node *node) bool {
+		bootCount, hadWatermark := run.disaster.watermarkBootCounts[replicaKey{node.id, id}]
+		// No action isolates node 0 from its own site.
+		return node.isReachableFrom(0) && (node.isInformed(id, run.disaster.restored.lastIndexes[id]) || hadWatermark && bootCount == node.bootCount)
+	}
+	for siteIndex := 1; siteIndex < len(run.cluster.Sites); siteIndex++ {
+		if nodes := run.listUndrainedNodes(siteIndex); run.countNodes(nodes, hasEvidence) == len(nodes) {
+			return true
+		}
+	}
+	return run.countNodes(run.listUndrainedNodes(0), hasEvidence) > 0
+}
+
+// recordWatermarks runs before the disaster replaces a node's disk. A reverted move replaces the watermarks too.
+func (run *sequenceRun) recordWatermarks(node *node) {
+	restored := run.disaster.restored
+	if restored == nil || restored == run.move {
+		return
+	}
+	for _, id := range run.listSiteShards(0) {
+		if node.isProven(id) && node.isInformed(id, restored.lastIndexes[id]) && slices.Contains(run.getGroup(id).status.Voters, node.id) {
+			run.disaster.watermarkBootCounts[replicaKey{node.id, id}] = node.bootCount
+		}
+	}
+}

@@ -1,0 +1,257 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const (
+	sequenceReplacementTimeout = 6 * time.Second
+	// grantDelay is the time from an action to the grants that follow it. It outlasts one election.
+	grantDelay = 600 * time.Millisecond
+)
+
+// sequenceRun applies one sequence of actions, and records the faults for the oracle.
+type sequenceRun struct {
+	*Simulator
+	hasShortSteps, hasIdleShards bool
+	backup, move                 *siteCopy
+	endIsolation                 func()
+	// disaster is nil in tier 1.
+	disaster *disaster
+	// hasOmittedAction is set if an action would have damaged a disk before the repair of another.
+	hasOmittedAction bool
+	// hasNoRemoteRecord is set while every disk outside site 0 is new, and cannot have heard of its latest history.
+	hasNoRemoteRecord bool
+	// permitsLoss is set if isLossPermitted held for any shard at the last check before the remedy.
+	permitsLoss bool
+}
+
+// siteCopy holds the disks and the configuration of site 0 at one instant.
+type siteCopy struct {
+	restores map[topology.NodeID]func()
+	cluster  *topology.Cluster
+	// lastIndexes holds the end of each shard's longest log.
+	lastIndexes map[topology.ShardID]uint64
+}
+
+type disaster struct {
+	// restored is nil unless the disaster has put non-empty copies back.
+	restored *siteCopy
+	// watermarkBootCounts holds the boot in which a node's watermark had a commit that restored lacks.
+	watermarkBootCounts map[replicaKey]int
+	// wasDetectable holds the result of canDetectLoss when the nodes started.
+	wasDetectable map[topology.ShardID]bool
+	applyRemedy   func()
+}
+
+type replicaKey struct {
+	node  topology.NodeID
+	shard topology.ShardID
+}
+
+func (run *sequenceRun) applySequence(sequence actionSequence) {
+	run.WaitUntilReady()
+	run.Execute(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 9000})
+	run.RunFor(witnessDelay)
+	run.backup = run.copySite(run.BackUpDisk)
+	run.runGrantStep(false)
+	for _, action := range sequence {
+		if run.err != nil {
+			return
+		}
+		run.traceEvent("action %s", action.name)
+		action.applyAction(run)
+		if run.disaster == nil && run.canReachRemoteSite() {
+			run.hasNoRemoteRecord = false
+		}
+		run.runGrantStep(run.hasShortSteps)
+	}
+}
+
+// runGrantStep requests one unit from each leader in site 0, including any that a newer leader has replaced.
+func (run *sequenceRun) runGrantStep(isShort bool) {
+	delayBefore, delayAfter := grantDelay, witnessDelay+pollInterval
+	if isShort {
+		delayBefore, delayAfter = drawLogUniform(run.random, time.Millisecond, grantDelay), drawLogUniform(run.random, time.Millisecond, 50*time.Millisecond)
+	}
+	run.RunFor(delayBefore)
+	run.applyToSite(0, func(id topology.NodeID) {
+		if process := run.nodes[id].process; process != nil {
+			for _, leadership := range process.engine.GetHost().GetLeaderships() {
+				if home := leadership.GetShard(); home == 0 || !run.hasIdleShards || run.disaster != nil {
+					run.Submit(id, makeGrant(run.MakeHomedID(home), 1), nil)
+				}
+			}
+		}
+	})
+	run.RunFor(delayAfter)
+}
+
+// extendStep lets a slow action finish, unless the next action is meant to interrupt it.
+func (run *sequenceRun) extendStep(duration time.Duration) {
+	if !run.hasShortSteps {
+		run.RunFor(duration)
+	}
+}
+
+func (run *sequenceRun) applyToSite(siteIndex int, action func(topology.NodeID)) {
+	for _, id := range run.ListSiteNodes(siteIndex) {
+		action(id)
+	}
+}
+
+func (run *sequenceRun) restartRunningNodes(stopNode func(topology.NodeID)) {
+	run.applyToSite(0, func(id topology.NodeID) {
+		if run.nodes[id].process != nil {
+			stopNode(id)
+			run.Start(id)
+		}
+	})
+}
+
+// endTransientFaults leaves only the stopped nodes of site 0 as they are.
+func (run *sequenceRun) endTransientFaults() {
+	run.healRunningNodes()
+	run.applyToSite(0, run.ResumeDisk)
+	for _, id := range run.listOtherNodes(run.ListSiteNodes(0)) {
+		run.Start(id)
+	}
+}
+
+func (run *sequenceRun) drainWithSpares(ids ...topology.NodeID) {
+	for !run.canDrain(ids...) {
+		run.AddSpare(0)
+	}
+	for _, id := range ids {
+		run.Drain(id)
+	}
+}
+
+func (run *sequenceRun) copySite(copyDisk func(topology.NodeID) (restore func())) *siteCopy {
+	copied := &siteCopy{restores: map[topology.NodeID]func(){}, cluster: run.cluster, lastIndexes: map[topology.ShardID]uint64{}}
+	run.applyToSite(0, func(node topology.NodeID) {
+		for _, id := range run.listSiteShards(0) {
+			status, _ := run.nodes[node].findReplica(id)
+			copied.lastIndexes[id] = max(copied.lastIndexes[id], status.LastIndex, run.getGroup(id).status.AppliedIndex)
+		}
+		copied.restores[node] = copyDisk(node)
+	})
+	return copied
+}
+
+// canDamageDisks reports whether every voter of the site of ids, other than those nodes, is intact.
+func (run *sequenceRun) canDamageDisks(ids ...topology.NodeID) bool {
+	for _, id := range run.listSiteShards(ids[0].GetSiteIndex()) {
+		for _, voter := range slices.Concat(run.listVoterSets(id)...) {
+			if !slices.Contains(ids, voter) && !run.nodes[voter].isIntact(id) {
+				run.hasOmittedAction = true
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (run *sequenceRun) damageDisk(id topology.NodeID, damage func()) (isApplied bool) {
+	if run.cluster.GetNode(id).IsRemoved() || !run.canDamageDisks(id) {
+		return false
+	}
+	damage()
+	run.Start(id)
+	return true
+}
+
+// replaceMachine is the runbook's procedure for a lost disk.
+func (run *sequenceRun) replaceMachine(id topology.NodeID) (isApplied bool) {
+	return run.damageDisk(id, func() {
+		run.Crash(id)
+		run.WipeDisk(id)
+	})
+}
+
+func (run *sequenceRun) replaceRemoteMachines() {
+	erasesEveryRecord := len(run.cluster.Sites) == 2 && !run.canReachRemoteSite()
+	run.applyToSite(1, func(id topology.NodeID) {
+		if run.err == nil {
+			erasesEveryRecord = run.replaceMachine(id) && erasesEveryRecord
+			run.RunFor(witnessDelay)
+		}
+	})
+	run.hasNoRemoteRecord = run.hasNoRemoteRecord || erasesEveryRecord
+}
+
+func (run *sequenceRun) canReachRemoteSite() bool {
+	return run.countNodes(run.ListSiteNodes(0), func(node *node) bool {
+		return node.process != nil && !run.network.hasFault(node.id, topology.MakeNodeID(1, 0))
+	}) > 0
+}
+
+// replaceDisks stops nodes, and starts them on the disks of restored, or on empty ones if that is nil or lacks them.
+func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topology.NodeID), restored *siteCopy) {
+	if !run.canDamageDisks(ids...) {
+		return
+	}
+	var latestRestores []func()
+	run.disaster = &disaster{restored: restored, watermarkBootCounts: map[replicaKey]int{}, wasDetectable: map[topology.ShardID]bool{}}
+	for _, id := range ids {
+		run.recordWatermarks(run.nodes[id])
+		stopNode(id)
+		latestRestores = append(latestRestores, run.keepLatestDisk(run.nodes[id]))
+		if restored != nil && restored.restores[id] != nil {
+			restored.restores[id]()
+		} else {
+			run.WipeDisk(id)
+		}
+	}
+	for _, id := range ids {
+		run.Start(id)
+	}
+	for _, id := range run.listSiteShards(0) {
+		run.disaster.wasDetectable[id] = restored != nil && run.canDetectLoss(id)
+	}
+	run.disaster.applyRemedy = func() {
+		if len(run.listServingShards()) < len(run.cluster.ListShards()) {
+			run.statistics[remedyStatistic]++
+			for _, restore := range latestRestores {
+				restore()
+			}
+		}
+	}
+}
+
+// keepLatestDisk is BackUpDisk for a directory that is set aside, so that it is as intact afterwards as it is now.
+func (run *sequenceRun) keepLatestDisk(node *node) (restore func()) {
+	restoreFiles := run.BackUpDisk(node.id)
+	isIntact := !slices.ContainsFunc(run.listSiteShards(node.id.GetSiteIndex()), func(id topology.ShardID) bool {
+		return slices.Contains(run.getGroup(id).status.Voters, node.id) && !node.isIntact(id)
+	})
+	return func() {
+		restoreFiles()
+		node.hasReplacedDisk = !isIntact
+	}
+}
+
+func (run *sequenceRun) revertMove() {
+	run.replaceDisks(slices.Sorted(maps.Keys(run.move.restores)), run.Kill, run.move)
+}
+
+// rebootWithStaleConfig starts the first three machines, also removed ones, with the configuration of the last backup.
+func (run *sequenceRun) rebootWithStaleConfig() {
+	restartWithConfig := func(stopNode func(topology.NodeID), cluster *topology.Cluster) {
+		for _, id := range founders {
+			stopNode(id)
+			run.nodes[id].staleCluster = cluster
+			run.Start(id)
+		}
+	}
+	restartWithConfig(run.Crash, run.backup.cluster)
+	run.disaster = &disaster{applyRemedy: func() {
+		run.statistics[remedyStatistic]++
+		restartWithConfig(run.Kill, nil)
+	}}
+}

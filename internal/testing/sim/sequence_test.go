@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/escrowd/escrowd/internal/replication/shard"
+)
+
+var (
+	sequenceLayouts     = flag.String("layouts", "4 3,3", "space-separated layouts of TestFaultSequences, each the comma-separated shard counts of its sites")
+	sequenceDepth       = flag.Int("depth", 2, "number of actions in each sequence")
+	randomSequenceCount = flag.Int("random-sequences", 0, "number of sequences to draw from -seed, instead of running all")
+	onlySequence        = flag.String("sequence", "", "comma-separated action names of the only sequence to run")
+	hasShortSteps       = flag.Bool("short-steps", false, "wait only 2 to 650 ms after each action, so that the next one interrupts its recovery")
+)
+
+type actionSequence []sequenceAction
+
+func (sequence actionSequence) String() string {
+	var names []string
+	for _, action := range sequence {
+		names = append(names, action.name)
+	}
+	return strings.Join(names, ",")
+}
+
+func parseSequence(t *testing.T, text string) (sequence actionSequence) {
+	t.Helper()
+	for name := range strings.SplitSeq(text, ",") {
+		index := slices.IndexFunc(sequenceActions, func(action sequenceAction) bool { return action.name == name })
+		if index < 0 {
+			t.Fatalf("action=%q is not one of %v", name, actionSequence(sequenceActions))
+		}
+		sequence = append(sequence, sequenceActions[index])
+	}
+	return sequence
+}
+
+// sequenceLayout holds the shard count of each site.
+type sequenceLayout []int
+
+func parseLayout(t *testing.T, text string) (layout sequenceLayout) {
+	t.Helper()
+	for field := range strings.SplitSeq(text, ",") {
+		shardCount, err := strconv.Atoi(field)
+		if err != nil || shardCount < len(founders) {
+			t.Fatalf("layout=%q has shardCount=%q, expected an integer of at least %d", text, field, len(founders))
+		}
+		layout = append(layout, shardCount)
+	}
+	return layout
+}
+
+func (layout sequenceLayout) isApplicable(sequence actionSequence) bool {
+	state := sequenceState{hasRemoteSite: len(layout) > 1}
+	return !slices.ContainsFunc(sequence, func(action sequenceAction) bool { return !action.updateState(&state) })
+}
+
+func (layout sequenceLayout) listExtensions(prefix actionSequence) (extensions []actionSequence) {
+	for _, action := range sequenceActions {
+		if extended := append(slices.Clip(prefix), action); layout.isApplicable(extended) {
+			extensions = append(extensions, extended)
+		}
+	}
+	return extensions
+}
+
+func (layout sequenceLayout) listSequences(depth int) (sequences []actionSequence) {
+	if depth <= 0 {
+		return []actionSequence{nil}
+	}
+	for _, prefix := range layout.listSequences(depth - 1) {
+		sequences = append(sequences, layout.listExtensions(prefix)...)
+	}
+	return sequences
+}
+
+// drawSequence gives half of the sequences a disaster, at a uniformly drawn index.
+func (layout sequenceLayout) drawSequence(random *rand.Rand, depth int) (sequence actionSequence) {
+	disasterIndex := random.IntN(max(1, 2*depth))
+	for index := range depth {
+		sequence = drawElement(random, slices.DeleteFunc(layout.listExtensions(sequence), func(extended actionSequence) bool {
+			isDisaster := extended[index].name == strings.ToUpper(extended[index].name)
+			return isDisaster != (index == disasterIndex)
+		}))
+	}
+	return sequence
+}
+
+func (layout sequenceLayout) selectSequences(t *testing.T) (sequences []actionSequence) {
+	switch {
+	case *onlySequence != "":
+		return []actionSequence{parseSequence(t, *onlySequence)}
+	case *randomSequenceCount > 0:
+		random := rand.New(rand.NewPCG(*firstSeed, 0))
+		for range *randomSequenceCount {
+			sequences = append(sequences, layout.drawSequence(random, *sequenceDepth))
+		}
+		return sequences
+	case testing.Short():
+		return layout.listSequences(1)
+	default:
+		return layout.listSequences(*sequenceDepth)
+	}
+}
+
+func (layout sequenceLayout) runSequence(sequence actionSequence, trace io.Writer) (*sequenceRun, verdict) {
+	run := &sequenceRun{hasShortSteps: *hasShortSteps, Simulator: New(Config{
+		Seed: xxhash.Sum64String(sequence.String()) >> 32, ShardCounts: layout, Trace: trace,
+		Tuning: shard.Tuning{ReplacementTimeout: sequenceReplacementTimeout, CheckpointBytes: 256 << 10},
+	})}
+	run.applySequence(sequence)
+	return run, run.checkFaultModel()
+}
+
+// minimizeSequence deletes actions from a failing sequence for as long as it still fails.
+func (layout sequenceLayout) minimizeSequence(sequence actionSequence, violation error) (actionSequence, error) {
+	for index := range sequence {
+		if shorter := slices.Delete(slices.Clone(sequence), index, index+1); layout.isApplicable(shorter) {
+			if run, result := layout.runSequence(shorter, nil); result == verdictViolation {
+				return layout.minimizeSequence(shorter, run.err)
+			}
+		}
+	}
+	return sequence, violation
+}
+
+// TestFaultSequences checks the fault model on every sequence of -depth faults and operator actions.
+func TestFaultSequences(t *testing.T) {
+	for layoutName := range strings.FieldsSeq(*sequenceLayouts) {
+		t.Run(layoutName, func(t *testing.T) {
+			layout, trace := parseLayout(t, layoutName), openTrace(t)
+			sequences := layout.selectSequences(t)
+			if trace != nil && len(sequences) > 1 {
+				t.Fatalf("-trace-file needs -sequence, but sequenceCount=%d", len(sequences))
+			}
+			var reportedSequences sync.Map
+			totals := runOnAllCores(uint64(len(sequences)), func(index uint64) (Statistics, bool) {
+				run, result := layout.runSequence(sequences[index], trace)
+				counts := Statistics{"sequences": 1, string(result): 1}
+				if run.hasOmittedAction {
+					counts["sequences without an action that would damage a further disk"]++
+				}
+				if result != verdictViolation {
+					return counts, false
+				}
+				minimal, err := layout.minimizeSequence(sequences[index], run.err)
+				_, isRepeat := reportedSequences.LoadOrStore(minimal.String(), true)
+				if !isRepeat {
+					t.Errorf("-layouts %s -short-steps=%t -sequence %v: %v", layoutName, *hasShortSteps, minimal, err)
+				}
+				return counts, !isRepeat
+			})
+			t.Logf("totals:\n%v", totals)
+		})
+	}
+}
+
+// An oracle that permitted too much would let TestFaultSequences pass on any code.
+func TestOracleClassifiesKnownSequences(t *testing.T) {
+	t.Parallel()
+	for text, expected := range map[string]verdict{
+		"cut-site,restart-site":                               verdictServed,
+		"reboot-site":                                         verdictServed,
+		"cut-site,reboot-site":                                verdictPermittedStall,
+		"power-off-0,reboot-1":                                verdictPermittedStall,
+		"REBOOT-AND-RESTORE-TWO":                              verdictRecovered,
+		"REBOOT-AND-RESTORE-SITE":                             verdictRemedied,
+		"cut-site,back-up,RESTORE-SITE":                       verdictRemedied,
+		"cut-site,REBOOT-AND-WIPE-SITE":                       verdictRemedied,
+		"move-site,REVERT-MOVE":                               verdictRemedied,
+		"move-site,cut-site,REVERT-MOVE":                      verdictPermittedLoss,
+		"cut-site,back-up,REBOOT-AND-RESTORE-SITE":            verdictPermittedLoss,
+		"power-off-site,replace-remote-machines,RESTORE-SITE": verdictRemedied,
+	} {
+		run, result := sequenceLayout{3, 3}.runSequence(parseSequence(t, text), nil)
+		if result != expected || run.permitsLoss != (expected == verdictPermittedLoss) {
+			t.Errorf("sequence=%s has verdict=%q permitsLoss=%t err=%v, expected verdict=%q", text, result, run.permitsLoss, run.err, expected)
+		}
+	}
+}
