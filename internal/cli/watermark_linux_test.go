@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/testing/bench"
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
@@ -16,7 +18,12 @@ func findWatermarkPath(t *testing.T, directory string) string {
 	t.Helper()
 	manifest, err := devcluster.ReadManifest(directory)
 	requireNoError(t, err)
-	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", manifest.Sites[0].Nodes[0].PID))
+	return findMappedWatermark(t, manifest.Sites[0].Nodes[0].PID)
+}
+
+func findMappedWatermark(t *testing.T, pid int) string {
+	t.Helper()
+	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
 	requireNoError(t, err)
 	path := string(regexp.MustCompile(`/dev/shm/escrowd-[0-9a-f]{32}`).Find(mappings))
 	_, err = os.Stat(path)
@@ -46,4 +53,25 @@ func TestResumableClusterKeepsItsWatermarks(t *testing.T) {
 	path := findWatermarkPath(t, directory)
 	cluster.Stop()
 	requireNoError(t, os.Remove(path))
+}
+
+// Without its watermark, the restarted node would wait for the third voter.
+func TestNodeRestoresItsDeletedWatermark(t *testing.T) {
+	sale := startSale(t, 1, 10*time.Millisecond)
+	path := findMappedWatermark(t, sale.getNode(0).PID)
+	requireNoError(t, os.Remove(path))
+	for deadline := time.Now().Add(saleTimeout); ; time.Sleep(10 * time.Millisecond) {
+		if content, _ := os.ReadFile(path); len(bytes.Trim(content, "\x00")) > 0 {
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("path=%s is missing or empty after timeout=%v", path, saleTimeout)
+		}
+	}
+	requireNoError(t, sale.cluster.KillNode(sale.getNode(1).Name))
+	requireNoError(t, sale.cluster.KillNode(sale.getNode(0).Name))
+	requireNoError(t, sale.cluster.StartNode(sale.getNode(0).Name))
+	sale.buyUnit()
+	sale.restartNode(1)
+	sale.checkGrants()
 }

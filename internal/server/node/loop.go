@@ -45,6 +45,7 @@ func (node *Node) closeEngine() error {
 // not fatal if there are other replicas: reopening discards the damaged one, which is then rebuilt.
 func (node *Node) Run(ctx context.Context) error {
 	defer node.close()
+	go node.keepWatermarkFile()
 	go node.reportMachineLoad()
 	for {
 		err := errors.Join(node.runEngine(ctx), node.closeEngine())

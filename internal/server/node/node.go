@@ -17,7 +17,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/engine"
-	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 	"github.com/escrowd/escrowd/internal/server/transport"
 	"github.com/escrowd/escrowd/internal/server/transport/emulation"
@@ -89,8 +88,7 @@ func Open(config Config) (*Node, error) {
 	if node.directory, err = disk.OpenDirectory(config.DataDirectory); err != nil {
 		return nil, err
 	}
-	watermarkKey := formatWatermarkKey(config.Cluster, config.Node)
-	if node.watermarks, err = disk.OpenBootMemory(config.WatermarkDirectory, watermarkKey, shard.GetWatermarkSize(config.Cluster, config.Node)); err != nil {
+	if err := node.openWatermarks(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open watermarkDirectory=%q: %w", config.WatermarkDirectory, err), node.directory.Close())
 	}
 	if err := node.openEngine(); err != nil {

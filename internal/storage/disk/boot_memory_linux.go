@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+var bootIDPath = "/proc/sys/kernel/random/boot_id"
 
 // BootMemory is memory that outlives its process but not the boot. It starts zeroed.
 type BootMemory struct {
@@ -16,62 +20,93 @@ type BootMemory struct {
 	file  *os.File
 }
 
-// OpenBootMemory maps and locks the file for key in directory, which should be on a tmpfs. The file's name covers
-// the boot id, so a file that has survived a reboot, and may have lost stores, is never used.
+// OpenBootMemory maps and locks the file for key in directory, which should be on a tmpfs.
 func OpenBootMemory(directory, key string, size int) (*BootMemory, error) {
-	path, err := getBootMemoryPath(directory, key)
+	path, endsWithBoot := getBootMemoryPath(directory, key)
+	bytes, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return nil, err
 	}
-	memory := &BootMemory{}
-	if memory.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600); err != nil {
-		return nil, err
+	memory := &BootMemory{Bytes: bytes}
+	if memory.file, err = openMappedFile(path, bytes); err != nil {
+		return nil, errors.Join(err, unix.Munmap(bytes))
 	}
-	if err := memory.mapFile(size); err != nil {
-		return nil, errors.Join(fmt.Errorf("file %q: %w", path, err), memory.file.Close())
+	if !endsWithBoot {
+		clear(bytes)
 	}
 	return memory, nil
 }
 
 // RemoveBootMemory deletes the file for key in directory, if there is one.
 func RemoveBootMemory(directory, key string) error {
-	path, err := getBootMemoryPath(directory, key)
-	if err != nil {
-		return err
-	}
+	path, _ := getBootMemoryPath(directory, key)
 	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
-func getBootMemoryPath(directory, key string) (string, error) {
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return filepath.Join(directory, fmt.Sprintf("escrowd-%.16x", sha256.Sum256(fmt.Appendf(bootID, "%d %s", os.Geteuid(), key)))), err
+// getBootMemoryPath covers the boot id in the name of a file that could survive a reboot, and lose stores in it. A
+// tmpfs needs none, which matters in sandboxes that have no boot id, or a new one at each start.
+func getBootMemoryPath(directory, key string) (path string, endsWithBoot bool) {
+	var fileSystem unix.Statfs_t
+	var bootID []byte
+	var err error
+	if unix.Statfs(directory, &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC {
+		bootID, err = os.ReadFile(bootIDPath)
+	}
+	return filepath.Join(directory, fmt.Sprintf("escrowd-%.16x", sha256.Sum256(fmt.Appendf(bootID, "%d %s", os.Geteuid(), key)))), err == nil
 }
 
-func (memory *BootMemory) mapFile(size int) error {
+// RestoreFile creates the file again, with its contents, if it has been deleted. Bytes must not be in use meanwhile.
+func (memory *BootMemory) RestoreFile() (wasDeleted bool, err error) {
+	if _, err := os.Lstat(memory.file.Name()); !errors.Is(err, os.ErrNotExist) {
+		return false, err
+	}
+	contents, deleted := slices.Clone(memory.Bytes), memory.file
+	file, err := openMappedFile(deleted.Name(), memory.Bytes)
+	if err != nil {
+		return true, err
+	}
+	copy(memory.Bytes, contents)
+	memory.file = file
+	return true, deleted.Close()
+}
+
+// openMappedFile creates and locks the file at path, and maps it over the existing mapping bytes.
+func openMappedFile(path string, bytes []byte) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := mapFile(file, bytes); err != nil {
+		return nil, errors.Join(fmt.Errorf("file %q: %w", path, err), file.Close())
+	}
+	return file, nil
+}
+
+func mapFile(file *os.File, bytes []byte) error {
 	var status unix.Stat_t
-	if err := unix.Fstat(int(memory.file.Fd()), &status); err != nil {
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
 		return err
 	}
 	if int(status.Uid) != os.Geteuid() { // Any user can create files in /dev/shm.
 		return fmt.Errorf("owner uid=%d is not this process's uid=%d", status.Uid, os.Geteuid())
 	}
-	if err := lockFile(memory.file); err != nil {
+	if err := lockFile(file); err != nil {
 		return err
 	}
 	// A store to a hole would raise SIGBUS if the file system were full.
-	if _, err := memory.file.WriteAt(make([]byte, max(0, int64(size)-status.Size)), status.Size); err != nil {
+	if _, err := file.WriteAt(make([]byte, max(0, int64(len(bytes))-status.Size)), status.Size); err != nil {
 		return err
 	}
 	// A mapping of the locked descriptor would keep the lock until a killed process's memory is freed.
-	mapped, err := os.OpenFile(memory.file.Name(), os.O_RDWR|unix.O_NOFOLLOW, 0)
+	mapped, err := os.OpenFile(file.Name(), os.O_RDWR|unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return err
 	}
 	defer mapped.Close()
-	memory.Bytes, err = unix.Mmap(int(mapped.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	_, err = unix.MmapPtr(int(mapped.Fd()), 0, unsafe.Pointer(&bytes[0]), uintptr(len(bytes)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
 	return err
 }
 

@@ -13,5 +13,8 @@ func OpenBootMemory(_, _ string, size int) (*BootMemory, error) {
 // RemoveBootMemory does nothing.
 func RemoveBootMemory(_, _ string) error { return nil }
 
+// RestoreFile does nothing.
+func (*BootMemory) RestoreFile() (wasDeleted bool, err error) { return false, nil }
+
 // Close does nothing.
 func (*BootMemory) Close() error { return nil }
