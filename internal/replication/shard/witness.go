@@ -31,11 +31,6 @@ func (w *witness) getEvidence(shard topology.ShardID) evidence {
 	return evidence{}
 }
 
-// HasWitnessRecord reports whether a leader of shard has reported a commit to this node.
-func (h *Host) HasWitnessRecord(shard topology.ShardID) bool {
-	return h.witness.getEvidence(shard).Committed.Index > 0
-}
-
 func (w *witness) restoreRecords(records []witnessRecord) {
 	for _, record := range records {
 		w.records = append(slices.DeleteFunc(w.records, func(known witnessRecord) bool { return known.Shard == record.Shard }), record)

@@ -122,9 +122,3 @@ func (set witnessSet) hasWriteQuorum(hasSaved func(topology.NodeID) bool) bool {
 	localCount := countMatches(set.local, hasSaved)
 	return 2*localCount > len(set.local) || localCount >= len(set.local)-1 || 2*countMatches(set.remote, hasSaved) > len(set.remote)
 }
-
-// ListWitnesses returns the nodes that a replica of shard on node self polls, in its own site and in the others.
-func ListWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (local, remote []topology.NodeID) {
-	selected := selectWitnesses(cluster, shard, self)
-	return selected.local, selected.remote
-}
