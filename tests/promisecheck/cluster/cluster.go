@@ -41,8 +41,12 @@ func RestoreDisk(node Node) error { return copyDirectory(node.getBackupPath(), n
 
 // SwapDiskWithBackup exchanges the data directory of a stopped node and its backup.
 func SwapDiskWithBackup(node Node) error {
-	data, backup, temporary := node.DataDirectory, node.getBackupPath(), node.DataDirectory+".swap"
-	return errors.Join(os.Rename(data, temporary), os.Rename(backup, data), os.Rename(temporary, backup))
+	return swapDirectories(node.DataDirectory, node.getBackupPath())
+}
+
+func swapDirectories(left, right string) error {
+	temporary := left + ".swap"
+	return errors.Join(os.Rename(left, temporary), os.Rename(right, left), os.Rename(temporary, right))
 }
 
 func (node Node) getBackupPath() string { return node.DataDirectory + ".backup" }

@@ -183,6 +183,13 @@ func (deployment *Deployment) ClearWatermark(node Node) error {
 	return emptyDirectory(deployment.getPath("watermarks", node.Name))
 }
 
+// SwapMachine moves a stopped node between two machines, by exchanging its disk for its backup and its watermark for
+// the other machine's. That machine has no watermark at first.
+func (deployment *Deployment) SwapMachine(node Node) error {
+	current, other := deployment.getPath("watermarks", node.Name), deployment.getPath("watermarks", node.Name+".other")
+	return errors.Join(os.MkdirAll(other, 0o700), swapDirectories(current, other), SwapDiskWithBackup(node))
+}
+
 // KillNode implements Cluster.
 func (deployment *Deployment) KillNode(node Node) error {
 	return deployment.signalNode(node, syscall.SIGKILL)

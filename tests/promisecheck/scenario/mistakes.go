@@ -77,6 +77,38 @@ func restoreSite(run *run, interruptNodes func(...string)) {
 	run.startLoad()
 }
 
+// revertSiteMove moves a site to new machines, sells there, and starts the old machines, whose disks still match their
+// watermarks.
+func revertSiteMove(run *run) {
+	swapMachines := func() { run.applyToNodes("swap the machine of", run.deployment.SwapMachine, stopped, initialVoters) }
+	run.expectProgress()
+	run.stopNodes(initialVoters...)
+	run.backUpDisks(initialVoters...)
+	swapMachines()
+	run.expectRecovery()
+	run.sleepFor(3 * time.Second) // Witnesses learn of a commit within 1 s.
+	run.stopNodes(initialVoters...)
+	swapMachines()
+
+	// On loopback a witness would respond before the first election. The pause is the round trip to its site.
+	const witnessLatency = 600 * time.Millisecond
+	witnesses := run.listNodes(running)
+	run.pauseNodes(witnesses...)
+	run.startNodes(initialVoters...)
+	grantedCount := run.attemptGrants(initialVoters, probePool, 1, witnessLatency)
+	run.resumeNodes(witnesses...)
+	if grantedCount > 0 {
+		run.requireSuccess(fmt.Errorf("the old machines made granted_count=%d grants before a witness responded", grantedCount))
+	}
+	run.waitUntilListening(initialVoters...)
+	run.expectDetectedLoss()
+
+	run.stopNodes(initialVoters...)
+	swapMachines()
+	run.expectRecovery()
+	run.startLoad()
+}
+
 // startSiteWithoutDisks starts a site on empty directories, and then on its own.
 func startSiteWithoutDisks(run *run, interruptNodes func(...string)) {
 	run.startLoad()

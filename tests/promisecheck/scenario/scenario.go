@@ -44,6 +44,7 @@ var Catalog = []Scenario{
 	{Name: "former-voters-wiped", IsShort: true, sites: sixNodes, script: startWipedFormerVoters},
 	{Name: "site-restored", IsShort: true, sites: twoSites, script: func(run *run) { restoreSite(run, run.stopNodes) }},
 	{Name: "site-restored-after-reboot", sites: twoSites, script: func(run *run) { restoreSite(run, run.powerOffNodes) }},
+	{Name: "site-move-reverted", IsShort: true, sites: twoSites, script: revertSiteMove},
 	{Name: "site-unmounted", IsShort: true, sites: twoSites, script: func(run *run) { startSiteWithoutDisks(run, run.stopNodes) }},
 	{Name: "site-unmounted-after-reboot", sites: twoSites, script: func(run *run) { startSiteWithoutDisks(run, run.powerOffNodes) }},
 	{Name: "restart-with-dead-voter", IsShort: true, sites: twoSites, script: restartWithDeadVoter},
