@@ -22,7 +22,8 @@ const (
 	verdictPermittedLoss  verdict = "tier 2: permitted loss"
 	verdictViolation      verdict = "violation"
 
-	remedyStatistic = "event: remedy for a disaster"
+	unreadyNodeStatistic = "sequences in which a node stayed unready during the remedy"
+	remedyStatistic      = "event: remedy for a disaster"
 )
 
 // forkPattern matches the violations with which the state checks report a second history of a shard in site 0.

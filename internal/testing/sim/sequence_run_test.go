@@ -217,9 +217,22 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	run.disaster.applyRemedy = func() {
 		if len(run.listServingShards()) < len(run.cluster.ListShards()) {
 			run.statistics[remedyStatistic]++
-			for _, restore := range latestRestores {
-				restore()
+			for index, id := range ids {
+				latestRestores[index]()
+				run.startAndAwaitReadiness(id)
 			}
+		}
+	}
+}
+
+// startAndAwaitReadiness gives up after a timeout, because a node's shards may need the directories of later nodes.
+func (run *sequenceRun) startAndAwaitReadiness(id topology.NodeID) {
+	const readinessTimeout = 5 * time.Second
+	run.Start(id)
+	for end := run.now + readinessTimeout; run.err == nil && run.nodes[id].process != nil && !run.nodes[id].isReady(); run.RunFor(pollInterval) {
+		if run.now >= end {
+			run.statistics[unreadyNodeStatistic] = 1
+			return
 		}
 	}
 }

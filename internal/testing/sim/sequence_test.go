@@ -146,7 +146,7 @@ func TestFaultSequences(t *testing.T) {
 			var reportedSequences sync.Map
 			totals := runOnAllCores(uint64(len(sequences)), func(index uint64) (Statistics, bool) {
 				run, result := layout.runSequence(sequences[index], trace)
-				counts := Statistics{"sequences": 1, string(result): 1}
+				counts := Statistics{"sequences": 1, string(result): 1, unreadyNodeStatistic: run.statistics[unreadyNodeStatistic]}
 				if run.hasOmittedAction {
 					counts["sequences without an action that would damage a further disk"]++
 				}
