@@ -20,7 +20,7 @@ const (
 	maxInflightBytes   = 4 << 20
 	// quorumCheckTicks is the period in which a leader must hear from a quorum, or step down.
 	quorumCheckTicks = 5
-	// retainedLogFactor times Tuning.LogCacheBytes is what a leader retains for a follower that is
+	// retainedLogFactor times Tuning.LogCacheBytes is the least that a leader retains for a follower that is
 	// catching up.
 	retainedLogFactor = 32
 	// maxReusedBufferBytes is the largest scratch buffer that is kept for reuse.
@@ -349,7 +349,7 @@ func (r *replica) applyMembershipChange(logEntry *raftpb.Entry) {
 func (r *replica) compactLog() {
 	cacheSize := r.host.config.Tuning.LogCacheBytes
 	neededIndex := r.state.applied.Index
-	r.log.compact(neededIndex, retainedLogFactor*cacheSize)
+	r.log.compact(neededIndex, r.getMaxRetainedLogSize())
 	if r.supervisor != nil {
 		neededIndex = min(neededIndex, r.supervisor.getRetainedIndex())
 	}

@@ -7,6 +7,15 @@ import (
 // uploadTimeout is the time after the last chunk request at which a leader drops its image.
 const uploadTimeout = 2 * time.Second
 
+// retainedRowsFactor times the size of the rows is added to the log that a leader retains.
+const retainedRowsFactor = 4
+
+// getMaxRetainedLogSize bounds the log that is kept for a follower that is catching up. The bound grows with the rows,
+// like the duration of a snapshot transfer, which is wasted if the entries of that time are gone.
+func (r *replica) getMaxRetainedLogSize() int {
+	return retainedLogFactor*r.host.config.Tuning.LogCacheBytes + retainedRowsFactor*r.checkpointer.rowBytes
+}
+
 // upload is an image that followers are fetching. The log after it is retained meanwhile.
 type upload struct {
 	index    uint64

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -14,16 +15,46 @@ func TestLeaderRetainsItsLogDuringASlowInstall(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.writeInterval = 50 * time.Millisecond // The writes of the wait exceed the log cache, but not retainedLogFactor times it.
 	follower := s.nodes[2]
-	follower.restartWith(disk.NewMemoryFS())
-	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool { return sent.Chunk != nil }
-	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return follower.host.findReplica(0).download != nil })
-	s.isDropped = nil
-	checkpointer := &follower.host.findReplica(0).checkpointer
-	checkpointer.isWriting = true // The install waits as if behind a long checkpoint.
+	checkpointer := s.startBlockedInstall(follower)
 	s.runFor(2 * uploadTimeout)
 	checkpointer.isWriting = false
 	s.requireSteadyState(5 * time.Second)
 	if count := follower.host.GetCounters().SnapshotsInstalled; count != 3 {
 		t.Errorf("snapshotCount=%d, expected one per shard", count)
 	}
+}
+
+// The time to transfer an image grows with its size, and so do the writes of that time.
+func TestLeaderRetainsALogInProportionToItsRows(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	leader, follower := s.nodes[0], s.nodes[2]
+	leader.runOnLoop(leader.host, func() {
+		for index := range 200 {
+			leader.host.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, 1000))
+		}
+	})
+	s.runFor(time.Second)
+	checkpointer := s.startBlockedInstall(follower)
+	s.waitUntil(5*time.Second, "node 2 has the image", func() bool { return follower.host.findReplica(0).download.image != nil })
+	imageIndex, fixedLimit := follower.host.findReplica(0).download.imageIndex, retainedLogFactor*testTuning.LogCacheBytes
+	s.waitUntil(time.Minute, "the entries after the image exceed the fixed limit", func() bool {
+		return leader.host.findReplica(0).state.applied.Index > imageIndex+uint64(fixedLimit/entryOverhead)
+	})
+	snapshotCount := follower.host.GetCounters().SnapshotsInstalled
+	checkpointer.isWriting = false
+	s.requireSteadyState(5 * time.Second)
+	if count := follower.host.GetCounters().SnapshotsInstalled - snapshotCount; count != 1 {
+		t.Errorf("snapshotCount=%d, expected 1", count)
+	}
+}
+
+// startBlockedInstall wipes follower. Its install of shard 0 waits until the result's isWriting is cleared.
+func (s *testSite) startBlockedInstall(follower *testNode) *checkpointer {
+	follower.restartWith(disk.NewMemoryFS())
+	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool { return sent.Chunk != nil }
+	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return follower.host.findReplica(0).download != nil })
+	s.isDropped = nil
+	checkpointer := &follower.host.findReplica(0).checkpointer
+	checkpointer.isWriting = true // The install waits as if behind a long checkpoint.
+	return checkpointer
 }
