@@ -244,6 +244,8 @@ func (prober *prober) querySite(site *siteProbe) {
 		if priority = priorityLow; engine.now.Monotonic < site.evidence.retryAt {
 			return
 		}
+	case site.evidence.remainingRounds > 0 && site.evidence.roundCount >= suspectedProbeCount:
+		priority = priorityLow
 	case site.evidence.remainingRounds > 0:
 		priority = priorityMedium // It can only find a new leader sooner.
 	}

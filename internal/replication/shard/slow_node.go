@@ -109,7 +109,9 @@ func (s *supervisor) shouldYieldTo(candidate *follower) bool {
 		writes := &candidate.writes
 		return s.ownWrites.currentWait > stalledWriteFactor*slices.Max(writes.samples[:]) && writes.summary.UpperQuartile < maxSuccessorLatency
 	}
-	return candidate.fasterSince != 0 && s.replica.host.now-candidate.fasterSince >= s.getConfirmationDelay(candidate)
+	// An idle shard delays no request, so an election would gain nothing.
+	return s.ownWrites.idleTicks <= maxYieldIdleTicks && candidate.fasterSince != 0 &&
+		s.replica.host.now-candidate.fasterSince >= s.getConfirmationDelay(candidate)
 }
 
 // isMuchFaster reports whether candidate's bad ticks are much better than this node's ordinary ones.

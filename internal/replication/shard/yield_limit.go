@@ -24,6 +24,8 @@ const (
 	incidentDuration = 2 * time.Second
 	// A node that has led for minHealthyTicks without being slow is not slow because it leads.
 	minHealthyTicks = 50
+	// maxYieldIdleTicks is the time without a write after which a leader does not yield.
+	maxYieldIdleTicks = 2
 )
 
 // returnBackoff keeps leadership from a replica that has lost it. Times are Host.clock values.

@@ -101,7 +101,7 @@ func (peer *peer) clearSilence() {
 	peer.isAwaitingAck, peer.silence = false, 0
 	if peer.isSilent.Load() {
 		peer.isSilent.Store(false)
-		if peer.wasConnected.Load() {
+		if peer.wasConnected.Load() && peer.allowAbsenceLog() {
 			peer.transport.logger.Info("peer answers again", "peer", peer.getName())
 		}
 	}

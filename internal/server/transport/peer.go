@@ -21,6 +21,7 @@ const (
 	// minPendingLifetime is how long a frame waits for a connection. Older ones have been retransmitted.
 	minPendingLifetime = 500 * time.Millisecond
 	absenceLogInterval = 5 * time.Second
+	silenceLogBurst    = 20
 )
 
 type pendingFrame struct {
@@ -202,10 +203,13 @@ func (peer *peer) closePermanently() {
 	peer.closeConnections((*connection).closeGracefully)
 }
 
-// allowAbsenceLog limits the log records about peers that may not have started yet. While a cluster
-// starts, each node would otherwise log every other.
+// allowAbsenceLog limits the log records about unresponsive peers. While a cluster starts or is
+// overloaded, each node would otherwise log every other.
 func (peer *peer) allowAbsenceLog() bool {
-	return peer.wasConnected.Load() || peer.transport.absenceLogLimiter.Allow()
+	if peer.wasConnected.Load() {
+		return peer.transport.silenceLogLimiter.Allow()
+	}
+	return peer.transport.absenceLogLimiter.Allow()
 }
 
 func (peer *peer) getName() string { return peer.transport.getNode(peer.id).Name }

@@ -73,9 +73,9 @@ type Transport struct {
 	layout  atomic.Pointer[layout]
 	// hasDialledGateways is set by the first message to another site.
 	hasDialledGateways atomic.Bool
-	// absenceLogLimiter is shared by the peers that have never been connected.
-	absenceLogLimiter *rate.Limiter
-	redialLimiter     *rate.Limiter
+	// absenceLogLimiter is shared by the peers that have never been connected, and silenceLogLimiter by the others.
+	absenceLogLimiter, silenceLogLimiter *rate.Limiter
+	redialLimiter                        *rate.Limiter
 
 	messagesSent, bytesSent, messagesRelayed, messagesDropped, dials atomic.Uint64
 }
@@ -114,6 +114,7 @@ func New(config Config) *Transport {
 		redialLimiter:    rate.NewLimiter(redialRate, redialBurst),
 	}
 	transport.absenceLogLimiter = rate.NewLimiter(rate.Every(absenceLogInterval), 1)
+	transport.silenceLogLimiter = rate.NewLimiter(rate.Every(time.Second), silenceLogBurst)
 	transport.lifetime, transport.cancel = context.WithCancel(context.Background())
 	for index := range config.Cluster.Sites {
 		site := newSiteLink(index)

@@ -249,3 +249,18 @@ func TestLeadershipLeavesNodesThatAreSlowInTurn(t *testing.T) {
 		scenario.require(scenario.isLeader(0) && scenario.isLeader(1) && scenario.isLeader(2), "a node leads no shard")
 	})
 }
+
+func TestIdleShardYieldsOnlyOnceItHasWrites(t *testing.T) {
+	runSeeds(t, *slownessSeedCount, func(t *testing.T, seed uint64) {
+		scenario := newSlownessScenario(t, seed, 3)
+		scenario.RunFor(2 * time.Second)
+		scenario.SetCPUStalls(0, 200*time.Millisecond, 100*time.Millisecond)
+		scenario.runArrivals(5*time.Millisecond, 5*time.Second, func() *Call {
+			return scenario.submitWrite(topology.MakeShardID(0, 1+scenario.random.IntN(2)))
+		})
+		scenario.require(scenario.isLeader(0), "the idle shard has moved")
+		yieldTime := scenario.measureYield([]topology.NodeID{0}, 5*time.Second)
+		t.Logf("yieldTime=%v", yieldTime)
+		scenario.require(yieldTime <= maxYieldTime, "expected at most maxYieldTime=%v", maxYieldTime)
+	})
+}
