@@ -68,10 +68,13 @@ after that second exceeded the 2 s limit in 2 of 3,000 seeds, so the election no
 
 ## The remedy for a halt
 
-Returning one directory at a time always worked, but a manual is no protection. A node's replicas share a disk, so a halted one now holds
-back the others. In a site of three nodes that covers every shard. In a larger one, distant shards still serve on the copies, and only the
-order of the remedy protects them; the wrong order halts them and sells nothing twice. Spreading the halt through the site would need
-every shard to wait for every other after each power loss.
+A node's replicas share a disk, so a halted one now holds back the others. In a site of three nodes that covers every shard. In a larger one,
+distant shards still serve on the copies. The remedy then halts them, until one of their nodes gets the replaced directory back. Spreading
+the halt through the site would need every shard to wait for every other after each power loss.
+
+**Returning one directory at a time was a wrong guess.** It passed the directed tests, and the halt's message briefly advised it. Random fault
+sequences then lost grants with it: after sales during a cut, the first directory may lag and still reach every witness's record, so the two
+old disks elect it. All the latest directories must return together.
 
 The first version also held back a shard whose latest disks had just returned after a fork, because an idle neighbor had advanced on the
 copies. A replica that supersedes a fork is now exempt.

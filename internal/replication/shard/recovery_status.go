@@ -14,7 +14,7 @@ func (r *replica) describeHalt() string {
 	}
 	last := r.log.getLast()
 	return fmt.Sprintf("halted: term=%d index=%d was committed, but no voter holds it, and this log ends at term=%d index=%d; "+
-		"start the shard's nodes on their latest data directories, one at a time", r.committed.Term, r.committed.Index, last.Term, last.Index)
+		"stop the shard's nodes, and start them all on their latest data directories", r.committed.Term, r.committed.Index, last.Term, last.Index)
 }
 
 // describeWait says what a recovering replica lacks, and what the operator can do.

@@ -132,17 +132,23 @@ func TestRemedyForAHaltedShardKeepsTheOtherShards(t *testing.T) {
 	})
 }
 
-// In a larger site, the shards that share no node with the halted one serve on the copies.
-func TestReturningOneDirectoryAtATimeKeepsEveryShard(t *testing.T) {
+// In a larger site, the shards that share no node with the halted one serve on the copies. The remedy halts them
+// in turn, until one node has the directory on which they served.
+func TestShardThatServedOnTheCopiesKeepsItsGrants(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutReboots(t, "three sites", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
 		scenario, restoreLatest := startSiteWithOneOldShard(t, 6, stopNode)
-		scenario.grantAtShard(3, 1)
-		for index, id := range scenario.ListSiteNodes(0) {
-			restoreLatest[index]()
-			scenario.Start(id)
-			scenario.pollUntil("the node is ready", 10*time.Second, scenario.nodes[id].isReady)
+		grant := scenario.grantAtShard(3, 1)
+		scenario.RunFor(witnessDelay)
+		restoreReplaced := scenario.stopAndBackUp((*Simulator).Kill, []topology.NodeID{4})
+		for _, restore := range restoreLatest {
+			restore()
 		}
+		scenario.startNodes(scenario.ListSiteNodes(0))
+		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetHost().IsHalted(3) })
+		restoreReplaced()
+		scenario.Start(4)
+		scenario.expectReplay(grant)
 		scenario.finish()
 	})
 }
