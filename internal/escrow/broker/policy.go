@@ -15,8 +15,8 @@ import (
 const (
 	attemptTimeConstant = 300 * time.Millisecond
 	outflowTimeConstant = time.Second
-	// A shard or site prefetches only this long after its last attempt.
-	prefetchIdleTimeout = 300 * time.Millisecond
+	// A shard or site prefetches only this long after its last attempt, so one attempt causes no repeat.
+	prefetchIdleTimeout = 200 * time.Millisecond
 	// A shard asks for a refill when its free units cover fewer seconds or fewer requests than these,
 	// and asks for refillFactor times as much.
 	memberLowWaterSeconds  = 0.25
@@ -52,16 +52,23 @@ func (pool *Pool) hasAmpleUnits(now time.Duration) bool {
 	if pool.IsPrimary() {
 		return pool.getSitePrefetch(now, pool.getSiteRate(now, &pool.outflow)) == 0
 	}
-	return pool.getMemberPrefetch(now) == 0
+	return pool.getMemberPrefetch(now, false) == 0
 }
 
-func (pool *Pool) getMemberPrefetch(now time.Duration) int64 {
-	lowWater := max(pool.attempts.GetRate(now)*memberLowWaterSeconds, pool.attempts.GetMeanUnits()*memberLowWaterRequests)
-	free := float64(pool.Account.GetFree())
+// getMemberPrefetch returns the refill that a shard asks for. One that is waiting anyway asks whenever it is low.
+func (pool *Pool) getMemberPrefetch(now time.Duration, isWaiting bool) int64 {
+	rateUnits, requestUnits := pool.attempts.GetRate(now)*memberLowWaterSeconds, pool.attempts.GetMeanUnits()*memberLowWaterRequests
+	lowWater, free := max(rateUnits, requestUnits), float64(pool.Account.GetFree())
+	refill := roundUnits(refillFactor*lowWater - free)
+	if !isWaiting {
+		// A broker would not refill a quiet shard that still has much of an equal part.
+		equalPart := pool.Account.GetCreatedLimit() / int64(len(pool.tree.Cluster.Sites)*pool.tree.getSiteShardCount())
+		lowWater = max(rateUnits, min(requestUnits, float64(equalPart/8)))
+	}
 	if free >= lowWater || pool.isExhausted || now-pool.attempts.GetLastEventTime() > prefetchIdleTimeout {
 		return 0
 	}
-	return roundUnits(refillFactor*lowWater - free)
+	return refill
 }
 
 // getSitePrefetch returns the units that a broker lacks. The part based on the limit serves demand
@@ -102,7 +109,7 @@ func (pool *Pool) rebalanceAsMember(now time.Duration, need Need, broker topolog
 	}
 	pool.setDemand(broker, protocol.Demand{
 		Direction: protocol.DirectionUp, Waiting: need.Units, Minimum: need.Minimum,
-		Prefetch: pool.getMemberPrefetch(now), FreeUnits: pool.Account.GetFree(), Rate: ownRate,
+		Prefetch: pool.getMemberPrefetch(now, need.Units > 0), FreeUnits: pool.Account.GetFree(), Rate: ownRate,
 	})
 }
 
@@ -182,7 +189,7 @@ func (pool *Pool) recallForBusyShard(now time.Duration, siteRate float64, recall
 			recall.Prefetch, recall.FreeUnits, recall.Rate = prefetch, units, rate
 		}
 	}
-	considerShard(pool.getMemberPrefetch(now), free, pool.attempts.GetRate(now))
+	considerShard(pool.getMemberPrefetch(now, false), free, pool.attempts.GetRate(now))
 	for index := range pool.inbound {
 		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
 			considerShard(demand.Prefetch, free+demand.FreeUnits+pool.getInFlight(demand), demand.Rate)
