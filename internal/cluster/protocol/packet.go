@@ -238,6 +238,8 @@ type Shortage struct {
 	Sums uint64
 	// Rate is the requests per second that a release at the sender could be matched with.
 	Rate float64
+	// IsRateAtMembers is set if most of those requests are at members of the sender.
+	IsRateAtMembers bool
 	// RoundTrip is the sender's estimate for the receiver's site, or 0.
 	RoundTrip time.Duration
 	// RequestsCounts asks for a bound that includes the counts of members that still have units.
@@ -274,6 +276,8 @@ type LeaseGrant struct {
 	RequestedAt  time.Duration
 	Duration     time.Duration
 	Availability Availability
+	// RedirectedUnits is a hint: a release of this size is on its way to the holder.
+	RedirectedUnits int64
 }
 
 // LeaseAck says that nothing relies on a grant older than Version any longer.

@@ -984,8 +984,8 @@ func (z LeaseAck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseGrant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint64(o, z.HolderTerm)
 	o = msgp.AppendUint64(o, z.Version)
@@ -1001,6 +1001,7 @@ func (z *LeaseGrant) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Availability")
 		return
 	}
+	o = msgp.AppendInt64(o, z.RedirectedUnits)
 	return
 }
 
@@ -1012,8 +1013,8 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -1071,13 +1072,18 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Availability")
 		return
 	}
+	z.RedirectedUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RedirectedUnits")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseGrant) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -1570,11 +1576,12 @@ func (z PoolNoticeKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendUint64(o, z.Sums)
 	o = msgp.AppendFloat64(o, z.Rate)
+	o = msgp.AppendBool(o, z.IsRateAtMembers)
 	o = msgp.AppendDuration(o, z.RoundTrip)
 	o = msgp.AppendBool(o, z.RequestsCounts)
 	o = msgp.AppendBool(o, z.RequestsPause)
@@ -1589,8 +1596,8 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1606,6 +1613,11 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	z.IsRateAtMembers, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRateAtMembers")
 		return
 	}
 	z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
@@ -1629,7 +1641,7 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shortage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -149,7 +149,9 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	}
 	for index := range envelope.LeaseGrants {
 		grant := &envelope.LeaseGrants[index]
-		allocator.getProof(allocator.touchPool(grant.Pool)).HandleGrant(monotonic, from, term, grant)
+		pool := allocator.touchPool(grant.Pool)
+		allocator.getProof(pool).HandleGrant(monotonic, from, term, grant)
+		pool.expectRelease(grant.RedirectedUnits)
 	}
 	for index := range envelope.LeaseAcks {
 		ack := &envelope.LeaseAcks[index]

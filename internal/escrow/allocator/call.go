@@ -15,9 +15,10 @@ type call struct {
 	arrivedAt time.Duration
 	// shortageSince is the time from which the bound has shown too few reachable units, or 0.
 	shortageSince time.Duration
-	// isReserved is set while a request that could be refused waits for a decrement's units.
-	isReserved bool
-	isParked   bool
+	// isReserved is set while a request that could be refused waits for a decrement's units, and expectsRelease
+	// while it waits for one from another shard.
+	isReserved, expectsRelease bool
+	isParked                   bool
 	// isInternal is set if the call has no caller to answer.
 	isInternal bool
 	// isOnDemand is set on an expiry that a client's call has started.

@@ -71,8 +71,7 @@ func (allocator *Allocator) routeDecrement(pool *pool, router *release.Router, c
 		pending.Age += foreign.request.Age
 		pending.HomeRoundTrip = allocator.prover.GetRoundTrip(foreign.home.GetSiteIndex())
 	}
-	// A release from another site would keep the member's request waiting for a round trip to its home.
-	if pending.Age < release.MaxSearchTime && (current.foreign == nil || allocator.isInOwnSite(current.foreign.home)) {
+	if pending.Age < release.MaxSearchTime {
 		if member, found := pool.proof.TakeWaitingMember(now, current.units); found {
 			failpoint.Count("release_redirected_to_member")
 			return release.Decision{Action: release.ActionRedirect, Target: member}

@@ -120,3 +120,14 @@ func (allocator *Allocator) reserveWaiters(pool *pool) {
 		}
 	}
 }
+
+// expectRelease keeps the requests that a redirected release will match from being refused.
+func (pool *pool) expectRelease(units int64) {
+	if units <= 0 {
+		return
+	}
+	requests := newMatching(pool.waiters, func(waiter *call) bool { return !waiter.expectsRelease })
+	for _, index := range requests.TakeMatch(units, units) {
+		requests.requests[index].expectsRelease = true
+	}
+}

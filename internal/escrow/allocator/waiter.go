@@ -47,7 +47,7 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 	}
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
 		switch units, age := waiter.getUnits(), now-waiter.arrivedAt; {
-		case waiter.isReserved && len(pool.decrements) > 0:
+		case waiter.isReserved && len(pool.decrements) > 0, waiter.expectsRelease && age < maxReservationTime:
 			failpoint.Count("grant_waits_for_pending_release")
 		case pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units):
 			allocator.refuse(waiter)

@@ -20,9 +20,11 @@ type Request struct {
 // GrantOptions is what the caller chooses about a grant.
 type GrantOptions struct {
 	// MaxCount limits the shard's own part of the floor.
-	MaxCount     int64
-	IsInstant    bool
-	Availability protocol.Availability
+	MaxCount  int64
+	IsInstant bool
+	// These are hints for the holder.
+	Availability    protocol.Availability
+	RedirectedUnits int64
 }
 
 // Grant responds to a request from another site with a floor, and to one from the own site with a bound.
@@ -49,7 +51,8 @@ func (pool *Pool) Grant(now time.Duration, request Request, options GrantOptions
 	}
 	envelope := pool.selectEnvelope(now, request.Shard)
 	envelope.LeaseGrants = append(envelope.LeaseGrants, protocol.LeaseGrant{
-		Pool: pool.name, HolderTerm: request.Term, Version: granted.version, Floor: floor, Availability: options.Availability,
+		Pool: pool.name, HolderTerm: request.Term, Version: granted.version, Floor: floor,
+		Availability: options.Availability, RedirectedUnits: options.RedirectedUnits,
 		RequestedAt: request.RequestedAt, Duration: granted.expiresAt - request.ReceivedAt,
 		RequestsAck: now >= leader.GetTakeoverEnd() && pool.GetObligation(request.Shard).NeedsAck,
 	})

@@ -29,7 +29,9 @@ type subscriber struct {
 	isBusy bool
 	// needsResponse is set until Request has a response, and isUnproven until one has refused shortage.Quantity.
 	needsResponse, isUnproven bool
-	// isTaken is set once a release has been sent for the requests of shortage.
+	// redirectedUnits is the release that was sent for the requests of shortage, until the member has been told.
+	redirectedUnits int64
+	// isTaken is set from then until its next request.
 	isTaken bool
 
 	sent   plannedGrant
@@ -152,6 +154,8 @@ func (pool *Pool) getGrantTime(now time.Duration, subscriber *subscriber, next p
 		grantAt = max(pool.leader.GetTakeoverEnd(), subscriber.ackTimer.GetDueTime(interval, pool.tree.Peers.GetLeaderTerm(subscriber.Shard)))
 	}
 	switch {
+	case subscriber.redirectedUnits > 0:
+		return now
 	case now >= subscriber.ReceivedAt+lease.Duration:
 		return grantAt
 	case pool.isMember(subscriber) && subscriber.isUnproven && next.floor.GetMaxUnallocated() < subscriber.shortage.Quantity:
@@ -191,7 +195,9 @@ func (pool *Pool) sendGrant(now time.Duration, subscriber *subscriber, next plan
 	} else {
 		failpoint.Count("invalidation_repeated")
 	}
-	pool.leases.Grant(now, subscriber.Request, next.GrantOptions)
+	options := next.GrantOptions
+	options.RedirectedUnits, subscriber.redirectedUnits = subscriber.redirectedUnits, 0
+	pool.leases.Grant(now, subscriber.Request, options)
 	subscriber.sent, subscriber.sentAt, subscriber.needsResponse = next, now, false
 	subscriber.isUnproven = subscriber.isUnproven && next.floor.GetMaxUnallocated() >= subscriber.shortage.Quantity
 	if now >= pool.leader.GetTakeoverEnd() && pool.leases.GetObligation(subscriber.Shard).NeedsAck {

@@ -29,6 +29,9 @@ func (pool *Pool) GetReleaseRouter(now time.Duration) release.Router {
 		roundTrip := pool.GetRoundTrip(current.Shard.GetSiteIndex())
 		router.InvalidationTime = max(router.InvalidationTime, roundTrip)
 		if !pool.isMember(current) && current.hasRecentHints(now) && !pool.tree.Peers.IsSuspected(current.Shard) {
+			if current.shortage.IsRateAtMembers {
+				roundTrip *= 2 // The release returns home before it goes to the member.
+			}
 			router.Targets = append(router.Targets, release.Target{Shard: current.Shard, SpareRate: current.shortage.Rate, RoundTrip: roundTrip})
 		}
 	}
@@ -38,8 +41,7 @@ func (pool *Pool) GetReleaseRouter(now time.Duration) release.Router {
 	return router
 }
 
-// TakeWaitingMember returns a member whose waiting requests would take exactly units, and keeps those from being
-// refused. If no release arrives there, the member asks again.
+// TakeWaitingMember returns a member whose waiting requests would take exactly units, and tells it to expect them.
 func (pool *Pool) TakeWaitingMember(now time.Duration, units int64) (member topology.ShardID, found bool) {
 	for _, current := range pool.subscribers {
 		isWaiting := pool.isMember(current) && current.isUnproven && !current.isTaken && now-current.ReceivedAt < retry.Interval
@@ -47,9 +49,7 @@ func (pool *Pool) TakeWaitingMember(now time.Duration, units int64) (member topo
 		if !isWaiting || !takesUnits || pool.tree.Peers.IsSuspected(current.Shard) {
 			continue
 		}
-		if current.isTaken = true; pool.ProvesSoldOut(now, now, units) {
-			current.needsResponse, current.isUnproven = false, false
-		}
+		current.redirectedUnits, current.isTaken = units, true
 		return current.Shard, true
 	}
 	return 0, false

@@ -141,7 +141,7 @@ func TestMembersHoldLeasesOnlyBeyondTheVisibleRate(t *testing.T) {
 	}
 }
 
-func TestReleaseReplacesTheResponseToAMatchingRequest(t *testing.T) {
+func TestMemberIsToldOfOneMatchingRelease(t *testing.T) {
 	fixture := newSoldOutBroker(t)
 	var need Need
 	need.AddRequest(2, 0)
@@ -156,7 +156,9 @@ func TestReleaseReplacesTheResponseToAMatchingRequest(t *testing.T) {
 		}
 	}
 	fixture.runFor(0)
-	fixture.expectCounts(member)
+	if grants := fixture.shard.TakeGrants(member); len(grants) != 1 || grants[0].RedirectedUnits != 6 {
+		t.Errorf("grants=%+v, expected one with redirectedUnits=6", grants)
+	}
 }
 
 func TestFloorsAreRenewedOnlyWhileRequestsKeepArriving(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/release"
 )
 
 // Hints about waiting requests travel with lease requests, which flow exactly while a pool is short and in demand.
@@ -31,6 +32,7 @@ func (pool *Pool) getOwnShortage(now time.Duration) protocol.Shortage {
 // getSiteShortage adds the members' hints to the shard's own.
 func (pool *Pool) getSiteShortage(now time.Duration) protocol.Shortage {
 	shortage := pool.getOwnShortage(now)
+	shortage.IsRateAtMembers = shortage.Rate < min(release.FrequentRequestRate, pool.getVisibleRate(now)/2)
 	shortage.Rate = max(0, pool.getMatchRate(now)-pool.releases.GetEventRate(now))
 	for _, current := range pool.subscribers {
 		if pool.isMember(current) && pool.isWaiting(now, current) {

@@ -23,7 +23,7 @@ const (
 	// Under 1% of releases find no match among certainRequests.
 	certainRequests = 40
 	// A release stays where it expects ampleRequests, and otherwise moves only for busierFactor times as many.
-	ampleRequests = 20
+	ampleRequests = 10
 	busierFactor  = 2
 	// Smaller requests are kept waiting so that they add up, but not while one of the exact size is likely: until
 	// exactMatchRequests have arrived, or only combinationRequests are still expected.
@@ -103,7 +103,7 @@ func (router *Router) Route(pending Pending) Decision {
 // that then overrun it cost less than the many requests that their invalidations would delay.
 func (router *Router) getSearchTime(units int64, roundTrip time.Duration, spareRate float64) time.Duration {
 	switch available := timeBudget - roundTrip; {
-	case spareRate*available.Seconds() < certainRequests:
+	case spareRate*max(available, timeBudget/2).Seconds() < certainRequests:
 		return available - router.InvalidationTime
 	case router.Quantities>>units&1 == 1:
 		return MaxSearchTime
