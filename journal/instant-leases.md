@@ -10,7 +10,7 @@ up to 0.7 s, so the releases' p99 was 0.4 to 1.2 s. Its bids also went to the wr
 
 | Part | Idea |
 | --- | --- |
-| Instant leases | A quiet member asks its broker for each refusal. The question is a bid: it lists the sums of the member's waiting requests, and the broker responds with a release if it has one that fits. |
+| Instant leases | A quiet member asks its broker for each refusal. The question is a bid: it lists the sums of the member's waiting requests, and the response says so if a release that fits is on its way. |
 | The broker chooses who holds a lease | It grants instant leases until it sees 400 requests a second, plus twice its releases. That bounds its load at any site size. |
 | A time budget | A release has 310 ms, less the measured round trip of its invalidation. If 40 spare requests are expected within it, and its size has been requested, it may search for twice as long. |
 | Partial invalidation | Smaller requests wait for the release, so only the rest is invalidated. An invalidation of one unit delays only requests for one. |
@@ -71,7 +71,7 @@ with each other while that quarter lay idle. 200 pools of 560 units at 600 attem
 
 ## What is left
 
-**Hashed ids on `resale-churn` refuse more slowly than before.** There releases arrive almost as fast as requests. With ids that follow the
+**Hashed ids on `resale-churn` still have slower late refusals than before**: 84 ms against 40, and 93 against 88 for all refusals. There releases arrive almost as fast as requests. With ids that follow the
 pool, the broker combines any releases with any requests. With hashed ids, only an exact sum at one member matches. The market had the same
 limit, and hid it by searching for 0.7 s. None of these moved the p99 by more than 10%: combining earlier, searching longer at lower rates, fewer
 moves between sites, fewer leases, an earlier pause in invalidations, unpaced pushes. The likely cure is to hand the *request* to the broker,
@@ -89,3 +89,8 @@ which needs a second kind of handoff.
   took 213 ms instead of 12. A member now searches whenever it holds a lease, since the broker then sees none of its requests.
 - **The longer search first depended on the time left.** A release that missed its member once was then invalidated early, which failed
   `TestOnSaleWaits` on 1 of 12 random sequences.
+- **The broker first withheld its response instead of naming the release**, so only releases from its own site could go to a member. Other sites
+  still sent theirs, which then matched only the broker's own fortieth of the requests. No given workload showed it. With hashed ids on 40 shards per
+  site, the fix took late refusals on `remote-releases` from 631 to 7 ms (the market: 534), and on `resale-churn` from 114 to 84.
+- **A quiet member asked for refills that its broker never sent**, and repeated each. Without those, hashed ids on a twentieth of the tiers need 3.4
+  messages instead of 4.8 on 1,000 nodes, and 1.15 instead of 1.68 on 200.

@@ -69,25 +69,6 @@ func TestLeadershipReturnsWithoutLosingABatch(t *testing.T) {
 	requireShortHandOver(t, s, s.nodes[1], func() bool { return s.findLeader(0) == s.nodes[0] })
 }
 
-func TestPauseOfTheSitePostponesLeadershipReturn(t *testing.T) {
-	s := startTestSite(t, 3, 0)
-	s.nodes[0].crash()
-	s.runFor(time.Second)
-	s.nodes[0].start()
-	s.runFor(500 * time.Millisecond)
-	for _, node := range s.nodes {
-		node.isPaused = true
-	}
-	s.runFor(3 * time.Second)
-	for _, node := range s.nodes {
-		node.resume()
-	}
-	delay := s.waitUntil(4*time.Second, "leadership returns", func() bool { return s.findLeader(0) == s.nodes[0] })
-	if delay < 2*time.Second {
-		t.Errorf("leadership returned delay=%v after the pause, while its requests may still wait for leases", delay)
-	}
-}
-
 func TestShutdownHandsLeadershipOver(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.writeInterval = time.Millisecond

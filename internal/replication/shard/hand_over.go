@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"slices"
-	"time"
 )
 
 const (
@@ -13,10 +12,6 @@ const (
 	// handOverTimeout is the time after which a leader abandons a hand-over and proposes again. Slow commits
 	// extend it up to threefold.
 	handOverTimeout = 2 * tickInterval
-	// A leader outlasts a pause of minPauseDuration only if its followers were paused too. Releases then wait for
-	// leases to end, as after an election, and a return of leadership within returnDelayAfterPause would restart that wait.
-	minPauseDuration      = time.Second
-	returnDelayAfterPause = 2500 * time.Millisecond
 )
 
 func (s *supervisor) checkHandOver() {
@@ -44,7 +39,7 @@ func (s *supervisor) checkHandOver() {
 func (s *supervisor) shouldReturnLeadership(successor memberID) bool {
 	r := s.replica
 	return successor.getNode() == r.shard.GetPreferredNode() && s.getFollower(successor).currentTicks >= stableTicks &&
-		r.host.now >= r.leadership.earliestReturnTime && s.isFitToLead(s.getFollower(successor))
+		s.isFitToLead(s.getFollower(successor))
 }
 
 // listSuccessors returns the voters that could lead at once, the most preferred first.

@@ -176,11 +176,6 @@ func (h *Host) Advance(now time.Duration) error {
 }
 
 func (h *Host) advanceClock(now time.Duration) {
-	if now-h.now >= minPauseDuration {
-		for _, leadership := range h.leaderships {
-			leadership.PostponeLeadershipReturn(now + returnDelayAfterPause)
-		}
-	}
 	if now > h.now {
 		h.clock += min(now-h.now, maxClockStep)
 		h.now = now

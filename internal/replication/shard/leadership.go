@@ -25,10 +25,9 @@ const (
 // A Leadership can end during any call on its Host. Its methods then stay safe to call, but nothing
 // more commits through it, so any result derived from it since its last committed batch is void.
 type Leadership struct {
-	replica            *replica
-	term               uint64
-	hasEnded           bool
-	earliestReturnTime time.Duration
+	replica  *replica
+	term     uint64
+	hasEnded bool
 
 	open           *batch
 	inflight       []*batch // Oldest first.
@@ -60,11 +59,6 @@ func (l *Leadership) GetShard() topology.ShardID { return l.replica.shard }
 
 // GetTerm returns the Raft term, which is higher than that of any earlier Leadership of the shard.
 func (l *Leadership) GetTerm() uint64 { return l.term }
-
-// PostponeLeadershipReturn keeps the shard from its preferred node at least until the given time. Other hand-overs are unaffected.
-func (l *Leadership) PostponeLeadershipReturn(until time.Duration) {
-	l.earliestReturnTime = max(l.earliestReturnTime, until)
-}
 
 // GetRows returns the committed rows, which change as batches commit. The caller must not modify them.
 func (l *Leadership) GetRows() *rowtable.Table { return l.replica.state.rows.Table }
