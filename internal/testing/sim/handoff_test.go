@@ -44,12 +44,15 @@ func (resale *resale) hasHandoff() bool {
 	return len(resale.committed.getShard(resale.home).ledger.GetLoadedHandoffs()) > 0
 }
 
-// waitForHandoff returns the target of the first handoff to buyerSite that home commits.
-func (resale *resale) waitForHandoff() (target topology.ShardID) {
+// waitForHandoff returns the target of the first handoff to buyerSite that home commits or, if isApplied is
+// set, of the one that takes effect. Home has not yet ended it.
+func (resale *resale) waitForHandoff(isApplied bool) (target topology.ShardID) {
 	resale.t.Helper()
 	hasRemoteHandoff := func() bool {
 		for _, handoff := range resale.committed.getShard(resale.home).ledger.GetLoadedHandoffs() {
-			if target = topology.ShardID(handoff.Row.Target); target.GetSiteIndex() == resale.buyerSite {
+			target = topology.ShardID(handoff.Row.Target)
+			account := resale.committed.getShard(target).ledger.GetPool(showPool)
+			if target.GetSiteIndex() == resale.buyerSite && (!isApplied || account != nil && account.GetRow().Lender != 0) {
 				return true
 			}
 		}
@@ -101,11 +104,7 @@ func TestHandoffTakesEffectOnceDespiteFault(t *testing.T) {
 					expectedState = protocol.StateReleased
 					resale.Schedule(1200*time.Millisecond, func() { resale.SubmitUntilFinal(homeSite, makeRelease(id, "", 0), nil) })
 				}
-				target := resale.waitForHandoff()
-				resale.WaitUntil("the target has applied the handoff", time.Second, func() bool {
-					account := resale.committed.getShard(target).ledger.GetPool(showPool)
-					return !test.isApplied || (account != nil && account.GetRow().Lender != 0)
-				})
+				target := resale.waitForHandoff(test.isApplied)
 				resale.require(resale.hasHandoff(), "the handoff ended before the fault")
 				injectFault(resale, target)
 				confirm := resale.SubmitUntilFinal(homeSite, protocol.Request{Operation: protocol.OperationConfirm, ID: id}, nil)
@@ -149,7 +148,7 @@ func TestRetriesOfLockedIDDoNotBlockShard(t *testing.T) {
 	resale.startBuyers(5 * time.Millisecond)
 	resale.RunFor(time.Second)
 	resale.SubmitUntilFinal(homeSite, makeRelease(id, "", 0), nil)
-	resale.waitForHandoff()
+	resale.waitForHandoff(false)
 	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
 	resale.isStopped = true
 
