@@ -58,6 +58,7 @@ Detection and recovery in ms, on 83 simulated nodes, for two seeds:
 | 19 quorums | 1,277, 1,377 | 920, 920 | 240, 266 | 379, 665 |
 | Two sites of 40 shards | 920, 920 | 920, 920 | 436, 467 | 315, 366 |
 
+Over 20 seeds of a broker's power loss, a remote caller's longest wait averaged 451 ms before and 441 after.
 Recovery from a partition inside a remote site is the cost.
 
 ## What failed
@@ -67,10 +68,13 @@ Recovery from a partition inside a remote site is the cost.
   probes: the old code passed it with two of three pool sizes. The test therefore also delays only the links between sites.
 - Standby copies that left half of their bucket took the failover of 20 leaders from 413 to 541 ms. They may now empty it.
 - Queries of unreachable shards every 250 to 375 ms gave a recovery of 1,165 ms for 19 quorums. The interval is now 125 to 250 ms.
+- Site queries about unreachable shards had the lowest priority. In one of 600 random seeds a burst had emptied the bucket, and a
+  heal went unnoticed past the 2 s of the progress guarantee. Only their interval now limits them.
 
 ## Not covered
 
 - The budget does not cover the escrow messages. Over 12 s of slow links between fast sites, and after the market's removal, the worst
   node's ratio is 1.23 with large pools and 1.16 with sold-out ones, but 1.92 with small pools that are running out. Their envelopes rise 2.4-fold.
+- A call that a node without a leader promptly redirects is still repeated every 25 ms, until its shard counts as unreachable.
 - Admission is still decided per node and shard, not per site, and the event loop has no priorities.
 - A TCP proxy between two nodes acknowledges data during a cut, which delays the redial by 8 s. The relay is not delayed.

@@ -241,9 +241,11 @@ func (prober *prober) querySite(site *siteProbe) {
 			return
 		}
 	case !slices.ContainsFunc(site.overdueRoutes, func(route *route) bool { return route.overdueRoundCount < unreachableProbeCount }):
-		if priority = priorityLow; engine.now.Monotonic < site.evidence.retryAt {
+		if engine.now.Monotonic < site.evidence.retryAt {
 			return
 		}
+		// retryAt alone limits these queries: an empty bucket must not hide a heal, nor a long cut empty the bucket.
+		engine.budget.siteQueries.addTokens(1)
 	case site.evidence.remainingRounds > 0 && site.evidence.roundCount >= suspectedProbeCount:
 		priority = priorityLow
 	case site.evidence.remainingRounds > 0:
