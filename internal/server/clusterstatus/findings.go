@@ -74,7 +74,8 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 		return api.Finding{Problem: "stopped: no replica responds", Action: "Start the site's unreachable nodes on their own disks.", Runbook: "power-loss"}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsHalted }):
 		return api.Finding{
-			Problem: "stopped: the voters' disks lack committed entries", Action: "Start their nodes on the latest data directories.", Runbook: "halted-shard",
+			Problem: "stopped: the voters' disks lack committed entries",
+			Action:  "Stop the site's nodes, and start them all on their latest data directories.", Runbook: "halted-shard",
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsStalled }):
 		return api.Finding{Problem: "stopped: writes do not complete", Action: "Check the voters' disks and links.", Runbook: "shard-that-commits-nothing"}
