@@ -18,7 +18,8 @@ func TestOnlyTheNewestGrantForThisInputIsUsed(t *testing.T) {
 		"newer term":        {3, func(grant *protocol.LeaseGrant) { grant.Version = 1 }, 0},
 		"older version":     {2, func(grant *protocol.LeaseGrant) { grant.Version = 4 }, 3},
 		"older term":        {1, func(*protocol.LeaseGrant) {}, 3},
-		"other holder term": {2, func(grant *protocol.LeaseGrant) { grant.HolderTerm-- }, protocol.NoBound},
+		"older holder term": {2, func(grant *protocol.LeaseGrant) { grant.HolderTerm-- }, protocol.NoBound},
+		"newer holder term": {2, func(grant *protocol.LeaseGrant) { grant.HolderTerm++ }, protocol.NoBound},
 		"forgotten request": {2, func(grant *protocol.LeaseGrant) { grant.RequestedAt-- }, protocol.NoBound},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -47,7 +48,8 @@ func TestDelayedLeaseExpiresFirstAtAHolderWithASlowClock(t *testing.T) {
 	fixture := newFixture(t, broker)
 	fixture.SendRequest(start, origin, protocol.Shortage{})
 	fixture.HandleGrant(start+Duration/2, origin, 1, makeOriginGrant(1))
-	const expiresAt = start + Duration - Duration/clockRateTolerance
+	// The reading of the slowest clock that docs/guarantees.md permits, when the lease expires at the grantor.
+	const expiresAt = start + Duration*15/16
 	fixture.expectMaxUnallocated(expiresAt-1, start, 0)
 	fixture.expectMaxUnallocated(expiresAt, start, protocol.NoBound)
 }

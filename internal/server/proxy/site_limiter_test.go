@@ -48,6 +48,18 @@ func TestBatchesForUnreachableSiteDoNotBlockLocalOnes(t *testing.T) {
 	fixture.waitForLog("shedding load")
 }
 
+func TestLocalBatchItemsAreBoundedAndReleased(t *testing.T) {
+	fixture := startFixture(t, apitest.RespondWithSuccess)
+	token := fixture.formatAuthorization(credentials.RoleSell)
+	fixture.sendCall("POST /v1/batch", cancelBatch, token).AssertContains(t, http.StatusOK, "granted")
+	for index := range maxBatchItems {
+		if err := fixture.proxy.batchLimiter.acquireSlot("fra", "fra", 2); err != nil {
+			t.Fatalf("slot index=%d is in use after the batch completed: %v", index, err)
+		}
+	}
+	fixture.sendCall("POST /v1/batch", cancelBatch, token).AssertContains(t, http.StatusOK, "in progress for site=fra")
+}
+
 func TestSingleCallsForUnreachableSiteLeaveConnectionsFree(t *testing.T) {
 	fixture, heal := startCutFixture(t)
 	token, limiter := fixture.formatAuthorization(credentials.RoleSell), fixture.proxy.callLimiter

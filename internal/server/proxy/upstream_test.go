@@ -42,6 +42,31 @@ func TestInvalidTokensCauseNoHandshakes(t *testing.T) {
 	fixture.waitForLog("result=unauthorized")
 }
 
+func TestEvictionClosesOnlyUnusedClients(t *testing.T) {
+	fixture := startFixture(t, apitest.RespondWithSuccess)
+	set := fixture.proxy.upstreams
+	var upstreams []*upstream
+	for _, token := range fixture.credentials.IssueSellTokens(t, 2) {
+		acquired, err := set.acquireUpstream([]byte(token))
+		if err != nil {
+			t.Fatal(err)
+		}
+		upstreams = append(upstreams, acquired)
+	}
+	inUse, unused := upstreams[0], upstreams[1]
+	unused.ReleaseReference()
+	set.mutex.Lock()
+	set.evictUpstreams(0)
+	set.mutex.Unlock()
+	apitest.WaitUntil(t, "the unused client is closed", func() bool {
+		_, err := unused.client.Load().GetCluster(t.Context())
+		return errors.Is(err, client.ErrClosed)
+	})
+	if _, err := inUse.client.Load().GetCluster(t.Context()); err != nil {
+		t.Errorf("the client in use got err=%v", err)
+	}
+}
+
 func TestFullSetEvictsOnlyIdleUpstreams(t *testing.T) {
 	set := startFixture(t, apitest.RespondWithSuccess).proxy.upstreams
 	var upstreams []*upstream
