@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -22,8 +23,7 @@ const (
 	verdictPermittedLoss  verdict = "tier 2: permitted loss"
 	verdictViolation      verdict = "violation"
 
-	unreadyNodeStatistic = "sequences in which a node stayed unready during the remedy"
-	remedyStatistic      = "event: remedy for a disaster"
+	remedyStatistic = "event: remedy for a disaster"
 )
 
 // forkPattern matches the violations with which the state checks report a second history of a shard in site 0.
@@ -106,7 +106,7 @@ func (run *sequenceRun) canDetectLoss(id topology.ShardID) bool {
 	hasEvidence := func(node *node) bool {
 		bootCount, hadWatermark := run.disaster.watermarkBootCounts[replicaKey{node.id, id}]
 		// No action isolates node 0 from its own site.
-		return node.isReachableFrom(0) && (node.isInformed(id, run.disaster.restored.lastIndexes[id]) || hadWatermark && bootCount == node.bootCount)
+		return node.isReachableFrom(0) && (node.isInformed(id, run.disaster.keptIndexes[id]) || hadWatermark && bootCount == node.bootCount)
 	}
 	for siteIndex := 1; siteIndex < len(run.cluster.Sites); siteIndex++ {
 		if nodes := run.listUndrainedNodes(siteIndex); run.countNodes(nodes, hasEvidence) == len(nodes) {
@@ -116,6 +116,24 @@ func (run *sequenceRun) canDetectLoss(id topology.ShardID) bool {
 	return run.countNodes(run.listUndrainedNodes(0), hasEvidence) > 0
 }
 
+// findKeptIndexes returns the end of each shard's restored logs, or that of a voter outside ids which is further, but
+// also lags. Such a voter supplies its entries, and knows nothing of the lost ones.
+func (run *sequenceRun) findKeptIndexes(ids []topology.NodeID, restored *siteCopy) map[topology.ShardID]uint64 {
+	keptIndexes := maps.Clone(restored.lastIndexes)
+	for id := range keptIndexes {
+		committed, survivingIndex := run.getGroup(id).status, uint64(0)
+		for _, voter := range committed.Voters {
+			if record := run.nodes[voter].replicas[id]; record != nil && !slices.Contains(ids, voter) {
+				survivingIndex = max(survivingIndex, record.appliedIndex)
+			}
+		}
+		if survivingIndex < committed.AppliedIndex {
+			keptIndexes[id] = max(keptIndexes[id], survivingIndex)
+		}
+	}
+	return keptIndexes
+}
+
 // recordWatermarks runs before the disaster replaces a node's disk. A reverted move replaces the watermarks too.
 func (run *sequenceRun) recordWatermarks(node *node) {
 	restored := run.disaster.restored
@@ -123,7 +141,7 @@ func (run *sequenceRun) recordWatermarks(node *node) {
 		return
 	}
 	for _, id := range run.listSiteShards(0) {
-		if node.isProven(id) && node.isInformed(id, restored.lastIndexes[id]) && slices.Contains(run.getGroup(id).status.Voters, node.id) {
+		if node.isProven(id) && node.isInformed(id, run.disaster.keptIndexes[id]) && slices.Contains(run.getGroup(id).status.Voters, node.id) {
 			run.disaster.watermarkBootCounts[replicaKey{node.id, id}] = node.bootCount
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
 )
 
 const (
@@ -42,7 +43,9 @@ type siteCopy struct {
 type disaster struct {
 	// restored is nil unless the disaster has put non-empty copies back.
 	restored *siteCopy
-	// watermarkBootCounts holds the boot in which a node's watermark had a commit that restored lacks.
+	// keptIndexes holds the index above which a record of a commit contradicts the voters' disks.
+	keptIndexes map[topology.ShardID]uint64
+	// watermarkBootCounts holds the boot in which a node's watermark had such a commit.
 	watermarkBootCounts map[replicaKey]int
 	// wasDetectable holds the result of canDetectLoss when the nodes started.
 	wasDetectable map[topology.ShardID]bool
@@ -198,6 +201,9 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	}
 	var latestRestores []func()
 	run.disaster = &disaster{restored: restored, watermarkBootCounts: map[replicaKey]int{}, wasDetectable: map[topology.ShardID]bool{}}
+	if restored != nil {
+		run.disaster.keptIndexes = run.findKeptIndexes(ids, restored)
+	}
 	for _, id := range ids {
 		run.recordWatermarks(run.nodes[id])
 		stopNode(id)
@@ -214,27 +220,40 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	for _, id := range run.listSiteShards(0) {
 		run.disaster.wasDetectable[id] = restored != nil && run.canDetectLoss(id)
 	}
-	run.disaster.applyRemedy = func() {
-		if len(run.listServingShards()) < len(run.cluster.ListShards()) {
-			run.statistics[remedyStatistic]++
-			for index, id := range ids {
-				latestRestores[index]()
-				run.startAndAwaitReadiness(id)
-			}
+	run.disaster.applyRemedy = func() { run.returnLatestDisks(ids, latestRestores) }
+}
+
+// returnLatestDisks is the runbook's remedy for a halted shard. All nodes get their latest directories at once, since
+// one that lags could otherwise be elected by the old ones. A shard that has served on the old directories then halts,
+// and needs one of those.
+func (run *sequenceRun) returnLatestDisks(ids []topology.NodeID, latestRestores []func()) {
+	if len(run.listServingShards()) == len(run.cluster.ListShards()) {
+		return
+	}
+	run.statistics[remedyStatistic]++
+	var replacedRestores []func()
+	for index, id := range ids {
+		run.Kill(id)
+		replacedRestores = append(replacedRestores, run.BackUpDisk(id))
+		latestRestores[index]()
+	}
+	for index := 0; index < len(ids) && run.startAndFindHalt(ids); index++ {
+		run.Kill(ids[index])
+		restoreLatest := run.keepLatestDisk(run.nodes[ids[index]])
+		if replacedRestores[index](); run.startAndFindHalt(ids) {
+			restoreLatest()
 		}
 	}
 }
 
-// startAndAwaitReadiness gives up after a timeout, because a node's shards may need the directories of later nodes.
-func (run *sequenceRun) startAndAwaitReadiness(id topology.NodeID) {
-	const readinessTimeout = 5 * time.Second
-	run.Start(id)
-	for end := run.now + readinessTimeout; run.err == nil && run.nodes[id].process != nil && !run.nodes[id].isReady(); run.RunFor(pollInterval) {
-		if run.now >= end {
-			run.statistics[unreadyNodeStatistic] = 1
-			return
-		}
+func (run *sequenceRun) startAndFindHalt(ids []topology.NodeID) (hasHaltedShard bool) {
+	for _, id := range ids {
+		run.Start(id)
 	}
+	run.RunFor(progressDelay)
+	return run.countNodes(ids, func(node *node) bool {
+		return node.process != nil && slices.ContainsFunc(node.process.engine.GetHost().GetStatus(), func(status shard.ReplicaStatus) bool { return status.IsHalted })
+	}) > 0
 }
 
 // keepLatestDisk is BackUpDisk for a directory that is set aside, so that it is as intact afterwards as it is now.

@@ -146,7 +146,7 @@ func TestFaultSequences(t *testing.T) {
 			var reportedSequences sync.Map
 			totals := runOnAllCores(uint64(len(sequences)), func(index uint64) (Statistics, bool) {
 				run, result := layout.runSequence(sequences[index], trace)
-				counts := Statistics{"sequences": 1, string(result): 1, unreadyNodeStatistic: run.statistics[unreadyNodeStatistic]}
+				counts := Statistics{"sequences": 1, string(result): 1}
 				if run.hasOmittedAction {
 					counts["sequences without an action that would damage a further disk"]++
 				}
@@ -177,6 +177,8 @@ func TestOracleClassifiesKnownSequences(t *testing.T) {
 		"REBOOT-AND-RESTORE-SITE":                             verdictRemedied,
 		"cut-site,back-up,RESTORE-SITE":                       verdictRemedied,
 		"cut-site,REBOOT-AND-WIPE-SITE":                       verdictRemedied,
+		"cut-site,kill-0,REBOOT-AND-RESTORE-SITE":             verdictRemedied,
+		"cut-site,isolate-2,REBOOT-AND-RESTORE-TWO":           verdictPermittedLoss,
 		"move-site,REVERT-MOVE":                               verdictRemedied,
 		"move-site,cut-site,REVERT-MOVE":                      verdictPermittedLoss,
 		"cut-site,back-up,REBOOT-AND-RESTORE-SITE":            verdictPermittedLoss,
