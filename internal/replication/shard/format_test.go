@@ -15,11 +15,7 @@ import (
 // The archive holds the disks of a testSite with three spares that the released format 1 wrote before a power loss,
 // and the shard and number of each acknowledged write.
 func TestFormat1SitesOpenWhole(t *testing.T) {
-	archive, err := zip.OpenReader("testdata/format-1-sites.zip")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer archive.Close()
+	archive := openFormat1Archive(t)
 	for name, layout := range map[string]struct{ drained, stopped []int }{
 		"moved":             {drained: []int{0, 1, 2}, stopped: []int{0, 1, 2}},
 		"two-voters":        {stopped: []int{2}},
@@ -78,4 +74,14 @@ func (s *testSite) loadArchive(archive fs.FS, name string) error {
 		shard.acknowledged, s.model.writeCount = append(shard.acknowledged, write{number: number}), max(s.model.writeCount, number)
 	}
 	return err
+}
+
+func openFormat1Archive(t *testing.T) fs.FS {
+	t.Helper()
+	archive, err := zip.OpenReader("testdata/format-1-sites.zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { archive.Close() })
+	return archive
 }
