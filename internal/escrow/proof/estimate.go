@@ -24,8 +24,8 @@ func (pool *Pool) GetEstimate(now time.Duration) Estimate {
 	estimate := Estimate{MaxUnallocated: pool.estimateMaxUnallocated(now), ChangedAt: pool.estimate.ChangedAt}
 	if pool.tree.SelectBroker(pool.name, pool.tree.GetSiteIndex()) == pool.tree.Shard {
 		estimate.Availability = pool.addRemoteAvailability(now, pool.getOwnAvailability(now))
-	} else {
-		estimate.Availability = pool.getRecentBound(now).Availability
+	} else if pool.getRecentBound(now) != (protocol.LeaseGrant{}) {
+		estimate.Availability = pool.sources[pool.tree.GetSiteIndex()].getAvailability(now)
 	}
 	if estimate.HasCounts = estimate.IsComplete && pool.need.RequestsCounts; estimate != pool.estimate {
 		estimate.ChangedAt = now
@@ -85,7 +85,7 @@ func (pool *Pool) addRemoteAvailability(now time.Duration, sum protocol.Availabi
 		switch source := &pool.sources[siteIndex]; {
 		case siteIndex == pool.tree.GetSiteIndex():
 		case now < pool.leases.GetExpiry(siteIndex):
-			remote := source.grant.Availability
+			remote := source.getAvailability(now)
 			sum = protocol.Availability{
 				IsComplete: sum.IsComplete && remote.IsComplete, HasUnreachable: sum.HasUnreachable || remote.HasUnreachable,
 				HasFallback: sum.HasFallback || remote.HasFallback, FreeUnits: sum.FreeUnits + remote.FreeUnits,

@@ -189,3 +189,22 @@ func TestWaitingRequestsShareAMembersLeaseRequest(t *testing.T) {
 		t.Errorf("requestCount=%d in 1s, expected one and three repeats", len(sent.LeaseRequests))
 	}
 }
+
+func TestReportOfUnreachableShardsExpiresBeforeItsLease(t *testing.T) {
+	for holder, grantors := range map[topology.ShardID][]topology.ShardID{member: {ownBroker}, ownBroker: {origin, thirdBroker}} {
+		fixture := newFixture(t, holder)
+		fixture.need.AddRequest(1, fixture.now)
+		fixture.runFor(0)
+		for _, grantor := range grantors {
+			fixture.HandleGrant(fixture.now, grantor, 1, &protocol.LeaseGrant{
+				HolderTerm: 1, Version: 1, RequestedAt: fixture.now, Duration: lease.Duration,
+				Availability: protocol.Availability{IsComplete: true, HasUnreachable: true},
+			})
+		}
+		for _, age := range []time.Duration{0, lease.Duration / 2} {
+			if estimate := fixture.GetEstimate(fixture.now + age); estimate.IsComplete != (age == 0) {
+				t.Errorf("holder=%d has estimate=%+v at age=%v, expected it to be complete only at first", holder, estimate, age)
+			}
+		}
+	}
+}

@@ -42,7 +42,18 @@ type source struct {
 	requestedAt  time.Duration
 	sentShortage protocol.Shortage
 	// grant is the last one that was accepted. Only hints are taken from it.
-	grant protocol.LeaseGrant
+	grant      protocol.LeaseGrant
+	receivedAt time.Duration
+}
+
+// getAvailability treats an old report of unreachable shards as incomplete. Requests that it fails at once do not
+// wait, so they would never cause its renewal.
+func (source *source) getAvailability(now time.Duration) protocol.Availability {
+	availability := source.grant.Availability
+	if availability.HasUnreachable && now-source.receivedAt > 2*retry.Interval {
+		availability.IsComplete = false
+	}
+	return availability
 }
 
 // HandleGrant takes a lease.
@@ -55,7 +66,7 @@ func (pool *Pool) HandleGrant(now time.Duration, from topology.ShardID, term uin
 	if grant.RequestedAt > source.grant.RequestedAt {
 		pool.recordRoundTrip(from.GetSiteIndex(), now-grant.RequestedAt)
 	}
-	if source.grant = *grant; grant.RequestedAt == source.requestedAt || now < pool.leases.GetExpiry(from.GetSiteIndex()) {
+	if source.grant, source.receivedAt = *grant, now; grant.RequestedAt == source.requestedAt || now < pool.leases.GetExpiry(from.GetSiteIndex()) {
 		source.timer.Reset()
 	}
 }
