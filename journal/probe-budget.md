@@ -24,8 +24,8 @@ then take 24 s. So:
 
 - **Evidence is shared.** One site query lists all of a site's overdue shards. While no node of the site responds, its rounds
   count against all of them.
-- **Three token buckets of 48**: leader queries (10/s), site queries (2/s per site) and repeated calls (5/s). With one bucket,
-  whichever kind has priority can starve the others. Queries of shards that are already unreachable leave half of a bucket.
+- **Four token buckets of 48**: leader queries (10/s), those about unreachable shards of a site that responds (10/s), site queries
+  (2/s per site) and repeated calls (5/s). With one bucket, whichever kind has priority can starve the others.
 - **A prompt response of an unreachable shard returns four tokens**, so a heal spreads exponentially.
 - **Queries carry a timestamp**, which tells a slow site from a cut one. Its rounds and repeats stretch to its round trip.
 - **A call is repeated freely only if it is lost**, that is, if a later call has had a prompt response. Otherwise it backs off.
@@ -70,6 +70,9 @@ Recovery from a partition inside a remote site is the cost.
 - Queries of unreachable shards every 250 to 375 ms gave a recovery of 1,165 ms for 19 quorums. The interval is now 125 to 250 ms.
 - Site queries about unreachable shards had the lowest priority. In one of 600 random seeds a burst had emptied the bucket, and a
   heal went unnoticed past the 2 s of the progress guarantee. Only their interval now limits them.
+- Leader queries about unreachable shards had to leave half of the common bucket, which takes 2.4 s to refill after a burst. Only
+  the leader can show that a shard serves, so a heal again went unnoticed. They now have their own bucket. Using it for a silent
+  site too took the worst node's ratio from 1.23 past the test's 1.25; without that it is 1.24.
 
 ## Not covered
 

@@ -29,13 +29,16 @@ const (
 // ones, so without a bound these packets sustain the overload. Each kind has its own share, and cannot starve another.
 type packetBudget struct {
 	leaderQueries, siteQueries, repeats tokenBucket
+	// recoveryQueries go to the leaders of unreachable shards in sites that respond.
+	recoveryQueries tokenBucket
 }
 
 func newPacketBudget(siteCount int) packetBudget {
 	return packetBudget{
-		leaderQueries: tokenBucket{rate: leaderQueryRate},
-		siteQueries:   tokenBucket{rate: float64(siteQueryRatePerSite * siteCount)},
-		repeats:       tokenBucket{rate: repeatRate},
+		leaderQueries:   tokenBucket{rate: leaderQueryRate},
+		recoveryQueries: tokenBucket{rate: leaderQueryRate},
+		siteQueries:     tokenBucket{rate: float64(siteQueryRatePerSite * siteCount)},
+		repeats:         tokenBucket{rate: repeatRate},
 	}
 }
 

@@ -128,7 +128,7 @@ func (prober *prober) recordReply(route *route) {
 		route.confirmedUntil = now + 2*verifyInterval
 	}
 	if route.overdueRoundCount >= unreachableProbeCount && now-route.evidence.queriedAt < firstProbeDelay {
-		prober.engine.budget.leaderQueries.addTokens(recoveryTokens)
+		prober.engine.budget.recoveryQueries.addTokens(recoveryTokens)
 	}
 	route.hasStarted = true
 	route.resetProbing()
@@ -219,16 +219,16 @@ func (prober *prober) runRound(route *route) {
 
 func (prober *prober) queryLeader(route *route, isSiteSuspected bool) {
 	engine, now := prober.engine, prober.engine.now.Monotonic
-	isDue, priority := route.evidence.remainingRounds == 0, priorityHigh
+	isDue, bucket, priority := route.evidence.remainingRounds == 0, &engine.budget.leaderQueries, priorityHigh
 	switch {
 	case route.isUnreachable() && isSiteSuspected:
 		isDue, priority = now >= route.evidence.retryAt, priorityLow
 	case route.isUnreachable():
-		isDue, priority = now >= route.evidence.retryAt, priorityMedium
+		isDue, bucket = now >= route.evidence.retryAt, &engine.budget.recoveryQueries
 	case isSiteSuspected, route.probeCount == 0 && now < route.confirmedUntil:
 		priority = priorityMedium
 	}
-	if isDue && (route.node == engine.config.Node || prober.sendQuery(route.node, &engine.budget.leaderQueries, priority, route)) {
+	if isDue && (route.node == engine.config.Node || prober.sendQuery(route.node, bucket, priority, route)) {
 		route.evidence.recordQuery(engine)
 	}
 }

@@ -8,21 +8,37 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
+// runProbeRounds keeps route in use for duration, and calls handleQuery for each packet.
+func runProbeRounds(engine *Engine, route *route, duration time.Duration, handleQuery func(to topology.NodeID)) {
+	for range duration / probeInterval {
+		engine.now.Monotonic += probeInterval
+		engine.directory.expectReply(route)
+		engine.directory.advance()
+		engine.packets.flush(func(to topology.NodeID, _ *protocol.Packet) { handleQuery(to) })
+	}
+}
+
 func TestEmptyBudgetDoesNotHideAHeal(t *testing.T) {
 	engine, _ := newRefusalCounter(t)
 	route, queryCount := engine.directory.getRoute(1), 0
-	runRounds := func(duration time.Duration) {
-		for range duration / probeInterval {
-			engine.now.Monotonic += probeInterval
-			engine.directory.expectReply(route)
-			engine.directory.advance()
-			engine.packets.flush(func(topology.NodeID, *protocol.Packet) { queryCount++ })
-		}
-	}
-	runRounds(2 * time.Second)
-	engine.budget.siteQueries.spentTokens, engine.budget.leaderQueries.spentTokens, queryCount = packetBurst, packetBurst, 0
-	runRounds(unreachableProbeInterval)
+	runProbeRounds(engine, route, 2*time.Second, func(topology.NodeID) {})
+	engine.budget.siteQueries.spentTokens, engine.budget.leaderQueries.spentTokens = packetBurst, packetBurst
+	runProbeRounds(engine, route, unreachableProbeInterval, func(topology.NodeID) { queryCount++ })
 	if !route.isUnreachable() || queryCount == 0 {
 		t.Errorf("probeCount=%d queryCount=%d, expected a query about an unreachable shard", route.probeCount, queryCount)
+	}
+}
+
+func TestEmptyBudgetDoesNotHideALeaderOfAResponsiveSite(t *testing.T) {
+	engine, _ := newRefusalCounter(t)
+	route := engine.directory.getRoute(1)
+	runProbeRounds(engine, route, 2*time.Second, func(topology.NodeID) {})
+	engine.budget.leaderQueries.spentTokens = packetBurst
+	runProbeRounds(engine, route, 2*unreachableProbeInterval, func(to topology.NodeID) {
+		engine.directory.recordQueryResponse(to, time.Millisecond)
+		engine.directory.handleNotice(protocol.LeaderNotice{Shard: route.shard, Node: route.node, IsServing: to == route.node})
+	})
+	if route.isUnreachable() {
+		t.Errorf("probeCount=%d, expected a reachable shard", route.probeCount)
 	}
 }
