@@ -115,6 +115,10 @@ around it, through a restored local witness. The records had been on the drained
 So polls now ask those nodes too, and a node that is no longer a witness can contradict a disk, but not confirm one. That search also
 found that replay relabelled a foreign membership.
 
+That rule stalls a rebooted shard whose witnesses were drained while it was down, although no disk is lost. The simulator at first
+expected such a shard to serve, and about 1 seed in 1,000 failed. Its oracle now permits the stall, which a vouch ends. Passing a
+drained witness's record to its successor would avoid it, and has not been tried.
+
 A sixth found two more ways for the configuration to hide a running record holder during an outage: undraining stopped witnesses, and
 adding five spares. Instead of a rule for each, a poll now asks every spare and eight founders of every site. Asking all nodes would
 cost three million messages when 1,000 nodes start.

@@ -45,6 +45,27 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 	})
 }
 
+func (simulator *Simulator) trackDrain(drained topology.NodeID) {
+	if simulator.cluster.GetNode(drained).Drained {
+		return
+	}
+	node := simulator.nodes[drained]
+	node.drainIndexes = map[topology.ShardID]uint64{}
+	for _, id := range simulator.cluster.ListShards() {
+		node.drainIndexes[id] = simulator.getGroup(id).status.AppliedIndex
+	}
+}
+
+// countUnreplacedNodes counts a site's nodes that were drained after a shard's last contact with the site. Their
+// successors as witnesses may have no record.
+func (simulator *Simulator) countUnreplacedNodes(siteIndex int, id topology.ShardID) int {
+	nodes := simulator.ListSiteNodes(siteIndex)
+	return simulator.countNodes(nodes, func(drained *node) bool {
+		index, found := drained.drainIndexes[id]
+		return found && simulator.cluster.GetNode(drained.id).Drained && simulator.countNodes(nodes, func(node *node) bool { return node.isInformed(id, index) }) == 0
+	})
+}
+
 // updateContacts runs after each injected fault.
 func (simulator *Simulator) updateContacts() {
 	for _, tracked := range simulator.contacts {

@@ -64,6 +64,7 @@ func (simulator *Simulator) AddSpare(siteIndex int) {
 // Drain makes a node give up its replicas.
 func (simulator *Simulator) Drain(id topology.NodeID) {
 	simulator.recordFault("drain", id)
+	simulator.trackDrain(id)
 	simulator.editSite(id.GetSiteIndex(), func(site *topology.Site) { site.Nodes[id.GetIndex()].Drained = true })
 }
 

@@ -43,6 +43,8 @@ type node struct {
 	hasReplacedDisk bool
 	// informedIndexes holds the last commit of each shard that the disk has had the opportunity to record.
 	informedIndexes map[topology.ShardID]uint64
+	// drainIndexes holds the last commit of each shard before the node was drained.
+	drainIndexes map[topology.ShardID]uint64
 	// blockedActions wait while isDiskHung is set.
 	isDiskHung     bool
 	blockedActions []func()

@@ -79,9 +79,9 @@ func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 		var fullSiteCount, confirmingCount, missingCount int
 		for siteIndex := range simulator.cluster.Sites {
 			if nodes := simulator.listUndrainedNodes(siteIndex); siteIndex != id.GetSiteIndex() {
-				count := simulator.countNodes(nodes, canConfirm)
-				confirmingCount, missingCount = confirmingCount+count, missingCount+len(nodes)-count
-				if count == len(nodes) {
+				count, nodeCount := simulator.countNodes(nodes, canConfirm), len(nodes)+simulator.countUnreplacedNodes(siteIndex, id)
+				confirmingCount, missingCount = confirmingCount+count, missingCount+nodeCount-count
+				if count == nodeCount {
 					fullSiteCount++
 				}
 			}

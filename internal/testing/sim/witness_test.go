@@ -52,6 +52,36 @@ func TestRebootedSiteServesWhileARemoteNodeIsDown(t *testing.T) {
 	scenario.WaitForCommits("two of three remote witnesses run", 0)
 }
 
+func TestSuccessorsOfDrainedWitnessesConfirmOnlyAfterAReport(t *testing.T) {
+	t.Parallel()
+	for _, isDownDuringDrain := range []bool{false, true} {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 5}}, 900)
+		nodes := scenario.ListSiteNodes(0)
+		crashSite := func() {
+			for _, node := range nodes {
+				scenario.Crash(node)
+			}
+		}
+		scenario.RunFor(3 * time.Second)
+		if isDownDuringDrain {
+			crashSite()
+		}
+		scenario.Drain(topology.MakeNodeID(1, 0))
+		scenario.Drain(topology.MakeNodeID(1, 1))
+		scenario.RunFor(3 * time.Second)
+		crashSite()
+		scenario.startNodes(nodes)
+		if isDownDuringDrain {
+			scenario.RunFor(progressDelay)
+			scenario.require(!scenario.hasLeadership(0) && !scenario.hasQuorum(0), "expected a permitted stall with one of three records")
+			for _, node := range nodes {
+				scenario.require(scenario.Vouch(node, 0) == nil, "node=%d refused the vouch", node)
+			}
+		}
+		scenario.WaitForCommits("the new witnesses have a record, or an operator has vouched", 0)
+	}
+}
+
 func TestRemoteWitnessesEndASwapWhileSparesAreDown(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
