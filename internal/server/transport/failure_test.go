@@ -121,10 +121,16 @@ func TestFlappingLinkKeepsDelivering(t *testing.T) {
 }
 
 func TestHealDeliversFreshTrafficWithoutTheBacklog(t *testing.T) {
+	t.Parallel()
+	t.Run("between sites", func(t *testing.T) { checkTrafficAfterHeal(t, remoteNode) })
+	t.Run("inside a site", func(t *testing.T) { checkTrafficAfterHeal(t, localNode+1) })
+}
+
+func checkTrafficAfterHeal(t *testing.T, receiver topology.NodeID) {
 	network := newWideAreaNetwork(t, 2)
 	startTime := time.Now()
 	var lastSendTime, oldestAge atomic.Int64
-	network.startNode(remoteNode, withReceive(func(_ topology.NodeID, payload []byte) {
+	network.startNode(receiver, withReceive(func(_ topology.NodeID, payload []byte) {
 		sendTime := int64(binary.LittleEndian.Uint64(payload))
 		oldestAge.Store(max(oldestAge.Load(), int64(time.Since(startTime))-sendTime))
 		lastSendTime.Store(sendTime)
@@ -132,7 +138,7 @@ func TestHealDeliversFreshTrafficWithoutTheBacklog(t *testing.T) {
 	sender := network.startNode(localNode)
 	sendUntil := func(description string, condition func() bool) {
 		network.waitUntil(description, func() bool {
-			sender.Send(remoteNode, binary.LittleEndian.AppendUint64(nil, uint64(time.Since(startTime))))
+			sender.Send(receiver, binary.LittleEndian.AppendUint64(nil, uint64(time.Since(startTime))))
 			return condition()
 		})
 	}
@@ -140,7 +146,7 @@ func TestHealDeliversFreshTrafficWithoutTheBacklog(t *testing.T) {
 
 	// The emulated TCP backoff retransmits 6.2 s and 12.6 s after the cut.
 	const cutDuration = 6500 * time.Millisecond
-	network.cutLink(0, 1)
+	network.cutLink(0, receiver.GetSiteIndex())
 	healTime := time.Since(startTime) + cutDuration
 	sendUntil("the cut ends", func() bool { return time.Since(startTime) > healTime })
 	network.links.HealAll()

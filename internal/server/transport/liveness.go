@@ -140,7 +140,8 @@ func (peer *peer) hasConnectionFailed(delay time.Duration) bool {
 
 // isEmulated reports whether the link can be cut above TCP, where the kernel does not see it.
 func (peer *peer) isEmulated() bool {
-	return peer.transport.emulator != nil && peer.site != peer.transport.ownSite
+	emulator, siteIndex := peer.transport.emulator, peer.id.GetSiteIndex()
+	return emulator != nil && (peer.site != peer.transport.ownSite || emulator.IsCut(siteIndex, siteIndex))
 }
 
 func (peer *peer) advanceTimers(now time.Duration) {
