@@ -43,10 +43,14 @@ func TestRefillsOfRecalledUnitsAreNotReportedAsDemand(t *testing.T) {
 
 func TestFirstCreditIsNotSpreadWhileARequestNeedsIt(t *testing.T) {
 	const creditedUnits = 1000
-	_, pool := newTestPool(escrowtest.GetShardID(1, 0))
-	pool.Advance(0, Need{Units: creditedUnits + 1, Minimum: creditedUnits + 1}, noHints)
-	if receiveTransfer(t, pool, 0, escrowtest.GetShardID(0, 0), creditedUnits); pool.Account.GetFree() != creditedUnits {
-		t.Errorf("freeUnits=%d, expected %d", pool.Account.GetFree(), creditedUnits)
+	// An oversized request needs no units until the counts have arrived.
+	for _, neededUnits := range []int64{creditedUnits + 1, 0} {
+		_, pool := newTestPool(escrowtest.GetShardID(1, 0))
+		receiveTransfer(t, pool, 0, escrowtest.GetShardID(1, 1), 0)
+		pool.Advance(0, Need{Units: neededUnits, Minimum: neededUnits}, Hints{MaxUnallocated: protocol.NoBound, RequestsCounts: neededUnits == 0})
+		if receiveTransfer(t, pool, 0, escrowtest.GetShardID(0, 0), creditedUnits); pool.Account.GetFree() != creditedUnits {
+			t.Errorf("neededUnits=%d: freeUnits=%d, expected %d", neededUnits, pool.Account.GetFree(), creditedUnits)
+		}
 	}
 }
 

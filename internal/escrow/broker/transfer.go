@@ -81,15 +81,13 @@ func (pool *Pool) IsDistributed() bool {
 
 // spreadInSite hands half of a site's new part to its shards and keeps half for refills.
 func (pool *Pool) spreadInSite(units int64) {
-	spareUnits := pool.Account.GetFree()
-	for index := range pool.outbound {
-		// Units that a waiting request needs would be stranded at a shard whose failure is not yet known.
-		spareUnits = min(spareUnits, pool.Account.GetFree()-pool.outbound[index].sent.Waiting)
+	if len(pool.outbound) > 0 {
+		return // Units that this broker has asked for would be stranded at a shard whose failure is not yet known.
 	}
 	site := &pool.tree.Cluster.Sites[pool.tree.GetSiteIndex()]
 	// Clients choose among the brokers. A thin pool's ids go to its second shard while the first is slow.
 	for _, shardCount := range []int{site.ShardCount, site.GetBrokerCount(), min(2, site.ShardCount)} {
-		part := min(units, spareUnits) / int64(2*shardCount)
+		part := min(units, pool.Account.GetFree()) / int64(2*shardCount)
 		if part < minSpreadUnits {
 			continue
 		}
