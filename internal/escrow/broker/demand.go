@@ -156,7 +156,9 @@ func (demand *outboundDemand) getSendTime(peerTerm uint64) time.Duration {
 	switch {
 	case demand.isRecall() && isEmpty(current):
 		return deadline.Never
-	case demand.isRecall() && delivered == 0 && (knownWaiting > 0 || current.Waiting == 0) && (sent.RequestsCount || !current.RequestsCount):
+	case current.RequestsCount && !sent.RequestsCount:
+		return demand.sentAt
+	case demand.isRecall() && delivered == 0 && (knownWaiting > 0 || current.Waiting == 0):
 		return demand.timer.GetDueTime(retry.Interval, peerTerm)
 	case demand.isRecall() && current.Waiting == 0:
 		return retry.Align(demand.sentAt + retry.Resolution)
