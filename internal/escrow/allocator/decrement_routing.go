@@ -20,8 +20,7 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 		return deadline.Never
 	}
 	now := allocator.now.Monotonic
-	wakeAt := retry.GetPollTime(now, pool.decrements[len(pool.decrements)-1].call.arrivedAt)
-	router, isPaused := pool.proof.GetReleaseRouter(now), pool.proof.IsPauseRequested(now)
+	wakeAt, router, isPaused := retry.GetNextTick(now), pool.proof.GetReleaseRouter(now), pool.proof.IsPauseRequested(now)
 	// spareCount is what the count can cover beyond the invalidations of older decrements.
 	spareCount, isOrigin := pool.rights.Account.GetCount(), allocator.isOrigin(pool)
 	for index, current := range pool.decrements {

@@ -72,7 +72,7 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 	}
 	pool.isKnownToExist = pool.isKnownToExist || estimate.MaxUnallocated != protocol.NoBound
 	allocator.queryExistence(pool)
-	return unitNeed, proofNeed, retry.GetPollTime(now, pool.waiters[len(pool.waiters)-1].arrivedAt)
+	return unitNeed, proofNeed, retry.GetNextTick(now)
 }
 
 // exceedsReachableUnits reports whether the reachable shards have too few units for a waiter. Their reports

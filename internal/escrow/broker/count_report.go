@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
@@ -46,4 +47,18 @@ func (pool *Pool) ReportCount() {
 func (pool *Pool) sendCountReport(link *ledger.Link, count int64) {
 	link.ReportCount(count)
 	pool.announcer.Announce(link)
+}
+
+// listNonEmptyMembers returns the other shards of this site that may hold units or a count. The primary broker has a
+// link with each of them, so a small pool involves few shards. A fallback broker must assume all.
+func (pool *Pool) listNonEmptyMembers() (members []topology.ShardID) {
+	if !pool.IsPrimary() {
+		return pool.tree.listSitePeers()
+	}
+	for _, link := range pool.Account.GetLinks() {
+		if link.Peer.GetSiteIndex() == pool.tree.GetSiteIndex() && !link.IsMemberEmpty() {
+			members = append(members, link.Peer)
+		}
+	}
+	return members
 }

@@ -156,7 +156,7 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, hints Hint
 		}
 	}
 	if !isEmpty(&recall) {
-		for _, member := range pool.listRecallTargets(now) {
+		for _, member := range pool.listNonEmptyMembers() {
 			pool.setDemand(member, recall)
 		}
 	}

@@ -66,18 +66,3 @@ func TestRefillFollowsTheMembersShareOfTheRate(t *testing.T) {
 		t.Errorf("idleUnits=%d busyUnits=%d, expected an eighth of 800, and half of the rest", idleUnits, busyUnits)
 	}
 }
-
-func TestPoolsOfAFallbackBrokerShareItsRecallBudget(t *testing.T) {
-	const poolCount, maxRecallCount = 1000, 60
-	shard, first := newTestPool(escrowtest.GetShardID(1, 1))
-	recallCount := 0
-	for index := range poolCount {
-		pool := NewPool(first.tree, escrowtest.PoolName, nil)
-		if len(pool.listRecallTargets(time.Duration(index)*time.Millisecond)) == shard.Cluster.Sites[0].ShardCount-1 {
-			recallCount++
-		}
-	}
-	if recallCount < maxRecallCount/2 || recallCount > maxRecallCount || len(first.listRecallTargets(2*time.Second)) == 0 {
-		t.Errorf("recallCount=%d in 1s, expected at most %d and another a second later", recallCount, maxRecallCount)
-	}
-}

@@ -51,8 +51,7 @@ type Pool struct {
 	// recall would look like demand, and cause recalls there.
 	netOutflow rate.Estimator
 	// restoreAt is when a broker that gave units to another site asks whether it still needs them.
-	restoreAt        time.Duration
-	siteRecallEndsAt time.Duration
+	restoreAt time.Duration
 
 	inbound     []inboundDemand
 	outbound    []outboundDemand

@@ -5,7 +5,6 @@ package broker
 
 import (
 	"slices"
-	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -20,8 +19,6 @@ type Tree struct {
 	Shard    topology.ShardID
 	Peers    protocol.Peers
 	Counters *protocol.Counters
-	// siteRecallsPaidAt is when the budget for a fallback broker's recalls is full again.
-	siteRecallsPaidAt time.Duration
 }
 
 // GetSiteIndex returns the index of the shard's own site.

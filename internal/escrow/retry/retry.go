@@ -55,12 +55,3 @@ func (timer *Timer) GetDueTime(interval time.Duration, peerTerm uint64) time.Dur
 	const maxDoublingCount = 3
 	return Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), MaxInterval))
 }
-
-// GetPollTime returns when to look again at calls of which the newest arrived at lastArrival. Long waits are polled
-// less often, so that a backlog does not take the CPU that would clear it.
-func GetPollTime(now, lastArrival time.Duration) time.Duration {
-	if now-lastArrival > 2*Interval {
-		return deadline.AlignUp(now+1, Interval/2)
-	}
-	return GetNextTick(now)
-}
