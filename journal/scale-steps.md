@@ -27,13 +27,66 @@ On other machines of the same kind, commit `8ae7aad` had an ordinary p99 of 15 t
 
 - **Steps 1 and 2 end the collapse only for adaptive ids.** With hashed ids, goodput fell throughout the run, and 383,000 requests had no response
   9 s after the traffic ended. At 116 rebalancing messages per response, a budget on probes was not enough.
-- **Step 3 ends that collapse, and barely changes the ordinary p99 with adaptive ids.** It halves their rebalancing messages, and cuts the wait of
+- **Step 3 ends that collapse with 40 brokers, and barely changes the ordinary p99 with adaptive ids.** It halves their rebalancing messages, and cuts the wait of
   releases into sold-out pools to a third. The run with hashed ids still failed, because two releases had no response 5 s after the traffic ended.
 - **With hashed ids, the machines are saturated.** Those of the hot site were 8% idle and spent 49% in the kernel, against 45% and 38% with adaptive
   ids. The profiles of a broker and of another node are spread over the loop and the sockets. Slowness still created work: in 20 s, nodes reported an
   unresponsive peer 50,000 times, and yielded 417 times.
 - **Ten brokers instead of 40 save 28% of the CPU and of the fsyncs.** The p99 was 11% higher, which one run cannot tell from noise.
 - **1,000 nodes are not yet as fast as 200:** 1.3 times on tiers, and twice on the on-sale.
+
+## The finished steps
+
+These runs shared one set of machines for 35 minutes, and [docs/performance.md](../docs/performance.md) has their table. The first run of `onsale-200` and
+`tiers-200` on B, and those with 12 brokers, are from `e1b6a2b`. The other runs with adaptive ids also had the recall budget described below, which acts only
+when a broker is unreachable. The table's run with hashed ids is from `8ea94d1`.
+
+| `onsale-200` on B, alternating | Ordinary p99 | Hot p99 | Longest attempt | Longest release | Elections | Packets | CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `8ae7aad` | 15.5, 21.6, 27.0 | 23, 30, 38 | 598–659 | 1,221–2,736 | 8–15 | 3.8 | 914–927 |
+| Steps 1 to 3 | 23.9, 28.4, 27.4 | 26, 36, 37 | 152–387 | 428–594 | 0 | 3.4 | 874–915 |
+| The same with 12 brokers, beside the first pair | 18.2 | 25 | 169 | 424 | 0 | 3.3 | 750 |
+
+**On 200 nodes with 400 pools, the ordinary p99 was worse in all three pairs**, by 54%, 31% and 1%. The generator's own lag moved with it: its p99 was 2.4, 4.3
+and 6.6 ms in the old build's runs, and 3.6, 5.6 and 5.6 in the new. Two untested explanations are that ids by pool load the hosts less evenly, and that the
+old client chose among more shards when it avoided a slow one.
+
+On one quiet machine, three alternating runs each gave:
+
+| p99 | `8ae7aad` | Steps 1 to 3 |
+| --- | --- | --- |
+| `onsale-15`, ordinary; hot | 3.71 (3.49–4.58); 5.89 (3.95–10.9) | 3.68 (3.62–3.81); 4.70 (4.48–5.05) |
+| `resale-churn`, attempts while seats are left | 104 (103–111) | 59 (57–60) |
+| Its refusals | 83 (82–96) | 43 (41–46) |
+| Its releases into sold-out pools | 606 (582–627) | 238 (232–239) |
+| Its rebalancing messages per response | 1.80 | 0.76 |
+
+### Why the default stays at 40 brokers
+
+Twelve brokers saved 7 to 28% of the CPU in six workloads and setups. Their ordinary p99 was 31.4 against 25.1 for `tiers-200` on B, 32.4 against 25.0 for `onsale-200`
+on C, and equal for `tiers-1000`. With hashed ids, `tiers-1000` collapsed: 247,000 of 725,000 requests got a response, at 147 rebalancing messages each
+and 2,719 elections.
+
+### A budget on recalls gained nothing
+
+We guessed the cause of that collapse from the code: a shard that finds its broker unreachable acts as the broker, and recalls each pool from
+all 199 other shards. Commit `17e2f7c` limits those recalls to 100 messages a second per shard, and polls long waits less often.
+
+| `tiers-1000`, hashed ids, 40 brokers | Ordinary p99 | Rebalancing messages | Elections | Without a response |
+| --- | --- | --- | --- | --- |
+| First version of the budget | 9,896 | 13.2 | 1,883 | 399 releases |
+| No budget, 20 minutes later | 2,212 | 7.2 | 882 | 0 |
+| `17e2f7c`, the next run | 3,326 | 7.7 | 961 | 0 |
+
+The first version sent one recall per 500 ms, which could ask for counts only, and seed 505 then got `rights_unreachable` with the units in reach. Any
+such budget does the same once it is used up, so we removed it. We did not run it with 12 brokers, and the guess is unconfirmed. The machines
+are saturated in all these runs, and nothing yet refuses work for a whole site.
+
+### Two defects that a seed led to
+
+In seed 23425 a broker spread its first credit to a member without a quorum, while its own oversized request waited for counts. The directed test for
+that fix still failed, which exposed the second: a recall that asked only for counts was never sent. One oversized request therefore gathered the rights
+of every site, and was refused after 264 ms instead of 112.
 
 ## Lost runs
 
