@@ -116,7 +116,8 @@ So polls now ask those nodes too, and a node that is no longer a witness can con
 found that replay relabelled a foreign membership.
 
 That rule stalls a rebooted shard whose witnesses were drained while it was down, although no disk is lost. The simulator at first
-expected such a shard to serve, and about 1 seed in 1,000 failed. Its oracle now permits the stall, which a vouch ends. Passing a
+expected such a shard to serve, and about 1 seed in 1,000 failed. Its oracle now permits the stall, which an undrain or a vouch ends. It cannot tell
+witnesses from other drained nodes, so a directed test checks that those cause none. Passing a
 drained witness's record to its successor would avoid it, and has not been tried.
 
 A sixth found two more ways for the configuration to hide a running record holder during an outage: undraining stopped witnesses, and

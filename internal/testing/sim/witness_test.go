@@ -82,6 +82,34 @@ func TestSuccessorsOfDrainedWitnessesConfirmOnlyAfterAReport(t *testing.T) {
 	}
 }
 
+// The oracle does not know which nodes are witnesses, so it would permit a stall in the second case.
+func TestDrainsDuringAnOutageNeedNoVouchIfTheWitnessesRemain(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		nodeIndexes []int
+		isUndrained bool
+	}{{[]int{0, 1}, true}, {[]int{3, 4}, false}} {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 5}}, 900)
+		nodes := scenario.ListSiteNodes(0)
+		scenario.RunFor(3 * time.Second)
+		for _, node := range nodes {
+			scenario.Crash(node)
+		}
+		for _, index := range testCase.nodeIndexes {
+			scenario.Drain(topology.MakeNodeID(1, index))
+		}
+		scenario.startNodes(nodes)
+		if testCase.isUndrained {
+			scenario.RunFor(progressDelay)
+			scenario.require(!scenario.hasLeadership(0), "expected a stall while two witnesses are drained")
+			for _, index := range testCase.nodeIndexes {
+				scenario.Undrain(topology.MakeNodeID(1, index))
+			}
+		}
+		scenario.WaitForCommits("the witnesses of shard 0 are undrained", 0)
+	}
+}
+
 func TestRemoteWitnessesEndASwapWhileSparesAreDown(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
