@@ -15,6 +15,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
@@ -130,7 +131,7 @@ func (client *Client) SendRequest(ctx context.Context, method, target string, he
 		}
 		// A load balancer's error page is no response, and the refusal of a retry says nothing about the earlier attempts.
 		if response.StatusCode >= http.StatusInternalServerError && !hasContentType(response, contentTypeProblem) ||
-			isTokenRefusal(response.StatusCode) && attemptCount > 0 && method != http.MethodGet {
+			api.IsTokenRefusal(response.StatusCode) && attemptCount > 0 && method != http.MethodGet {
 			return nil, errors.Join(checkResponse(response, ""), response.Body.Close())
 		}
 		return response, nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
@@ -54,7 +55,7 @@ func readUpgradeRefusal(request *http.Request, encoded io.Reader) error {
 		return err
 	}
 	problem, _ := errors.AsType[*Error](checkResponse(response, contentTypeProblem))
-	if problem != nil && !problem.Is(ErrUnexpectedResponse) && (isTokenRefusal(problem.Status) || problem.Is(ErrUnavailable)) {
+	if problem != nil && !problem.Is(ErrUnexpectedResponse) && (api.IsTokenRefusal(problem.Status) || problem.Is(ErrUnavailable)) {
 		return problem
 	}
 	return errNoStream

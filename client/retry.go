@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"time"
+
+	"github.com/escrowd/escrowd/api"
 )
 
 const (
@@ -40,7 +42,7 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 		}
 		err := attempt(attemptCount)
 		problem, isProblem := errors.AsType[*Error](err)
-		isRefused, isOverloaded := isProblem && isTokenRefusal(problem.Status), isProblem && problem.Is(ErrOverloaded)
+		isRefused, isOverloaded := isProblem && api.IsTokenRefusal(problem.Status), isProblem && problem.Is(ErrOverloaded)
 		if isRefused && attemptCount > 0 && !isRead {
 			return makeUnavailableError("", "an earlier attempt may have taken effect, and its retry got code=%s: %s", problem.Code, problem.Detail)
 		}
@@ -102,12 +104,6 @@ func drawBackoff(minimum, maximum time.Duration, failureCount int) time.Duration
 func hasEnded(ctx context.Context) bool {
 	deadline, hasDeadline := ctx.Deadline()
 	return ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0
-}
-
-// isTokenRefusal identifies the answers that say nothing about earlier attempts, because a node's tokens can
-// change, and differ from other nodes' during a rotation.
-func isTokenRefusal(status int) bool {
-	return status == http.StatusUnauthorized || status == http.StatusForbidden
 }
 
 func isRetryable(err error) bool {

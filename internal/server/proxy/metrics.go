@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
@@ -65,7 +66,7 @@ func (proxy *Proxy) recordResult(operation, homeSite string, err error) {
 		if isProblem {
 			result = cmp.Or(problem.Reason, problem.Code)
 		}
-		if !isProblem || problem.Is(client.ErrUnavailable) || problem.Is(client.ErrUnexpectedResponse) || isTokenRefusal(problem.Status) {
+		if !isProblem || problem.Is(client.ErrUnavailable) || problem.Is(client.ErrUnexpectedResponse) || api.IsTokenRefusal(problem.Status) {
 			proxy.failures.addFailure(failureKind{operation, homeSite, result}, err)
 		}
 	}

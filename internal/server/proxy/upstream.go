@@ -159,10 +159,6 @@ func (upstream *upstream) SendRequest(ctx context.Context, method, target string
 	return response, convertClientError(err)
 }
 
-func isTokenRefusal(status int) bool {
-	return status == http.StatusUnauthorized || status == http.StatusForbidden
-}
-
 // convertClientError marks the errors whose problem the caller gets unchanged.
 func convertClientError(err error) error {
 	if cause, isProblem := errors.AsType[*client.Error](err); isProblem {
