@@ -23,7 +23,7 @@ const (
 
 // startBatch requires the mutex.
 func (link *link) startBatch() {
-	if len(link.queued) > 0 && link.batchCount < maxBatchesPerLink {
+	if link.queue.peekCall() != nil && link.batchCount < maxBatchesPerLink {
 		link.batchCount++
 		go link.sendBatches()
 	}
@@ -41,9 +41,8 @@ func (link *link) takeBatch() (calls []*itemCall, body []byte) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	body = append(body, `{"requests":[`...)
-	takenCount := 0
-	for ; takenCount < len(link.queued) && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize; takenCount++ {
-		switch call := link.queued[takenCount]; {
+	for link.queue.peekCall() != nil && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize {
+		switch call := link.queue.popCall(); {
 		case call.ctx.Err() != nil:
 			call.failAttempt(call.ctx.Err())
 		case call.isRead:
@@ -53,7 +52,7 @@ func (link *link) takeBatch() (calls []*itemCall, body []byte) {
 			calls, body = append(calls, call), append(append(body, call.line...), "},"...)
 		}
 	}
-	if link.dropQueued(takenCount); len(calls) == 0 {
+	if len(calls) == 0 {
 		link.batchCount--
 	}
 	return calls, append(body[:len(body)-1], "]}"...)

@@ -15,6 +15,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
@@ -49,13 +51,13 @@ type event struct {
 	run func()
 }
 
-// testNode is one machine. Its process is running if host is not nil.
+// testNode is one machine. Its process is running if manager is not nil.
 type testNode struct {
 	site         *testSite
 	id           topology.NodeID
 	fs           *disk.MemoryFS
 	watermarks   []byte
-	host         *Host
+	manager      *ReplicaManager
 	maxDiskDelay time.Duration
 	crashCount   int
 	isPaused     bool
@@ -97,7 +99,7 @@ func (s *testSite) scheduleBootstrap() {
 		}
 		for _, node := range s.nodes {
 			if !node.isPaused {
-				node.runOnLoop(node.host, func() { node.host.createShards() })
+				node.runOnLoop(node.manager, func() { node.manager.createShards() })
 			}
 		}
 		s.schedule(10*time.Millisecond, runAttempt)
@@ -134,8 +136,8 @@ func (s *testSite) editNodes(edit func([]topology.Node) []topology.Node) {
 	edited.Sites = []topology.Site{site}
 	s.cluster = &edited
 	for _, node := range s.nodes {
-		if node.host != nil {
-			node.host.SetCluster(s.cluster)
+		if node.manager != nil {
+			node.manager.SetCluster(s.cluster)
 		}
 	}
 }
@@ -183,8 +185,8 @@ func (s *testSite) waitUntil(timeout time.Duration, description string, isDone f
 
 func (s *testSite) describe() (description string) {
 	for _, node := range s.nodes {
-		if node.host != nil {
-			for _, status := range node.host.GetStatus() {
+		if node.manager != nil {
+			for _, status := range node.manager.GetStatus() {
 				description += fmt.Sprintf("node=%d %+v\n", node.id, status)
 			}
 		}
@@ -194,8 +196,8 @@ func (s *testSite) describe() (description string) {
 
 func (s *testSite) sumCounter(selectCounter func(Counters) uint64) (sum uint64) {
 	for _, node := range s.nodes {
-		if node.host != nil {
-			sum += selectCounter(node.host.GetCounters())
+		if node.manager != nil {
+			sum += selectCounter(node.manager.GetCounters())
 		}
 	}
 	return sum
@@ -223,7 +225,7 @@ func (s *testSite) send(from, to topology.NodeID, message []byte) {
 	}
 	receiver := s.nodes[to.GetIndex()]
 	deliver := func() {
-		receiver.runOnLoop(receiver.host, func() { receiver.host.Receive(s.now, from, message) })
+		receiver.runOnLoop(receiver.manager, func() { receiver.manager.Receive(s.now, from, message) })
 	}
 	s.schedule(s.drawDelay(s.maxNetworkDelay), deliver)
 	if s.random.Float64() < s.duplicationRate {
@@ -252,17 +254,17 @@ func (n *testNode) getConfig() Config {
 
 // start starts the process unless it is running.
 func (n *testNode) start() {
-	if n.host != nil {
+	if n.manager != nil {
 		return
 	}
-	host, err := NewHost(n.getConfig())
+	manager, err := NewReplicaManager(n.getConfig())
 	if err != nil {
 		n.recordFailure(err)
 		return
 	}
-	n.host, n.err, n.timerAt = host, nil, -1
-	n.runOnLoop(host, func() {})
-	n.scheduleWrite(host)
+	n.manager, n.err, n.timerAt = manager, nil, -1
+	n.runOnLoop(manager, func() {})
+	n.scheduleWrite(manager)
 }
 
 func (n *testNode) recordFailure(err error) {
@@ -273,7 +275,7 @@ func (n *testNode) recordFailure(err error) {
 
 // kill ends the process. Its watermarks and unsynced writes survive.
 func (n *testNode) kill() {
-	n.host, n.isPaused, n.backlog, n.writers = nil, false, nil, nil
+	n.manager, n.isPaused, n.backlog, n.writers = nil, false, nil, nil
 	n.crashCount++
 	n.fs.Restart()
 }
@@ -295,28 +297,28 @@ func (n *testNode) restartWith(fs *disk.MemoryFS) {
 func (n *testNode) resume() {
 	backlog := n.backlog
 	n.isPaused, n.backlog = false, nil
-	n.runOnLoop(n.host, func() {}) // Timers fire before the queued messages are read.
+	n.runOnLoop(n.manager, func() {}) // Timers fire before the queued messages are read.
 	for _, run := range backlog {
 		run()
 	}
 }
 
-// runOnLoop runs one turn of the event loop of host, unless that process has ended.
-func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
+// runOnLoop runs one iteration of the event loop of manager, unless that process has ended.
+func (n *testNode) runOnLoop(manager *ReplicaManager, handleEvent func()) {
 	s := n.site
-	if host == nil || n.host != host {
+	if manager == nil || n.manager != manager {
 		return
 	}
 	if n.isPaused {
-		n.backlog = append(n.backlog, func() { n.runOnLoop(host, handleEvent) })
+		n.backlog = append(n.backlog, func() { n.runOnLoop(manager, handleEvent) })
 		return
 	}
 	handleEvent()
-	err := host.Advance(s.now)
+	err := manager.Advance(s.now)
 	if err == nil {
-		n.writers = s.model.runWriters(host, n.writers, s.now)
-		err = host.Advance(s.now)
-		host.FlushPacedWrites()
+		n.writers = s.model.runWriters(manager, n.writers)
+		err = manager.Advance(s.now)
+		manager.FlushLog()
 	}
 	if err != nil {
 		n.recordFailure(err)
@@ -326,8 +328,8 @@ func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
 		}
 		return
 	}
-	s.model.checkReplicas(host)
-	deadline := host.GetNextDeadline()
+	s.model.checkReplicas(manager)
+	deadline := manager.GetNextDeadline()
 	if deadline <= s.now {
 		s.t.Fatalf("node=%d has deadline=%v at time=%v", n.id, deadline, s.now)
 	}
@@ -335,21 +337,21 @@ func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
 		n.timerAt = deadline
 		s.schedule(deadline-s.now, func() {
 			if n.timerAt == deadline {
-				n.runOnLoop(host, func() {})
+				n.runOnLoop(manager, func() {})
 			}
 		})
 	}
 }
 
-func (n *testNode) scheduleWrite(host *Host) {
+func (n *testNode) scheduleWrite(manager *ReplicaManager) {
 	s := n.site
 	s.schedule(s.drawDelay(cmp.Or(s.writeInterval, 10*time.Millisecond)*8/5), func() {
-		if n.host != host {
+		if n.manager != manager {
 			return
 		}
-		n.scheduleWrite(host)
+		n.scheduleWrite(manager)
 		if s.writeInterval > 0 && !n.isPaused {
-			n.runOnLoop(host, func() {
+			n.runOnLoop(manager, func() {
 				for _, current := range n.writers {
 					current.write(s.random)
 				}
@@ -361,12 +363,12 @@ func (n *testNode) scheduleWrite(host *Host) {
 // Submit implements disk.Executor.
 func (n *testNode) Submit(work func() error, done func(error)) {
 	s, crashCount := n.site, n.crashCount
-	s.schedule(0, func() { // Work that NewHost submits belongs to the host that it returns.
-		host := n.host
+	s.schedule(0, func() { // Work that NewReplicaManager submits belongs to the manager that it returns.
+		manager := n.manager
 		s.schedule(s.drawDelay(n.maxDiskDelay), func() {
-			if host != nil && n.crashCount == crashCount {
+			if manager != nil && n.crashCount == crashCount {
 				err := work()
-				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(host, func() { done(err) }) })
+				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(manager, func() { done(err) }) })
 			}
 		})
 	})
@@ -394,29 +396,29 @@ func (s *testSite) waitForCommit(timeout time.Duration, shard topology.ShardID) 
 	})
 }
 
-func (s *testSite) hasFoundingPlacement(shard topology.ShardID) bool {
-	founding := slices.Sorted(slices.Values(s.cluster.GetFoundingReplicas(shard)))
+func (s *testSite) hasInitialPlacement(shard topology.ShardID) bool {
+	initial := slices.Sorted(slices.Values(s.cluster.GetInitialReplicas(shard)))
 	for _, node := range s.nodes {
-		if node.host == nil {
+		if node.manager == nil {
 			return false
 		}
-		if !slices.Contains(founding, node.id) {
+		if !slices.Contains(initial, node.id) {
 			continue
 		}
-		r := node.host.findReplica(shard)
-		if r == nil || r.phase != phaseActive || len(r.state.membership.Learners) > 0 || !slices.Equal(listNodes(r.state.membership.Voters), founding) {
+		r := node.manager.findReplica(shard)
+		if r == nil || r.recovery.Phase != recovery.PhaseActive || len(r.state.membership.Learners) > 0 || !slices.Equal(group.ListNodes(r.state.membership.Voters), initial) {
 			return false
 		}
 	}
 	return s.findLeader(shard) == s.nodes[shard.GetIndex()]
 }
 
-// requireSteadyState waits until every shard has its founding voters and its preferred leader, and commits.
+// requireSteadyState waits until every shard has its initial voters and its preferred leader, and commits.
 // It then checks that the replicas are identical and that other nodes hold no records of the shard.
 func (s *testSite) requireSteadyState(timeout time.Duration) {
 	s.t.Helper()
-	s.waitUntil(timeout, "the founding placement is restored", func() bool {
-		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasFoundingPlacement(shard) })
+	s.waitUntil(timeout, "the initial placement is restored", func() bool {
+		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasInitialPlacement(shard) })
 	})
 	for _, shard := range s.cluster.ListShards() {
 		s.waitForCommit(2*time.Second, shard)
@@ -427,8 +429,8 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasConverged(shard) })
 	})
 	for _, node := range s.nodes {
-		for _, r := range node.host.replicas {
-			if r.phase == phaseActive {
+		for _, r := range node.manager.replicas {
+			if r.recovery.Phase == recovery.PhaseActive {
 				s.model.getShard(r.shard).checkRecords(r.state.records.Get, ^uint64(0), 0)
 			}
 		}
@@ -437,11 +439,11 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 }
 
 func (s *testSite) hasConverged(shard topology.ShardID) bool {
-	last := s.nodes[shard.GetIndex()].host.findReplica(shard).log.getLast()
+	last := s.nodes[shard.GetIndex()].manager.findReplica(shard).raft.GetLast()
 	for _, node := range s.nodes {
 		names, _ := node.fs.List()
-		if slices.Contains(s.cluster.GetFoundingReplicas(shard), node.id) {
-			if node.host.findReplica(shard).state.applied != last {
+		if slices.Contains(s.cluster.GetInitialReplicas(shard), node.id) {
+			if node.manager.findReplica(shard).state.applied != last {
 				return false
 			}
 		} else if slices.Contains(names, getRecordsName(shard)) {

@@ -7,20 +7,20 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// minFollowerStall is well above the wait for a paced flush.
+// minFollowerStall is well above the jitter of a busy machine.
 const minFollowerStall = 25 * time.Millisecond
 
 // ListStalledFollowers returns, in any order, the nodes that are much later with an acknowledgement than the rest of their
-// shard. It omits one that is late by electionTimeout, since that has lost its own leaderships.
-func (h *Host) ListStalledFollowers() (nodes []topology.NodeID) {
-	for _, leadership := range h.leaderships {
+// shard. It omits one that is late by an election timeout, since that has lost its own leaderships.
+func (m *ReplicaManager) ListStalledFollowers() (nodes []topology.NodeID) {
+	for _, leadership := range m.leaderships {
 		s := leadership.replica.supervisor
 		if !slices.ContainsFunc(s.followerList, s.isStalled) {
 			continue
 		}
 		for id, member := range s.followers {
 			if s.isStalled(member) {
-				nodes = append(nodes, id.getNode())
+				nodes = append(nodes, id.GetNode())
 			}
 		}
 	}
@@ -29,6 +29,6 @@ func (h *Host) ListStalledFollowers() (nodes []topology.NodeID) {
 
 func (s *supervisor) isStalled(member *follower) bool {
 	wait := member.writes.currentWait
-	return wait >= minFollowerStall && wait < electionTimeout &&
+	return wait >= minFollowerStall && wait < timeouts.getElectionTimeout() &&
 		wait > stalledWriteFactor*max(s.commits.currentWait, s.commits.longestWait, s.commits.summary.UpperQuartile)
 }

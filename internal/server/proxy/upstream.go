@@ -1,10 +1,11 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -13,13 +14,16 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
-// callTimeout exceeds a node's own timeout, whose response names the cause better.
-const callTimeout = 5 * time.Second
+const (
+	maxIDsResponseSize = 64 << 10
+)
 
-// upstream implements httpapi.Upstream with the Go client of one token.
+// upstream sends calls to the cluster with the Go client of one token. It is safe for concurrent use.
 type upstream struct {
 	proxy *Proxy
 	token string
@@ -54,7 +58,7 @@ func (upstream *upstream) ensureVerified() error {
 
 // verifyToken uses the proxy's shared connections, so an invalid token causes no handshake.
 func (upstream *upstream) verifyToken() error {
-	ctx, cancel := context.WithTimeout(upstream.lifetime, callTimeout)
+	ctx, cancel := context.WithTimeout(upstream.lifetime, timing.ProxyCallTimeout)
 	defer cancel()
 	connected, err := upstream.ensureClient(ctx)
 	if err != nil {
@@ -66,16 +70,33 @@ func (upstream *upstream) verifyToken() error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusUnauthorized {
-		refusal := &client.Error{}
-		return cmp.Or[error](json.UnmarshalRead(response.Body, refusal), refusal)
+	err = checkIDsResponse(response)
+	if err != nil && !errors.Is(err, client.ErrForbidden) {
+		return err
 	}
-	_, _ = io.Copy(io.Discard, response.Body) // An unread body would close the connection.
-	if upstream.canSell.Store(response.StatusCode != http.StatusForbidden); upstream.canSell.Load() {
+	if upstream.canSell.Store(err == nil); err == nil {
 		connected.NewIDForPool("any") // This opens the streams.
 	}
 	upstream.isVerified.Store(true)
 	return nil
+}
+
+// checkIDsResponse returns nil only if a node has made an id. A node can respond with 503 before it has read the token.
+func checkIDsResponse(response *http.Response) error {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxIDsResponseSize))
+	if err != nil {
+		return err
+	}
+	var success struct {
+		IDs []string `json:"ids"`
+	}
+	if response.StatusCode == http.StatusOK && json.Unmarshal(body, &success) == nil && len(success.IDs) > 0 {
+		return nil
+	}
+	if problem := (&client.Error{}); json.Unmarshal(body, problem) == nil && problem.Status == response.StatusCode && problem.Code != "" {
+		return problem
+	}
+	return fmt.Errorf("POST /v1/ids returned status=%d and body=%.80q: %w", response.StatusCode, body, client.ErrUnexpectedResponse)
 }
 
 func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, error) {
@@ -85,7 +106,7 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 	proxy := upstream.proxy
 	connected, err := client.Connect(ctx, client.Config{
 		Endpoints: extendEndpoints(proxy.endpoints, proxy.upstreams.listSiteURLs(), learnedEndpointCount),
-		Token:     upstream.token, Connections: proxy.connections, ReturnOverload: true,
+		Token:     upstream.token, Connections: proxy.connections, DialStream: dialRawSocket, ReturnOverload: true,
 	})
 	if err != nil {
 		return nil, err
@@ -96,6 +117,15 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 	return connected, nil
 }
 
+func dialRawSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := (&net.Dialer{}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return rawio.NewConn(socket.(*net.TCPConn)), nil
+}
+
+// CanSell reports whether the token has the role sell, or a higher one.
 func (upstream *upstream) CanSell() bool { return upstream.canSell.Load() }
 
 func (upstream *upstream) NewID(pool string) string {
@@ -107,7 +137,8 @@ func (upstream *upstream) NewID(pool string) string {
 	return id
 }
 
-func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, error) {
+// AdmitItem does not block. Unless it fails, the caller must call the sender once.
+func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
 	proxy, connected := upstream.proxy, upstream.client.Load()
 	limiter := proxy.callLimiter
 	if item.IsInBatch {
@@ -115,7 +146,7 @@ func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, erro
 	}
 	site, err := connected.GetHomeSite(item.GrantID)
 	if err == nil {
-		err = limiter.acquireSlot(site, proxy.idSite.Load().(string), connected.GetSiteCount())
+		err = limiter.acquireSlot(site, connected.GetPreferredSite(), connected.GetSiteCount())
 	}
 	if err != nil {
 		proxy.recordResult(item.Operation, site, err)
@@ -127,11 +158,11 @@ func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, erro
 	}, nil
 }
 
-func (upstream *upstream) sendItem(item httpapi.Item, site string) (httpapi.Result, error) {
+func (upstream *upstream) sendItem(item streamItem, site string) (httpapi.Result, error) {
 	inProgress := upstream.proxy.metrics.callsInProgress.WithLabelValues(site)
 	inProgress.Inc()
 	defer inProgress.Dec()
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), upstream.proxy.itemTimeout)
 	defer cancel()
 	response, err := upstream.client.Load().SendItem(ctx, item.GrantID, item.Line)
 	upstream.proxy.recordResult(item.Operation, site, err)
@@ -141,9 +172,10 @@ func (upstream *upstream) sendItem(item httpapi.Item, site string) (httpapi.Resu
 	if response.Status == 0 {
 		return httpapi.Result{}, convertClientError(err)
 	}
-	return httpapi.Result{Status: response.Status, Replayed: response.Replayed, Body: response.Body}, nil
+	return httpapi.Result{Status: response.Status, Replayed: response.Replayed, GrantState: string(response.GrantState), Body: response.Body}, nil
 }
 
+// SendRequest returns a node's response of any status, or else an error. target is the path and query.
 func (upstream *upstream) SendRequest(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
 	response, err := upstream.client.Load().SendRequest(ctx, method, target, header, body)
 	failure := err
@@ -162,7 +194,7 @@ func (upstream *upstream) SendRequest(ctx context.Context, method, target string
 // convertClientError marks the errors whose problem the caller gets unchanged.
 func convertClientError(err error) error {
 	if cause, isProblem := errors.AsType[*client.Error](err); isProblem {
-		return &httpapi.RelayError{Code: cause.Code, Reason: cause.Reason, Detail: cause.Detail}
+		return &relayError{Code: cause.Code, Reason: cause.Reason, Detail: cause.Detail}
 	}
 	return err
 }

@@ -15,7 +15,9 @@ var ErrLocked = errors.New("locked by another process")
 type Directory struct {
 	path   string
 	handle *os.File
-	writer *asyncWriter
+	// writer is nil if writerErr is not.
+	writer    *asyncWriter
+	writerErr error
 }
 
 // OpenDirectory creates path if missing and locks it until Close or process
@@ -34,8 +36,13 @@ func OpenDirectory(path string) (*Directory, error) {
 		handle.Close()
 		return nil, fmt.Errorf("data directory %q: %w", path, err)
 	}
-	return &Directory{path: path, handle: handle, writer: newAsyncWriter()}, nil
+	directory := &Directory{path: path, handle: handle}
+	directory.writer, directory.writerErr = newAsyncWriter()
+	return directory, nil
 }
+
+// GetAsyncWriteError returns the reason why SubmitWrite has to block a thread for each write, or nil.
+func (d *Directory) GetAsyncWriteError() error { return d.writerErr }
 
 func lockFile(file *os.File) error {
 	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
@@ -113,6 +120,13 @@ func (d *Directory) List() ([]string, error) {
 
 // SyncDirectory implements FS.
 func (d *Directory) SyncDirectory() error { return d.handle.Sync() }
+
+// MeasureSpace implements FS.
+func (d *Directory) MeasureSpace() (sizeBytes, availableBytes uint64, err error) {
+	var info syscall.Statfs_t
+	err = os.NewSyscallError("statfs", syscall.Statfs(d.path, &info))
+	return info.Blocks * uint64(info.Bsize), info.Bavail * uint64(info.Bsize), err
+}
 
 type osFile struct {
 	*os.File

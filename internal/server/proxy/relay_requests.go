@@ -1,0 +1,75 @@
+package proxy
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/server/httpapi"
+)
+
+const (
+	// relayTimeout bounds the wait for a response's header, and for each part of its body. It allows for one
+	// unresponsive node, followed by a call that waits for every site.
+	relayTimeout   = 10 * time.Second
+	relayChunkSize = 16 << 10
+)
+
+var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authenticate", httpapi.ReplayedHeader}
+
+// relayRequest sends the call to a node over HTTP, and copies the response.
+func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Route, upstream *upstream) {
+	header := http.Header{}
+	for _, name := range []string{"Accept", "Idempotency-Key"} {
+		if value := exchange.GetRequestCtx().Request.Header.Peek(name); len(value) > 0 {
+			header.Set(name, string(value))
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	waitTime, _ := exchange.ParseWaitTime() // The node rejects an invalid value.
+	timer := time.AfterFunc(relayTimeout+waitTime, cancel)
+	if waitTime > 0 { // A long poll must not delay a shutdown.
+		defer context.AfterFunc(relay.lifetime, cancel)()
+	}
+	// The transport may still read the request body after an early response.
+	response, err := upstream.SendRequest(ctx, route.Method, exchange.FormatTarget(route), header, exchange.CloneBody())
+	if err != nil {
+		timer.Stop()
+		exchange.WriteResult(relay.convertUpstreamError(err))
+		return
+	}
+	relay.copyResponse(exchange, response, timer)
+	exchange.RunAfterResponse(func() {
+		timer.Stop()
+		_ = response.Body.Close()
+	})
+}
+
+// copyResponse streams a large body, so a node's failure
+// in the middle also ends the caller's connection without the final chunk.
+func (relay *relay) copyResponse(exchange *httpapi.Exchange, response *http.Response, timer *time.Timer) {
+	if response.ContentLength >= 0 && response.ContentLength <= relayChunkSize {
+		body, err := io.ReadAll(response.Body)
+		if err != nil {
+			exchange.WriteResult(relay.convertUpstreamError(err))
+			return
+		}
+		exchange.GetRequestCtx().Response.SetBodyRaw(body)
+	} else {
+		exchange.WriteLines(func(output []byte) ([]byte, error) {
+			timer.Reset(relayTimeout)
+			defer timer.Stop()
+			output = slices.Grow(output, relayChunkSize)[:relayChunkSize]
+			count, err := response.Body.Read(output)
+			return output[:count], err
+		})
+	}
+	exchange.GetRequestCtx().SetStatusCode(response.StatusCode)
+	for _, name := range relayedResponseHeaders {
+		if value := response.Header.Get(name); value != "" {
+			exchange.GetRequestCtx().Response.Header.Set(name, value)
+		}
+	}
+}
