@@ -8,7 +8,7 @@ type Audit struct {
 	Held      int64  `json:"held"`
 	Free      int64  `json:"free"`
 	InFlight  int64  `json:"in_flight"`
-	// Complete is set if every shard responded.
+	// Complete is set if every shard answered.
 	Complete bool `json:"complete"`
 	// Balanced is set if the audit is complete and Free + InFlight + Allocated = Limit.
 	Balanced bool `json:"balanced"`

@@ -123,18 +123,3 @@ func TestSlowBatchesCloseNoConnection(t *testing.T) {
 		t.Errorf("the client closed the connections of cancelledCount=%d batches", count)
 	}
 }
-
-func TestPoolIsSpreadThroughAnyBalancer(t *testing.T) {
-	fixture := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response {
-		response := responseOK
-		response.Routing = protocol.Routing{IsSpread: true, Load: 1}
-		return response
-	})
-	for _, supportsUpgrade := range []bool{true, false} {
-		fixture.client = startBalancer(t, fixture, supportsUpgrade).connectClient(t)
-		if err := fixture.grantUnit(makeContext(t), fixture.client.NewIDForPool("show")); err != nil {
-			t.Fatal(err)
-		}
-		waitUntil(t, fmt.Sprintf("ids name several shards with supportsUpgrade=%t", supportsUpgrade), func() bool { return fixture.countSelectedShards("show") > 1 })
-	}
-}

@@ -16,7 +16,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/escrowd/escrowd/api"
-	"github.com/escrowd/escrowd/internal/base/pathname"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 const (
@@ -43,8 +43,8 @@ type call struct {
 // formatTarget returns the path and query of a call on the pool or grant name. A name that a proxy
 // could rewrite in the path goes in the query parameter alias.
 func formatTarget(prefix, alias, name, suffix string, parameters ...string) string {
-	if !pathname.IsSafe(name) {
-		name, parameters = pathname.Placeholder, append(parameters, alias+"="+url.QueryEscape(name))
+	if !protocol.IsPathSafe(name) {
+		name, parameters = protocol.NamePlaceholder, append(parameters, alias+"="+url.QueryEscape(name))
 	}
 	return strings.TrimSuffix(prefix+url.PathEscape(name)+suffix+"?"+strings.Join(parameters, "&"), "?")
 }
@@ -73,7 +73,7 @@ func (client *Client) retryHTTP(ctx context.Context, method, baseURL string, att
 
 func (client *Client) executeCall(ctx context.Context, call call) (result callResult, err error) {
 	err = client.retryHTTP(ctx, call.method, call.baseURL, func(baseURL string, attemptCount int) (err error) {
-		attemptContext, cancel := context.WithTimeout(ctx, getWaitTime(call.path)+doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
+		attemptContext, cancel := context.WithTimeout(ctx, doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
 		defer cancel()
 		defer context.AfterFunc(client.lifetime, cancel)()
 		if call.minTimeout > 0 {
@@ -117,7 +117,7 @@ func (client *Client) SendRequest(ctx context.Context, method, target string, he
 	if !strings.HasPrefix(target, "/") {
 		return nil, makeInvalidRequestError("target=%.80q must begin with a slash", target)
 	}
-	return client.openResponse(ctx, method, clusterWideTimeout+minCallTimeout+getWaitTime(target), func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
+	return client.openResponse(ctx, method, clusterWideTimeout+minCallTimeout, func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
 		request, err := client.makeRequest(ctx, method, baseURL+target, header, body)
 		if err != nil {
 			return nil, err
@@ -146,7 +146,7 @@ func (client *Client) openResponse(ctx context.Context, method string, minTimeou
 		attemptContext, cancel := context.WithCancel(ctx)
 		stopWatching := context.AfterFunc(client.lifetime, cancel)
 		release := func() { stopWatching(); cancel() }
-		defer time.AfterFunc(doubleUpTo(minTimeout, max(minTimeout, maxCallTimeout), attemptCount), cancel).Stop()
+		defer time.AfterFunc(doubleUpTo(minTimeout, maxCallTimeout, attemptCount), cancel).Stop()
 		defer client.startProbes(attemptContext, baseURL, attemptCount, cancel)()
 		if response, err = send(attemptContext, baseURL, attemptCount); err != nil { //nolint:bodyclose // The caller closes it.
 			release()

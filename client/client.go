@@ -12,9 +12,7 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,10 +43,8 @@ type Config struct {
 	TLS *tls.Config
 	// Connections replaces TLS for a program that reloads its CA file, or has many clients. Close leaves it open.
 	Connections *ConnectionPool
-	// DialStream opens the TCP connection of each stream. The default is a net.Dialer.
-	DialStream func(ctx context.Context, network, address string) (net.Conn, error)
 	// ReturnOverload makes a call return ErrOverloaded at once, so that the caller can shed the load. By
-	// default it is retried until its context ends, unless thousands of calls already wait in a sustained overload.
+	// default it is retried until its context ends.
 	ReturnOverload bool
 }
 
@@ -64,7 +60,6 @@ type Client struct {
 
 	connections     *ConnectionPool
 	ownsConnections bool
-	dialSocket      func(ctx context.Context, network, address string) (net.Conn, error)
 	httpNodeIndex   atomic.Uint32
 	httpRetries     *retryQueue
 
@@ -96,7 +91,7 @@ func newClient(config Config, endpoints []string) *Client {
 		client.connections, client.ownsConnections = NewConnectionPool(config.TLS), true
 	}
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
-	client.httpRetries, client.dialSocket = newRetryQueue(1), config.DialStream
+	client.httpRetries = newRetryQueue(1)
 	return client
 }
 
@@ -116,7 +111,7 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 		subsetOffset = rand.Uint64N(1 << 16)
 	}
 	client.router, err = newRouter(client, cluster, !hasNodeEndpoint(ctx, client.endpoints, result.baseURL, cluster), int(subsetOffset))
-	if err == nil && len(client.router.balancerLinks) == 0 { // A load balancer may select another node for the next connection.
+	if err == nil {
 		usedLink := client.router.table.Load().endpointLinks[slices.Index(client.endpoints, result.baseURL)]
 		usedLink.node.Store(client.router.findNode(cluster.Node))
 	}
@@ -125,12 +120,10 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 
 func (client *Client) runTicker(canChangeSite bool) {
 	for client.sleepUnlessEnded(client.lifetime, tickInterval) {
-		// A timer's goroutine skips the run queue, in which the readers of a saturated process wait with their results.
-		runtime.Gosched()
 		for _, link := range client.router.table.Load().links {
 			link.handleTick()
 		}
-		for _, selector := range client.router.table.Load().selectors {
+		for _, selector := range client.router.selectors {
 			selector.handleTick()
 		}
 		if canChangeSite {
@@ -142,8 +135,10 @@ func (client *Client) runTicker(canChangeSite bool) {
 // refreshLayout also returns the HTTP calls to the first endpoint once that is ready again.
 func (client *Client) refreshLayout() {
 	for client.sleepUnlessEnded(client.lifetime, drawBackoff(layoutInterval, layoutInterval, 0)) {
-		ctx, cancel := context.WithTimeout(client.lifetime, layoutTimeout)
-		_ = client.readLayout(ctx) // The known layout stays valid.
+		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
+		if cluster, err := client.GetCluster(ctx); err == nil {
+			client.router.updateNodes(cluster)
+		}
 		if client.httpNodeIndex.Load() != 0 {
 			if _, err := client.exchangeJSON(ctx, client.endpoints[0], call{method: http.MethodGet, path: "/readyz", output: &struct{}{}}); err == nil {
 				client.httpNodeIndex.Store(0)
@@ -158,7 +153,7 @@ func (client *Client) Close() {
 	client.endLifetime()
 	client.httpRetries.removeLimit()
 	if client.router != nil {
-		for _, shard := range slices.Concat(client.router.table.Load().shards...) {
+		for _, shard := range slices.Concat(client.router.shards...) {
 			shard.retries.removeLimit()
 		}
 	}

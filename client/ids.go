@@ -24,14 +24,6 @@ func (client *Client) NewIDForPool(pool string) string {
 	return shard.idPrefix + rand.Text()
 }
 
-// NewIDForItems is NewIDForPool for a cart. Its shard holds the rights of the first item, and fetches those of the others.
-func (client *Client) NewIDForItems(items []Item) string {
-	if len(items) == 0 {
-		return client.NewID()
-	}
-	return client.NewIDForPool(items[0].Pool)
-}
-
 // selectShard uses the first site that has a reachable shard for pool, or else the first site.
 func (router *router) selectShard(pool string) (first *shardRoute) {
 	for _, selector := range *router.idSelectors.Load() {
@@ -49,14 +41,13 @@ func (router *router) selectShard(pool string) (first *shardRoute) {
 // updateIDSites orders the sites like their endpoints. A site is added once a stream to one of its endpoints has opened.
 func (router *router) updateIDSites() {
 	var selectors []*shardSelector
-	table, previous := router.table.Load(), *router.idSelectors.Load()
-	for _, link := range table.endpointLinks {
+	previous := *router.idSelectors.Load()
+	for _, link := range router.table.Load().endpointLinks {
 		switch node := link.node.Load(); {
-		case node != nil && node.siteIndex >= len(table.servingLayout.Sites):
-		case node == nil || !link.isOpen.Load() && !slices.Contains(previous, table.selectors[node.siteIndex]):
+		case node == nil || !link.isOpen.Load() && !slices.Contains(previous, router.selectors[node.siteIndex]):
 			link.ensureDialled()
-		case !slices.Contains(selectors, table.selectors[node.siteIndex]):
-			selectors = append(selectors, table.selectors[node.siteIndex])
+		case !slices.Contains(selectors, router.selectors[node.siteIndex]):
+			selectors = append(selectors, router.selectors[node.siteIndex])
 		}
 	}
 	if len(selectors) > 0 {

@@ -23,7 +23,7 @@ const (
 
 // startBatch requires the mutex.
 func (link *link) startBatch() {
-	if link.queue.peekCall() != nil && link.batchCount < maxBatchesPerLink {
+	if len(link.queued) > 0 && link.batchCount < maxBatchesPerLink {
 		link.batchCount++
 		go link.sendBatches()
 	}
@@ -41,8 +41,9 @@ func (link *link) takeBatch() (calls []*itemCall, body []byte) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	body = append(body, `{"requests":[`...)
-	for link.queue.peekCall() != nil && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize {
-		switch call := link.queue.popCall(); {
+	takenCount := 0
+	for ; takenCount < len(link.queued) && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize; takenCount++ {
+		switch call := link.queued[takenCount]; {
 		case call.ctx.Err() != nil:
 			call.failAttempt(call.ctx.Err())
 		case call.isRead:
@@ -52,7 +53,7 @@ func (link *link) takeBatch() (calls []*itemCall, body []byte) {
 			calls, body = append(calls, call), append(append(body, call.line...), "},"...)
 		}
 	}
-	if len(calls) == 0 {
+	if link.dropQueued(takenCount); len(calls) == 0 {
 		link.batchCount--
 	}
 	return calls, append(body[:len(body)-1], "]}"...)

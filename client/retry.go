@@ -46,7 +46,7 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 		if isRefused && attemptCount > 0 && !isRead {
 			return makeUnavailableError("", "an earlier attempt may have taken effect, and its retry got code=%s: %s", problem.Code, problem.Detail)
 		}
-		if isOverloaded && (client.returnsOverload || !hasSlot && queue.shouldShed(ctx)) {
+		if isOverloaded && client.returnsOverload {
 			return err
 		}
 		// Another node may work, but a misconfigured proxy must not block the caller until its deadline.
@@ -63,7 +63,7 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 			queue.releaseSlot(false)
 		}
 		needsSlot := isOverloaded || attemptCount >= freeRetryCount
-		if !needsSlot || queue.waiterCount.Load() == 0 { // Otherwise the wait for a slot is the backoff.
+		if !needsSlot || !queue.hasWaiters.Load() { // Otherwise the wait for a slot is the backoff.
 			client.sleepUnlessEnded(ctx, drawBackoff(minBackoff, maxBackoff, attemptCount))
 		}
 		hasSlot = needsSlot && ctx.Err() == nil && queue.acquireSlot(ctx, hadSlot)

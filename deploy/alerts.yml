@@ -112,8 +112,9 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
 
+      # These series come from node_exporter. Set the mount point of the data directories.
       - alert: EscrowdDiskFilling
-        expr: escrowd_disk_available_bytes / escrowd_disk_size_bytes < 0.2
+        expr: node_filesystem_avail_bytes{mountpoint="/var/lib/escrowd"} / node_filesystem_size_bytes < 0.2
         for: 5m
         labels: {severity: ticket}
         annotations:

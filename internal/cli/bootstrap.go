@@ -9,8 +9,8 @@ import (
 )
 
 func addBootstrapCommand(group *cobra.Command, flags *remoteFlags) {
-	command := flags.addCommand(group, "bootstrap", "Create the shards of a new cluster, or added ones", bootstrapCluster)
-	command.Long = `Create the shards of a new cluster, or added ones. A node on an empty directory only joins shards that exist.
+	command := flags.addCommand(group, "bootstrap", "Create the shards of a new cluster", bootstrapCluster)
+	command.Long = `Create the shards of a new cluster. A node on an empty directory only joins shards that exist.
 
 The command waits up to --timeout for every node of the configuration, and returns when all shards serve. It needs to
 reach only one node. On a cluster that has been bootstrapped it changes nothing.

@@ -58,15 +58,13 @@ func printLayout(output io.Writer, cluster *topology.Cluster) error {
 	table := &table{header: "NODE\tHOST\tCLIENT ADDRESS\tPEER ADDRESS\tSTATE"}
 	for _, id := range cluster.ListNodes() {
 		node, state := cluster.GetNode(id), "founding"
-		switch shard, hasShard := cluster.FindPreferredShard(id); {
+		switch {
 		case node.IsRemoved():
 			state = "removed"
 		case node.Drained:
 			state = "drained"
-		case !hasShard:
+		case !cluster.HasShard(topology.ShardID(id)):
 			state = "spare"
-		case cluster.GetShardMapVersion(shard) > 0:
-			state = "added"
 		}
 		table.addRow(node.Name, node.Host, node.ClientAddress, node.PeerAddress, state)
 	}

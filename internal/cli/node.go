@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,12 +11,9 @@ import (
 )
 
 const (
-	addRisk = `Without --shard a node is a spare, which takes over replicas from dead or drained nodes. With it, each
-node leads a new shard, which can never be removed. Nodes that are added together replicate each other.
-` + growthSteps
-	growthSteps = `To create new shards, copy the files, start the new nodes, and run "escrowd cluster bootstrap" at one of them.
-Nodes refuse a new node until they have the new file. Edit one copy of the file only: two copies would give
-the same id to different nodes.`
+	addRisk = `The node is a spare: it takes over replicas from dead or drained nodes, and adds no shard.
+Nodes refuse it until they have the new file. Add nodes from one copy of the file only: two copies
+would give the same node id to different nodes.`
 	drainRisk = `The node's replicas are copied to other hosts of its site, which loads their disks and network.
 Keep it running until it holds no replica; until then, stopping it is one failure for its shards.`
 	undrainRisk = `The node may receive replicas again, which loads its site's disks and network while they are copied.`
@@ -27,8 +23,8 @@ directory if that survives, and otherwise on an empty one. The old machine must 
 
 func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "Add, replace, drain and remove nodes by editing the configuration file",
-		newNodeAddCommand(),
-		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, cobra.ExactArgs(2), moveNode),
+		newNodePlacementCommand("add SITE HOST", "Add a spare node, and issue its certificate", addRisk, addNode),
+		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, moveNode),
 		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, func(node *topology.Node) error {
 			node.Drained = true
 			return nil
@@ -41,74 +37,47 @@ func newNodeCommand() *cobra.Command {
 	)
 }
 
-// nodePlacer gives addresses to the nodes that arguments describe, and returns those nodes.
-type nodePlacer func(file *config.File, arguments []string, basePort int) ([]topology.Node, error)
+// nodePlacer gives the node that subject selects its addresses on host.
+type nodePlacer func(file *config.File, subject, host string, basePort int) (*topology.Node, error)
 
-func newNodeAddCommand() *cobra.Command {
-	var addsShards bool
-	command := newNodePlacementCommand("add SITE HOST...", "Add a node on each host, and issue its certificate", addRisk, cobra.MinimumNArgs(2),
-		func(file *config.File, arguments []string, basePort int) ([]topology.Node, error) {
-			return addNodes(file, arguments[0], arguments[1:], basePort, addsShards)
-		})
-	command.Flags().BoolVar(&addsShards, "shard", false, "give each node a new shard")
-	return command
-}
-
-func addNodes(file *config.File, siteName string, hosts []string, basePort int, addsShards bool) ([]topology.Node, error) {
-	siteIndex, found := file.Cluster.FindSite(siteName)
+func addNode(file *config.File, site, host string, basePort int) (*topology.Node, error) {
+	siteIndex, found := file.Cluster.FindSite(site)
 	if !found {
-		return nil, fmt.Errorf("%s: site=%q is not listed; `escrowd site add` adds one", file.Path, siteName)
+		return nil, fmt.Errorf("%s: site=%q is not listed, and sites are fixed at creation", file.Path, site)
 	}
-	site := &file.Cluster.Sites[siteIndex]
-	firstIndex := len(site.Nodes)
-	for _, host := range hosts {
-		if _, err := config.AppendNode(file.Cluster, siteIndex, host, basePort); err != nil {
-			return nil, err
-		}
-	}
-	if addsShards {
-		file.Cluster.AppendShards(siteIndex, len(hosts))
-	}
-	return site.Nodes[firstIndex:], nil
+	return config.AppendNode(file.Cluster, siteIndex, host, basePort)
 }
 
-func moveNode(file *config.File, arguments []string, basePort int) ([]topology.Node, error) {
-	id, err := file.FindNode(arguments[0])
+func moveNode(file *config.File, name, host string, basePort int) (*topology.Node, error) {
+	id, err := file.FindNode(name)
 	if err != nil {
 		return nil, err
 	}
-	err = config.MoveNode(file.Cluster, id, arguments[1], basePort)
-	return []topology.Node{*file.Cluster.GetNode(id)}, err
+	return file.Cluster.GetNode(id), config.MoveNode(file.Cluster, id, host, basePort)
 }
 
-func newNodePlacementCommand(use, short, risk string, checkArguments cobra.PositionalArgs, placeNodes nodePlacer) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: short, Long: risk, Args: checkArguments}
+func newNodePlacementCommand(use, short, risk string, placeNode nodePlacer) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Long: risk, Args: cobra.ExactArgs(2)}
 	basePort := command.Flags().Int("base-port", 0, "the node takes the host's first two unused ports from here (default: the cluster's lowest port)")
 	getAuthorityPath := addAuthorityFlag(command)
 	return bindConfigAction(command, func(command *cobra.Command, file *config.File, arguments []string) error {
 		if !command.Flags().Changed("base-port") {
 			*basePort = config.FindBasePort(file.Cluster)
 		}
-		nodes, err := placeNodes(file, arguments, *basePort)
+		node, err := placeNode(file, arguments[0], arguments[1], *basePort)
 		if err != nil {
 			return err
 		}
 		if err := file.Validate(); err != nil {
 			return err
 		}
-		var names []string
-		for _, node := range nodes {
-			names = append(names, node.Name)
-		}
 		if file.Security != nil {
-			if err := issueCertificates(command, file, getAuthorityPath(file), names, credentials.DefaultValidity); err != nil {
+			if err := issueCertificates(command, file, getAuthorityPath(file), []string{node.Name}, credentials.DefaultValidity); err != nil {
 				return err
 			}
 		}
-		for _, node := range nodes {
-			fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes.\n", node.Name, node.ClientAddress, node.PeerAddress)
-		}
-		return saveNodeChange(command, file, strings.Join(names, ", "))
+		fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes.\n", node.Name, node.ClientAddress, node.PeerAddress)
+		return saveNodeChange(command, file, node.Name)
 	})
 }
 

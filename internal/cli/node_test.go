@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"testing"
 
@@ -76,22 +75,5 @@ func TestRemovalIsRefusedWhileAShardMayNeedTheNode(t *testing.T) {
 		if err := checkRemoval(&status, "fra-0"); !errors.Is(err, errNodeNeeded) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("err=%v: expected %q", err, expected)
 		}
-	}
-}
-
-func TestAddedShardsAndSitesAreLegalSuccessors(t *testing.T) {
-	t.Chdir(t.TempDir())
-	checkCommandLine(t, "init --dir . fra=a,b,c", false, "")
-	requireNoError(t, os.Link(config.FileName, "initial.toml")) // An edit replaces the file.
-	checkCommandLine(t, "node add fra d", false, "")
-	checkCommandLine(t, "node add --shard fra e f", false, "fra-5 listens on f:7400")
-	checkCommandLine(t, "site add lhr=x,y", true, "replicas=3 needs that many distinct hosts")
-	checkCommandLine(t, "site add fra=x,y,z", true, `name="fra" duplicates`)
-	checkCommandLine(t, "node add --shard lhr x", true, "`escrowd site add` adds one")
-	checkCommandLine(t, "site add lhr=x,y,z", false, "lhr-2.pem")
-	checkCommandLine(t, "node add --shard lhr x", false, "")
-	layout := checkCommandLine(t, "config check --previous initial.toml", false, "")
-	if strings.Count(layout, "spare") != 1 || strings.Count(layout, "added") != 6 {
-		t.Errorf("layout=%q: expected 1 spare and 6 added nodes", layout)
 	}
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/base/threads"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/server/proxy"
 )
@@ -96,7 +95,6 @@ func runProxy(ctx context.Context, options proxyOptions, logger *slog.Logger) er
 	signal.Notify(stopSignals, os.Interrupt, syscall.SIGTERM)
 	defer signal.Stop(stopSignals)
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
-	go threads.FollowLoad(ctx)
 
 	server := proxy.New(proxy.Config{Endpoints: options.urls, TLS: tlsConfig, AllowedHosts: options.allowedHosts, Logger: logger})
 	monitor := &http.Server{Handler: server.GetMonitorHandler(), ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}

@@ -152,7 +152,7 @@ func (flags *remoteFlags) connectClient(ctx context.Context) (*client.Client, er
 	return connection, nil
 }
 
-func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
+func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
 	if len(arguments) > 0 {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
@@ -163,7 +163,7 @@ func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []s
 		return nil, cobra.ShellCompDirectiveError
 	}
 	defer connection.Close()
-	list, _ := connection.FindPools(ctx, client.PoolFilter{Prefix: prefix}) // A failure offers no names.
+	list, _ := connection.ListPools(ctx) // A failure offers no names.
 	var names []string
 	for _, pool := range list.Pools {
 		names = append(names, pool.Name)

@@ -25,11 +25,11 @@ import (
 )
 
 const (
-	leadershipTransferTimeout = 2 * time.Second
+	handoverTimeout = 2 * time.Second
 	// drainTimeout exceeds the longest time that a request can take.
 	drainTimeout = 5 * time.Second
-	// heapBallastSize is never touched, so it takes no memory. It makes collections of a small heap rarer.
-	// journal/cpu-per-response.md has the gain.
+	// heapBallastSize is never touched, so it takes no memory. It makes the collector, which would run
+	// several times a second on a node's small heap, wait for as much garbage.
 	heapBallastSize = 16 << 20
 )
 
@@ -87,7 +87,8 @@ func newServeCommand() *cobra.Command {
 func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) error {
 	// Files are reloaded without SIGHUP, and neither a closed terminal nor a closed log pipe may stop sales.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-	defer runtime.KeepAlive(make([]byte, heapBallastSize))
+	ballast := make([]byte, heapBallastSize)
+	defer runtime.KeepAlive(ballast)
 	file, err := config.Load(options.configPath)
 	if err != nil {
 		return err
@@ -119,7 +120,7 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 		return err
 	}
 
-	// The loop outlives ctx, since the leadership transfer and the requests in progress need it.
+	// The loop outlives ctx, since the hand-over and the requests in progress need it.
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return running.Run(loopContext) })
@@ -145,9 +146,9 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 
 func stopGracefully(running *node.Node, server *httpapi.Server, logger *slog.Logger) {
 	logger.Info("stopping")
-	transferContext, cancelTransfer := context.WithTimeout(context.Background(), leadershipTransferTimeout)
-	defer cancelTransfer()
-	running.TransferLeaderships(transferContext)
+	handoverContext, cancelHandover := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancelHandover()
+	running.HandOver(handoverContext)
 	drainServer(server.Shutdown, logger)
 }
 

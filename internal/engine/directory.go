@@ -15,14 +15,10 @@ type route struct {
 	node  topology.NodeID
 	term  uint64
 	routeProbe
-	// deliveredThrough is the send time of the last message that the leader is known to have received.
-	deliveredThrough time.Duration
-	// echoedTime is the value for protocol.Envelope.EchoedTime.
-	echoedTime time.Duration
 	// hasStarted is set once a leader has reported that the shard is serving or halted.
 	hasStarted bool
 	isHalted   bool
-	// promptCallStart is the start of the newest forwarded call whose response took less than timing.CallResendInterval.
+	// promptCallStart is the start of the newest forwarded call whose response took less than resendInterval.
 	promptCallStart time.Duration
 	// admission limits pendingCount, the number of calls with an id that this node has at the shard.
 	pendingCount int
@@ -30,20 +26,20 @@ type route struct {
 }
 
 // directory finds shard leaders. A new leader tells only its own site. Other nodes find out on
-// demand, by probing that site when the shard stops responding, so a failover costs no broadcast.
+// demand, by probing that site when the shard falls silent, so a failover costs no broadcast.
 type directory struct {
 	prober
 	routes map[topology.ShardID]*route
 }
 
 func newDirectory(engine *Engine) *directory {
-	return &directory{prober: prober{engine: engine}, routes: map[topology.ShardID]*route{}}
+	return &directory{prober: prober{engine: engine, sites: make([]siteProbe, len(engine.config.Cluster.Sites))}, routes: map[topology.ShardID]*route{}}
 }
 
 func (directory *directory) getRoute(shard topology.ShardID) *route {
 	found := directory.routes[shard]
 	if found == nil {
-		found = &route{shard: shard, node: directory.engine.config.Cluster.GetPreferredLeader(shard), routeProbe: routeProbe{awaitingSince: deadline.Never}}
+		found = &route{shard: shard, node: shard.GetPreferredNode(), routeProbe: routeProbe{awaitingSince: deadline.Never}}
 		directory.routes[shard] = found
 	}
 	return found
@@ -56,17 +52,14 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 	route := directory.getRoute(notice.Shard)
 	// The known term can be that of a group which ran on the wrong disks and is gone.
 	isReplacement := notice.IsServing && (notice.Term < route.term || notice.Node != route.node) && route.probeCount >= suspectedProbeCount
-	if failpoint.IsEnabled("route_keeps_highest_term") {
-		isReplacement = false
-	}
-	if notice.Term > route.term || isReplacement {
+	if notice.Term > route.term || (isReplacement && !failpoint.IsEnabled("route_keeps_highest_term")) {
 		if notice.Node != route.node && notice.Shard.GetSiteIndex() == directory.engine.config.Node.GetSiteIndex() {
-			directory.engine.replicas.ReportLeaderChange()
+			directory.engine.host.ReportLeaderChange()
 		}
 		hasMoved := notice.Node != route.node || route.term != 0
-		route.node, route.term, route.echoedTime = notice.Node, notice.Term, 0
+		route.node, route.term = notice.Node, notice.Term
+		route.clearEvidence()
 		if hasMoved {
-			route.clearEvidence()
 			directory.engine.router.resendCalls(notice.Shard)
 		}
 	}
@@ -74,36 +67,6 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 	route.hasStarted = route.hasStarted || notice.IsHalted
 	if notice.IsServing && notice.Term == route.term && notice.Node == route.node {
 		directory.recordReply(route)
-	}
-}
-
-// recordDelivery reports whether sentAt is news. A time in the future is from an earlier process.
-func (route *route) recordDelivery(now, sentAt time.Duration) bool {
-	if sentAt <= route.deliveredThrough || sentAt > now {
-		return false
-	}
-	route.deliveredThrough, route.roundTrip = sentAt, min(route.roundTrip, now-sentAt)
-	return true
-}
-
-// recordRoundTrip handles a notice in the response to a query that was sent at queriedAt.
-func (directory *directory) recordRoundTrip(notice protocol.LeaderNotice, queriedAt time.Duration) {
-	now, route := directory.engine.now.Monotonic, directory.routes[notice.Shard]
-	if route != nil && notice.IsServing && notice.Node == route.node && route.recordDelivery(now, queriedAt) {
-		route.roundTrip = min(now-queriedAt, maxLeaderRoundTrip)
-		route.roundTripExpiresAt = now + 2*route.roundTrip
-	}
-}
-
-func (directory *directory) handleEnvelope(from topology.NodeID, envelope *protocol.Envelope) {
-	if !directory.engine.config.Cluster.HasShard(envelope.From) {
-		return
-	}
-	route := directory.getRoute(envelope.From)
-	isReply := route.recordDelivery(directory.engine.now.Monotonic, envelope.EchoedTime)
-	directory.handleNotice(protocol.LeaderNotice{Shard: envelope.From, Node: from, Term: envelope.Term, IsServing: isReply})
-	if envelope.Term == route.term {
-		route.echoedTime = envelope.SentAt
 	}
 }
 
@@ -115,10 +78,10 @@ func (directory *directory) describeLeader(shard topology.ShardID) protocol.Lead
 			Shard: shard, Node: engine.config.Node, Term: leader.leadership.GetTerm(), IsServing: leader.IsServing(), IsHalted: leader.IsHalted(),
 		}
 	}
-	if node, term, found := engine.replicas.GetLeader(shard); found && node != engine.config.Node {
+	if node, term, found := engine.host.GetLeader(shard); found && node != engine.config.Node {
 		directory.handleNotice(protocol.LeaderNotice{Shard: shard, Node: node, Term: term})
 	}
-	notice := protocol.LeaderNotice{Shard: shard, Node: engine.config.Cluster.GetPreferredLeader(shard), IsHalted: engine.replicas.IsHalted(shard)}
+	notice := protocol.LeaderNotice{Shard: shard, Node: shard.GetPreferredNode(), IsHalted: engine.host.IsHalted(shard)}
 	if route := directory.routes[shard]; route != nil {
 		notice.Node, notice.Term = route.node, route.term
 	}

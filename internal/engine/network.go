@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"time"
-
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/allocator"
@@ -13,7 +11,7 @@ type network struct{ *Engine }
 
 func (network network) Respond(shard topology.ShardID, caller allocator.Caller, response *protocol.Response) {
 	if caller.Node == network.config.Node {
-		network.router.completeCall(caller.CallID, response)
+		network.router.finishCall(caller.CallID, response)
 		return
 	}
 	forwarded := protocol.ForwardedResponse{CallID: caller.CallID, Shard: shard, Redirected: response == nil}
@@ -40,15 +38,11 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 		network.localEnvelopes = append(network.localEnvelopes, envelope)
 		return
 	}
-	if !network.config.Cluster.HasShard(envelope.To) {
-		return
-	}
 	route := network.directory.getRoute(envelope.To)
 	if envelope.RequiresReply() {
 		network.directory.expectReply(route)
 	}
 	if route.node != network.config.Node {
-		envelope.SentAt, envelope.EchoedTime = network.now.Monotonic, route.echoedTime
 		network.counters.RebalanceMessages += uint64(envelope.CountItems())
 		packet := network.packets.getPacket(route.node)
 		packet.Envelopes = append(packet.Envelopes, *envelope)
@@ -56,7 +50,7 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 }
 
 func (network network) IsReachable(shard topology.ShardID) bool {
-	return network.findLeader(shard) != nil || network.config.Cluster.HasShard(shard) && network.directory.isReachable(network.directory.getRoute(shard))
+	return network.findLeader(shard) != nil || network.directory.isReachable(network.directory.getRoute(shard))
 }
 
 func (network network) IsSuspected(shard topology.ShardID) bool {
@@ -67,23 +61,13 @@ func (network network) GetLeaderTerm(shard topology.ShardID) uint64 {
 	return network.directory.getRoute(shard).term
 }
 
-func (network network) ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool {
-	route := network.directory.getRoute(shard)
-	if route.deliveredThrough >= sentAt || network.findLeader(shard) != nil {
-		// A slow leader also needs longer to commit its response.
-		return network.now.Monotonic >= sentAt+min(3*network.directory.getExcessDelay(route), 2*maxLeaderRoundTrip)
-	}
-	network.directory.expectReplySince(route, sentAt)
-	return false
-}
-
 func (network network) ProbeShard(shard topology.ShardID) {
 	if network.findLeader(shard) == nil {
 		network.directory.verifyRoute(network.directory.getRoute(shard))
 	}
 }
 
-// packetSet collects one packet per destination during an iteration of the event loop.
+// packetSet collects one packet per destination during a turn of the event loop.
 type packetSet struct {
 	byNode       map[topology.NodeID]*protocol.Packet
 	destinations []topology.NodeID
@@ -92,7 +76,7 @@ type packetSet struct {
 	arena []byte
 }
 
-// maxRetainedArenaBytes keeps a burst from retaining its memory.
+// maxRetainedArenaBytes keeps a burst from pinning its memory.
 const maxRetainedArenaBytes = 4 << 20
 
 func (set *packetSet) getPacket(to topology.NodeID) *protocol.Packet {
@@ -124,7 +108,7 @@ func (set *packetSet) flush(send func(topology.NodeID, *protocol.Packet)) {
 	for _, to := range set.destinations {
 		packet := set.byNode[to]
 		packet.Split(protocol.MaxPacketBytes, func(part *protocol.Packet) { send(to, part) })
-		clear(packet.Replication) // The messages would retain the arena.
+		clear(packet.Replication) // The messages would pin the arena.
 		packet.Reset()
 		delete(set.byNode, to)
 		set.sparePackets = append(set.sparePackets, packet)

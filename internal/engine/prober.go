@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const (
+	// firstProbeDelay is longer than an inter-site round trip and shorter than an election.
+	firstProbeDelay = 250 * time.Millisecond
 	// probeInterval is the length of a round. Counting rounds instead of time keeps a node that was itself paused
 	// from suspecting its peers.
 	probeInterval = 50 * time.Millisecond
@@ -26,8 +27,6 @@ const (
 	recoveryTokens = 4
 	// verifyInterval limits the probes of a shard that responds to them.
 	verifyInterval = time.Second
-	// maxLeaderRoundTrip ends the allowance for a slow leader within the 2 s after a heal in which progress must resume.
-	maxLeaderRoundTrip = 600 * time.Millisecond
 	// probeLifetime is how long probing continues after the last use of a route.
 	probeLifetime = 10 * time.Second
 )
@@ -60,8 +59,6 @@ type routeProbe struct {
 	usedAt, verifyAt, lastRoundAt time.Duration
 	// Until confirmedUntil, the leader has recently responded to a query, and probably has nothing else to send.
 	confirmedUntil time.Duration
-	// roundTrip is that of the last awaited response.
-	roundTrip, roundTripExpiresAt time.Duration
 	// probeCount is the number of rounds of evidence against the shard, from its leader or from its whole site.
 	probeCount        int
 	overdueRoundCount int
@@ -96,8 +93,7 @@ type siteProbe struct {
 type prober struct {
 	engine *Engine
 	rounds deadline.Queue[*route]
-	// sites is indexed by site, and grows on demand.
-	sites []*siteProbe
+	sites  []siteProbe
 }
 
 func (prober *prober) isReachable(route *route) bool {
@@ -107,15 +103,11 @@ func (prober *prober) isReachable(route *route) bool {
 
 // expectReply starts probing unless the shard responds soon.
 func (prober *prober) expectReply(route *route) {
-	prober.expectReplySince(route, prober.engine.now.Monotonic)
-}
-
-func (prober *prober) expectReplySince(route *route, sentAt time.Duration) {
 	now := prober.engine.now.Monotonic
-	route.usedAt, route.awaitingSince = now, min(route.awaitingSince, sentAt)
+	route.usedAt, route.awaitingSince = now, min(route.awaitingSince, now)
 	if !route.isScheduled {
 		route.isScheduled = true
-		prober.rounds.Set(route, max(now+1, sentAt+timing.FirstProbeDelay))
+		prober.rounds.Set(route, now+firstProbeDelay)
 	}
 }
 
@@ -124,7 +116,7 @@ func (prober *prober) verifyRoute(route *route) {
 	now := prober.engine.now.Monotonic
 	route.usedAt = now
 	if route.awaitingSince == deadline.Never && now >= route.verifyAt {
-		route.awaitingSince, route.verifyAt, route.isScheduled = now-timing.FirstProbeDelay, now+verifyInterval, true
+		route.awaitingSince, route.verifyAt, route.isScheduled = now-firstProbeDelay, now+verifyInterval, true
 		prober.rounds.Set(route, now)
 	}
 }
@@ -135,7 +127,7 @@ func (prober *prober) recordReply(route *route) {
 	if route.evidence.roundCount > 0 {
 		route.confirmedUntil = now + 2*verifyInterval
 	}
-	if route.overdueRoundCount >= unreachableProbeCount && now-route.evidence.queriedAt < timing.FirstProbeDelay {
+	if route.overdueRoundCount >= unreachableProbeCount && now-route.evidence.queriedAt < firstProbeDelay {
 		prober.engine.budget.recoveryQueries.addTokens(recoveryTokens)
 	}
 	route.hasStarted = true
@@ -144,34 +136,17 @@ func (prober *prober) recordReply(route *route) {
 }
 
 func (prober *prober) recordQueryResponse(from topology.NodeID, roundTrip time.Duration) {
-	site := prober.getSiteAt(from.GetSiteIndex())
+	site := &prober.sites[from.GetSiteIndex()]
 	site.evidence.clearRounds()
 	site.delay.recordRoundTrip(prober.engine.now.Monotonic, from, roundTrip)
-	if roundTrip < timing.FirstProbeDelay {
-		// Prompt responses indicate failures and not an overload, and each failed shard takes three queries to confirm.
-		prober.engine.budget.leaderQueries.addTokens(1)
-	}
 }
 
 func (prober *prober) getSite(route *route) *siteProbe {
-	return prober.getSiteAt(route.shard.GetSiteIndex())
+	return &prober.sites[route.shard.GetSiteIndex()]
 }
 
-func (prober *prober) getSiteAt(siteIndex int) *siteProbe {
-	for len(prober.sites) <= siteIndex {
-		prober.sites = append(prober.sites, &siteProbe{})
-	}
-	return prober.sites[siteIndex]
-}
-
-// getExcessDelay returns the time by which a slow site, or a slow leader, has recently exceeded timing.FirstProbeDelay.
 func (prober *prober) getExcessDelay(route *route) time.Duration {
-	now := prober.engine.now.Monotonic
-	excess := prober.getSite(route).delay.getExcess(now)
-	if now < route.roundTripExpiresAt {
-		return max(excess, route.roundTrip-timing.FirstProbeDelay)
-	}
-	return excess
+	return prober.getSite(route).delay.getExcess(prober.engine.now.Monotonic)
 }
 
 // advance runs the rounds that are due. The target that was queried least recently has the first claim on the budget.
@@ -181,7 +156,7 @@ func (prober *prober) advance() {
 	var sites []*siteProbe
 	for _, route := range routes {
 		// In the local site too: after restarts, only the shard's replicas may know its leader.
-		if site := prober.getSite(route); route.overdueRoundCount > 0 || site.delay.getExcess(prober.engine.now.Monotonic) > 0 {
+		if site := prober.getSite(route); route.overdueRoundCount > 0 || prober.getExcessDelay(route) > 0 {
 			if site.overdueRoutes = append(site.overdueRoutes, route); len(site.overdueRoutes) == 1 {
 				sites = append(sites, site)
 			}
@@ -207,13 +182,12 @@ func (prober *prober) popOverdueRoutes() (overdue []*route) {
 		switch {
 		case !isDue:
 			return overdue
-		case route.awaitingSince == deadline.Never || now-route.usedAt > probeLifetime || !prober.engine.config.Cluster.HasShard(route.shard):
+		case route.awaitingSince == deadline.Never || now-route.usedAt > probeLifetime:
 			route.isScheduled = false
 			route.resetProbing()
-		case now < route.awaitingSince+timing.FirstProbeDelay:
-			prober.rounds.Set(route, route.awaitingSince+timing.FirstProbeDelay)
+		case now < route.awaitingSince+firstProbeDelay:
+			prober.rounds.Set(route, route.awaitingSince+firstProbeDelay)
 		default:
-			prober.engine.replicas.ReportOverdue(now, route.shard)
 			directory.handleNotice(directory.describeLeader(route.shard))
 			// The alignment puts all routes' later rounds into one call of advance.
 			prober.rounds.Set(route, deadline.AlignUp(now+1, probeInterval))
@@ -247,12 +221,11 @@ func (prober *prober) queryLeader(route *route, isSiteSuspected bool) {
 	engine, now := prober.engine, prober.engine.now.Monotonic
 	isDue, bucket, priority := route.evidence.remainingRounds == 0, &engine.budget.leaderQueries, priorityHigh
 	switch {
-	case isSiteSuspected:
-		// The site queries detect a heal. This one matters only if few of the site's nodes are running.
-		isDue, priority = now >= route.evidence.queriedAt+2*slowSiteQueryInterval, priorityLow
+	case route.isUnreachable() && isSiteSuspected:
+		isDue, priority = now >= route.evidence.retryAt, priorityLow
 	case route.isUnreachable():
 		isDue, bucket = now >= route.evidence.retryAt, &engine.budget.recoveryQueries
-	case route.probeCount == 0 && now < route.confirmedUntil:
+	case isSiteSuspected, route.probeCount == 0 && now < route.confirmedUntil:
 		priority = priorityMedium
 	}
 	if isDue && (route.node == engine.config.Node || prober.sendQuery(route.node, bucket, priority, route)) {

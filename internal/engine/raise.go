@@ -8,7 +8,7 @@ import (
 // isRaise reports whether a request is a step of "Raises" in spec/adjustments.md.
 func isRaise(request *protocol.Request) bool {
 	return request.Operation == protocol.OperationAdjust && request.Quantity > 0 ||
-		request.Operation == protocol.OperationIncreaseLimit || request.Operation == protocol.OperationUnclaim
+		request.Operation == protocol.OperationMint || request.Operation == protocol.OperationUnclaim
 }
 
 // advanceRaise handles the response to one step of a raise.
@@ -17,11 +17,11 @@ func (router *router) advanceRaise(current *call, response *protocol.Response) {
 	switch operation := request.Operation; {
 	case operation == protocol.OperationAdjust && code == protocol.CodeOK:
 		request.Query = &protocol.Query{Claim: response.Claim, ClaimCallID: current.id}
-		router.startStep(current, protocol.OperationIncreaseLimit)
-	case operation == protocol.OperationIncreaseLimit && code == protocol.CodePoolDeleted:
+		router.startStep(current, protocol.OperationMint)
+	case operation == protocol.OperationMint && code == protocol.CodePoolDeleted:
 		// The raise took effect before the deletion, so it keeps its id.
 		router.respond(current, &protocol.Response{Code: protocol.CodePoolNotFound})
-	case operation == protocol.OperationIncreaseLimit && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
+	case operation == protocol.OperationMint && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
 		current.rejection = code
 		router.startStep(current, protocol.OperationUnclaim)
 	case operation == protocol.OperationUnclaim && code == protocol.CodeOK && current.rejection == protocol.CodeCancelled:
@@ -37,10 +37,8 @@ func (router *router) advanceRaise(current *call, response *protocol.Response) {
 // startStep takes a new call id, so that a repeated response to one step cannot pass for the next one's.
 func (router *router) startStep(current *call, operation protocol.Operation) {
 	current.request.Operation, current.id = operation, router.takeCallID(int(current.id&slotMask))
-	shard, _ := selectShard(router.engine.config.Cluster, &current.request)
-	if failpoint.IsEnabled("limit_increased_outside_origin") {
-		shard = current.route.shard
+	if shard, _ := selectShard(router.engine.config.Cluster, &current.request); !failpoint.IsEnabled("mint_outside_origin") {
+		current.route = router.engine.directory.getRoute(shard)
 	}
-	current.route = router.engine.directory.getRoute(shard)
 	router.markReady(current)
 }

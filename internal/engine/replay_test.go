@@ -2,7 +2,6 @@ package engine
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -35,15 +34,12 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 			response := node.execute(request)
 			expected, isRepeat := originals[request]
 			expected.Replayed = true
-			if isRepeat && request.Operation == protocol.OperationConfirm {
-				expected.GrantState = node.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: request.ID}).Grant.State
-			}
 			switch {
 			case isRepeat && response != expected:
 				t.Fatalf("request=%+v got response=%+v, expected %+v", request, response, expected)
 			case !isRepeat && response.Replayed && request.Operation != protocol.OperationGrant: // A grant replays a cancel's outcome.
 				t.Fatalf("the first request=%+v got a replay", request)
-			case slices.Contains([]protocol.Code{protocol.CodeOK, protocol.CodeSoldOut, protocol.CodeCancelled, protocol.CodeExpired, protocol.CodeReleased}, response.Code):
+			case response.Code <= protocol.CodeReleased:
 				originals[request] = response
 			}
 		}

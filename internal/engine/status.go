@@ -12,14 +12,9 @@ import (
 // nothing outside the site, except while a shard needs its witnesses. While the result is false, calling
 // it also makes the node look for that shard's leader.
 func (engine *Engine) IsReady() bool {
-	cluster, node := engine.config.Cluster, engine.config.Node
-	ownShard, found := cluster.FindPreferredShard(node)
-	if !found {
-		ownShard = topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%cluster.Sites[node.GetSiteIndex()].GetInitialShardCount())
-	}
-	route := engine.directory.getRoute(ownShard)
-	// A shard that is being added must not take the nodes of other shards out of a load balancer.
-	replicas := slices.DeleteFunc(engine.getReplicaStatuses(), func(replica protocol.ReplicaStatus) bool { return !engine.servingCluster.HasShard(replica.Shard) })
+	node := engine.config.Node
+	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
+	route, replicas := engine.directory.getRoute(ownShard), engine.getReplicaStatuses()
 	if !route.hasStarted || len(replicas) == 0 { // Only probes tell a node without replicas that its site has stopped.
 		engine.directory.expectReply(route)
 		return route.hasStarted && (route.isHalted || engine.directory.isReachable(route))
@@ -35,18 +30,14 @@ func (engine *Engine) IsReady() bool {
 // GetStatus returns the node's view of the cluster, without the transport's part.
 func (engine *Engine) GetStatus() protocol.NodeStatus {
 	status := protocol.NodeStatus{Node: engine.config.Node, Replicas: engine.getReplicaStatuses(), Counters: engine.counters}
-	status.ServingMapVersion, status.ConfiguredMapVersion = engine.servingMapVersion, engine.config.Cluster.GetMapVersion()
-	replicaCounters := engine.replicas.GetCounters()
-	status.Counters.Fsyncs, status.Counters.Elections = replicaCounters.Fsyncs, replicaCounters.Elections
-	status.Counters.Compactions = replicaCounters.Compactions
-	usage := engine.replicas.MeasureStorage()
-	status.Storage = protocol.StorageUsage{RecordCount: usage.RecordCount, DiskBytes: usage.DiskBytes, IndexBytes: usage.IndexBytes, PendingCompactions: usage.PendingCompactions}
+	hostCounters := engine.host.GetCounters()
+	status.Counters.Fsyncs, status.Counters.Elections = hostCounters.Fsyncs, hostCounters.Elections
 	for _, shard := range engine.config.Cluster.ListShards() {
 		notice := engine.directory.describeLeader(shard)
 		route := engine.directory.routes[shard]
 		isLeaderMissing := route != nil && route.probeCount >= unreachableProbeCount
 		if slices.ContainsFunc(status.Replicas, func(replica protocol.ReplicaStatus) bool { return replica.Shard == shard }) {
-			_, _, hasLeader := engine.replicas.GetLeader(shard)
+			_, _, hasLeader := engine.host.GetLeader(shard)
 			isLeaderMissing = !hasLeader
 		}
 		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: notice.Node, Term: notice.Term, IsLeaderMissing: isLeaderMissing})
@@ -56,7 +47,7 @@ func (engine *Engine) GetStatus() protocol.NodeStatus {
 
 func (engine *Engine) getReplicaStatuses() []protocol.ReplicaStatus {
 	var statuses []protocol.ReplicaStatus
-	for _, replica := range engine.replicas.GetStatus() {
+	for _, replica := range engine.host.GetStatus() {
 		status := protocol.ReplicaStatus{
 			Shard: replica.Shard, Role: replica.Role, Term: replica.Term,
 			AppliedIndex: replica.AppliedIndex, Voters: replica.Voters, HealthyVoterCount: replica.HealthyVoterCount,

@@ -1,8 +1,11 @@
-// Package storage has atomically replaced files, and the headers, checksums and errors that they share with
-// packages wal and recordlog. docs/formats.md specifies their bytes. A power loss can garble every block of
-// an unsynced write, so no write or truncation touches a block that holds the only copy of durable data.
+// Package storage implements a node's durable data structures: a write-ahead
+// log, atomically replaced files and an indexed record log. docs/formats.md
+// specifies their bytes. A power loss can garble every block of an unsynced write,
+// so no write or truncation touches a block that holds the only copy of durable data.
 //
-// All three packages are deterministic given a disk.FS and a disk.Executor.
+// The package is deterministic given a disk.FS and a disk.Executor. Methods of
+// WAL and RecordStore, and their callbacks, run on the caller's event loop. Only
+// OpenRecordStore starts goroutines, which change no file and end before it returns.
 package storage
 
 import (
@@ -19,71 +22,66 @@ var (
 	ErrCorrupt = errors.New("corrupt data")
 	// ErrUnsupportedVersion reports an intact file of another format version.
 	ErrUnsupportedVersion = errors.New("unsupported format version")
-	// ErrClosed reports use of a closed WAL or record log.
+	// ErrClosed reports use of a closed WAL or RecordStore.
 	ErrClosed = errors.New("storage is closed")
 )
 
-// The layout that all files share.
 const (
-	// FormatVersion 2 aligned WAL frames to blocks, and added the record log's tail file.
-	FormatVersion      = 2
-	FirstFormatVersion = 1
-	ChecksumSize       = 4
+	// formatVersion 2 aligned WAL frames to blocks, and added the record log's tail file.
+	formatVersion      = 2
+	firstFormatVersion = 1
+	checksumSize       = 4
 	// The file header (magic, version, checksum) has the same layout in every
 	// version, so that a damaged version field is not taken for a newer format.
-	FileHeaderSize = 12
+	fileHeaderSize = 12
 
-	WALMagic         = "ESWL"
-	AtomicFileMagic  = "ESAF"
-	RecordStoreMagic = "ESRS"
+	walMagic         = "ESWL"
+	atomicFileMagic  = "ESAF"
+	recordStoreMagic = "ESRS"
 
-	// MaxBulkWriteSize bounds the background data written per fdatasync, and so
+	// maxBulkWriteSize bounds the background data written per fdatasync, and so
 	// the time that a WAL flush can queue behind it on the device.
-	MaxBulkWriteSize = 256 << 10
+	maxBulkWriteSize = 256 << 10
 )
 
-// The encodings of integers and checksums.
 var (
-	ByteOrder       = binary.LittleEndian
-	CastagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	byteOrder       = binary.LittleEndian
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// ComputeChecksum returns the CRC-32C of data.
-func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, CastagnoliTable) }
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
-// AppendChecksum appends the checksum of data to it.
-func AppendChecksum(data []byte) []byte { return ByteOrder.AppendUint32(data, ComputeChecksum(data)) }
+// appendChecksum appends the checksum of data to it.
+func appendChecksum(data []byte) []byte { return byteOrder.AppendUint32(data, computeChecksum(data)) }
 
-// HasValidChecksum reports whether data ends with the checksum of the rest.
-func HasValidChecksum(data []byte) bool {
-	end := len(data) - ChecksumSize
-	return end >= 0 && ByteOrder.Uint32(data[end:]) == ComputeChecksum(data[:end])
+// hasValidChecksum reports whether data ends with the checksum of the rest.
+func hasValidChecksum(data []byte) bool {
+	end := len(data) - checksumSize
+	return end >= 0 && byteOrder.Uint32(data[end:]) == computeChecksum(data[:end])
 }
 
-// EncodeFileHeader returns the first FileHeaderSize bytes of a file.
-func EncodeFileHeader(magic string, version uint32) []byte {
-	return AppendChecksum(ByteOrder.AppendUint32([]byte(magic), version))
+func encodeFileHeader(magic string, version uint32) []byte {
+	return appendChecksum(byteOrder.AppendUint32([]byte(magic), version))
 }
 
-// DecodeFileHeader validates the header at the start of data, read from name.
-func DecodeFileHeader(name, magic string, data []byte) (version uint32, err error) {
-	if len(data) < FileHeaderSize || !HasValidChecksum(data[:FileHeaderSize]) || string(data[:len(magic)]) != magic {
-		return 0, NewCorruptionError(name, "no valid %s header", magic)
+// decodeFileHeader validates the header at the start of data, read from name.
+func decodeFileHeader(name, magic string, data []byte) (version uint32, err error) {
+	if len(data) < fileHeaderSize || !hasValidChecksum(data[:fileHeaderSize]) || string(data[:len(magic)]) != magic {
+		return 0, newCorruptionError(name, "no valid %s header", magic)
 	}
-	if version = ByteOrder.Uint32(data[len(magic):]); version < FirstFormatVersion || version > FormatVersion {
+	if version = byteOrder.Uint32(data[len(magic):]); version < firstFormatVersion || version > formatVersion {
 		return 0, fmt.Errorf("file %q: %w: version=%d, this build reads versions %d to %d",
-			name, ErrUnsupportedVersion, version, FirstFormatVersion, FormatVersion)
+			name, ErrUnsupportedVersion, version, firstFormatVersion, formatVersion)
 	}
 	return version, nil
 }
 
-// NewCorruptionError returns an ErrCorrupt for the file name.
-func NewCorruptionError(name, format string, arguments ...any) error {
+func newCorruptionError(name, format string, arguments ...any) error {
 	return fmt.Errorf("file %q: %w: %s", name, ErrCorrupt, fmt.Sprintf(format, arguments...))
 }
 
-// UseFile opens name, calls use and closes the file.
-func UseFile(fs disk.FS, name string, use func(disk.File) error) error {
+// useFile opens name, calls use and closes the file.
+func useFile(fs disk.FS, name string, use func(disk.File) error) error {
 	file, err := fs.OpenFile(name)
 	if err != nil {
 		return err
@@ -91,9 +89,8 @@ func UseFile(fs disk.FS, name string, use func(disk.File) error) error {
 	return errors.Join(use(file), file.Close())
 }
 
-// ReadFile returns the whole content of name.
-func ReadFile(fs disk.FS, name string) (data []byte, err error) {
-	err = UseFile(fs, name, func(file disk.File) error {
+func readFile(fs disk.FS, name string) (data []byte, err error) {
+	err = useFile(fs, name, func(file disk.File) error {
 		size, err := file.GetSize()
 		if err != nil {
 			return err
@@ -105,19 +102,19 @@ func ReadFile(fs disk.FS, name string) (data []byte, err error) {
 	return data, err
 }
 
-// WriteBulk is disk.WriteAndSync for data whose latency is less important than the WAL's.
-func WriteBulk(file disk.File, data []byte, offset int64) error {
-	for start := 0; start < len(data); start += MaxBulkWriteSize {
-		if err := disk.WriteAndSync(file, data[start:min(start+MaxBulkWriteSize, len(data))], offset+int64(start)); err != nil {
+// writeBulk is disk.WriteAndSync for data whose latency is less important than the WAL's.
+func writeBulk(file disk.File, data []byte, offset int64) error {
+	for start := 0; start < len(data); start += maxBulkWriteSize {
+		if err := disk.WriteAndSync(file, data[start:min(start+maxBulkWriteSize, len(data))], offset+int64(start)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// ReplaceFile atomically and durably replaces name with a file that write fills and syncs.
-func ReplaceFile(fs disk.FS, name, temporaryName string, write func(disk.File) error) error {
-	err := UseFile(fs, temporaryName, func(file disk.File) error {
+// replaceFile atomically and durably replaces name with a file that write fills and syncs.
+func replaceFile(fs disk.FS, name, temporaryName string, write func(disk.File) error) error {
+	err := useFile(fs, temporaryName, func(file disk.File) error {
 		if err := file.Truncate(0); err != nil {
 			return err
 		}
@@ -126,19 +123,17 @@ func ReplaceFile(fs disk.FS, name, temporaryName string, write func(disk.File) e
 	if err != nil {
 		return err
 	}
-	return RenameDurably(fs, temporaryName, name)
+	return renameDurably(fs, temporaryName, name)
 }
 
-// RenameDurably renames a file and syncs the directory.
-func RenameDurably(fs disk.FS, oldName, newName string) error {
+func renameDurably(fs disk.FS, oldName, newName string) error {
 	if err := fs.Rename(oldName, newName); err != nil {
 		return err
 	}
 	return fs.SyncDirectory()
 }
 
-// RemoveDurably removes a file and syncs the directory.
-func RemoveDurably(fs disk.FS, name string) error {
+func removeDurably(fs disk.FS, name string) error {
 	if err := fs.Remove(name); err != nil {
 		return err
 	}

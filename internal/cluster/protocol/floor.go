@@ -15,5 +15,5 @@ func (floor Floor) GetMaxUnallocated() int64 {
 
 // Add returns the sum of the floors of two disjoint sets of shards.
 func (floor Floor) Add(other Floor) Floor {
-	return Floor{Count: floor.Count + other.Count, HasOrigin: floor.HasOrigin || other.HasOrigin, ClosedUntilMillis: max(floor.ClosedUntilMillis, other.ClosedUntilMillis)}
+	return Floor{Count: floor.Count + other.Count, HasOrigin: floor.HasOrigin || other.HasOrigin}
 }

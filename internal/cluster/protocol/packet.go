@@ -1,25 +1,23 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 //go:generate go tool msgp -file packet.go -io=false -tests=false
-//msgp:vartuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand UnitClaim
-//msgp:vartuple PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
+//msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand
+//msgp:tuple PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
-//msgp:replace Version with:uint8
 //msgp:limit arrays:1048576
 //msgp:ignore Peers FailureDetector
 
-// Packet is what one node has for another after one iteration of its event loop, or a part of that. Any packet
+// Packet is what one node has for another after one turn of its event loop, or a part of that. Any packet
 // may be lost, duplicated or reordered.
 type Packet struct {
-	// ClusterVersion is the sender's. No format in the packet is newer, apart from fields that a reader may skip.
-	ClusterVersion Version
 	// Replication holds opaque messages between the replicas of a shard. The decoder's limit also
 	// applies to the size of each, and a snapshot chunk or a full batch exceeds the default.
 	Replication    [][]byte `msg:",limit=16777216"`
@@ -32,22 +30,18 @@ type Packet struct {
 	// QueriedAt is the sender's clock if there are LeaderQueries. The response returns it as EchoedQueryTime.
 	QueriedAt       time.Duration
 	EchoedQueryTime time.Duration
-	// ServingMapVersion is the newest version of the cluster map of which the sender knows a shard to have served.
-	ServingMapVersion uint32
 }
 
-// Reset empties the packet and keeps its capacity. It must precede decoding, which leaves the fields that an older sender
-// lacks unchanged.
+// Reset empties the packet and keeps its capacity.
 func (packet *Packet) Reset() {
-	*packet = Packet{
-		Replication:    packet.Replication[:0], // No reader keeps a message, so the decoder reuses their memory.
-		StatusMessages: resetSlice(packet.StatusMessages),
-		Requests:       resetSlice(packet.Requests),
-		Responses:      resetSlice(packet.Responses),
-		Envelopes:      resetSlice(packet.Envelopes),
-		LeaderQueries:  packet.LeaderQueries[:0],
-		LeaderNotices:  resetSlice(packet.LeaderNotices),
-	}
+	packet.Replication = packet.Replication[:0] // No reader keeps a message, so the decoder reuses their memory.
+	packet.StatusMessages = resetSlice(packet.StatusMessages)
+	packet.Requests = resetSlice(packet.Requests)
+	packet.Responses = resetSlice(packet.Responses)
+	packet.Envelopes = resetSlice(packet.Envelopes)
+	packet.LeaderQueries = packet.LeaderQueries[:0]
+	packet.LeaderNotices = packet.LeaderNotices[:0]
+	packet.QueriedAt, packet.EchoedQueryTime = 0, 0
 }
 
 // resetSlice zeroes the elements so that decoding into the spare capacity cannot overwrite memory
@@ -66,7 +60,7 @@ type ForwardedRequest struct {
 	IsStandby bool
 }
 
-// ForwardedResponse is the result of a ForwardedRequest.
+// ForwardedResponse answers a ForwardedRequest.
 type ForwardedResponse struct {
 	CallID uint64
 	Shard  topology.ShardID
@@ -94,12 +88,12 @@ type Envelope struct {
 	To   topology.ShardID
 	// Term is the sender's Raft term. It names the sender's volatile lease state.
 	Term uint64
-	// Incarnation is drawn when the sending shard is created; peers record the first one they see.
+	// Incarnation is drawn when the sending shard is created; peers pin the first one they see.
 	Incarnation uint64
-	// RequestsIncarnation asks the receiver to report the incarnation that it has recorded for the sender.
-	RequestsIncarnation bool
-	// RecordedIncarnation is the incarnation that the sender has recorded for the receiver, or 0.
-	RecordedIncarnation uint64
+	// RequestsPin asks the receiver to report the incarnation that it has pinned for the sender.
+	RequestsPin bool
+	// PinnedIncarnation is the incarnation that the sender has pinned for the receiver, or 0.
+	PinnedIncarnation uint64
 
 	Transfers     []Transfer
 	Demands       []Demand
@@ -108,18 +102,18 @@ type Envelope struct {
 	LeaseGrants   []LeaseGrant
 	LeaseAcks     []LeaseAck
 	Handoffs      []Handoff
-
-	// SentAt is the sender's clock. EchoedTime is the SentAt of the last envelope that it has had from the receiver.
-	SentAt     time.Duration
-	EchoedTime time.Duration
-	// MapHash accompanies RequestsIncarnation. It identifies the map that added the sender.
-	MapHash uint64
 }
 
 // CountItems returns the number of per-pool messages in the envelope.
 func (envelope *Envelope) CountItems() int {
 	return len(envelope.Transfers) + len(envelope.Demands) + len(envelope.PoolNotices) +
 		len(envelope.LeaseRequests) + len(envelope.LeaseGrants) + len(envelope.LeaseAcks) + len(envelope.Handoffs)
+}
+
+// HasReply reports whether the envelope shows that its sender hears the receiver.
+func (envelope *Envelope) HasReply() bool {
+	return len(envelope.LeaseGrants) > 0 || len(envelope.LeaseAcks) > 0 ||
+		slices.ContainsFunc(envelope.Transfers, func(transfer Transfer) bool { return transfer.IsReply })
 }
 
 // Transfer states the sender's committed totals on one link. Unless it is a reply, it gets one.
@@ -131,8 +125,6 @@ type Transfer struct {
 	IsReply      bool
 	Limit        LimitReport
 	Count        CountReport
-	// Sale is nil once the link is established.
-	Sale *Sale
 }
 
 // CountReport moves a member's count to its broker, which echoes it: see spec/sold-out.md.
@@ -149,10 +141,10 @@ type LimitReport struct {
 	// Change is the sum of the pool's adjustments at Version, the newest that the sender has.
 	Version uint64
 	Change  int64
-	// These are the sender's totals on the link. DecreasesSent is 0 except to the origin.
-	DecreasesSent     uint64
-	DecreasesReceived uint64
-	CountedDecreases  int64
+	// These are the sender's totals on the link. BurnsSent is 0 except to the origin.
+	BurnsSent     uint64
+	BurnsReceived uint64
+	CountedBurns  int64
 }
 
 // Direction places a Demand in the two-level tree.
@@ -165,7 +157,7 @@ const (
 	DirectionDown                    // From a broker to a shard of its site.
 )
 
-// Demand is a standing request for rights. It replaces the sender's previous one, and expires unless
+// Demand is a standing request for rights. It replaces the sender's previous one, and lapses unless
 // refreshed. It is only a hint: no guarantee but progress depends on its contents.
 type Demand struct {
 	Pool      string
@@ -182,16 +174,6 @@ type Demand struct {
 	Received uint64
 	// RequestsCount asks a member for a CountReport.
 	RequestsCount bool
-	// Claims are the parts of Waiting that carts need, in the order of their ranks.
-	Claims []UnitClaim
-}
-
-// UnitClaim is the units of one pool that the waiting carts of one rank need: see spec/carts.md.
-type UnitClaim struct {
-	// Rank and then Home order the claims. The lowest is served first.
-	Rank  int64
-	Home  topology.ShardID
-	Units int64
 }
 
 // PoolNoticeKind selects what a PoolNotice says.
@@ -199,28 +181,22 @@ type PoolNoticeKind uint8
 
 // Kinds of PoolNotice.
 const (
-	PoolNoticeQuery              PoolNoticeKind = iota // Asks the origin whether the pool exists.
-	PoolNoticeExists                                   // Responds to a query.
-	PoolNoticeAbsent                                   // Responds to a query.
-	PoolNoticeDelete                                   // Spreads the origin's tombstone.
-	PoolNoticeDeleteAck                                // Confirms that the tombstone is saved.
-	PoolNoticeDecreaseQuery                            // Asks whether the origin has confirmed all the receiver's decreases.
-	PoolNoticeDecreasesConfirmed                       // Replies that it has.
-	PoolNoticeSale                                     // Spreads the calls that open and close the pool.
-	PoolNoticeSaleAck                                  // Confirms that they are saved, and returns the receiver's.
-	PoolNoticeUnknown                                  // Tells a member that its broker has never heard of the pool.
+	PoolNoticeQuery          PoolNoticeKind = iota // Asks the origin whether the pool exists.
+	PoolNoticeExists                               // Answers a query.
+	PoolNoticeAbsent                               // Answers a query.
+	PoolNoticeDelete                               // Spreads the origin's tombstone.
+	PoolNoticeDeleteAck                            // Confirms that the tombstone is saved.
+	PoolNoticeBurnQuery                            // Asks whether the origin has confirmed all the receiver's burns.
+	PoolNoticeBurnsConfirmed                       // Replies that it has.
 )
 
-// PoolNotice is a message about a pool's existence, limit or Sale.
+// PoolNotice is a message about a pool's existence or limit.
 type PoolNotice struct {
 	Pool string
 	Kind PoolNoticeKind
-	// QueryTerm and QueriedAt are the querying leader's term and clock. The response echoes them.
+	// QueryTerm and QueriedAt are the querying leader's term and clock. The answer echoes them.
 	QueryTerm uint64
 	QueriedAt time.Duration
-	// These are set in a PoolNoticeSale and its acknowledgement.
-	CreatedLimit int64
-	Sale         *Sale
 }
 
 // HandoffKind selects what a Handoff says.
@@ -245,10 +221,6 @@ type Handoff struct {
 	Age time.Duration
 	// NextTarget is a hint in a rejection.
 	NextTarget topology.ShardID
-	// Sale accompanies CreatedLimit.
-	Sale *Sale
-	// IsCartItem is a hint in a request.
-	IsCartItem bool
 }
 
 // LeaseRequest asks another site's broker for its floor, or the own site's for a bound: see spec/sold-out.md.
@@ -274,16 +246,12 @@ type Shortage struct {
 	RequestsCounts bool
 	// RequestsPause asks the receiver to postpone invalidations, which keep a request waiting.
 	RequestsPause bool
-	// RequestsAlignment asks the receiver to start invalidations only at the start of an epoch: see spec/carts.md.
-	RequestsAlignment bool
 }
 
 // Floor is a lower bound on the summed counts of some shards.
 type Floor struct {
 	Count     int64
 	HasOrigin bool
-	// ClosedUntilMillis is the Unix time from which the origin sells the pool, if HasOrigin is set.
-	ClosedUntilMillis int64
 }
 
 // Availability holds hints about the sites behind a Floor.
@@ -336,9 +304,6 @@ type FailureDetector interface {
 	IsSuspected(shard topology.ShardID) bool
 	// GetLeaderTerm returns the newest known term of a shard.
 	GetLeaderTerm(shard topology.ShardID) uint64
-	// ConfirmDelivery reports whether everything that was sent to a shard up to sentAt has arrived or is lost. If that
-	// is unknown, it starts to find out.
-	ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool
 	// ProbeShard makes IsReachable meaningful for a shard that has not been sent anything.
 	ProbeShard(shard topology.ShardID)
 	// FindServingShard returns a shard of another site that has reported that it is serving. It may have failed since.

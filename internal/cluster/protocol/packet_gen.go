@@ -32,46 +32,29 @@ func (z *Availability) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsComplete")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasUnreachable, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasUnreachable")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasFallback, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasFallback")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FreeUnits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsComplete")
+		return
+	}
+	z.HasUnreachable, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasUnreachable")
+		return
+	}
+	z.HasFallback, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasFallback")
+		return
+	}
+	z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FreeUnits")
+		return
 	}
 	o = bts
 	return
@@ -102,38 +85,24 @@ func (z *CountReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Total, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Total")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ExternalUnits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Total, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Total")
+		return
+	}
+	z.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ExternalUnits")
+		return
 	}
 	o = bts
 	return
@@ -148,8 +117,8 @@ func (z CountReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Direction))
 	o = msgp.AppendInt64(o, z.Waiting)
@@ -159,14 +128,6 @@ func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.Rate)
 	o = msgp.AppendUint64(o, z.Received)
 	o = msgp.AppendBool(o, z.RequestsCount)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
-	for za0001 := range z.Claims {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt64(o, z.Claims[za0001].Rank)
-		o = msgp.AppendUint32(o, uint32(z.Claims[za0001].Home))
-		o = msgp.AppendInt64(o, z.Claims[za0001].Units)
-	}
 	return
 }
 
@@ -178,153 +139,58 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pool")
+			err = msgp.WrapError(err, "Direction")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Direction")
-				return
-			}
-			z.Direction = Direction(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Waiting, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Waiting")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Minimum, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Minimum")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Prefetch, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Prefetch")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FreeUnits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rate")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Received, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Received")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RequestsCount, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RequestsCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Claims")
-			return
-		}
-		if zb0003 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Claims) >= int(zb0003) {
-			z.Claims = (z.Claims)[:zb0003]
-		} else {
-			z.Claims = make([]UnitClaim, zb0003)
-		}
-		for za0001 := range z.Claims {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Claims", za0001)
-				return
-			}
-			for zb0004 > 0 {
-				z.Claims[za0001].Rank, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001, "Rank")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				{
-					var zb0005 uint32
-					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Claims", za0001, "Home")
-						return
-					}
-					z.Claims[za0001].Home = topology.ShardID(zb0005)
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Claims[za0001].Units, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001, "Units")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Direction = Direction(zb0002)
+	}
+	z.Waiting, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Waiting")
+		return
+	}
+	z.Minimum, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Minimum")
+		return
+	}
+	z.Prefetch, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prefetch")
+		return
+	}
+	z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FreeUnits")
+		return
+	}
+	z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	z.Received, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Received")
+		return
+	}
+	z.RequestsCount, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsCount")
+		return
 	}
 	o = bts
 	return
@@ -332,7 +198,7 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Demand) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Claims) * (17 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size))
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -367,14 +233,14 @@ func (z Direction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint32(o, uint32(z.From))
 	o = msgp.AppendUint32(o, uint32(z.To))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Incarnation)
-	o = msgp.AppendBool(o, z.RequestsIncarnation)
-	o = msgp.AppendUint64(o, z.RecordedIncarnation)
+	o = msgp.AppendBool(o, z.RequestsPin)
+	o = msgp.AppendUint64(o, z.PinnedIncarnation)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
 	for za0001 := range z.Transfers {
 		o, err = z.Transfers[za0001].MarshalMsg(o)
@@ -435,9 +301,6 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendDuration(o, z.SentAt)
-	o = msgp.AppendDuration(o, z.EchoedTime)
-	o = msgp.AppendUint64(o, z.MapHash)
 	return
 }
 
@@ -449,336 +312,240 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "From")
-				return
-			}
-			z.From = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "To")
-				return
-			}
-			z.To = topology.ShardID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Term")
+			err = msgp.WrapError(err, "From")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		z.From = topology.ShardID(zb0002)
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Incarnation")
+			err = msgp.WrapError(err, "To")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RequestsIncarnation, bts, err = msgp.ReadBoolBytes(bts)
+		z.To = topology.ShardID(zb0003)
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.RequestsPin, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsPin")
+		return
+	}
+	z.PinnedIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PinnedIncarnation")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Transfers")
+		return
+	}
+	if zb0004 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Transfers) >= int(zb0004) {
+		z.Transfers = (z.Transfers)[:zb0004]
+	} else {
+		z.Transfers = make([]Transfer, zb0004)
+	}
+	for za0001 := range z.Transfers {
+		bts, err = z.Transfers[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RequestsIncarnation")
+			err = msgp.WrapError(err, "Transfers", za0001)
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RecordedIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Demands")
+		return
+	}
+	if zb0005 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Demands) >= int(zb0005) {
+		z.Demands = (z.Demands)[:zb0005]
+	} else {
+		z.Demands = make([]Demand, zb0005)
+	}
+	for za0002 := range z.Demands {
+		bts, err = z.Demands[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RecordedIncarnation")
+			err = msgp.WrapError(err, "Demands", za0002)
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PoolNotices")
+		return
+	}
+	if zb0006 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.PoolNotices) >= int(zb0006) {
+		z.PoolNotices = (z.PoolNotices)[:zb0006]
+	} else {
+		z.PoolNotices = make([]PoolNotice, zb0006)
+	}
+	for za0003 := range z.PoolNotices {
+		bts, err = z.PoolNotices[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Transfers")
+			err = msgp.WrapError(err, "PoolNotices", za0003)
 			return
 		}
-		if zb0004 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Transfers) >= int(zb0004) {
-			z.Transfers = (z.Transfers)[:zb0004]
-		} else {
-			z.Transfers = make([]Transfer, zb0004)
-		}
-		for za0001 := range z.Transfers {
-			bts, err = z.Transfers[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Transfers", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseRequests")
+		return
+	}
+	if zb0007 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.LeaseRequests) >= int(zb0007) {
+		z.LeaseRequests = (z.LeaseRequests)[:zb0007]
+	} else {
+		z.LeaseRequests = make([]LeaseRequest, zb0007)
+	}
+	for za0004 := range z.LeaseRequests {
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Demands")
+			err = msgp.WrapError(err, "LeaseRequests", za0004)
 			return
 		}
-		if zb0005 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
+		if zb0008 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0008}
 			return
 		}
-		if cap(z.Demands) >= int(zb0005) {
-			z.Demands = (z.Demands)[:zb0005]
-		} else {
-			z.Demands = make([]Demand, zb0005)
-		}
-		for za0002 := range z.Demands {
-			bts, err = z.Demands[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Demands", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.LeaseRequests[za0004].Pool, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "PoolNotices")
+			err = msgp.WrapError(err, "LeaseRequests", za0004, "Pool")
 			return
 		}
-		if zb0006 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.PoolNotices) >= int(zb0006) {
-			z.PoolNotices = (z.PoolNotices)[:zb0006]
-		} else {
-			z.PoolNotices = make([]PoolNotice, zb0006)
-		}
-		for za0003 := range z.PoolNotices {
-			bts, err = z.PoolNotices[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PoolNotices", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.LeaseRequests[za0004].RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseRequests")
+			err = msgp.WrapError(err, "LeaseRequests", za0004, "RequestedAt")
 			return
 		}
-		if zb0007 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.LeaseRequests) >= int(zb0007) {
-			z.LeaseRequests = (z.LeaseRequests)[:zb0007]
-		} else {
-			z.LeaseRequests = make([]LeaseRequest, zb0007)
-		}
-		for za0004 := range z.LeaseRequests {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LeaseRequests", za0004)
-				return
-			}
-			for zb0008 > 0 {
-				z.LeaseRequests[za0004].Pool, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LeaseRequests", za0004, "Pool")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				z.LeaseRequests[za0004].RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LeaseRequests", za0004, "RequestedAt")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				bts, err = z.LeaseRequests[za0004].Shortage.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LeaseRequests", za0004, "Shortage")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				for ; zb0008 > 0; zb0008-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.LeaseRequests[za0004].Shortage.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseGrants")
+			err = msgp.WrapError(err, "LeaseRequests", za0004, "Shortage")
 			return
 		}
-		if zb0009 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.LeaseGrants) >= int(zb0009) {
-			z.LeaseGrants = (z.LeaseGrants)[:zb0009]
-		} else {
-			z.LeaseGrants = make([]LeaseGrant, zb0009)
-		}
-		for za0005 := range z.LeaseGrants {
-			bts, err = z.LeaseGrants[za0005].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LeaseGrants", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	}
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseGrants")
+		return
+	}
+	if zb0009 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.LeaseGrants) >= int(zb0009) {
+		z.LeaseGrants = (z.LeaseGrants)[:zb0009]
+	} else {
+		z.LeaseGrants = make([]LeaseGrant, zb0009)
+	}
+	for za0005 := range z.LeaseGrants {
+		bts, err = z.LeaseGrants[za0005].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseAcks")
+			err = msgp.WrapError(err, "LeaseGrants", za0005)
 			return
 		}
-		if zb0010 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.LeaseAcks) >= int(zb0010) {
-			z.LeaseAcks = (z.LeaseAcks)[:zb0010]
-		} else {
-			z.LeaseAcks = make([]LeaseAck, zb0010)
-		}
-		for za0006 := range z.LeaseAcks {
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LeaseAcks", za0006)
-				return
-			}
-			for zb0011 > 0 {
-				z.LeaseAcks[za0006].Pool, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LeaseAcks", za0006, "Pool")
-					return
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				z.LeaseAcks[za0006].GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LeaseAcks", za0006, "GrantorTerm")
-					return
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				z.LeaseAcks[za0006].Version, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LeaseAcks", za0006, "Version")
-					return
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				for ; zb0011 > 0; zb0011-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	}
+	var zb0010 uint32
+	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseAcks")
+		return
+	}
+	if zb0010 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.LeaseAcks) >= int(zb0010) {
+		z.LeaseAcks = (z.LeaseAcks)[:zb0010]
+	} else {
+		z.LeaseAcks = make([]LeaseAck, zb0010)
+	}
+	for za0006 := range z.LeaseAcks {
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Handoffs")
+			err = msgp.WrapError(err, "LeaseAcks", za0006)
 			return
 		}
-		if zb0012 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
+		if zb0011 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0011}
 			return
 		}
-		if cap(z.Handoffs) >= int(zb0012) {
-			z.Handoffs = (z.Handoffs)[:zb0012]
-		} else {
-			z.Handoffs = make([]Handoff, zb0012)
-		}
-		for za0007 := range z.Handoffs {
-			bts, err = z.Handoffs[za0007].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Handoffs", za0007)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.SentAt, bts, err = msgp.ReadDurationBytes(bts)
+		z.LeaseAcks[za0006].Pool, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SentAt")
+			err = msgp.WrapError(err, "LeaseAcks", za0006, "Pool")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.EchoedTime, bts, err = msgp.ReadDurationBytes(bts)
+		z.LeaseAcks[za0006].GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "EchoedTime")
+			err = msgp.WrapError(err, "LeaseAcks", za0006, "GrantorTerm")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MapHash, bts, err = msgp.ReadUint64Bytes(bts)
+		z.LeaseAcks[za0006].Version, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "MapHash")
+			err = msgp.WrapError(err, "LeaseAcks", za0006, "Version")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
+	}
+	var zb0012 uint32
+	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Handoffs")
+		return
+	}
+	if zb0012 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Handoffs) >= int(zb0012) {
+		z.Handoffs = (z.Handoffs)[:zb0012]
+	} else {
+		z.Handoffs = make([]Handoff, zb0012)
+	}
+	for za0007 := range z.Handoffs {
+		bts, err = z.Handoffs[za0007].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Handoffs", za0007)
+			return
 		}
 	}
 	o = bts
@@ -787,7 +554,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Envelope) Msgsize() (s int) {
-	s = 3 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Transfers {
 		s += z.Transfers[za0001].Msgsize()
 	}
@@ -815,18 +582,16 @@ func (z *Envelope) Msgsize() (s int) {
 	for za0007 := range z.Handoffs {
 		s += z.Handoffs[za0007].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z Floor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendBool(o, z.HasOrigin)
-	o = msgp.AppendInt64(o, z.ClosedUntilMillis)
 	return
 }
 
@@ -838,38 +603,19 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Count")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasOrigin")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ClosedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ClosedUntilMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count")
+		return
+	}
+	z.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasOrigin")
+		return
 	}
 	o = bts
 	return
@@ -877,7 +623,7 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Floor) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -905,50 +651,33 @@ func (z *ForwardedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CallID")
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CallID")
+			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shard")
-				return
-			}
-			z.Shard = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Request.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Request")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsStandby, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsStandby")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Shard = topology.ShardID(zb0002)
+	}
+	bts, err = z.Request.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Request")
+		return
+	}
+	z.IsStandby, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsStandby")
+		return
 	}
 	o = bts
 	return
@@ -985,58 +714,38 @@ func (z *ForwardedResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CallID")
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CallID")
+			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shard")
-				return
-			}
-			z.Shard = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Redirected, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Redirected")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ParkedPool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ParkedPool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Response.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Response")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Shard = topology.ShardID(zb0002)
+	}
+	z.Redirected, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Redirected")
+		return
+	}
+	z.ParkedPool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ParkedPool")
+		return
+	}
+	bts, err = z.Response.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Response")
+		return
 	}
 	o = bts
 	return
@@ -1051,8 +760,8 @@ func (z *ForwardedResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.ID)
@@ -1060,16 +769,6 @@ func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendDuration(o, z.Age)
 	o = msgp.AppendUint32(o, uint32(z.NextTarget))
-	if z.Sale == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Sale.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Sale")
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.IsCartItem)
 	return
 }
 
@@ -1081,105 +780,52 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pool")
+			err = msgp.WrapError(err, "Kind")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Kind")
-				return
-			}
-			z.Kind = HandoffKind(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Kind = HandoffKind(zb0002)
+	}
+	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Units")
+		return
+	}
+	z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CreatedLimit")
+		return
+	}
+	z.Age, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age")
+		return
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "NextTarget")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Units")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CreatedLimit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Age, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Age")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "NextTarget")
-				return
-			}
-			z.NextTarget = topology.ShardID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Sale = nil
-		} else {
-			if z.Sale == nil {
-				z.Sale = new(Sale)
-			}
-			bts, err = z.Sale.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sale")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsCartItem, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsCartItem")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.NextTarget = topology.ShardID(zb0003)
 	}
 	o = bts
 	return
@@ -1188,12 +834,6 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Handoff) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size
-	if z.Sale == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Sale.Msgsize()
-	}
-	s += msgp.BoolSize
 	return
 }
 
@@ -1246,62 +886,42 @@ func (z *LeaderNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shard")
-				return
-			}
-			z.Shard = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-			z.Node = topology.NodeID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Term")
+			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsServing, bts, err = msgp.ReadBoolBytes(bts)
+		z.Shard = topology.ShardID(zb0002)
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsServing")
+			err = msgp.WrapError(err, "Node")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsHalted")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Node = topology.NodeID(zb0003)
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.IsServing, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsServing")
+		return
+	}
+	z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsHalted")
+		return
 	}
 	o = bts
 	return
@@ -1332,38 +952,24 @@ func (z *LeaseAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "GrantorTerm")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GrantorTerm")
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
 	}
 	o = bts
 	return
@@ -1384,11 +990,10 @@ func (z *LeaseGrant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.HolderTerm)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBool(o, z.RequestsAck)
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Floor.Count)
 	o = msgp.AppendBool(o, z.Floor.HasOrigin)
-	o = msgp.AppendInt64(o, z.Floor.ClosedUntilMillis)
 	o = msgp.AppendDuration(o, z.RequestedAt)
 	o = msgp.AppendDuration(o, z.Duration)
 	o, err = z.Availability.MarshalMsg(o)
@@ -1408,120 +1013,69 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HolderTerm, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HolderTerm")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RequestsAck, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RequestsAck")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Floor")
-			return
-		}
-		for zb0002 > 0 {
-			z.Floor.Count, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Floor", "Count")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Floor.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Floor", "HasOrigin")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Floor.ClosedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Floor", "ClosedUntilMillis")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RequestedAt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Duration, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Duration")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Availability.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Availability")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RedirectedUnits, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RedirectedUnits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.HolderTerm, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HolderTerm")
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.RequestsAck, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsAck")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Floor.Count, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor", "Count")
+		return
+	}
+	z.Floor.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor", "HasOrigin")
+		return
+	}
+	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestedAt")
+		return
+	}
+	z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Duration")
+		return
+	}
+	bts, err = z.Availability.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Availability")
+		return
+	}
+	z.RedirectedUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RedirectedUnits")
+		return
 	}
 	o = bts
 	return
@@ -1529,7 +1083,7 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseGrant) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -1556,38 +1110,24 @@ func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RequestedAt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Shortage.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shortage")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestedAt")
+		return
+	}
+	bts, err = z.Shortage.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shortage")
+		return
 	}
 	o = bts
 	return
@@ -1606,9 +1146,9 @@ func (z *LimitReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendInt64(o, z.Change)
-	o = msgp.AppendUint64(o, z.DecreasesSent)
-	o = msgp.AppendUint64(o, z.DecreasesReceived)
-	o = msgp.AppendInt64(o, z.CountedDecreases)
+	o = msgp.AppendUint64(o, z.BurnsSent)
+	o = msgp.AppendUint64(o, z.BurnsReceived)
+	o = msgp.AppendInt64(o, z.CountedBurns)
 	return
 }
 
@@ -1620,54 +1160,34 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Change, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Change")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.DecreasesSent, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DecreasesSent")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.DecreasesReceived, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DecreasesReceived")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CountedDecreases, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CountedDecreases")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Change, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Change")
+		return
+	}
+	z.BurnsSent, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BurnsSent")
+		return
+	}
+	z.BurnsReceived, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BurnsReceived")
+		return
+	}
+	z.CountedBurns, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CountedBurns")
+		return
 	}
 	o = bts
 	return
@@ -1682,9 +1202,8 @@ func (z *LimitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replication)))
 	for za0001 := range z.Replication {
 		o = msgp.AppendBytes(o, z.Replication[za0001])
@@ -1735,7 +1254,6 @@ func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.QueriedAt)
 	o = msgp.AppendDuration(o, z.EchoedQueryTime)
-	o = msgp.AppendUint32(o, z.ServingMapVersion)
 	return
 }
 
@@ -1747,245 +1265,193 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ClusterVersion")
-				return
-			}
-			z.ClusterVersion = Version(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Replication")
+		return
+	}
+	if zb0002 > 16777216 {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Replication) >= int(zb0002) {
+		z.Replication = (z.Replication)[:zb0002]
+	} else {
+		z.Replication = make([][]byte, zb0002)
+	}
+	for za0001 := range z.Replication {
 		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Replication")
+			err = msgp.WrapError(err, "Replication", za0001)
 			return
 		}
 		if zb0003 > 16777216 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Replication) >= int(zb0003) {
-			z.Replication = (z.Replication)[:zb0003]
+		if z.Replication[za0001] == nil || uint32(cap(z.Replication[za0001])) < zb0003 {
+			z.Replication[za0001] = make([]byte, zb0003)
 		} else {
-			z.Replication = make([][]byte, zb0003)
+			z.Replication[za0001] = z.Replication[za0001][:zb0003]
 		}
-		for za0001 := range z.Replication {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadBytesHeader(bts)
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Replication[za0001], bts[:zb0003])
+		bts = bts[zb0003:]
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StatusMessages")
+		return
+	}
+	if zb0004 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.StatusMessages) >= int(zb0004) {
+		z.StatusMessages = (z.StatusMessages)[:zb0004]
+	} else {
+		z.StatusMessages = make([]StatusMessage, zb0004)
+	}
+	for za0002 := range z.StatusMessages {
+		bts, err = z.StatusMessages[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StatusMessages", za0002)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Requests")
+		return
+	}
+	if zb0005 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Requests) >= int(zb0005) {
+		z.Requests = (z.Requests)[:zb0005]
+	} else {
+		z.Requests = make([]ForwardedRequest, zb0005)
+	}
+	for za0003 := range z.Requests {
+		bts, err = z.Requests[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Requests", za0003)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Responses")
+		return
+	}
+	if zb0006 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Responses) >= int(zb0006) {
+		z.Responses = (z.Responses)[:zb0006]
+	} else {
+		z.Responses = make([]ForwardedResponse, zb0006)
+	}
+	for za0004 := range z.Responses {
+		bts, err = z.Responses[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Responses", za0004)
+			return
+		}
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Envelopes")
+		return
+	}
+	if zb0007 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Envelopes) >= int(zb0007) {
+		z.Envelopes = (z.Envelopes)[:zb0007]
+	} else {
+		z.Envelopes = make([]Envelope, zb0007)
+	}
+	for za0005 := range z.Envelopes {
+		bts, err = z.Envelopes[za0005].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Envelopes", za0005)
+			return
+		}
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaderQueries")
+		return
+	}
+	if zb0008 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.LeaderQueries) >= int(zb0008) {
+		z.LeaderQueries = (z.LeaderQueries)[:zb0008]
+	} else {
+		z.LeaderQueries = make([]topology.ShardID, zb0008)
+	}
+	for za0006 := range z.LeaderQueries {
+		{
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Replication", za0001)
+				err = msgp.WrapError(err, "LeaderQueries", za0006)
 				return
 			}
-			if zb0004 > 16777216 {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if z.Replication[za0001] == nil || uint32(cap(z.Replication[za0001])) < zb0004 {
-				z.Replication[za0001] = make([]byte, zb0004)
-			} else {
-				z.Replication[za0001] = z.Replication[za0001][:zb0004]
-			}
-			if uint32(len(bts)) < zb0004 {
-				err = msgp.ErrShortBytes
-				return
-			}
-			copy(z.Replication[za0001], bts[:zb0004])
-			bts = bts[zb0004:]
+			z.LeaderQueries[za0006] = topology.ShardID(zb0009)
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	}
+	var zb0010 uint32
+	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaderNotices")
+		return
+	}
+	if zb0010 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.LeaderNotices) >= int(zb0010) {
+		z.LeaderNotices = (z.LeaderNotices)[:zb0010]
+	} else {
+		z.LeaderNotices = make([]LeaderNotice, zb0010)
+	}
+	for za0007 := range z.LeaderNotices {
+		bts, err = z.LeaderNotices[za0007].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StatusMessages")
+			err = msgp.WrapError(err, "LeaderNotices", za0007)
 			return
 		}
-		if zb0005 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.StatusMessages) >= int(zb0005) {
-			z.StatusMessages = (z.StatusMessages)[:zb0005]
-		} else {
-			z.StatusMessages = make([]StatusMessage, zb0005)
-		}
-		for za0002 := range z.StatusMessages {
-			bts, err = z.StatusMessages[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "StatusMessages", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Requests")
-			return
-		}
-		if zb0006 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Requests) >= int(zb0006) {
-			z.Requests = (z.Requests)[:zb0006]
-		} else {
-			z.Requests = make([]ForwardedRequest, zb0006)
-		}
-		for za0003 := range z.Requests {
-			bts, err = z.Requests[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Requests", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Responses")
-			return
-		}
-		if zb0007 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Responses) >= int(zb0007) {
-			z.Responses = (z.Responses)[:zb0007]
-		} else {
-			z.Responses = make([]ForwardedResponse, zb0007)
-		}
-		for za0004 := range z.Responses {
-			bts, err = z.Responses[za0004].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Responses", za0004)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Envelopes")
-			return
-		}
-		if zb0008 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Envelopes) >= int(zb0008) {
-			z.Envelopes = (z.Envelopes)[:zb0008]
-		} else {
-			z.Envelopes = make([]Envelope, zb0008)
-		}
-		for za0005 := range z.Envelopes {
-			bts, err = z.Envelopes[za0005].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Envelopes", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LeaderQueries")
-			return
-		}
-		if zb0009 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.LeaderQueries) >= int(zb0009) {
-			z.LeaderQueries = (z.LeaderQueries)[:zb0009]
-		} else {
-			z.LeaderQueries = make([]topology.ShardID, zb0009)
-		}
-		for za0006 := range z.LeaderQueries {
-			{
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LeaderQueries", za0006)
-					return
-				}
-				z.LeaderQueries[za0006] = topology.ShardID(zb0010)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LeaderNotices")
-			return
-		}
-		if zb0011 > z578d7aaclimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.LeaderNotices) >= int(zb0011) {
-			z.LeaderNotices = (z.LeaderNotices)[:zb0011]
-		} else {
-			z.LeaderNotices = make([]LeaderNotice, zb0011)
-		}
-		for za0007 := range z.LeaderNotices {
-			bts, err = z.LeaderNotices[za0007].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LeaderNotices", za0007)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "QueriedAt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.EchoedQueryTime, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EchoedQueryTime")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ServingMapVersion, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ServingMapVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	}
+	z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "QueriedAt")
+		return
+	}
+	z.EchoedQueryTime, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "EchoedQueryTime")
+		return
 	}
 	o = bts
 	return
@@ -1993,7 +1459,7 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Packet) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Replication {
 		s += msgp.BytesPrefixSize + len(z.Replication[za0001])
 	}
@@ -2017,29 +1483,19 @@ func (z *Packet) Msgsize() (s int) {
 	for za0007 := range z.LeaderNotices {
 		s += z.LeaderNotices[za0007].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size
+	s += msgp.DurationSize + msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.QueryTerm)
 	o = msgp.AppendDuration(o, z.QueriedAt)
-	o = msgp.AppendInt64(o, z.CreatedLimit)
-	if z.Sale == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Sale.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Sale")
-			return
-		}
-	}
 	return
 }
 
@@ -2051,77 +1507,33 @@ func (z *PoolNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pool")
+			err = msgp.WrapError(err, "Kind")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Kind")
-				return
-			}
-			z.Kind = PoolNoticeKind(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.QueryTerm, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "QueryTerm")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "QueriedAt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CreatedLimit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Sale = nil
-		} else {
-			if z.Sale == nil {
-				z.Sale = new(Sale)
-			}
-			bts, err = z.Sale.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sale")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Kind = PoolNoticeKind(zb0002)
+	}
+	z.QueryTerm, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "QueryTerm")
+		return
+	}
+	z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "QueriedAt")
+		return
 	}
 	o = bts
 	return
@@ -2129,12 +1541,7 @@ func (z *PoolNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolNotice) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.DurationSize + msgp.Int64Size
-	if z.Sale == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Sale.Msgsize()
-	}
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
@@ -2169,8 +1576,8 @@ func (z PoolNoticeKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendUint64(o, z.Sums)
 	o = msgp.AppendFloat64(o, z.Rate)
@@ -2178,7 +1585,6 @@ func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.RoundTrip)
 	o = msgp.AppendBool(o, z.RequestsCounts)
 	o = msgp.AppendBool(o, z.RequestsPause)
-	o = msgp.AppendBool(o, z.RequestsAlignment)
 	return
 }
 
@@ -2190,78 +1596,44 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Quantity")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Sums, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sums")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rate")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsRateAtMembers, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsRateAtMembers")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RoundTrip")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RequestsCounts, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RequestsCounts")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RequestsPause, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RequestsPause")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RequestsAlignment, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RequestsAlignment")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quantity")
+		return
+	}
+	z.Sums, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sums")
+		return
+	}
+	z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	z.IsRateAtMembers, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRateAtMembers")
+		return
+	}
+	z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RoundTrip")
+		return
+	}
+	z.RequestsCounts, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsCounts")
+		return
+	}
+	z.RequestsPause, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsPause")
+		return
 	}
 	o = bts
 	return
@@ -2269,15 +1641,15 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shortage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Transfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendUint64(o, z.Sent)
@@ -2293,15 +1665,6 @@ func (z *Transfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Count.Version)
 	o = msgp.AppendInt64(o, z.Count.Total)
 	o = msgp.AppendInt64(o, z.Count.ExternalUnits)
-	if z.Sale == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Sale.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Sale")
-			return
-		}
-	}
 	return
 }
 
@@ -2313,123 +1676,64 @@ func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CreatedLimit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sent")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Received, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Received")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsReply, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsReply")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Limit.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Limit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Count")
-			return
-		}
-		for zb0002 > 0 {
-			z.Count.Version, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Count", "Version")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Count.Total, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Count", "Total")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Count.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Count", "ExternalUnits")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Sale = nil
-		} else {
-			if z.Sale == nil {
-				z.Sale = new(Sale)
-			}
-			bts, err = z.Sale.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sale")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CreatedLimit")
+		return
+	}
+	z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sent")
+		return
+	}
+	z.Received, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Received")
+		return
+	}
+	z.IsReply, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsReply")
+		return
+	}
+	bts, err = z.Limit.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Count.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count", "Version")
+		return
+	}
+	z.Count.Total, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count", "Total")
+		return
+	}
+	z.Count.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count", "ExternalUnits")
+		return
 	}
 	o = bts
 	return
@@ -2438,76 +1742,5 @@ func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Transfer) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Limit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
-	if z.Sale == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Sale.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z UnitClaim) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Rank)
-	o = msgp.AppendUint32(o, uint32(z.Home))
-	o = msgp.AppendInt64(o, z.Units)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *UnitClaim) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Rank, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rank")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Home")
-				return
-			}
-			z.Home = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Units")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z UnitClaim) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }

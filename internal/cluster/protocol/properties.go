@@ -18,24 +18,19 @@ type OperationProperties struct {
 }
 
 var operationProperties = [1 << 8]OperationProperties{
-	OperationGrant:         {Executor: ExecutorHome},
-	OperationGetGrant:      {Executor: ExecutorHome},
-	OperationConfirm:       {Executor: ExecutorHome},
-	OperationRelease:       {Executor: ExecutorHome},
-	OperationCancel:        {Executor: ExecutorHome},
-	OperationExtend:        {Executor: ExecutorHome},
-	OperationAdjust:        {Executor: ExecutorHome},
-	OperationCreatePool:    {Executor: ExecutorOrigin},
-	OperationDeletePool:    {Executor: ExecutorOrigin, RequiresQuery: true},
-	OperationUnclaim:       {Executor: ExecutorHome, RequiresQuery: true},
-	OperationIncreaseLimit: {Executor: ExecutorOrigin},
-	OperationOpenPool:      {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationClosePool:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationReadPools:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationListGrants:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationReadEvents:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationVerifyRaise:   {Executor: ExecutorOrigin, RequiresQuery: true},
-	OperationReadSite:      {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationGrant:      {Executor: ExecutorHome},
+	OperationGetGrant:   {Executor: ExecutorHome},
+	OperationConfirm:    {Executor: ExecutorHome},
+	OperationRelease:    {Executor: ExecutorHome},
+	OperationCancel:     {Executor: ExecutorHome},
+	OperationAdjust:     {Executor: ExecutorHome},
+	OperationCreatePool: {Executor: ExecutorOrigin},
+	OperationDeletePool: {Executor: ExecutorOrigin, RequiresQuery: true},
+	OperationUnclaim:    {Executor: ExecutorHome, RequiresQuery: true},
+	OperationMint:       {Executor: ExecutorOrigin},
+	OperationReadPools:  {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationListGrants: {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationReadSite:   {Executor: ExecutorQueriedShard, RequiresQuery: true},
 }
 
 // GetProperties returns the zero value for an operation that is unknown, or internal to a shard.

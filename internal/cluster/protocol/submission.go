@@ -3,7 +3,6 @@ package protocol
 import (
 	"time"
 
-	"github.com/escrowd/escrowd/internal/base/wakeup"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -28,5 +27,13 @@ type Observer interface {
 	ObserveResponse(index int)
 }
 
-// Wakeup wakes the goroutine that sends the responses of a Submission.
-type Wakeup = wakeup.Channel
+// Wakeup wakes one goroutine. Its capacity is 1.
+type Wakeup chan struct{}
+
+// Signal never blocks.
+func (wakeup Wakeup) Signal() {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}

@@ -6,74 +6,70 @@ import (
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/escrow/release"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
-const (
-	// blockedCallTimeout covers that pause, and a wait for leases to expire.
-	blockedCallTimeout = timing.MaxInvalidationPause + 2*timing.LeaseDuration
-)
+// maxInvalidationPause is the longest that waiting requests can postpone a decrement's invalidation.
+const maxInvalidationPause = 2 * lease.Duration
 
 // advanceDecrements moves each waiting decrement to its next stage when due, and returns the next deadline.
-func (releaser *releaser) advanceDecrements(pool *pool) time.Duration {
+func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 	if len(pool.decrements) == 0 {
 		return deadline.Never
 	}
-	now := releaser.now.Monotonic
+	now := allocator.now.Monotonic
 	wakeAt, router, isPaused := retry.GetNextTick(now), pool.proof.GetReleaseRouter(now), pool.proof.IsPauseRequested(now)
 	// spareCount is what the count can cover beyond the invalidations of older decrements.
-	spareCount, isOrigin := pool.rights.Account.GetCount(), releaser.isOrigin(pool)
-	// A bulk release may need several invalidations, and has no time to wait before each.
-	isAligned := len(pool.decrements) < minBulkItemCount && pool.proof.IsAlignmentRequested(now)
+	spareCount, isOrigin := pool.rights.Account.GetCount(), allocator.isOrigin(pool)
 	for index, current := range pool.decrements {
 		isCovered := isOrigin || (pool.rights.IsPrimary() && current.units <= spareCount)
-		decision := releaser.routeDecrement(pool, &router, current, index, isAligned && isCovered)
+		decision := allocator.routeDecrement(pool, &router, current, index)
 		switch {
 		case current.stage == stageHandedOff:
 		case decision.Action == release.ActionRedirect:
-			releaser.handOff(pool, current, decision.Target)
+			allocator.handOff(pool, current, decision.Target)
 		case decision.Action != release.ActionEscalate:
 			current.isCombining = current.isCombining || decision.Action == release.ActionCombine
 			wakeAt = min(wakeAt, now+max(decision.Duration, time.Millisecond))
 		case !isCovered:
-			releaser.handOffShortfall(pool, current)
-		case current.stage == stageSearching && (!isPaused || current.getAge(now) >= timing.MaxInvalidationPause):
-			isPaused = false // The later decrements share this invalidation, so that the next pause can be as long.
-			current.stage, current.isCombining = stageInvalidating, !current.isIncrease()
-			releaser.Counters.InvalidatingReleases++
+			allocator.handOffShortfall(pool, current)
+		case current.stage == stageSearching && (!isPaused || now-current.call.arrivedAt >= maxInvalidationPause):
+			current.stage, current.isCombining = stageInvalidating, !current.isMint()
+			allocator.Counters.InvalidatingReleases++
 		}
 		if current.stage == stageInvalidating {
 			spareCount -= current.units
 		}
 		if current.stage == stageHandedOff {
-			releaser.repeatHandoff(pool, current)
+			allocator.repeatHandoff(pool, current)
 		}
 		switch {
 		case !current.call.isParked:
 		case current.stage == stageHandedOff || !isCovered: // A handoff can wait for as long as a cut lasts.
-			releaser.calls.timeOutBlockedCalls(current.call, timing.ShardCallTimeout, protocol.CodeRightsUnreachable)
+			allocator.timeOutBlockedCalls(current.call, callTimeout, protocol.CodeRightsUnreachable)
 		default:
-			releaser.calls.timeOutBlockedCalls(current.call, blockedCallTimeout, protocol.CodeTimeout)
+			allocator.timeOutBlockedCalls(current.call, maxInvalidationPause+lease.Duration, protocol.CodeTimeout)
 		}
 	}
-	pool.dropCompletedCalls()
+	pool.dropFinishedCalls()
 	return wakeAt
 }
 
-func (releaser *releaser) routeDecrement(pool *pool, router *release.Router, current *decrement, olderCount int, isAligned bool) release.Decision {
-	if current.stage == stageHandedOff || current.isIncrease() {
+func (allocator *Allocator) routeDecrement(pool *pool, router *release.Router, current *decrement, olderCount int) release.Decision {
+	if current.stage == stageHandedOff || current.isMint() {
 		return release.Decision{Action: release.ActionEscalate}
 	}
-	now := releaser.now.Monotonic
+	now := allocator.now.Monotonic
 	if current.searchStartedAt == 0 {
 		current.searchStartedAt = now
 		pool.proof.RecordRelease(now)
 	}
-	pending := release.Pending{Units: current.units, Age: current.getAge(now), LocalAge: now - current.searchStartedAt, OlderCount: olderCount}
+	pending := release.Pending{Units: current.units, Age: now - current.call.arrivedAt, LocalAge: now - current.searchStartedAt, OlderCount: olderCount}
 	if foreign := current.foreign; foreign != nil {
-		pending.HomeRoundTrip = releaser.prover.GetRoundTrip(foreign.home.GetSiteIndex())
+		pending.Age += foreign.request.Age
+		pending.HomeRoundTrip = allocator.prover.GetRoundTrip(foreign.home.GetSiteIndex())
 	}
 	if pending.Age < release.MaxSearchTime {
 		if member, found := pool.proof.TakeWaitingMember(now, current.units); found {
@@ -84,18 +80,5 @@ func (releaser *releaser) routeDecrement(pool *pool, router *release.Router, cur
 	if current.stage == stageInvalidating {
 		return release.Decision{Action: release.ActionEscalate}
 	}
-	if isAligned {
-		return releaser.alignDecrement(current)
-	}
 	return router.Route(pending)
-}
-
-// alignDecrement makes a decrement search for a match until the next epoch starts: see "Epochs" in spec/carts.md.
-func (releaser *releaser) alignDecrement(current *decrement) release.Decision {
-	now, epochAge := releaser.now.Monotonic, time.Duration(releaser.now.WallMillis%epochMillis)*time.Millisecond
-	delay := min(epochMillis*time.Millisecond-epochAge, timing.MaxInvalidationPause-current.getAge(now))
-	if delay <= 0 || now-current.call.arrivedAt > epochAge {
-		return release.Decision{Action: release.ActionEscalate}
-	}
-	return release.Decision{Action: release.ActionSearch, Duration: delay}
 }

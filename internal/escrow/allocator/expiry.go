@@ -4,65 +4,53 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 const (
 	// Holds that are due together expire in small, spaced groups, which leaves the event loop and the
-	// disk to grant requests. journal/throughput.md has the gain.
+	// disk to buyers. journal/throughput.md has the gain.
 	pacedExpiryCount = 48
 	expiryInterval   = 4 * time.Millisecond
-	// Pacing ends when a hold is maxPacedLateness overdue. maxExpiriesPerAdvance then keeps an iteration short.
+	// Pacing ends when a hold is maxPacedLateness overdue. maxExpiriesPerAdvance then keeps a turn short.
 	maxPacedLateness      = 750 * time.Millisecond
 	maxExpiriesPerAdvance = 128
 	unpacedExpiryInterval = time.Microsecond
-	// holdsPerSweep is the number of rows that one step checks for holds of deleted pools.
-	holdsPerSweep = 256
 	// expiryPollInterval bounds the effect of a wall-clock jump on the next expiry.
 	expiryPollInterval = 250 * time.Millisecond
 )
 
-// expiryScheduler starts the expiries of holds that are due.
-type expiryScheduler struct {
-	*leader
-	editor *grantEditor
-	// nextExpiriesAt is the earliest time for the next group of expiries.
-	nextExpiriesAt time.Duration
-	nextSweepAt    time.Duration
-}
-
-func (expiries *expiryScheduler) expireHolds() {
-	now := expiries.now
-	if now.Monotonic < expiries.getExpiryDeadline() {
+func (allocator *Allocator) expireHolds() {
+	now := allocator.now
+	if now.Monotonic < allocator.getExpiryDeadline() {
 		return
 	}
 	count, interval := maxExpiriesPerAdvance, unpacedExpiryInterval
-	if expiries.getExpiryLateness() < maxPacedLateness {
+	if allocator.getExpiryLateness() < maxPacedLateness {
 		count, interval = pacedExpiryCount, expiryInterval
 	}
-	expiries.nextExpiriesAt = now.Monotonic + interval
+	allocator.nextExpiriesAt = now.Monotonic + interval
 	for range count {
-		id, isDue := expiries.ledger.PopDueHold(now.WallMillis)
+		id, isDue := allocator.ledger.PopDueHold(now.WallMillis)
 		if !isDue {
 			return
 		}
-		if expiry := expiries.newExpiry(id, false); !expiries.loader.deferCall(id, &expiry) {
-			expiries.editor.dispatchExpiry(id, false)
-		}
+		allocator.dispatchExpiry(id, false)
 	}
 }
 
 // resumeExpiries repeats a pool's deferred expiries until one is deferred again, and returns the next deadline.
-func (expiries *expiryScheduler) resumeExpiries(pool *pool) time.Duration {
-	now := expiries.now.Monotonic
+func (allocator *Allocator) resumeExpiries(pool *pool) time.Duration {
+	now := allocator.now.Monotonic
 	for count := 0; len(pool.deferredExpiries) > 0; count++ {
-		if count == maxExpiriesPerAdvance || !expiries.outbox.hasRoom(maxExpiryBacklog) {
+		if count == maxExpiriesPerAdvance || !allocator.outbox.hasRoom(maxExpiryBacklog) {
 			return now + expiryInterval
 		}
 		id := pool.deferredExpiries[0]
 		pool.deferredExpiries = pool.deferredExpiries[1:]
-		if !expiries.editor.dispatchExpiry(id, false) {
+		if !allocator.dispatchExpiry(id, false) {
 			return retry.GetNextTick(now)
 		}
 	}
@@ -70,11 +58,25 @@ func (expiries *expiryScheduler) resumeExpiries(pool *pool) time.Duration {
 	return deadline.Never
 }
 
-func (leader *leader) newExpiry(id string, isOnDemand bool) call {
-	return call{
-		isInternal: true, isOnDemand: isOnDemand, arrivedAt: leader.now.Monotonic,
+// expireOnDemand runs a call on an overdue hold after its expiry. If that has to wait, so does the call, which
+// would reveal it.
+func (allocator *Allocator) expireOnDemand(current *call) {
+	failpoint.Count("expiry_precedes_call")
+	if !allocator.dispatchExpiry(current.request.ID, true) {
+		allocator.completeWithCode(current, protocol.CodeOverloaded)
+	} else if allocator.err == nil {
+		allocator.dispatch(current)
+	}
+}
+
+// dispatchExpiry reports false if the expiry had to wait, and found no slot.
+func (allocator *Allocator) dispatchExpiry(id string, isOnDemand bool) bool {
+	expiry := call{
+		isInternal: true, isOnDemand: isOnDemand, arrivedAt: allocator.now.Monotonic,
 		request: protocol.Request{Operation: protocol.OperationExpire, ID: id},
 	}
+	allocator.dispatch(&expiry)
+	return !expiry.isRejected
 }
 
 func (current *call) isScheduledExpiry() bool {
@@ -82,27 +84,13 @@ func (current *call) isScheduledExpiry() bool {
 }
 
 // getExpiryLateness is negative until the earliest hold is due.
-func (expiries *expiryScheduler) getExpiryLateness() time.Duration {
-	return time.Duration(expiries.now.WallMillis)*time.Millisecond - expiries.ledger.GetEarliestExpiry()
+func (allocator *Allocator) getExpiryLateness() time.Duration {
+	return time.Duration(allocator.now.WallMillis)*time.Millisecond - allocator.ledger.GetEarliestExpiry()
 }
 
-func (expiries *expiryScheduler) getExpiryDeadline() time.Duration {
-	if expiries.ledger.GetEarliestExpiry() == deadline.Never || !expiries.outbox.hasRoom(maxExpiryBacklog) || expiries.loader.callCount >= maxLoadingCalls/2 {
+func (allocator *Allocator) getExpiryDeadline() time.Duration {
+	if allocator.ledger.GetEarliestExpiry() == deadline.Never || !allocator.outbox.hasRoom(maxExpiryBacklog) {
 		return deadline.Never
 	}
-	return max(expiries.nextExpiriesAt, expiries.now.Monotonic+min(-expiries.getExpiryLateness(), expiryPollInterval))
-}
-
-func (expiries *expiryScheduler) sweepHolds() {
-	if now := expiries.now.Monotonic; now >= expiries.getSweepDeadline() {
-		expiries.nextSweepAt = now + expiryInterval
-		expiries.recordError(expiries.ledger.SweepHolds(holdsPerSweep))
-	}
-}
-
-func (expiries *expiryScheduler) getSweepDeadline() time.Duration {
-	if !expiries.ledger.HasStaleHolds() || !expiries.outbox.hasRoom(maxExpiryBacklog) {
-		return deadline.Never
-	}
-	return expiries.nextSweepAt
+	return max(allocator.nextExpiriesAt, allocator.now.Monotonic+min(-allocator.getExpiryLateness(), expiryPollInterval))
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
@@ -20,100 +19,117 @@ type foreignRelease struct {
 }
 
 // handOff moves a release to target. A foreign one gets there through its home shard.
-func (releaser *releaser) handOff(pool *pool, current *decrement, target topology.ShardID) {
+func (allocator *Allocator) handOff(pool *pool, current *decrement, target topology.ShardID) {
 	request := &current.call.request
 	if current.foreign != nil {
-		releaser.rejectHandoff(request.ID, current.foreign, target)
-		releaser.calls.completeWithCode(current.call, protocol.CodeOK)
+		allocator.rejectHandoff(request.ID, current.foreign, target)
+		allocator.completeWithCode(current.call, protocol.CodeOK)
 		return
 	}
 	current.stage, current.isCombining, current.searchStartedAt, current.handoffTimer = stageHandedOff, false, 0, retry.Timer{}
 	current.handoff = &ledger.HandoffRow{
-		ID: releaser.takeHandoffID(), Target: uint32(target), Pool: pool.name, Units: current.units,
+		ID: allocator.takeHandoffID(), Target: uint32(target), Pool: pool.name, Units: current.units,
 		Operation: request.Operation, ReleaseID: request.ReleaseID, Quantity: request.Quantity,
 	}
-	if current.cart != nil {
-		releaser.ledger.BeginItemHandoff(request.ID, &current.cart.record, current.handoff)
-	} else {
-		releaser.ledger.BeginHandoff(request.ID, current.handoff)
-	}
-	releaser.Counters.HandedOffReleases++
+	allocator.ledger.BeginHandoff(request.ID, current.handoff)
+	allocator.Counters.HandedOffReleases++
 }
 
 // takeHandoffID returns a number that no leader of this shard has used before.
-func (releaser *releaser) takeHandoffID() uint64 {
+func (allocator *Allocator) takeHandoffID() uint64 {
 	const termShift = 40
-	releaser.handoffCount++
-	return releaser.Log.GetTerm()<<termShift | releaser.handoffCount
+	allocator.handoffCount++
+	return allocator.Log.GetTerm()<<termShift | allocator.handoffCount
+}
+
+// resumeHandoffs locks the ids of an earlier leader's handoffs. Their callers' retries queue behind them.
+func (allocator *Allocator) resumeHandoffs() {
+	if failpoint.IsEnabled("handoff_lost_at_failover") {
+		return
+	}
+	for _, loaded := range allocator.ledger.GetLoadedHandoffs() {
+		record, _, err := allocator.ledger.GetRecord(loaded.GrantID)
+		if allocator.failOn(err) {
+			return
+		}
+		row, pool := loaded.Row, allocator.touchPool(loaded.Row.Pool)
+		resumed := allocator.parkWithoutLimit(pool, &call{
+			isInternal: true, arrivedAt: allocator.now.Monotonic,
+			request: protocol.Request{Operation: row.Operation, ID: loaded.GrantID, ReleaseID: row.ReleaseID, Quantity: row.Quantity},
+		})
+		allocator.addDecrement(pool, &decrement{call: resumed, units: row.Units, record: record, stage: stageHandedOff, handoff: &row})
+	}
 }
 
 // repeatHandoff sends a handoff's request if it is due. A handoff never times out.
-func (releaser *releaser) repeatHandoff(pool *pool, current *decrement) {
-	row, target, now := current.handoff, topology.ShardID(current.handoff.Target), releaser.now.Monotonic
-	targetTerm := releaser.outbox.GetLeaderTerm(target)
-	if current.handoffTimer.GetDueTime(now, timing.RetryInterval, releaser.outbox, target) <= now && releaser.outbox.IsReachable(target) {
+func (allocator *Allocator) repeatHandoff(pool *pool, current *decrement) {
+	row, target, now := current.handoff, topology.ShardID(current.handoff.Target), allocator.now.Monotonic
+	targetTerm := allocator.outbox.GetLeaderTerm(target)
+	if current.handoffTimer.GetDueTime(retry.Interval, targetTerm) <= now && allocator.outbox.IsReachable(target) {
 		current.handoffTimer.RecordSend(now, targetTerm)
-		releaser.sendHandoff(target, protocol.Handoff{
-			Pool: row.Pool, Kind: protocol.HandoffRequest, ID: row.ID, Units: row.Units, IsCartItem: current.cart != nil,
-			CreatedLimit: pool.rights.Account.GetCreatedLimit(), Sale: pool.rights.Account.GetSaleForPeer(target), Age: now - current.call.arrivedAt,
+		allocator.sendHandoff(target, protocol.Handoff{
+			Pool: row.Pool, Kind: protocol.HandoffRequest, ID: row.ID, Units: row.Units,
+			CreatedLimit: pool.rights.Account.GetCreatedLimit(), Age: now - current.call.arrivedAt,
 		})
 	}
 }
 
-func (releaser *releaser) sendHandoff(to topology.ShardID, message protocol.Handoff) {
-	envelope := releaser.outbox.GetDurableEnvelope(to)
+func (allocator *Allocator) sendHandoff(to topology.ShardID, message protocol.Handoff) {
+	envelope := allocator.outbox.GetDurableEnvelope(to)
 	envelope.Handoffs = append(envelope.Handoffs, message)
 }
 
-func (releaser *releaser) handleHandoff(from topology.ShardID, message *protocol.Handoff) {
-	pool := releaser.pools.touchPool(message.Pool)
+func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protocol.Handoff) {
+	pool := allocator.touchPool(message.Pool)
 	if message.Kind != protocol.HandoffRequest {
-		releaser.endHandoff(pool, message)
+		allocator.endHandoff(pool, message)
 		return
 	}
 	key, foreign := ledger.GetHandoffKey(from, message.ID), &foreignRelease{from, *message}
-	isApplied, isDecided, err := releaser.ledger.GetHandoffDecision(key)
+	isApplied, isDecided, err := allocator.ledger.GetHandoffDecision(key)
 	if failpoint.IsEnabled("handoff_applied_twice") {
 		isDecided = isDecided && !isApplied
 	}
 	switch {
-	case releaser.recordError(err) || releaser.calls.parkedByID[key] != nil:
+	case allocator.failOn(err) || allocator.parkedByID[key] != nil:
 	case isDecided && isApplied:
-		releaser.respondToHandoff(foreign, protocol.HandoffApplied, 0)
+		allocator.respondToHandoff(foreign, protocol.HandoffApplied, 0)
 	case isDecided:
-		releaser.respondToHandoff(foreign, protocol.HandoffRejected, releaser.Cluster.GetBroker(pool.name, from.GetSiteIndex()))
+		allocator.respondToHandoff(foreign, protocol.HandoffRejected, allocator.Cluster.GetBroker(pool.name, from.GetSiteIndex()))
+	case pool.rights.Account.IsDeleted():
+		allocator.rejectHandoff(key, foreign, allocator.Cluster.GetOrigin(pool.name))
 	default:
-		releaser.pools.openAccount(pool, message.CreatedLimit)
-		parked := releaser.calls.parkCall(pool, &call{
-			isInternal: true, arrivedAt: releaser.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
+		allocator.openAccount(pool, message.CreatedLimit)
+		parked := allocator.parkCall(pool, &call{
+			isInternal: true, arrivedAt: allocator.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
 		})
 		if parked != nil {
-			releaser.addDecrement(pool, &decrement{call: parked, units: message.Units, foreign: foreign})
+			allocator.addDecrement(pool, &decrement{call: parked, units: message.Units, foreign: foreign})
 		}
 	}
 }
 
-func (releaser *releaser) applyHandoff(pool *pool, current *decrement) {
+func (allocator *Allocator) applyHandoff(pool *pool, current *decrement) {
 	pool.rights.Account.ApplyHandoff(current.call.request.ID, current.units)
-	if home := current.foreign.home; !releaser.isInOwnSite(home) {
+	if home := current.foreign.home; !allocator.isInOwnSite(home) {
 		pool.rights.Account.SetLender(home)
 	}
-	releaser.respondToHandoff(current.foreign, protocol.HandoffApplied, 0)
-	releaser.calls.completeWithCode(current.call, protocol.CodeOK)
+	allocator.respondToHandoff(current.foreign, protocol.HandoffApplied, 0)
+	allocator.completeWithCode(current.call, protocol.CodeOK)
 }
 
-func (releaser *releaser) rejectHandoff(key string, foreign *foreignRelease, nextTarget topology.ShardID) {
+func (allocator *Allocator) rejectHandoff(key string, foreign *foreignRelease, nextTarget topology.ShardID) {
 	if !failpoint.IsEnabled("rejection_not_saved") {
-		releaser.ledger.RejectHandoff(key, foreign.request.Pool)
+		allocator.ledger.RejectHandoff(key)
 	}
-	releaser.respondToHandoff(foreign, protocol.HandoffRejected, nextTarget)
+	allocator.respondToHandoff(foreign, protocol.HandoffRejected, nextTarget)
 }
 
-func (releaser *releaser) respondToHandoff(foreign *foreignRelease, kind protocol.HandoffKind, nextTarget topology.ShardID) {
-	releaser.sendHandoff(foreign.home, protocol.Handoff{Pool: foreign.request.Pool, Kind: kind, ID: foreign.request.ID, NextTarget: nextTarget})
+func (allocator *Allocator) respondToHandoff(foreign *foreignRelease, kind protocol.HandoffKind, nextTarget topology.ShardID) {
+	allocator.sendHandoff(foreign.home, protocol.Handoff{Pool: foreign.request.Pool, Kind: kind, ID: foreign.request.ID, NextTarget: nextTarget})
 }
 
-func (releaser *releaser) endHandoff(pool *pool, response *protocol.Handoff) {
+func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 	index := slices.IndexFunc(pool.decrements, func(current *decrement) bool {
 		return current.stage == stageHandedOff && current.handoff.ID == response.ID
 	})
@@ -121,39 +137,42 @@ func (releaser *releaser) endHandoff(pool *pool, response *protocol.Handoff) {
 		return
 	}
 	ended := pool.decrements[index]
-	releaser.ledger.EndHandoff(ended.call.request.ID, ended.handoff)
+	allocator.ledger.EndHandoff(ended.call.request.ID)
 	if response.Kind == protocol.HandoffRejected {
-		if ended.stage = stageSearching; releaser.outbox.IsSuspected(response.NextTarget) {
-			ended.nextHandoffAt = releaser.now.Monotonic + timing.RetryInterval
-		} else if response.NextTarget != releaser.shard {
-			releaser.handOff(pool, ended, response.NextTarget)
+		if ended.stage = stageSearching; allocator.outbox.IsSuspected(response.NextTarget) {
+			ended.nextHandoffAt = allocator.now.Monotonic + retry.Interval
+		} else if response.NextTarget != allocator.shard && !pool.rights.Account.IsDeleted() {
+			allocator.handOff(pool, ended, response.NextTarget)
 		}
 		return
 	}
-	releaser.applyToRecordOnly(pool, ended)
+	allocator.applyDecrement(pool, ended, ended.call)
+	if !failpoint.IsEnabled("home_frees_units_too") {
+		pool.rights.Account.RetainUnits(ended.units)
+	}
 	pool.decrements = slices.Delete(pool.decrements, index, index+1)
 }
 
 // handOffShortfall passes on a release that this shard's count cannot cover: from a member to its broker, from there
 // to the site whose units it last resold, and in the end to the origin, which has no limit. A handoff cannot be
 // withdrawn, so the release stays here while its target is suspected.
-func (releaser *releaser) handOffShortfall(pool *pool, current *decrement) {
-	origin := releaser.Cluster.GetOrigin(pool.name)
+func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) {
+	origin := allocator.Cluster.GetOrigin(pool.name)
 	target := origin
 	switch lender, hasLender := pool.rights.Account.GetLender(); {
 	case !pool.rights.IsPrimary():
 		target = pool.rights.GetPrimary()
-	case hasLender && releaser.Cluster.HasShard(lender) && !releaser.isInOwnSite(lender) && (current.foreign == nil || releaser.isInOwnSite(current.foreign.home)):
-		target = releaser.Cluster.GetBroker(pool.name, lender.GetSiteIndex())
+	case hasLender && !allocator.isInOwnSite(lender) && (current.foreign == nil || allocator.isInOwnSite(current.foreign.home)):
+		target = allocator.Cluster.GetBroker(pool.name, lender.GetSiteIndex())
 	}
-	if !releaser.outbox.IsReachable(target) {
+	if !allocator.outbox.IsReachable(target) {
 		target = origin
 	}
-	if current.stage = stageSearching; releaser.outbox.IsSuspected(target) || releaser.now.Monotonic < current.nextHandoffAt {
+	if current.stage = stageSearching; allocator.outbox.IsSuspected(target) || allocator.now.Monotonic < current.nextHandoffAt {
 		return
 	}
 	if target == pool.rights.GetPrimary() {
 		pool.rights.ReportCount()
 	}
-	releaser.handOff(pool, current, target)
+	allocator.handOff(pool, current, target)
 }

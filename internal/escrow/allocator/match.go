@@ -1,29 +1,31 @@
 package allocator
 
 import (
+	"time"
+
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/release"
 )
 
 const (
 	// maxGroupSize bounds the search. That many decrements without a match outnumber the requests anyway.
 	maxGroupSize = 64
+	// maxReservationTime is how long a request that could be refused waits for a decrement instead.
+	maxReservationTime = 350 * time.Millisecond
 )
 
 // matching is one pass over a pool's decrements and waiting grant requests.
 type matching struct {
 	*release.Matcher
-	requests []*waiter
+	requests []*call
 }
 
-func newMatching(matchedPool *pool, isEligible func(*waiter) bool) matching {
-	requests, quantities := make([]*waiter, 0, len(matchedPool.waiters)), make([]int64, 0, len(matchedPool.waiters))
-	claimedUnits := map[*pool]int64{}
-	for _, waiter := range matchedPool.waiters {
-		// Only a grant raises the shard's count by the units that it takes, and a cart only if it has its other items.
-		if waiter.request.Operation == protocol.OperationGrant && isEligible(waiter) && (waiter.cart == nil || waiter.cart.claimOtherItems(matchedPool, claimedUnits)) {
+func newMatching(waiters []*call, isEligible func(*call) bool) matching {
+	requests, quantities := make([]*call, 0, len(waiters)), make([]int64, 0, len(waiters))
+	for _, waiter := range waiters {
+		// Only a grant raises the shard's count by the units that it takes.
+		if waiter.request.Operation == protocol.OperationGrant && isEligible(waiter) {
 			requests, quantities = append(requests, waiter), append(quantities, waiter.getUnits())
 		}
 	}
@@ -32,40 +34,40 @@ func newMatching(matchedPool *pool, isEligible func(*waiter) bool) matching {
 
 // applyDecrements applies, oldest first, those that fit in the slack alone or with requests that take their units. The
 // others are tried in groups, and a full group without a match ends the search. It reports whether it applied one.
-func (releaser *releaser) applyDecrements(pool *pool) bool {
+func (allocator *Allocator) applyDecrements(pool *pool) bool {
 	decrementCount := len(pool.decrements)
 	if decrementCount == 0 {
 		return false
 	}
-	requests, minCount := newMatching(pool, func(*waiter) bool { return true }), releaser.getMinCount(pool)
+	requests, minCount := newMatching(pool.waiters, func(*call) bool { return true }), allocator.getMinCount(pool)
 	var group []*decrement
 	var olderSlack int64 // A later decrement must not take the slack that an invalidation gains for an earlier one.
 	for index, current := range pool.decrements {
-		if current.stage == stageHandedOff || releaser.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+olderSlack) {
+		if current.stage == stageHandedOff || allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+olderSlack) {
 			continue
 		}
 		if current.stage == stageInvalidating {
 			olderSlack += current.uncoveredUnits
 		}
-		if current.isIncrease() || len(requests.requests) == 0 {
+		if current.isMint() || len(requests.requests) == 0 {
 			continue
 		}
 		if group = append(group, current); len(group) == maxGroupSize {
-			if !releaser.applyGroup(pool, group, requests, minCount) {
+			if !allocator.applyGroup(pool, group, requests, minCount) {
 				requests = matching{}
 			}
 			group = group[:0]
 		}
 	}
 	if len(group) > 1 {
-		releaser.applyGroup(pool, group, requests, minCount)
+		allocator.applyGroup(pool, group, requests, minCount)
 	}
-	pool.dropCompletedCalls()
+	pool.dropFinishedCalls()
 	return len(pool.decrements) < decrementCount
 }
 
 // applyGroup applies all of group or none. The count ends at minCount or above, or does not fall.
-func (releaser *releaser) applyGroup(pool *pool, group []*decrement, requests matching, minCount int64) bool {
+func (allocator *Allocator) applyGroup(pool *pool, group []*decrement, requests matching, minCount int64) bool {
 	var units int64
 	for _, current := range group {
 		units += current.units
@@ -75,37 +77,36 @@ func (releaser *releaser) applyGroup(pool *pool, group []*decrement, requests ma
 		if failpoint.IsEnabled("match_leaves_units") {
 			minUnits = 1
 		}
-		// The units of a limit increase are spread over the sites, so no request can be their match.
-		if len(requests.requests) > 0 && !group[0].isIncrease() {
+		// Minted units are spread over the sites, so no request can be their match.
+		if len(requests.requests) > 0 && !group[0].isMint() {
 			matched = requests.TakeMatch(minUnits, units+pool.rights.Account.GetFree())
 		}
 		if len(matched) == 0 {
 			return false
 		}
-		releaser.Counters.MatchedReleases += uint64(len(group))
+		allocator.Counters.MatchedReleases += uint64(len(group))
 	}
 	for _, current := range group {
-		releaser.applyDecrement(pool, current, current.call)
+		allocator.applyDecrement(pool, current, current.call)
 	}
 	for _, index := range matched {
-		releaser.decider.consumeUnits(pool, requests.requests[index].call)
+		allocator.consumeUnits(pool, requests.requests[index])
 	}
 	return true
 }
 
 // reserveWaiters chooses the requests that wait for a decrement instead of being refused. An invalidation then needs
 // to cover only the other units, and so stops fewer refusals.
-func (releaser *releaser) reserveWaiters(pool *pool) {
+func (allocator *Allocator) reserveWaiters(pool *pool) {
 	if pool.neededSlack = 0; len(pool.decrements) == 0 {
 		return
 	}
-	now := releaser.now.Monotonic
-	requests := newMatching(pool, func(waiter *waiter) bool {
+	now := allocator.now.Monotonic
+	requests := newMatching(pool.waiters, func(waiter *call) bool {
 		wasReserved := waiter.isReserved
 		waiter.isReserved = false
-		return now-waiter.arrivedAt < timing.MaxReservationTime && (wasReserved || pool.proof.ProvesSoldOut(now, waiter.arrivedAt, waiter.getUnits()))
+		return now-waiter.arrivedAt < maxReservationTime && (wasReserved || pool.proof.ProvesSoldOut(now, waiter.arrivedAt, waiter.getUnits()))
 	})
-	itemCount := 0
 	for _, current := range pool.decrements {
 		if current.uncoveredUnits = current.units; current.isCombining {
 			reserved, units := requests.TakeOldest(current.units, current.units)
@@ -115,12 +116,9 @@ func (releaser *releaser) reserveWaiters(pool *pool) {
 			current.uncoveredUnits -= units
 		}
 		if current.stage == stageInvalidating {
-			if pool.neededSlack += current.uncoveredUnits; current.isCartItem() {
-				itemCount++
-			}
+			pool.neededSlack += current.uncoveredUnits
 		}
 	}
-	pool.planBulkRelease(now, itemCount)
 }
 
 // expectRelease keeps the requests that a redirected release will match from being refused.
@@ -128,8 +126,7 @@ func (pool *pool) expectRelease(units int64) {
 	if units <= 0 {
 		return
 	}
-	pool.dropCompletedWaiters()
-	requests := newMatching(pool, func(waiter *waiter) bool { return !waiter.expectsRelease })
+	requests := newMatching(pool.waiters, func(waiter *call) bool { return !waiter.expectsRelease })
 	for _, index := range requests.TakeMatch(units, units) {
 		requests.requests[index].expectsRelease = true
 	}

@@ -15,23 +15,23 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
-const testPool = "show"
+const showPool = "show"
 
 // singleShard is a cluster of one shard. It is its allocator's Log, which commits at once unless
 // isStalled is set, and Network.
 type singleShard struct {
-	t              testing.TB
-	allocator      *Allocator
-	now            Time
-	rows           *rowtable.Table
-	records        map[string][]byte
-	openBatchSize  int
-	term           uint64
-	batchCount     uint64
-	isStalled      bool
-	envelopes      []*protocol.Envelope
-	callCount      uint64
-	responseCounts map[protocol.Code]int
+	t             testing.TB
+	allocator     *Allocator
+	now           Time
+	rows          *rowtable.Table
+	records       map[string][]byte
+	openBatchSize int
+	term          uint64
+	batchCount    uint64
+	isStalled     bool
+	envelopes     []*protocol.Envelope
+	callCount     uint64
+	answerCounts  map[protocol.Code]int
 }
 
 func (shard *singleShard) PutRow(key string, value []byte) {
@@ -44,19 +44,18 @@ func (shard *singleShard) DeleteRow(key string) {
 	shard.openBatchSize += len(key)
 }
 
-func (shard *singleShard) GetRows() *rowtable.Table                       { return shard.rows }
-func (*singleShard) GetShard() topology.ShardID                           { return 0 }
-func (shard *singleShard) GetTerm() uint64                                { return shard.term }
-func (shard *singleShard) GetOpenBatchSize() int                          { return shard.openBatchSize }
-func (shard *singleShard) CanPropose() bool                               { return !shard.isStalled }
-func (*singleShard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
-func (*singleShard) GetLeaderTerm(topology.ShardID) uint64                { return 1 }
-func (shard *singleShard) GetProposedCount() uint64                       { return shard.batchCount }
-func (shard *singleShard) GetCommittedCount() uint64                      { return shard.batchCount }
-func (*singleShard) IsReachable(topology.ShardID) bool                    { return true }
-func (*singleShard) IsSuspected(topology.ShardID) bool                    { return false }
-func (*singleShard) FindServingShard(int) (topology.ShardID, bool)        { return 0, false }
-func (*singleShard) ProbeShard(topology.ShardID)                          {}
+func (shard *singleShard) GetRows() *rowtable.Table                { return shard.rows }
+func (*singleShard) GetShard() topology.ShardID                    { return 0 }
+func (shard *singleShard) GetTerm() uint64                         { return shard.term }
+func (shard *singleShard) GetOpenBatchSize() int                   { return shard.openBatchSize }
+func (shard *singleShard) CanPropose(time.Duration) bool           { return !shard.isStalled }
+func (*singleShard) GetLeaderTerm(topology.ShardID) uint64         { return 1 }
+func (shard *singleShard) GetProposedCount() uint64                { return shard.batchCount }
+func (shard *singleShard) GetCommittedCount() uint64               { return shard.batchCount }
+func (*singleShard) IsReachable(topology.ShardID) bool             { return true }
+func (*singleShard) IsSuspected(topology.ShardID) bool             { return false }
+func (*singleShard) FindServingShard(int) (topology.ShardID, bool) { return 0, false }
+func (*singleShard) ProbeShard(topology.ShardID)                   {}
 
 func (shard *singleShard) Propose() {
 	shard.openBatchSize = 0
@@ -74,7 +73,7 @@ func (shard *singleShard) GetRecord(key string) (value []byte, found bool, err e
 }
 
 func (shard *singleShard) Respond(_ topology.ShardID, _ Caller, response *protocol.Response) {
-	shard.responseCounts[response.Code]++
+	shard.answerCounts[response.Code]++
 }
 
 func (*singleShard) ReportParked(topology.ShardID, Caller, string) {}
@@ -89,11 +88,11 @@ func (shard *singleShard) execute(request protocol.Request) {
 }
 
 func (shard *singleShard) grantUnits(id string, quantity int64) {
-	shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: testPool, Quantity: quantity})
+	shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: showPool, Quantity: quantity})
 }
 
-func (shard *singleShard) runIterations(iterationCount int) {
-	for range iterationCount {
+func (shard *singleShard) runTurns(turnCount int) {
+	for range turnCount {
 		shard.now.Monotonic += time.Millisecond
 		envelopes := shard.envelopes
 		shard.envelopes = nil
@@ -114,12 +113,12 @@ func (shard *singleShard) requestLease(pool string) {
 	shard.allocator.Receive(shard.now, &protocol.Envelope{From: 1, Term: 1, Incarnation: 1, LeaseRequests: []protocol.LeaseRequest{request}})
 }
 
-// burst is a number of releases and of grant requests that reach a sold-out pool in one iteration.
+// burst is a number of releases and of buyers that reach a sold-out pool in one turn.
 type burst struct {
 	name string
-	// freeUnits is what the pool has left. Each request needs more.
-	freeUnits                        int64
-	getReleaseUnits, getRequestUnits func(index int) int64
+	// freeUnits is what the pool has left. Each buyer needs more.
+	freeUnits                      int64
+	getReleaseUnits, getBuyerUnits func(index int) int64
 }
 
 func repeatUnits(units ...int64) func(int) int64 {
@@ -135,13 +134,13 @@ var bursts = []burst{
 }
 
 func makeEmptyShard(t testing.TB) singleShard {
-	return singleShard{t: t, rows: rowtable.New(ledger.RankRow), records: map[string][]byte{}, responseCounts: map[protocol.Code]int{}}
+	return singleShard{t: t, rows: rowtable.New(ledger.RankRow), records: map[string][]byte{}, answerCounts: map[protocol.Code]int{}}
 }
 
 func newSingleShard(t testing.TB) *singleShard {
 	shard := new(makeEmptyShard(t))
 	shard.startLeader()
-	shard.runIterations(1)
+	shard.runTurns(1)
 	return shard
 }
 
@@ -166,34 +165,34 @@ func (shard *singleShard) startAllocator(cluster *topology.Cluster, host interfa
 	}
 }
 
-// measureBurst returns the time taken to park callCount releases and grant requests, and to match them.
+// measureBurst returns the time taken to park callCount releases and buyers, and to match them.
 func measureBurst(t testing.TB, burst burst, callCount int) (parkTime, matchTime time.Duration) {
 	shard := newSingleShard(t)
 	limit := burst.freeUnits
 	for index := range callCount {
 		limit += burst.getReleaseUnits(index)
 	}
-	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: limit})
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: limit})
 	for index := range callCount {
-		shard.grantUnits(fmt.Sprint("grant-", index), burst.getReleaseUnits(index))
+		shard.grantUnits(fmt.Sprint("seller-", index), burst.getReleaseUnits(index))
 	}
-	shard.requestLease(testPool)
-	shard.runIterations(50)
-	clear(shard.responseCounts)
+	shard.requestLease(showPool)
+	shard.runTurns(50)
+	clear(shard.answerCounts)
 
 	start := time.Now()
 	for index := range callCount {
-		shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: fmt.Sprint("grant-", index)})
-		shard.grantUnits(fmt.Sprint("request-", index), burst.getRequestUnits(index))
+		shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: fmt.Sprint("seller-", index)})
+		shard.grantUnits(fmt.Sprint("buyer-", index), burst.getBuyerUnits(index))
 	}
 	parkTime = time.Since(start)
-	if parkedCount := shard.allocator.calls.slots.calls.GetTotalCount(); parkedCount != 2*callCount {
+	if parkedCount := shard.allocator.slots.calls.GetTotalCount(); parkedCount != 2*callCount {
 		t.Fatalf("parkedCount=%d, expected %d", parkedCount, 2*callCount)
 	}
-	shard.runIterations(1)
+	shard.runTurns(1)
 	matchTime = time.Since(start) - parkTime
-	if waitingCount := len(shard.allocator.pools.byName[testPool].decrements); waitingCount > callCount/4 {
-		t.Fatalf("waitingCount=%d releases and responseCounts=%v after one iteration", waitingCount, shard.responseCounts)
+	if waitingCount := len(shard.allocator.pools[showPool].decrements); waitingCount > callCount/4 {
+		t.Fatalf("waitingCount=%d releases and answerCounts=%v after one turn", waitingCount, shard.answerCounts)
 	}
 	return parkTime, matchTime
 }

@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
@@ -19,18 +20,6 @@ const (
 	// parkingReportDelay is below the latency at which a router would mistake the wait for a queue.
 	parkingReportDelay = 50 * time.Millisecond
 )
-
-// callTable holds the calls that wait. A running call completes at once, is parked until a pool can serve it, or is blocked
-// behind a parked call. A blocked call is resumed, and runs again, when that call completes.
-type callTable struct {
-	*leader
-	// parkedByID holds the call that currently has each id to itself.
-	parkedByID   map[string]*call
-	slots        parkingSlots
-	resumedCalls []*call
-	// unreportedCalls took a slot less than parkingReportDelay ago, oldest first.
-	unreportedCalls []*call
-}
 
 // parkingSlots limits the waiting calls by their source. Expiries must leave room for the requests that they are
 // matched with. Handoffs from other shards must not compete with releases that wait for those shards.
@@ -53,118 +42,123 @@ func (slots *parkingSlots) selectTable(current *call) *quota.Table[*pool] {
 	}
 }
 
-func (calls *callTable) canPark(pool *pool, current *call) bool {
-	return calls.slots.selectTable(current).HasRoom(pool)
+// listOwners returns the pools that have waiting calls, sorted by name.
+func (slots *parkingSlots) listOwners() (owners []*pool) {
+	for _, table := range []*quota.Table[*pool]{slots.calls, slots.expiries, slots.handoffs} {
+		owners = slices.AppendSeq(owners, table.RangeOwners())
+	}
+	slices.SortFunc(owners, func(left, right *pool) int { return strings.Compare(left.name, right.name) })
+	return slices.Compact(owners)
+}
+
+func (allocator *Allocator) canPark(pool *pool, current *call) bool {
+	return allocator.slots.selectTable(current).HasRoom(pool)
 }
 
 // parkCall returns a heap copy of a call that must wait. Until it finishes, it alone acts on its id. If the pool
 // has no slot left, it rejects the call and returns nil.
-func (calls *callTable) parkCall(pool *pool, current *call) *call {
+func (allocator *Allocator) parkCall(pool *pool, current *call) *call {
 	if current.isParked {
-		calls.unparkCall(current)
-	} else if !calls.canPark(pool, current) {
-		calls.rejectCall(pool, current)
+		allocator.unparkCall(current)
+	} else if !allocator.canPark(pool, current) {
+		allocator.rejectCall(pool, current)
 		return nil
 	}
-	return calls.parkWithoutLimit(pool, current)
+	return allocator.parkWithoutLimit(pool, current)
 }
 
-func (calls *callTable) parkWithoutLimit(pool *pool, current *call) *call {
-	parked := calls.takeSlot(pool, current)
+func (allocator *Allocator) parkWithoutLimit(pool *pool, current *call) *call {
+	parked := allocator.takeSlot(pool, current)
 	parked.isParked = true
 	if parked.request.ID != "" {
-		calls.parkedByID[parked.request.ID] = parked
+		allocator.parkedByID[parked.request.ID] = parked
 	}
 	return parked
 }
 
 // rejectCall leaves a call to be repeated: by its client, by the home shard of a handoff, or by resumeExpiries.
-func (calls *callTable) rejectCall(pool *pool, current *call) {
+func (allocator *Allocator) rejectCall(pool *pool, current *call) {
 	if current.isRejected = true; current.isScheduledExpiry() {
 		pool.deferredExpiries = append(pool.deferredExpiries, current.request.ID)
 	}
-	calls.completeWithCode(current, protocol.CodeOverloaded)
+	allocator.completeWithCode(current, protocol.CodeOverloaded)
 }
 
-func (calls *callTable) unparkCall(parked *call) {
+func (allocator *Allocator) unparkCall(parked *call) {
 	parked.isParked = false
-	delete(calls.parkedByID, parked.request.ID)
-	calls.releaseSlot(parked)
-	calls.pools.touchCart(parked.cart)
+	delete(allocator.parkedByID, parked.request.ID)
+	allocator.releaseSlot(parked)
 	for _, blocked := range parked.blockedCalls {
-		calls.releaseSlot(blocked)
+		allocator.releaseSlot(blocked)
 	}
-	calls.resumedCalls = append(calls.resumedCalls, parked.blockedCalls...)
+	allocator.resumedCalls = append(allocator.resumedCalls, parked.blockedCalls...)
 }
 
 // takeSlot returns a heap copy of a call, which holds a slot of the pool.
-func (calls *callTable) takeSlot(pool *pool, current *call) *call {
+func (allocator *Allocator) takeSlot(pool *pool, current *call) *call {
 	waiting := new(*current)
 	waiting.slotOwner = pool
-	calls.slots.selectTable(waiting).TakeSlot(pool)
+	allocator.slots.selectTable(waiting).TakeSlot(pool)
 	if !waiting.isInternal {
-		calls.unreportedCalls = append(calls.unreportedCalls, waiting)
+		allocator.unreportedCalls = append(allocator.unreportedCalls, waiting)
 	}
 	return waiting
 }
 
-func (calls *callTable) releaseSlot(waiting *call) {
-	calls.slots.selectTable(waiting).ReleaseSlot(waiting.slotOwner)
+func (allocator *Allocator) releaseSlot(waiting *call) {
+	allocator.slots.selectTable(waiting).ReleaseSlot(waiting.slotOwner)
 	waiting.slotOwner = nil
 }
 
 // addBlockedCall queues a call until owner has finished. The only internal one is the one expiry of the id.
-func (calls *callTable) addBlockedCall(owner, current *call) {
-	if !current.isInternal && (len(owner.blockedCalls) >= maxBlockedCalls || !calls.canPark(owner.slotOwner, current)) {
-		calls.rejectCall(owner.slotOwner, current)
+func (allocator *Allocator) addBlockedCall(owner, current *call) {
+	if !current.isInternal && (len(owner.blockedCalls) >= maxBlockedCalls || !allocator.canPark(owner.slotOwner, current)) {
+		allocator.rejectCall(owner.slotOwner, current)
 		return
 	}
-	owner.blockedCalls = append(owner.blockedCalls, calls.takeSlot(owner.slotOwner, current))
+	owner.blockedCalls = append(owner.blockedCalls, allocator.takeSlot(owner.slotOwner, current))
 }
 
-// timeOutBlockedCalls responds to the calls blocked by one that has no timeout of its own.
-func (calls *callTable) timeOutBlockedCalls(owner *call, timeout time.Duration, code protocol.Code) {
+// timeOutBlockedCalls answers the calls blocked by one that has no timeout of its own.
+func (allocator *Allocator) timeOutBlockedCalls(owner *call, timeout time.Duration, code protocol.Code) {
 	owner.blockedCalls = slices.DeleteFunc(owner.blockedCalls, func(blocked *call) bool {
-		isStale := !blocked.isInternal && calls.now.Monotonic-blocked.arrivedAt >= timeout
+		isStale := !blocked.isInternal && allocator.now.Monotonic-blocked.arrivedAt >= timeout
 		if isStale {
-			calls.releaseSlot(blocked)
-			calls.completeWithCode(blocked, code)
+			allocator.releaseSlot(blocked)
+			allocator.completeWithCode(blocked, code)
 		}
 		return isStale
 	})
 }
 
 // reportParkedCalls tells routers which pools their slow calls wait for. The timers of those pools drive it.
-func (calls *callTable) reportParkedCalls() {
-	for len(calls.unreportedCalls) > 0 {
-		if oldest := calls.unreportedCalls[0]; oldest.slotOwner != nil {
-			if calls.now.Monotonic-oldest.arrivedAt < parkingReportDelay {
+func (allocator *Allocator) reportParkedCalls() {
+	for len(allocator.unreportedCalls) > 0 {
+		if oldest := allocator.unreportedCalls[0]; oldest.slotOwner != nil {
+			if allocator.now.Monotonic-oldest.arrivedAt < parkingReportDelay {
 				return
 			}
-			calls.Network.ReportParked(calls.shard, oldest.caller, oldest.slotOwner.name)
+			allocator.Network.ReportParked(allocator.shard, oldest.caller, oldest.slotOwner.name)
 		}
-		calls.unreportedCalls[0] = nil
-		calls.unreportedCalls = calls.unreportedCalls[1:]
+		allocator.unreportedCalls[0] = nil
+		allocator.unreportedCalls = allocator.unreportedCalls[1:]
 	}
 }
 
 // redirectParkedCalls sends every waiting call to the next leader.
-func (calls *callTable) redirectParkedCalls() {
-	waiting := calls.resumedCalls
-	for _, pool := range calls.pools.listBusyPools() {
+func (allocator *Allocator) redirectParkedCalls() {
+	calls := allocator.resumedCalls
+	for _, pool := range allocator.slots.listOwners() {
 		for _, parked := range pool.takeParkedCalls() {
-			if parked.isParked { // A cart is listed in each of its pools.
-				parked.isParked = false
-				waiting = append(append(waiting, parked), parked.blockedCalls...)
-			}
+			calls = append(append(calls, parked), parked.blockedCalls...)
 		}
 	}
-	for _, abandoned := range waiting {
+	for _, abandoned := range calls {
 		if !abandoned.isInternal {
 			failpoint.Count("parked_call_redirected")
-			calls.Network.Respond(calls.shard, abandoned.caller, nil)
+			allocator.Network.Respond(allocator.shard, abandoned.caller, nil)
 		}
 	}
-	calls.resumedCalls, calls.unreportedCalls, calls.slots = nil, nil, newParkingSlots()
-	clear(calls.parkedByID)
+	allocator.resumedCalls, allocator.unreportedCalls, allocator.slots = nil, nil, newParkingSlots()
+	clear(allocator.parkedByID)
 }

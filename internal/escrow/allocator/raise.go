@@ -1,77 +1,97 @@
 package allocator
 
-import (
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/escrow/ledger"
-)
+import "github.com/escrowd/escrowd/internal/cluster/protocol"
 
 // Both ends of "Raises" in spec/adjustments.md. The caller's router sends the steps.
 
-// limitRaiser runs the steps of a raise that follow its claim.
-type limitRaiser struct {
-	*leader
-	decider  *decider
-	releaser *releaser
+func (current *call) isRaise() bool {
+	return current.request.Operation == protocol.OperationAdjust && current.request.Quantity > 0
+}
+
+// claimID reserves an unused id for a raise.
+func (allocator *Allocator) claimID(current *call) {
+	record := current.newRecord()
+	record.Outcome = protocol.OutcomeGranted
+	allocator.ledger.PutRecord(current.request.ID, &record)
+	allocator.finishClaim(current)
+}
+
+func (allocator *Allocator) finishClaim(current *call) {
+	if claim, err := allocator.ledger.GetClaim(current.request.ID); !allocator.failOn(err) {
+		allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Claim: claim})
+	}
 }
 
 // executeUnclaim frees the id of a raise that the origin has rejected.
-func (raiser *limitRaiser) executeUnclaim(current *call) {
+func (allocator *Allocator) executeUnclaim(current *call) {
 	id, query := current.request.ID, current.request.Query
-	claim, err := raiser.ledger.GetClaim(id)
-	if raiser.recordError(err) {
+	claim, err := allocator.ledger.GetClaim(id)
+	if allocator.failOn(err) {
 		return
 	}
 	if claim == query.Claim {
-		raiser.ledger.Unclaim(id, claim)
+		allocator.ledger.Unclaim(id, claim)
 	}
 	// A late copy of the first step must not claim the id again.
-	raiser.ledger.SaveResult(Caller{Node: current.caller.Node, CallID: query.ClaimCallID}, ledger.Result{Code: protocol.CodeIDConflict})
-	raiser.calls.completeWithCode(current, protocol.CodeOK)
+	allocator.ledger.SaveAnswer(Caller{Node: current.caller.Node, CallID: query.ClaimCallID}, protocol.CodeIDConflict)
+	allocator.completeWithCode(current, protocol.CodeOK)
 }
 
-// executeIncrease decides a claim at the pool's origin.
-func (raiser *limitRaiser) executeIncrease(current *call) {
+// executeMint decides a claim at the pool's origin.
+func (allocator *Allocator) executeMint(current *call) {
 	request := &current.request
-	isApplied, isDecided, err := raiser.ledger.GetIncreaseDecision(request.ID, request.Query.Claim)
-	if raiser.recordError(err) {
+	isMinted, isDecided, err := allocator.ledger.GetMintDecision(request.ID, request.Query.Claim)
+	if allocator.failOn(err) {
 		return
 	}
-	pool := raiser.pools.touchPool(request.Pool)
+	pool := allocator.touchPool(request.Pool)
 	switch account := pool.rights.Account; {
-	case isApplied && account.IsDeleted():
-		raiser.calls.completeWithCode(current, protocol.CodePoolDeleted)
-	case isApplied:
-		raiser.decider.completeIncrease(current, true)
+	case isMinted && account.IsDeleted():
+		allocator.completeWithCode(current, protocol.CodePoolDeleted)
+	case isMinted:
+		allocator.finishMint(current, true)
 	case account == nil || account.IsDeleted():
-		raiser.rejectIncrease(current, protocol.CodePoolNotFound)
+		allocator.rejectMint(current, protocol.CodePoolNotFound)
 	case pool.getMinLimit(current)+request.Quantity > protocol.MaxUnits:
-		raiser.rejectIncrease(current, protocol.CodeLimitTooLarge)
+		allocator.rejectMint(current, protocol.CodeLimitTooLarge)
 	case account.GetKnownLimit()+request.Quantity > protocol.MaxUnits:
-		raiser.awaitDecreasePoll(pool, current)
+		allocator.awaitBurnPoll(pool, current)
 	case isDecided:
-		raiser.calls.completeWithCode(current, protocol.CodeCancelled)
+		allocator.completeWithCode(current, protocol.CodeCancelled)
 	default:
-		raiser.reserveIncrease(pool, current)
+		allocator.reserveMint(pool, current)
 	}
 }
 
-func (raiser *limitRaiser) rejectIncrease(current *call, code protocol.Code) {
-	raiser.ledger.RejectIncrease(current.request.ID, current.request.Query.Claim)
-	raiser.calls.completeWithCode(current, code)
+func (allocator *Allocator) rejectMint(current *call, code protocol.Code) {
+	allocator.ledger.RejectMint(current.request.ID, current.request.Query.Claim)
+	allocator.completeWithCode(current, code)
 }
 
-// reserveIncrease starts a raise if the limit has room for it and for every waiting raise, so that their
+// reserveMint starts a raise if the limit has room for it and for every waiting raise, so that their
 // sum cannot overflow a floor. Otherwise it runs again when one of those has finished.
-func (raiser *limitRaiser) reserveIncrease(pool *pool, current *call) {
+func (allocator *Allocator) reserveMint(pool *pool, current *call) {
 	limit := pool.rights.Account.GetKnownLimit() + current.request.Quantity
 	for _, waiting := range pool.decrements {
-		if !waiting.isIncrease() {
+		if !waiting.isMint() {
 			continue
 		}
 		if limit += waiting.units; limit > protocol.MaxUnits {
-			raiser.calls.addBlockedCall(waiting.call, current)
+			allocator.addBlockedCall(waiting.call, current)
 			return
 		}
 	}
-	raiser.releaser.startDecrement(pool, &decrement{units: current.request.Quantity}, current)
+	allocator.startDecrement(pool, &decrement{units: current.request.Quantity}, current)
+}
+
+func (allocator *Allocator) applyMint(pool *pool, current *call) {
+	request := &current.request
+	pool.rights.Mint(request.ID, request.Query.Claim, request.Quantity)
+	allocator.finishMint(current, false)
+}
+
+func (allocator *Allocator) finishMint(current *call, isReplay bool) {
+	record := current.newRecord()
+	record.Outcome = protocol.OutcomeGranted
+	allocator.finishDecision(current, &record, isReplay)
 }

@@ -16,8 +16,6 @@ type Need struct {
 	// Units is their total quantity, and Minimum the smallest single quantity.
 	Units   int64
 	Minimum int64
-	// claims are sorted by compareClaims.
-	claims []protocol.UnitClaim
 }
 
 // Add includes more waiting units, of which at least minimum are needed at once.
@@ -46,6 +44,7 @@ type Pool struct {
 	Account *ledger.Pool
 
 	attempts rate.Estimator
+	width    widthEstimator
 	// outflow measures a whole site at its broker, when each shard alone sees too few attempts.
 	outflow rate.Estimator
 	// netOutflow discounts recalled units. Other sites are told this one, because the refills that follow a
@@ -54,13 +53,11 @@ type Pool struct {
 	// restoreAt is when a broker that gave units to another site asks whether it still needs them.
 	restoreAt time.Duration
 
-	inbound   []inboundDemand
-	outbound  []outboundDemand
-	announcer transfer.Announcer
-	// retainedUnits is the free units that the shard's own claims have. They are not transferred.
-	retainedUnits int64
-	isExhausted   bool
-	isScarce      bool
+	inbound     []inboundDemand
+	outbound    []outboundDemand
+	announcer   transfer.Announcer
+	isExhausted bool
+	isScarce    bool
 }
 
 // NewPool returns the state of a pool. Its first Advance announces any unsettled links.
@@ -72,6 +69,7 @@ func NewPool(tree *Tree, name string, account *ledger.Pool) Pool {
 		name: name, tree: tree, primary: tree.Cluster.GetBroker(name, tree.GetSiteIndex()), Account: account,
 		attempts: rate.NewEstimator(attemptTimeConstant), outflow: rate.NewEstimator(outflowTimeConstant),
 		netOutflow: rate.NewEstimator(outflowTimeConstant), restoreAt: deadline.Never,
+		width: newWidthEstimator(tree.Cluster, tree.Shard, name),
 	}
 	pool.announcer.AnnounceUnsettled(account)
 	return pool
@@ -83,16 +81,11 @@ func (pool *Pool) RecordAttempt(now time.Duration, quantity int64) {
 	quantity = min(quantity, max(smallQuantity, pool.Account.GetCreatedLimit()/256))
 	pool.attempts.AddEvent(now, quantity)
 	pool.recordOutflow(now, quantity)
-	pool.tree.meter.recordAttempt(now)
+	pool.width.recordAttempt(now)
 }
 
-// GetAttemptRate returns the recent attempts per second.
-func (pool *Pool) GetAttemptRate(now time.Duration) float64 { return pool.attempts.GetEventRate(now) }
-
-// HasRecentAttempt reports whether GetAttemptRate is worth reading.
-func (pool *Pool) HasRecentAttempt(now time.Duration) bool {
-	return now-pool.attempts.GetLastEventTime() < 5*attemptTimeConstant
-}
+// GetWidthHint returns the value for protocol.Response.Width.
+func (pool *Pool) GetWidthHint(now time.Duration) uint16 { return pool.width.getHint(now) }
 
 func (pool *Pool) recordOutflow(now time.Duration, units int64) {
 	pool.outflow.AddEvent(now, units)
@@ -112,14 +105,10 @@ func (pool *Pool) IsScarce() bool { return pool.isScarce }
 // granted every request that the free units cover; need describes the rest. It returns the next
 // deadline.
 func (pool *Pool) Advance(now time.Duration, need Need, hints Hints) time.Duration {
-	pool.retainedUnits = 0
 	wakeAt := pool.rebalance(now, need, hints)
 	pool.reportCountIfNeeded()
 	return min(wakeAt, pool.announcer.Advance(now, pool.Account, pool.tree.Peers))
 }
-
-// getSpareUnits returns the free units that rebalancing may use.
-func (pool *Pool) getSpareUnits() int64 { return pool.Account.GetFree() - pool.retainedUnits }
 
 func (pool *Pool) rebalance(now time.Duration, need Need, hints Hints) time.Duration {
 	pool.isExhausted, pool.isScarce = hints.MaxUnallocated < ExhaustionThreshold, false
@@ -135,11 +124,10 @@ func (pool *Pool) rebalance(now time.Duration, need Need, hints Hints) time.Dura
 	for index := range pool.outbound {
 		pool.outbound[index].current = protocol.Demand{}
 	}
-	unmetClaims := pool.serveClaims(now, &need)
 	if broker := pool.tree.SelectBroker(pool.name, pool.tree.GetSiteIndex()); broker == pool.tree.Shard || pool.isAddressedAsBroker() {
-		pool.rebalanceAsBroker(now, need, unmetClaims, hints)
+		pool.rebalanceAsBroker(now, need, hints)
 	} else {
-		pool.rebalanceAsMember(now, need, unmetClaims, broker)
+		pool.rebalanceAsMember(now, need, broker)
 	}
 	if now >= pool.restoreAt {
 		pool.restoreAt = deadline.Never

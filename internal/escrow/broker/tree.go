@@ -19,8 +19,6 @@ type Tree struct {
 	Shard    topology.ShardID
 	Peers    protocol.Peers
 	Counters *protocol.Counters
-
-	meter loadMeter
 }
 
 // GetSiteIndex returns the index of the shard's own site.
@@ -66,15 +64,6 @@ func (tree *Tree) listBrokerCandidates(primary topology.ShardID) []topology.Shar
 
 func (tree *Tree) getSiteShardCount() int {
 	return tree.Cluster.Sites[tree.GetSiteIndex()].ShardCount
-}
-
-// countSharingShards returns how many shards of the site can be expected to have requests if member has. Clients
-// choose among the brokers, and only hashed ids reach the others.
-func (tree *Tree) countSharingShards(member topology.ShardID) int {
-	if brokerCount := tree.Cluster.Sites[tree.GetSiteIndex()].GetBrokerCount(); member.GetIndex() < brokerCount {
-		return brokerCount
-	}
-	return tree.getSiteShardCount()
 }
 
 func (tree *Tree) listSitePeers() []topology.ShardID {

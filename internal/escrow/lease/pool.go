@@ -68,9 +68,6 @@ func (pool *Pool) GetOwnFloor() (floor protocol.Floor, isStable bool) {
 		return protocol.Floor{}, false
 	}
 	floor = protocol.Floor{Count: pool.stableCount.value, HasOrigin: pool.isOrigin && pool.account != nil}
-	if floor.HasOrigin {
-		floor.ClosedUntilMillis = pool.account.GetClosedUntilMillis()
-	}
 	if failpoint.IsEnabled("origin_leases_before_creation") {
 		floor.HasOrigin = pool.isOrigin
 	}

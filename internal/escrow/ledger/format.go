@@ -7,10 +7,8 @@ import (
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:replace protocol.Operation with:uint8
-//msgp:vartuple HandoffRow Identity LeaseHolder ResultRow Record ReleaseRecord
-//msgp:vartuple Item ExtensionRecord CartReleaseRow ItemHandoff
-//msgp:replace protocol.Code with:uint8
-//msgp:vartuple PoolRow LinkRow DeletionRow
+//msgp:tuple HandoffRow Identity LeaseHolder AnswerRow Record ReleaseRecord
+//msgp:vartuple PoolRow LinkRow
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.State with:uint8
 //msgp:replace topology.ShardID with:uint32
@@ -21,51 +19,42 @@ const formatVersion = 3
 
 // Row keys start with one of these bytes.
 const (
-	identityRowPrefix    = "i"
-	incarnationRowPrefix = "k" // + big-endian peer: that peer's incarnation
-	poolRowPrefix        = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
-	linkRowPrefix        = "l" // + big-endian peer + pool name: LinkRow
-	handoffRowPrefix     = "o" // + grant id: HandoffRow
-	cartReleaseRowPrefix = "r" // + grant id: CartReleaseRow
-	holdRowPrefix        = "h" // + id: expiry in Unix milliseconds, and from format 3 on the pool name unless it is a cart
-	deletionRowPrefix    = "d" // DeletionRow
-	saleRowPrefix        = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale
-	resultRowPrefix      = "a" // + big-endian slot: ResultRow
+	identityRowPrefix = "i"
+	pinRowPrefix      = "k" // + big-endian peer: that peer's incarnation
+	poolRowPrefix     = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
+	linkRowPrefix     = "l" // + big-endian peer + pool name: LinkRow
+	handoffRowPrefix  = "o" // + grant id: HandoffRow
+	holdRowPrefix     = "h" // + id: expiry in Unix milliseconds
+	answerRowPrefix   = "a" // + big-endian slot: AnswerRow
 )
 
 // A Record is stored under its id, where an empty value means none. Ids have no control characters, so these keys cannot collide.
 const (
-	releaseRecordPrefix   = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
-	extensionRecordPrefix = "\x04" // + grant id + "\x00" + extension id: ExtensionRecord
-	itemEventRecordPrefix = "\x05" // + grant id: no body, only the event of one item of a cart
-	handoffRecordPrefix   = "\x03" // + big-endian home shard and handoff id: whether it was applied
-	increaseRecordPrefix  = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if applied
-	unclaimRecordPrefix   = "\x0e" // + id: the number of its rejected claims
-	resultRecordPrefix    = "\x11" // + big-endian node and call id: the code and then the pool of an overwritten ResultRow
-	rangeRecordPrefix     = "\x12" // + big-endian node and index of a callRange that has such records: no value
-	confirmRecordPrefix   = "\x0c" // + grant id, once a confirm was refused: no value
+	releaseRecordPrefix = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
+	handoffRecordPrefix = "\x03" // + big-endian home shard and handoff id: whether it was applied
+	mintRecordPrefix    = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if minted
+	unclaimRecordPrefix = "\x0e" // + id: the number of its rejected claims
+	answerRecordPrefix  = "\x11" // + big-endian node and call id: the code of an overwritten AnswerRow
+	rangeRecordPrefix   = "\x12" // + big-endian node and index of a callRange that has such records: no value
+	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
 )
 
 // Identity tells a shard apart from one that was created again after losing every copy.
 type Identity struct {
 	FormatVersion int
 	Incarnation   uint64
-	// IsRegistered is set once the shard's registrars have recorded Incarnation.
+	// IsRegistered is set once the shard's witnesses have pinned Incarnation.
 	IsRegistered bool
 	// HaltReason is set, permanently, when the shard finds that it has lost committed state.
 	HaltReason string
-	// MapVersion is the newest version of the cluster map with a shard that may serve: see spec/growth.md.
-	MapVersion uint32
-	// MapHash identifies that version's map.
-	MapHash uint64
 }
 
 // PoolRow is a shard's durable part of a pool, links aside.
 type PoolRow struct {
 	// CreatedLimit is the limit that the pool was created with.
 	CreatedLimit int64
-	// Limit is, at the origin, the limit, after the decreases received from other shards. Elsewhere
-	// it is minus the LinkRow.CountedDecreases.
+	// Limit is, at the origin, minted - burned, including the burns received from other shards. Elsewhere
+	// it is minus the LinkRow.CountedBurns.
 	Limit int64
 	// Allocated is granted - released at this shard, where a handoff counts as released at its target.
 	Allocated int64
@@ -92,15 +81,6 @@ type PoolRow struct {
 
 	// LeaseHolders is sorted by shard.
 	LeaseHolders []LeaseHolder
-	// IsPurged is set once a deleted pool has no counters and no other rows but holds.
-	IsPurged bool
-}
-
-// DeletionRow tracks what the deleted pools of a shard leave to be freed.
-type DeletionRow struct {
-	// Generation counts the purged pools.
-	Generation    uint64
-	HasStaleHolds bool
 }
 
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.
@@ -118,7 +98,7 @@ type LinkRow struct {
 	Confirmed uint64
 	// IsEstablished is set once the peer has confirmed that it has this link too.
 	IsEstablished bool
-	// Owed is the peer's part of the units of a new or increased limit. It is debited only when the peer responds, so
+	// Owed is the peer's part of newly minted units. It is debited only when the peer answers, so
 	// that the part of an unreachable site stays on sale.
 	Owed int64
 
@@ -126,14 +106,14 @@ type LinkRow struct {
 
 	// IsPeerLimitStale is set until the peer is known to have this shard's PoolRow.LimitVersion.
 	IsPeerLimitStale bool
-	// These are like Sent, Received and Confirmed, for the units that a shard has removed from the limit and reports
+	// These are like Sent, Received and Confirmed, for the units that a shard has burned and reports
 	// to the origin.
-	DecreasesSent      uint64
-	DecreasesReceived  uint64
-	DecreasesConfirmed uint64
-	// CountedDecreases is the part of DecreasesSent - DecreasesReceived that dates from format 1, and therefore
-	// stays in the count of the shard that decreased the limit.
-	CountedDecreases int64
+	BurnsSent      uint64
+	BurnsReceived  uint64
+	BurnsConfirmed uint64
+	// CountedBurns is the part of BurnsSent - BurnsReceived that dates from format 1, and therefore
+	// stays in the count of the shard that burned it.
+	CountedBurns int64
 
 	// Format 2 ends here.
 
@@ -144,13 +124,12 @@ type LinkRow struct {
 	ExternalUnits          int64
 }
 
-// ResultRow is the Result that one call was given.
-type ResultRow struct {
+// AnswerRow is the result code that one call was given.
+type AnswerRow struct {
 	Sequence uint64
 	Node     uint32
 	CallID   uint64
 	Code     uint8
-	Pool     string
 }
 
 // Record is the outcome and the current state of one id.
@@ -166,75 +145,18 @@ type Record struct {
 	Outcome        protocol.Outcome
 	State          protocol.State
 	IsAdjustment   bool
-	// HasCancelResult is set by any cancel, and IsCancelled by one that released the last units.
-	HasCancelResult bool
+	// HasCancelAnswer is set by any cancel, and IsCancelled by one that released the last units.
+	HasCancelAnswer bool
 	IsCancelled     bool
 	PreviousGrantID string
-
-	// Format 2 ends here.
-
-	// PredatesHeaders is set if the id was decided under format 1 or 2.
-	PredatesHeaders bool
-	// ExtendedUntilMillis replaces ExpiresAtMillis as the expiry, unless it is 0.
-	ExtendedUntilMillis int64
-	// Items is sorted by pool, and set only for a cart. Its record has no Pool, and the sums of the items' units.
-	Items []Item
-	// ShortPool is the pool that made a cart sold out.
-	ShortPool string
 }
 
-// Item is a grant's part of one pool. Its fields are like those of a Record.
-type Item struct {
-	Pool            string
-	Quantity        int64
-	Remaining       int64
-	ConfirmedUnits  int64
-	PreviousGrantID string
-}
-
-// ReleaseRecord is the saved result of one release id.
+// ReleaseRecord is the saved answer to one release id.
 type ReleaseRecord struct {
 	// Quantity is the requested units, or 0 for all that remained.
 	Quantity  int64
 	Released  int64
 	Remaining int64
-
-	// Format 2 ends here.
-
-	// Pool is the requested item of a cart, or "" for all.
-	Pool string
-}
-
-// ExtensionRecord is the saved result of one extension id.
-type ExtensionRecord struct {
-	TTLMillis int64
-	Code      protocol.Code
-	// These describe the hold after a successful extension. Remaining has one element for each item.
-	ExpiresAtMillis int64
-	Remaining       []int64
-}
-
-// CartReleaseRow is a release, cancel or expiry of a cart that has items left to return. It locks the grant's id.
-type CartReleaseRow struct {
-	Operation protocol.Operation
-	ReleaseID string
-	Pool      string
-	Quantity  int64
-	// Units is what it returns in all.
-	Units int64
-	// Bit n of ReturnedItems is set once item n is returned. The grant's Record shows that only after the last.
-	ReturnedItems uint16
-	Handoffs      []ItemHandoff
-
-	isDirty bool
-}
-
-// ItemHandoff replaces a HandoffRow for an item of a cart, which would repeat the grant's id and the pool's name.
-type ItemHandoff struct {
-	ID        uint64
-	Target    uint32
-	ItemIndex int
-	Units     int64
 }
 
 // HandoffRow is a release whose fate another shard decides. It locks the grant's id.
@@ -244,7 +166,7 @@ type HandoffRow struct {
 	MayPublish bool // Unused since format 3.
 	Pool       string
 	Units      int64
-	// These are the request that started the release.
+	// These are the request that the release answers.
 	Operation protocol.Operation
 	ReleaseID string
 	Quantity  int64

@@ -14,279 +14,56 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *CartReleaseRow) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendUint8(o, uint8(z.Operation))
-	o = msgp.AppendString(o, z.ReleaseID)
-	o = msgp.AppendString(o, z.Pool)
-	o = msgp.AppendInt64(o, z.Quantity)
-	o = msgp.AppendInt64(o, z.Units)
-	o = msgp.AppendUint16(o, z.ReturnedItems)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
-	for za0001 := range z.Handoffs {
-		o, err = z.Handoffs[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Handoffs", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CartReleaseRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Operation")
-				return
-			}
-			z.Operation = protocol.Operation(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReleaseID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Quantity")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Units")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ReturnedItems, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReturnedItems")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Handoffs")
-			return
-		}
-		if zb0003 > z95d4eaf5limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Handoffs) >= int(zb0003) {
-			z.Handoffs = (z.Handoffs)[:zb0003]
-		} else {
-			z.Handoffs = make([]ItemHandoff, zb0003)
-		}
-		for za0001 := range z.Handoffs {
-			bts, err = z.Handoffs[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Handoffs", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CartReleaseRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.ReleaseID) + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Uint16Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Handoffs {
-		s += z.Handoffs[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z DeletionRow) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Generation)
-	o = msgp.AppendBool(o, z.HasStaleHolds)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DeletionRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Generation")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasStaleHolds, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasStaleHolds")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z DeletionRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ExtensionRecord) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *AnswerRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	o = msgp.AppendInt64(o, z.TTLMillis)
-	o = msgp.AppendUint8(o, uint8(z.Code))
-	o = msgp.AppendInt64(o, z.ExpiresAtMillis)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Remaining)))
-	for za0001 := range z.Remaining {
-		o = msgp.AppendInt64(o, z.Remaining[za0001])
-	}
+	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint32(o, z.Node)
+	o = msgp.AppendUint64(o, z.CallID)
+	o = msgp.AppendUint8(o, z.Code)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ExtensionRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *AnswerRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.TTLMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TTLMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Code")
-				return
-			}
-			z.Code = protocol.Code(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ExpiresAtMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Remaining")
-			return
-		}
-		if zb0003 > z95d4eaf5limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Remaining) >= int(zb0003) {
-			z.Remaining = (z.Remaining)[:zb0003]
-		} else {
-			z.Remaining = make([]int64, zb0003)
-		}
-		for za0001 := range z.Remaining {
-			z.Remaining[za0001], bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Remaining", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sequence")
+		return
+	}
+	z.Node, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CallID")
+		return
+	}
+	z.Code, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Code")
+		return
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ExtensionRecord) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Remaining) * (msgp.Int64Size))
+func (z *AnswerRow) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 
@@ -314,82 +91,53 @@ func (z *HandoffRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	z.Target, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Target")
+		return
+	}
+	z.MayPublish, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "MayPublish")
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Units")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "Operation")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Target, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Target")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MayPublish, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MayPublish")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Units")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Operation")
-				return
-			}
-			z.Operation = protocol.Operation(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReleaseID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Quantity")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Operation = protocol.Operation(zb0002)
+	}
+	z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReleaseID")
+		return
+	}
+	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quantity")
+		return
 	}
 	o = bts
 	return
@@ -404,14 +152,12 @@ func (z *HandoffRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt(o, z.FormatVersion)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.IsRegistered)
 	o = msgp.AppendString(o, z.HaltReason)
-	o = msgp.AppendUint32(o, z.MapVersion)
-	o = msgp.AppendUint64(o, z.MapHash)
 	return
 }
 
@@ -423,62 +169,29 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.FormatVersion, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FormatVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Incarnation")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsRegistered, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsRegistered")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HaltReason, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HaltReason")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MapVersion, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MapVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MapHash, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MapHash")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.FormatVersion, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FormatVersion")
+		return
+	}
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.IsRegistered, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRegistered")
+		return
+	}
+	z.HaltReason, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HaltReason")
+		return
 	}
 	o = bts
 	return
@@ -486,158 +199,7 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Identity) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Uint32Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendString(o, z.Pool)
-	o = msgp.AppendInt64(o, z.Quantity)
-	o = msgp.AppendInt64(o, z.Remaining)
-	o = msgp.AppendInt64(o, z.ConfirmedUnits)
-	o = msgp.AppendString(o, z.PreviousGrantID)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Quantity")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Remaining")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ConfirmedUnits, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ConfirmedUnits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.PreviousGrantID, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PreviousGrantID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Item) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.PreviousGrantID)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ItemHandoff) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.ID)
-	o = msgp.AppendUint32(o, z.Target)
-	o = msgp.AppendInt(o, z.ItemIndex)
-	o = msgp.AppendInt64(o, z.Units)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ItemHandoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Target, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Target")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ItemIndex, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ItemIndex")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Units")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ItemHandoff) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.IntSize + msgp.Int64Size
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason)
 	return
 }
 
@@ -659,34 +221,23 @@ func (z *LeaseHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shard")
-				return
-			}
-			z.Shard = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Term")
+			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Shard = topology.ShardID(zb0002)
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
 	}
 	o = bts
 	return
@@ -709,10 +260,10 @@ func (z *LinkRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsEstablished)
 	o = msgp.AppendInt64(o, z.Owed)
 	o = msgp.AppendBool(o, z.IsPeerLimitStale)
-	o = msgp.AppendUint64(o, z.DecreasesSent)
-	o = msgp.AppendUint64(o, z.DecreasesReceived)
-	o = msgp.AppendUint64(o, z.DecreasesConfirmed)
-	o = msgp.AppendInt64(o, z.CountedDecreases)
+	o = msgp.AppendUint64(o, z.BurnsSent)
+	o = msgp.AppendUint64(o, z.BurnsReceived)
+	o = msgp.AppendUint64(o, z.BurnsConfirmed)
+	o = msgp.AppendInt64(o, z.CountedBurns)
 	o = msgp.AppendUint64(o, z.ReportVersion)
 	o = msgp.AppendUint64(o, z.ConfirmedReportVersion)
 	o = msgp.AppendInt64(o, z.ReportedCount)
@@ -777,33 +328,33 @@ func (z *LinkRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DecreasesSent, bts, err = msgp.ReadUint64Bytes(bts)
+		z.BurnsSent, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "DecreasesSent")
+			err = msgp.WrapError(err, "BurnsSent")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DecreasesReceived, bts, err = msgp.ReadUint64Bytes(bts)
+		z.BurnsReceived, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "DecreasesReceived")
+			err = msgp.WrapError(err, "BurnsReceived")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DecreasesConfirmed, bts, err = msgp.ReadUint64Bytes(bts)
+		z.BurnsConfirmed, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "DecreasesConfirmed")
+			err = msgp.WrapError(err, "BurnsConfirmed")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.CountedDecreases, bts, err = msgp.ReadInt64Bytes(bts)
+		z.CountedBurns, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CountedDecreases")
+			err = msgp.WrapError(err, "CountedBurns")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -862,8 +413,8 @@ func (z *LinkRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -882,7 +433,6 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.LeaseHolders[za0001].Shard))
 		o = msgp.AppendUint64(o, z.LeaseHolders[za0001].Term)
 	}
-	o = msgp.AppendBool(o, z.IsPurged)
 	return
 }
 
@@ -1005,43 +555,24 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LeaseHolders", za0001)
 				return
 			}
-			for zb0003 > 0 {
-				{
-					var zb0004 uint32
-					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "LeaseHolders", za0001, "Shard")
-						return
-					}
-					z.LeaseHolders[za0001].Shard = topology.ShardID(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.LeaseHolders[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if zb0003 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+				return
+			}
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "LeaseHolders", za0001, "Term")
+					err = msgp.WrapError(err, "LeaseHolders", za0001, "Shard")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
+				z.LeaseHolders[za0001].Shard = topology.ShardID(zb0004)
 			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsPurged, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsPurged")
-			return
+			z.LeaseHolders[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaseHolders", za0001, "Term")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1060,15 +591,15 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolRow) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendInt64(o, z.Remaining)
@@ -1078,20 +609,9 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendBool(o, z.IsAdjustment)
-	o = msgp.AppendBool(o, z.HasCancelResult)
+	o = msgp.AppendBool(o, z.HasCancelAnswer)
 	o = msgp.AppendBool(o, z.IsCancelled)
 	o = msgp.AppendString(o, z.PreviousGrantID)
-	o = msgp.AppendBool(o, z.PredatesHeaders)
-	o = msgp.AppendInt64(o, z.ExtendedUntilMillis)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
-	for za0001 := range z.Items {
-		o, err = z.Items[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001)
-			return
-		}
-	}
-	o = msgp.AppendString(o, z.ShortPool)
 	return
 }
 
@@ -1103,167 +623,77 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quantity")
+		return
+	}
+	z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Remaining")
+		return
+	}
+	z.TTLMillis, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "TTLMillis")
+		return
+	}
+	z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ExpiresAtMillis")
+		return
+	}
+	z.ConfirmedUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ConfirmedUnits")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pool")
+			err = msgp.WrapError(err, "Outcome")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		z.Outcome = protocol.Outcome(zb0002)
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Quantity")
+			err = msgp.WrapError(err, "State")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Remaining")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.TTLMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TTLMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ExpiresAtMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ConfirmedUnits, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ConfirmedUnits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Outcome")
-				return
-			}
-			z.Outcome = protocol.Outcome(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "State")
-				return
-			}
-			z.State = protocol.State(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsAdjustment, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsAdjustment")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasCancelResult, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasCancelResult")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsCancelled, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsCancelled")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.PreviousGrantID, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PreviousGrantID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.PredatesHeaders, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PredatesHeaders")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ExtendedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ExtendedUntilMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Items")
-			return
-		}
-		if zb0004 > z95d4eaf5limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Items) >= int(zb0004) {
-			z.Items = (z.Items)[:zb0004]
-		} else {
-			z.Items = make([]Item, zb0004)
-		}
-		for za0001 := range z.Items {
-			bts, err = z.Items[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Items", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ShortPool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ShortPool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.State = protocol.State(zb0003)
+	}
+	z.IsAdjustment, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsAdjustment")
+		return
+	}
+	z.HasCancelAnswer, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasCancelAnswer")
+		return
+	}
+	z.IsCancelled, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsCancelled")
+		return
+	}
+	z.PreviousGrantID, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PreviousGrantID")
+		return
 	}
 	o = bts
 	return
@@ -1271,23 +701,18 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.PreviousGrantID) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Items {
-		s += z.Items[za0001].Msgsize()
-	}
-	s += msgp.StringPrefixSize + len(z.ShortPool)
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.PreviousGrantID)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ReleaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
+func (z ReleaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendInt64(o, z.Released)
 	o = msgp.AppendInt64(o, z.Remaining)
-	o = msgp.AppendString(o, z.Pool)
 	return
 }
 
@@ -1299,133 +724,31 @@ func (z *ReleaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Quantity")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Released, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Released")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Remaining")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ReleaseRecord) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Pool)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ResultRow) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint64(o, z.Sequence)
-	o = msgp.AppendUint32(o, z.Node)
-	o = msgp.AppendUint64(o, z.CallID)
-	o = msgp.AppendUint8(o, z.Code)
-	o = msgp.AppendString(o, z.Pool)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ResultRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	for zb0001 > 0 {
-		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sequence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Node, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Node")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CallID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Code, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Code")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quantity")
+		return
+	}
+	z.Released, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Released")
+		return
+	}
+	z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Remaining")
+		return
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ResultRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Pool)
+func (z ReleaseRecord) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

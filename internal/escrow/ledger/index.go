@@ -32,14 +32,7 @@ func RankRow(key, value string) (ranks rowtable.Ranks) {
 		}
 	case strings.HasPrefix(key, poolRowPrefix):
 		if row, err := decodePoolRow(value); err == nil {
-			if row.IsLeased || row.IsDeleted && !row.isFinal() || row.needsUpgrade() {
-				ranks[unfinishedIndex] = rankPool(getPoolName(key))
-			}
-			return ranks
-		}
-	case strings.HasPrefix(key, saleRowPrefix):
-		if row, err := decodeSaleRow(value); err == nil {
-			if row.isAnnouncing {
+			if row.IsLeased || row.IsDeleting || row.needsUpgrade() {
 				ranks[unfinishedIndex] = rankPool(getPoolName(key))
 			}
 			return ranks
@@ -61,12 +54,12 @@ func rankPool(name string) rowtable.Rank {
 	return rowtable.Rank{Value: int64(xxhash.Sum64String(name)), IsIndexed: true}
 }
 
-// getPoolName takes the key of a pool row, a sale row or a link.
+// getPoolName takes the key of a pool row or of a link.
 func getPoolName(key string) string {
-	if strings.HasPrefix(key, linkRowPrefix) {
-		return key[len(linkRowPrefix)+peerKeySize:]
+	if name, isPoolRow := strings.CutPrefix(key, poolRowPrefix); isPoolRow {
+		return name
 	}
-	return key[1:]
+	return key[len(linkRowPrefix)+peerKeySize:]
 }
 
 func decodePoolRow(value string) (row PoolRow, err error) {

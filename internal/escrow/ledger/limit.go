@@ -10,10 +10,10 @@ import (
 // The steps of "The limit" in spec/adjustments.md.
 
 // GetKnownLimit returns the whole pool's limit as the origin last announced it. At the origin, it
-// exceeds the true limit by the decreases that are not yet reported.
+// exceeds the true limit by the burns that are not yet reported.
 func (pool *Pool) GetKnownLimit() int64 { return pool.row.CreatedLimit + pool.row.LimitChange }
 
-// AdjustAtOrigin increases or decreases the limit, and starts a new version of the limit.
+// AdjustAtOrigin mints or burns units, and starts a new version of the limit.
 func (pool *Pool) AdjustAtOrigin(delta int64) {
 	pool.AdjustLimit(delta)
 	pool.addLimitVersion(delta)
@@ -31,30 +31,30 @@ func (pool *Pool) setLimitVersion(version uint64, change int64) {
 	}
 }
 
-// DecreaseLimit destroys free units outside the origin, which must be the link's peer.
-func (link *Link) DecreaseLimit(units int64) {
+// Burn destroys free units outside the origin, which must be the link's peer.
+func (link *Link) Burn(units int64) {
 	link.pool.addFree(-units)
-	link.editRow().DecreasesSent += uint64(units)
+	link.editRow().BurnsSent += uint64(units)
 }
 
 // GetLimitReport returns what the peer needs to know about the limit.
 func (link *Link) GetLimitReport() protocol.LimitReport {
 	return protocol.LimitReport{
 		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange,
-		DecreasesSent: link.row.DecreasesSent, DecreasesReceived: link.row.DecreasesReceived, CountedDecreases: link.row.CountedDecreases,
+		BurnsSent: link.row.BurnsSent, BurnsReceived: link.row.BurnsReceived, CountedBurns: link.row.CountedBurns,
 	}
 }
 
 // MergeLimitReport applies the peer's report. Reports may be repeated and reordered. An error means that
-// this shard has lost committed decreases.
+// this shard has lost committed burns.
 func (link *Link) MergeLimitReport(report *protocol.LimitReport) error {
 	pool := link.pool
-	if int64(report.DecreasesReceived-link.row.DecreasesSent) > 0 {
-		return fmt.Errorf("pool=%q: the origin has decreasesReceived=%d, but this shard has only decreasesSent=%d",
-			pool.Name, report.DecreasesReceived, link.row.DecreasesSent)
+	if int64(report.BurnsReceived-link.row.BurnsSent) > 0 {
+		return fmt.Errorf("pool=%q: the origin has burnsReceived=%d, but this shard has only burnsSent=%d",
+			pool.Name, report.BurnsReceived, link.row.BurnsSent)
 	}
-	if int64(report.DecreasesReceived-link.row.DecreasesConfirmed) > 0 {
-		link.editRow().DecreasesConfirmed = report.DecreasesReceived
+	if int64(report.BurnsReceived-link.row.BurnsConfirmed) > 0 {
+		link.editRow().BurnsConfirmed = report.BurnsReceived
 	}
 	if report.Version > pool.row.LimitVersion {
 		pool.setLimitVersion(report.Version, report.Change)
@@ -62,11 +62,11 @@ func (link *Link) MergeLimitReport(report *protocol.LimitReport) error {
 	if isStale := report.Version < pool.row.LimitVersion; isStale != link.row.IsPeerLimitStale {
 		link.editRow().IsPeerLimitStale = isStale
 	}
-	if units := int64(report.DecreasesSent - link.row.DecreasesReceived); units > 0 {
+	if units := int64(report.BurnsSent - link.row.BurnsReceived); units > 0 {
 		row := link.editRow()
-		previousDecreased := row.getDecreased()
-		row.DecreasesReceived, row.CountedDecreases = report.DecreasesSent, -report.CountedDecreases
-		pool.editRow().Limit += row.getDecreased() - previousDecreased
+		previousBurned := row.getBurned()
+		row.BurnsReceived, row.CountedBurns = report.BurnsSent, -report.CountedBurns
+		pool.editRow().Limit += row.getBurned() - previousBurned
 		pool.addLimitVersion(-units)
 	}
 	return nil
@@ -74,29 +74,27 @@ func (link *Link) MergeLimitReport(report *protocol.LimitReport) error {
 
 // IsLimitSettled reports whether the peer is known to have everything in GetLimitReport.
 func (link *Link) IsLimitSettled() bool {
-	return !link.row.IsPeerLimitStale && link.row.getUnconfirmedDecreases() == 0
+	return !link.row.IsPeerLimitStale && link.row.getUnconfirmedBurns() == 0
 }
 
-// getDecreased returns the link's part of protocol.PoolCounters.Decreased.
-func (row *LinkRow) getDecreased() int64 {
-	return int64(row.DecreasesSent-row.DecreasesReceived) - row.CountedDecreases
+// getBurned returns the link's part of protocol.PoolCounters.Burned.
+func (row *LinkRow) getBurned() int64 {
+	return int64(row.BurnsSent-row.BurnsReceived) - row.CountedBurns
 }
 
-func (row *LinkRow) getUnconfirmedDecreases() int64 {
-	return int64(row.DecreasesSent - row.DecreasesConfirmed)
-}
+func (row *LinkRow) getUnconfirmedBurns() int64 { return int64(row.BurnsSent - row.BurnsConfirmed) }
 
 // getBalance returns the link's part of the shard's free units.
-func (row *LinkRow) getBalance() int64 { return int64(row.Received-row.Sent) - row.getDecreased() }
+func (row *LinkRow) getBalance() int64 { return int64(row.Received-row.Sent) - row.getBurned() }
 
 // addLimitCounters completes counters, whose Limit is the row's.
 func (pool *Pool) addLimitCounters(counters *protocol.PoolCounters) {
 	counters.KnownLimit = protocol.KnownLimit{Version: pool.row.LimitVersion, Limit: pool.GetKnownLimit()}
 	for _, link := range pool.links {
-		counters.Decreased += link.row.getDecreased()
-		counters.KnownLimit.UnconfirmedDecreases += link.row.getUnconfirmedDecreases()
+		counters.Burned += link.row.getBurned()
+		counters.KnownLimit.UnconfirmedBurns += link.row.getUnconfirmedBurns()
 	}
-	counters.Limit -= counters.Decreased
+	counters.Limit -= counters.Burned
 }
 
 // needsUpgrade reports whether the row has adjustments from format 1 that may be unannounced.
@@ -110,8 +108,8 @@ func (pool *Pool) UpgradeAdjustments(shard, origin topology.ShardID) {
 	switch row := &pool.row; {
 	case shard == origin && row.LimitVersion == 0 && row.Limit != row.CreatedLimit:
 		pool.addLimitVersion(row.Limit - row.CreatedLimit)
-	case shard != origin && row.Limit < 0 && pool.GetTotals(origin).CountedDecreases == 0:
+	case shard != origin && row.Limit < 0 && pool.GetTotals(origin).CountedBurns == 0:
 		totals := pool.OpenLink(origin).editRow()
-		totals.DecreasesSent, totals.CountedDecreases = uint64(-row.Limit), -row.Limit
+		totals.BurnsSent, totals.CountedBurns = uint64(-row.Limit), -row.Limit
 	}
 }

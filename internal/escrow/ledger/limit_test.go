@@ -22,10 +22,10 @@ func TestLimitReportsConverge(t *testing.T) {
 		if _, err := getLink(member).Merge(createdLimit/2, 0); err != nil {
 			t.Fatal(err)
 		}
-		originDelta, countedDecreases := rapid.Int64Range(-2, 2).Draw(t, "originDelta"), rapid.Int64Range(0, 2).Draw(t, "countedDecreases")
+		originDelta, countedBurns := rapid.Int64Range(-2, 2).Draw(t, "originDelta"), rapid.Int64Range(0, 2).Draw(t, "countedBurns")
 		getPool(origin).AdjustLimit(originDelta)
-		getPool(member).AdjustLimit(-countedDecreases)
-		limit := createdLimit + originDelta - countedDecreases
+		getPool(member).AdjustLimit(-countedBurns)
+		limit := createdLimit + originDelta - countedBurns
 
 		var reports [2][]protocol.LimitReport
 		reloadShard := func(shard int) {
@@ -48,9 +48,9 @@ func TestLimitReportsConverge(t *testing.T) {
 				getPool(origin).AdjustAtOrigin(delta)
 				limit += delta
 			},
-			"decrease": func(t *rapid.T) {
+			"burn": func(t *rapid.T) {
 				units := rapid.Int64Range(0, getPool(member).GetFree()).Draw(t, "units")
-				getLink(member).DecreaseLimit(units)
+				getLink(member).Burn(units)
 				limit -= units
 			},
 			"deliver": func(t *rapid.T) { deliverReport(shards.Draw(t, "from"), rapid.IntRange(0, 5).Draw(t, "age")) },

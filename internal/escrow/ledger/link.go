@@ -107,5 +107,3 @@ func (link *Link) editRow() *LinkRow {
 	}
 	return &link.row
 }
-
-func (link *Link) getRowKey() string { return linkRowPrefix + encodePeer(link.Peer) + link.pool.Name }

@@ -17,7 +17,6 @@ type Pool struct {
 	links []*Link
 	// reportedCount is the sum of the links' ReportedCount.
 	reportedCount int64
-	saleRow       saleRow
 
 	rowKey     string
 	isDirty    bool
@@ -58,7 +57,7 @@ func (pool *Pool) IsDeleted() bool { return pool != nil && pool.row.IsDeleted }
 func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	counters := protocol.PoolCounters{
 		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held,
-		Free: pool.free, ReportedCount: pool.reportedCount, Deleted: pool.row.IsDeleted, Sale: pool.GetSale().GetStatus(),
+		Free: pool.free, ReportedCount: pool.reportedCount, Deleted: pool.row.IsDeleted,
 	}
 	if failpoint.IsEnabled("held_counted_twice") {
 		counters.Held *= 2
@@ -73,7 +72,7 @@ func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	return counters
 }
 
-// AdjustLimit adds free units if delta is positive, and removes them if it is negative. It tells no other shard.
+// AdjustLimit mints units if delta is positive, and burns free units if it is negative. It tells no other shard.
 func (pool *Pool) AdjustLimit(delta int64) {
 	pool.addFree(delta)
 	pool.editRow().Limit += delta
@@ -83,6 +82,12 @@ func (pool *Pool) AdjustLimit(delta int64) {
 func (pool *Pool) SetLeased(isLeased bool, holders []LeaseHolder) {
 	row := pool.editRow()
 	row.IsLeased, row.LeaseHolders = isLeased, holders
+}
+
+// SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.
+func (pool *Pool) SetDeleted(isDeleting bool) {
+	row := pool.editRow()
+	row.IsDeleted, row.IsDeleting = true, isDeleting
 }
 
 // addFree is the only guard that conservation needs at run time.

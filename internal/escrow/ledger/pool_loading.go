@@ -19,9 +19,7 @@ func (ledger *Ledger) GetPool(name string) *Pool {
 		return nil
 	}
 	pool := ledger.decodePool(rowKey, value)
-	if !pool.row.isFinal() {
-		ledger.pools[pool.Name] = pool
-	}
+	ledger.pools[pool.Name] = pool
 	return pool
 }
 
@@ -74,9 +72,6 @@ func (ledger *Ledger) newPool(rowKey string) *Pool {
 func (ledger *Ledger) decodePool(rowKey, value string) *Pool {
 	pool := ledger.newPool(rowKey)
 	pool.row, _ = decodePoolRow(value)
-	if saleValue, found := ledger.rows.Get(saleRowPrefix + pool.Name); found {
-		pool.saleRow, _ = decodeSaleRow(saleValue)
-	}
 	pool.free = pool.row.Limit - pool.row.Allocated
 	for linkKey := range ledger.rows.GetIndex(linkIndex).RangeKeys(rankPool(pool.Name).Value) {
 		if getPoolName(linkKey) == pool.Name {

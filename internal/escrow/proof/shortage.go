@@ -14,8 +14,6 @@ const (
 	hintLifetime = time.Second
 	// minReportedRateChange is the rise of a rate, beyond a doubling, that is reported before the next renewal.
 	minReportedRateChange = 30
-	// alignmentLifetime spans several epochs, since alignment shortens the waits that cause its request.
-	alignmentLifetime = 2 * time.Second
 	// countReportTime is how long members take to report their counts.
 	countReportTime = 50 * time.Millisecond
 )
@@ -24,14 +22,10 @@ func (subscriber *subscriber) hasRecentHints(now time.Duration) bool {
 	return now-subscriber.ReceivedAt < hintLifetime
 }
 
-func (subscriber *subscriber) requestsAlignment(now time.Duration) bool {
-	return subscriber.shortage.RequestsAlignment && subscriber.hasRecentHints(now)
-}
-
 func (pool *Pool) getOwnShortage(now time.Duration) protocol.Shortage {
 	return protocol.Shortage{
 		Quantity: pool.need.MaxQuantity, Sums: pool.need.sums, Rate: pool.shortages.GetEventRate(now),
-		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause, RequestsAlignment: now < pool.alignmentEndsAt,
+		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause,
 	}
 }
 
@@ -41,7 +35,6 @@ func (pool *Pool) getSiteShortage(now time.Duration) protocol.Shortage {
 	shortage.IsRateAtMembers = shortage.Rate < min(release.FrequentRequestRate, pool.getVisibleRate(now)/2)
 	shortage.Rate = max(0, pool.getMatchRate(now)-pool.releases.GetEventRate(now))
 	for _, current := range pool.subscribers {
-		shortage.RequestsAlignment = shortage.RequestsAlignment || current.requestsAlignment(now) && pool.isMember(current)
 		if pool.isMember(current) && pool.isWaiting(now, current) {
 			shortage.Quantity = max(shortage.Quantity, current.shortage.Quantity)
 			shortage.RequestsCounts = shortage.RequestsCounts || current.shortage.RequestsCounts
@@ -56,11 +49,6 @@ func (pool *Pool) IsPauseRequested(now time.Duration) bool {
 	return slices.ContainsFunc(pool.subscribers, func(current *subscriber) bool {
 		return current.shortage.RequestsPause && pool.isWaiting(now, current)
 	})
-}
-
-// IsAlignmentRequested reports whether carts have recently competed for the last units of this pool and another.
-func (pool *Pool) IsAlignmentRequested(now time.Duration) bool {
-	return now < pool.alignmentEndsAt || slices.ContainsFunc(pool.subscribers, func(current *subscriber) bool { return current.requestsAlignment(now) })
 }
 
 func (pool *Pool) areCountsRequested(now time.Duration) bool {

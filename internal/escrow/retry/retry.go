@@ -5,12 +5,18 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// Resolution aligns the timers of different pools, so that their messages share an envelope.
-const Resolution = 25 * time.Millisecond
+const (
+	// Interval exceeds an inter-site round trip.
+	Interval = 250 * time.Millisecond
+	// UrgentInterval replaces it inside a site while a request waits.
+	UrgentInterval = 100 * time.Millisecond
+	// MaxInterval leaves time for a recall within the 2 s that the progress guarantee allows after a heal.
+	MaxInterval = 750 * time.Millisecond
+	// Resolution aligns the timers of different pools, so that their messages share an envelope.
+	Resolution = 25 * time.Millisecond
+)
 
 // Align rounds a deadline up to Resolution.
 func Align(at time.Duration) time.Duration { return deadline.AlignUp(at, Resolution) }
@@ -18,15 +24,8 @@ func Align(at time.Duration) time.Duration { return deadline.AlignUp(at, Resolut
 // GetNextTick returns the first aligned time after now.
 func GetNextTick(now time.Duration) time.Duration { return Align(now + 1) }
 
-// Peers is the part of protocol.FailureDetector that a Timer uses.
-type Peers interface {
-	GetLeaderTerm(shard topology.ShardID) uint64
-	ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool
-}
-
-// Timer schedules the copies of a message that gets no response. The interval doubles, and no copy is sent while the
-// last one may still be in a queue, so a slow peer gets fewer messages than a healthy one. A new term of the peer
-// restarts the timer. Its zero value is due at once.
+// Timer doubles the interval between the copies of a message that get no response, so that a slow peer gets
+// fewer messages than a healthy one. A new term of the peer restarts it. Its zero value is due at once.
 type Timer struct {
 	sentAt    time.Duration
 	sendCount int
@@ -49,14 +48,10 @@ func (timer *Timer) Reset() { timer.sendCount = 0 }
 func (timer *Timer) IsRunning() bool { return timer.sendCount > 0 }
 
 // GetDueTime returns when to send the next copy. The first repeat follows after interval.
-func (timer *Timer) GetDueTime(now, interval time.Duration, peers Peers, peer topology.ShardID) time.Duration {
-	if timer.sendCount == 0 || peers.GetLeaderTerm(peer) != timer.peerTerm {
+func (timer *Timer) GetDueTime(interval time.Duration, peerTerm uint64) time.Duration {
+	if timer.sendCount == 0 || peerTerm != timer.peerTerm {
 		return timer.sentAt
 	}
 	const maxDoublingCount = 3
-	dueAt := Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), timing.MaxRetryInterval))
-	if dueAt <= now && !peers.ConfirmDelivery(peer, timer.sentAt) {
-		return deadline.AlignUp(now+1, timing.UrgentRetryInterval)
-	}
-	return dueAt
+	return Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), MaxInterval))
 }

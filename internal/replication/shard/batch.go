@@ -3,7 +3,6 @@ package shard
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -65,17 +64,12 @@ func rangeOperations(data []byte, visit func(kind operationKind, key, value []by
 	return nil
 }
 
-func validateBatch(data []byte) error {
-	return rangeOperations(data, func(operationKind, []byte, []byte) error { return nil })
-}
-
 // batch is a leader's uncommitted batch, indexed so that the leader can read its own records.
 type batch struct {
 	data []byte
 	// recordOffsets maps a slot to the offset of the last put of a key. A key's slot is its hash, or
 	// the next one that no other key uses. Unlike string keys, slots need no allocation.
 	recordOffsets map[uint64]int
-	proposedAt    time.Duration
 }
 
 func newBatch() *batch { return &batch{recordOffsets: map[uint64]int{}} }

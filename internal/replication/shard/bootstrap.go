@@ -2,9 +2,9 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // Empty directories cannot show whether they are new or unmounted, so only an operator's command creates a shard. The
@@ -12,58 +12,79 @@ import (
 
 // Bootstrap asks the nodes to create each shard of which nobody has a record. It returns the shards that are not yet
 // known to have been created, each with the reason. Call it repeatedly until there are none.
-func (m *ReplicaManager) Bootstrap() (problems map[topology.ShardID]string) {
-	cluster := m.config.Cluster
-	m.recordCreationStates(m.createShards())
+func (h *Host) Bootstrap() (problems map[topology.ShardID]string) {
+	cluster := h.config.Cluster
+	h.recordCreationStates(h.createShards())
 	problems = map[topology.ShardID]string{}
 	isSitePending := make([]bool, len(cluster.Sites))
 	for _, shard := range cluster.ListShards() {
-		state, found := m.creationStates[shard]
+		state, found := h.creationStates[shard]
 		if !found {
-			state.Problem = fmt.Sprintf("none of nodes=%v has responded", m.listNames(cluster.GetInitialReplicas(shard)))
+			state.Problem = fmt.Sprintf("none of nodes=%v has responded", h.listNames(cluster.GetFoundingReplicas(shard)))
 		}
 		if !state.IsCreated {
 			problems[shard], isSitePending[shard.GetSiteIndex()] = state.Problem, true
 		}
 	}
 	for _, node := range cluster.ListNodes() { // An existing shard may have moved to any node of its site.
-		if isSitePending[node.GetSiteIndex()] && node != m.config.Node && !cluster.GetNode(node).IsRemoved() {
-			m.sendEnvelope(node, &envelope{Bootstrap: &bootstrapMessage{}})
+		if isSitePending[node.GetSiteIndex()] && node != h.config.Node && !cluster.GetNode(node).IsRemoved() {
+			h.sendEnvelope(node, &envelope{Bootstrap: &bootstrapMessage{}})
 		}
 	}
 	return problems
 }
 
-func (m *ReplicaManager) receiveBootstrapMessage(from topology.NodeID, message *bootstrapMessage) {
+func (h *Host) receiveBootstrapMessage(from topology.NodeID, message *bootstrapMessage) {
 	if message.IsResponse {
-		m.recordCreationStates(message.States)
+		h.recordCreationStates(message.States)
 	} else {
-		m.sendEnvelope(from, &envelope{Bootstrap: &bootstrapMessage{IsResponse: true, States: m.createShards()}})
+		h.sendEnvelope(from, &envelope{Bootstrap: &bootstrapMessage{IsResponse: true, States: h.createShards()}})
 	}
 }
 
-func (m *ReplicaManager) recordCreationStates(states []creationState) {
+func (h *Host) recordCreationStates(states []creationState) {
 	for _, state := range states {
-		if m.config.Cluster.HasShard(state.Shard) && !m.creationStates[state.Shard].IsCreated {
-			m.creationStates[state.Shard] = state
+		if h.config.Cluster.HasShard(state.Shard) && !h.creationStates[state.Shard].IsCreated {
+			h.creationStates[state.Shard] = state
 		}
 	}
 }
 
-func (m *ReplicaManager) createShards() (states []creationState) {
-	for _, r := range m.replicas {
-		if decision := r.recovery.DecideCreation(m.clock); decision.Outcome == recovery.OutcomeComplete {
+func (h *Host) createShards() (states []creationState) {
+	for _, r := range h.replicas {
+		if r.phase == phasePolling && r.canCreateShard() {
 			r.logger.Info("creating the shard")
-			r.poller.executeDecision(decision)
+			r.adoptAnswers(r.findLongestLog(r.hasAnswered))
 		}
 		if r.isOutsideGroup() {
 			continue
 		}
-		state := creationState{Shard: r.shard, IsCreated: r.recovery.HasServed(), Problem: "waiting for other shards to register it"}
+		state := creationState{Shard: r.shard, IsCreated: r.hasServed, Problem: "waiting for other shards to register it"}
 		if problem := r.describeProblem(); problem != "" {
-			state.Problem = m.getName(m.config.Node) + ": " + problem
+			state.Problem = h.getName(h.config.Node) + ": " + problem
 		}
 		states = append(states, state)
 	}
 	return states
+}
+
+// canCreateShard reports whether every voter and witness has responded, and none knows of a commit.
+func (r *replica) canCreateShard() bool {
+	return !r.knowsOfCommit() && r.newest.hasMember(r.id) && len(r.listNodesMissingForCreation()) == 0 && r.awaitEvidence()
+}
+
+func (r *replica) knowsOfCommit() bool { return r.getEvidence().Committed.Index > 0 }
+
+func (r *replica) listNodesMissingForCreation() []topology.NodeID {
+	nodes := append(listNodes(r.listSilentVoters()), slices.DeleteFunc(r.witnesses.listAll(), r.hasWitnessResponded)...)
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func (r *replica) describeMissingShard() string {
+	description := "no responding node has any data of this shard; run `escrowd cluster bootstrap` if the cluster is new, and otherwise check --data-dir"
+	if missing := r.listNodesMissingForCreation(); len(missing) > 0 {
+		description += fmt.Sprintf("; start nodes=%v", r.host.listNames(missing))
+	}
+	return description
 }

@@ -3,14 +3,12 @@ package shard
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 const (
@@ -31,108 +29,107 @@ type checkpointer struct {
 	segment uint64
 	// rowBytes is the size of the rows in the file.
 	rowBytes int
-	// successor is the member that takes the place of a replica in recovery.PhaseRetiring.
-	successor      group.MemberID
-	lastCompaction compactionAttempt
+	// successor is the member that takes the place of a replica in phaseRetiring.
+	successor memberID
 }
 
 // newCheckpoint describes an empty replica.
-func (m *ReplicaManager) newCheckpoint(shard topology.ShardID, member group.MemberID) *checkpoint {
-	initial := group.GetInitialMembership(m.config.Cluster, shard)
+func (h *Host) newCheckpoint(shard topology.ShardID, member memberID) *checkpoint {
+	founding := getFoundingMembership(h.config.Cluster, shard)
 	return &checkpoint{
-		Identity: m.identity,
+		Identity: h.identity,
 		Shard:    shard,
 		Member:   member,
-		Newest:   initial,
-		Image:    image{Membership: initial},
-		Log:      logRecord{Epoch: m.config.Random.Uint64()},
+		Newest:   founding,
+		Image:    image{Membership: founding},
+		Log:      logRecord{Epoch: h.config.Random.Uint64()},
 	}
 }
 
-func (r *replica) captureCheckpoint(applied image, unapplied []raftnode.Entry) *checkpoint {
+func (r *replica) captureCheckpoint(applied image, unapplied []*raftpb.Entry) *checkpoint {
 	return &checkpoint{
-		Identity: r.manager.identity,
+		Identity: r.host.identity,
 		Shard:    r.shard,
 		Member:   r.id,
-		Newest:   r.recovery.GetNewest(),
+		Newest:   r.newest,
 		Image:    applied,
-		Log:      logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.raft.GetHardState(), Entries: unapplied, Runs: r.recovery.GetRuns()},
+		Log:      logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(unapplied), Runs: r.runs},
 	}
 }
 
 // advanceCheckpoints runs a round once the WAL has grown enough: it starts a segment, copies the witness
 // records to it, checkpoints every replica, one at a time, and removes the earlier segments.
-func (m *ReplicaManager) advanceCheckpoints() {
-	if m.err != nil {
+func (h *Host) advanceCheckpoints() {
+	if h.err != nil {
 		return
 	}
 	rowBytes := 0
-	for _, r := range m.replicas {
+	for _, r := range h.replicas {
 		rowBytes += r.checkpointer.rowBytes
-		if r.recovery.Phase == recovery.PhaseRetiring && !r.checkpointer.isWriting {
+		if r.phase == phaseRetiring && !r.checkpointer.isWriting {
 			r.writeSuccessor()
 		}
 	}
-	if m.log.checkpointSegment == 0 {
-		if !m.isCheckpointDue(rowBytes) || !m.log.wal.PrepareRotation() {
+	if h.log.checkpointSegment == 0 {
+		if !h.isCheckpointDue(rowBytes) || !h.log.wal.PrepareRotation() {
 			return
 		}
-		m.log.wal.Rotate()
-		m.log.checkpointOffset, m.log.checkpointTime, m.log.checkpointSegment = m.log.appendedOffset, m.clock, m.log.wal.GetSegment()
-		m.saveWitnessRecords(m.witness.records)
-		m.log.witnessCopyOffset = m.witness.writtenOffset
+		h.log.wal.Rotate()
+		h.log.checkpointOffset, h.log.checkpointTime, h.log.checkpointSegment = h.log.appendedOffset, h.clock, h.log.wal.GetSegment()
+		h.saveWitnessRecords(h.witness.records)
+		h.log.witnessCopyOffset = h.witness.writtenOffset
 	}
-	for _, r := range m.replicas {
-		if r.recovery.Phase != recovery.PhaseRemoved && r.checkpointer.segment < m.log.checkpointSegment {
+	for _, r := range h.replicas {
+		if r.phase != phaseRemoved && r.checkpointer.segment < h.log.checkpointSegment {
 			if !r.checkpointer.isWriting {
-				r.writeCurrentCheckpoint(func() { m.counters.Checkpoints++ })
+				r.writePeriodicCheckpoint()
 			}
 			return
 		}
 	}
-	if m.log.durableOffset >= m.log.witnessCopyOffset {
-		m.log.wal.RemoveSegmentsBefore(m.log.checkpointSegment)
-		m.log.checkpointSegment = 0
+	if h.log.durableOffset >= h.log.witnessCopyOffset {
+		h.log.wal.RemoveSegmentsBefore(h.log.checkpointSegment)
+		h.log.checkpointSegment = 0
 	}
 }
 
 // isCheckpointDue compares the threshold with the WAL's size on disk, where each flush fills whole blocks.
-func (m *ReplicaManager) isCheckpointDue(rowBytes int) bool {
-	threshold := m.config.Tuning.CheckpointBytes
-	if m.clock-m.log.checkpointTime >= checkpointInterval {
+func (h *Host) isCheckpointDue(rowBytes int) bool {
+	threshold := h.config.Tuning.CheckpointBytes
+	if h.clock-h.log.checkpointTime >= checkpointInterval {
 		threshold /= lateCheckpointDivisor
 	}
-	diskBytes, recordBytes := int(m.log.wal.GetSize()), m.log.appendedOffset-m.log.checkpointOffset
+	diskBytes, recordBytes := int(h.log.wal.GetSize()), h.log.appendedOffset-h.log.checkpointOffset
 	return diskBytes >= threshold && max(recordBytes, diskBytes/paddingCostDivisor) >= checkpointAmortization*rowBytes
 }
 
-func (r *replica) writeCurrentCheckpoint(done func()) {
+func (r *replica) writePeriodicCheckpoint() {
 	applied, rows, err := r.state.captureImage()
-	if !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
-		saved := r.captureCheckpoint(applied, slices.Collect(r.raft.RangeEntriesAfter(applied.Applied.Index)))
-		r.writeCheckpoint(saved, rows, done)
+	if !r.host.setError(r.host.wrapShardError(r.shard, err)) {
+		saved := r.captureCheckpoint(applied, r.log.getEntriesAfter(applied.Applied.Index))
+		r.writeCheckpoint(saved, rows, func() { r.host.counters.Checkpoints++ })
 	}
 }
 
 // writeCheckpoint makes the records that saved covers durable, replaces the file and calls done. It encodes
 // rows off the event loop, so they must not change until then.
 func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func()) {
-	m := r.manager
+	h := r.host
 	r.checkpointer.isWriting = true
-	segment := m.log.wal.GetSegment()
+	segment := h.log.wal.GetSegment()
 	hasFailed := func(err error) bool {
 		if err != nil {
-			err = fmt.Errorf("write the checkpoint of shard=%s: %w", m.config.Cluster.FormatShard(r.shard), err)
+			err = fmt.Errorf("write the checkpoint of shard=%s: %w", h.config.Cluster.FormatShard(r.shard), err)
 		}
-		return m.setError(err)
+		return h.setError(err)
 	}
-	fs := m.config.FS
+	fs := h.config.FS
 	writeFile := func(err error) {
 		if hasFailed(err) {
 			return
 		}
 		var rowBytes int
-		m.config.Executor.Submit(func() (err error) {
+		h.config.Executor.Submit(func() (err error) {
 			rowBytes, err = writeCheckpointFile(fs, saved, rows)
 			return err
 		}, func(err error) {
@@ -143,11 +140,7 @@ func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func())
 			}
 		})
 	}
-	if failpoint.IsEnabled("checkpoint_before_records_sync") {
-		writeFile(nil)
-		return
-	}
-	if saved.Image.RecordLength == 0 {
+	if saved.Image.RecordLength == 0 || failpoint.IsEnabled("checkpoint_before_records_sync") {
 		writeFile(nil)
 	} else {
 		r.state.records.Sync(writeFile)
@@ -156,37 +149,38 @@ func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func())
 
 // replaceWithEmpty retires the replica in favor of an empty one with the id successor. That is a tombstone
 // if the newest membership has removed successor.
-func (r *replica) replaceWithEmpty(successor group.MemberID) {
-	if r.recovery.Phase == recovery.PhaseRetiring {
+func (r *replica) replaceWithEmpty(successor memberID) {
+	if r.phase == phaseRetiring {
 		return
 	}
-	r.stop(recovery.PhaseRetiring)
-	r.checkpointer.successor = successor
+	r.stopRaft()
+	r.phase, r.checkpointer.successor = phaseRetiring, successor
+	r.deferred, r.download = nil, nil
 }
 
 // writeSuccessor replaces the checkpoint before it deletes the records, so that a crash between the two
 // leaves a consistent directory.
 func (r *replica) writeSuccessor() {
-	m := r.manager
-	empty := m.newCheckpoint(r.shard, r.checkpointer.successor)
-	empty.Newest = r.recovery.GetNewest()
-	r.writeCheckpoint(empty, newRowTable(m.config.RankRow), func() {
+	h := r.host
+	empty := h.newCheckpoint(r.shard, r.checkpointer.successor)
+	empty.Newest = r.newest
+	r.writeCheckpoint(empty, newRowTable(h.config.RankRow), func() {
 		var closeErr error
 		if r.state.records != nil {
 			closeErr = r.state.records.Remove()
 			r.state.records = nil
 		}
-		successor, err := m.openReplica(empty)
-		if m.setError(m.wrapShardError(r.shard, errors.Join(closeErr, err))) {
+		successor, err := h.openReplica(empty)
+		if h.setError(h.wrapShardError(r.shard, errors.Join(closeErr, err))) {
 			return
 		}
 		successor.checkpointer.segment = r.checkpointer.segment
-		m.insertReplica(successor)
-		successor.poller.beginRecovery()
-		if successor.recovery.Phase == recovery.PhaseRemoved {
+		h.insertReplica(successor)
+		successor.beginRecovery()
+		if successor.phase == phaseRemoved {
 			r.logger.Info("replica was removed from this node")
 		} else {
-			r.logger.Info("created an empty replica", "generation", successor.id.GetGeneration())
+			r.logger.Info("created an empty replica", "generation", successor.id.getGeneration())
 		}
 	})
 }

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
 )
 
 func TestPreferredNodesLeadSoonAfterStart(t *testing.T) {
@@ -32,7 +33,7 @@ func TestFailoverTime(t *testing.T) {
 				s.runFor(s.drawDelay(time.Second))
 				injectFault(s.nodes[0])
 				slowest = max(slowest, s.waitForCommit(500*time.Millisecond, 0))
-				if term := s.findLeader(0).manager.findReplica(0).raft.GetTerm(); term != 2 {
+				if term := s.findLeader(0).host.findReplica(0).hardState.Term; term != 2 {
 					t.Errorf("seed=%d: term=%d, expected 2: the vote was split", seed, term)
 				}
 			}
@@ -44,12 +45,12 @@ func TestFailoverTime(t *testing.T) {
 func TestDisconnectShortensFailover(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	reportDisconnect := func(node *testNode) {
-		node.runOnLoop(node.manager, func() { node.manager.ReportDisconnect(node.manager.now, s.nodes[0].id) })
+		node.runOnLoop(node.host, func() { node.host.ReportDisconnect(node.host.now, s.nodes[0].id) })
 	}
-	term := s.findLeader(0).manager.findReplica(0).raft.GetTerm()
+	term := s.findLeader(0).host.findReplica(0).hardState.Term
 	reportDisconnect(s.nodes[1])
 	s.runFor(time.Second)
-	if actual := s.findLeader(0).manager.findReplica(0).raft.GetTerm(); actual != term {
+	if actual := s.findLeader(0).host.findReplica(0).hardState.Term; actual != term {
 		t.Fatalf("term=%d after a false report at one follower, expected %d", actual, term)
 	}
 	s.nodes[0].crash()
@@ -65,28 +66,28 @@ func TestLeadershipReturnsWithoutLosingABatch(t *testing.T) {
 	s.nodes[0].crash()
 	s.runFor(time.Second)
 	s.nodes[0].start()
-	requireShortTransfer(t, s, s.nodes[1], func() bool { return s.findLeader(0) == s.nodes[0] })
+	requireShortHandOver(t, s, s.nodes[1], func() bool { return s.findLeader(0) == s.nodes[0] })
 }
 
-func TestShutdownTransfersLeadership(t *testing.T) {
+func TestShutdownHandsLeadershipOver(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.writeInterval = time.Millisecond
 	s.runFor(time.Second)
 	node := s.nodes[0]
-	node.runOnLoop(node.manager, node.manager.BeginShutdown)
+	node.runOnLoop(node.host, node.host.BeginShutdown)
 	start := s.now
-	requireShortTransfer(t, s, node, node.manager.IsReadyToStop)
+	requireShortHandOver(t, s, node, node.host.IsReadyToStop)
 	node.crash()
 	s.waitForCommit(start+30*time.Millisecond-s.now, 0)
 }
 
-// requireShortTransfer checks that shard 0 keeps committing while it moves from the node source.
-func requireShortTransfer(t *testing.T, s *testSite, source *testNode, isDone func() bool) {
+// requireShortHandOver checks that shard 0 keeps committing while it moves from the node source.
+func requireShortHandOver(t *testing.T, s *testSite, source *testNode, isDone func() bool) {
 	t.Helper()
-	leadership := source.manager.findReplica(0).leadership
+	leadership := source.host.findReplica(0).leadership
 	for start := s.now; !isDone(); s.waitForCommit(20*time.Millisecond, 0) {
 		if s.now-start > 2*time.Second {
-			t.Fatalf("the leadership transfer has not ended\n%s", s.describe())
+			t.Fatalf("the hand-over has not ended\n%s", s.describe())
 		}
 	}
 	if !leadership.hasEnded || leadership.GetCommittedCount() != leadership.GetProposedCount() {
@@ -141,7 +142,7 @@ func TestElectionFinishesOnSlowDisks(t *testing.T) {
 	}
 	s.nodes[0].crash()
 	s.waitForCommit(20*time.Second, 0)
-	if term := s.findLeader(0).manager.findReplica(0).raft.GetTerm(); term > 5 {
+	if term := s.findLeader(0).host.findReplica(0).hardState.Term; term > 5 {
 		t.Errorf("term=%d, expected at most 5", term)
 	}
 }
@@ -161,24 +162,48 @@ func TestLeaderWithSlowDiskYields(t *testing.T) {
 	s.requireSteadyState(10 * time.Second)
 }
 
+func TestBatchCostsOneAppendAndOneAcknowledgementPerFollower(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	s.runFor(2*tickInterval + tickInterval/2 - s.now%tickInterval)
+	countFsyncs := func(counters Counters) uint64 { return counters.Fsyncs }
+	messageCount, fsyncCount := s.messageCount, s.sumCounter(countFsyncs)
+	node := s.nodes[0]
+	node.runOnLoop(node.host, func() { node.writers[0].write(s.random) })
+	s.runFor(tickInterval / 4)
+	if count := s.messageCount - messageCount; count != 4 {
+		t.Errorf("messageCount=%d, expected 4", count)
+	}
+	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
+		if sent.Raft == nil || (sent.Raft.Type != raftpb.MsgHeartbeat && sent.Raft.Type != raftpb.MsgHeartbeatResp) {
+			t.Errorf("an idle node sent envelope=%+v", sent)
+		}
+		return false
+	}
+	s.runFor(time.Second)
+	if count := s.sumCounter(countFsyncs) - fsyncCount; count != 3 {
+		t.Errorf("fsyncCount=%d, expected 3", count)
+	}
+}
+
 // startSiteWithBackedOffCandidate returns a site in which node 1 has lost enough elections to wait for
 // the longest timeout, and has just requested votes again. Node 0 is down, and every vote is lost.
 func startSiteWithBackedOffCandidate(t *testing.T) (*testSite, *replica) {
 	s := startTestSite(t, 3, 0)
 	s.nodes[0].crash()
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
-		return sent.Raft != nil && (sent.Raft.Type == raftnode.VoteResponse || from == 2 && sent.Raft.Type == raftnode.PreVote)
+		return sent.Raft != nil && (sent.Raft.Type == raftpb.MsgVoteResp || from == 2 && sent.Raft.Type == raftpb.MsgPreVote)
 	}
-	candidate := s.nodes[1].manager.findReplica(0)
+	candidate := s.nodes[1].host.findReplica(0)
 	s.waitUntil(10*time.Second, "node 1 has backed off", func() bool { return candidate.election.campaignCount > maxBackoffShift })
-	s.runFor(timeouts.tick / 2)
+	s.runFor(tickInterval / 2)
 	return s, candidate
 }
 
 func TestBackedOffCandidateRepeatsItsVoteRequest(t *testing.T) {
 	s, _ := startSiteWithBackedOffCandidate(t)
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
-		return from == 2 && sent.Raft != nil && sent.Raft.Type == raftnode.PreVote
+		return from == 2 && sent.Raft != nil && sent.Raft.Type == raftpb.MsgPreVote
 	}
 	s.waitForCommit(time.Second, 0)
 }
@@ -187,18 +212,18 @@ func TestBackoffEndsWhenTheElectionIsLost(t *testing.T) {
 	s, candidate := startSiteWithBackedOffCandidate(t)
 	for _, node := range []topology.NodeID{0, 2} {
 		s.nodes[1].deliverEnvelope(&envelope{
-			From: group.MakeMemberID(0, node), To: candidate.id, Raft: &raftMessage{Message: raftnode.Message{Type: raftnode.VoteResponse, Term: candidate.raft.GetTerm(), Reject: true}},
+			From: makeMemberID(0, node), To: candidate.id, Raft: &raftMessage{Type: raftpb.MsgVoteResp, Term: candidate.hardState.Term, Reject: true},
 		})
 	}
-	term := candidate.raft.GetTerm()
-	s.waitUntil(time.Second, "node 1 campaigns again", func() bool { return candidate.raft.GetTerm() > term })
+	term := candidate.hardState.Term
+	s.waitUntil(time.Second, "node 1 campaigns again", func() bool { return candidate.hardState.Term > term })
 }
 
 func TestBackoffOfAVoterEndsWhenItsCandidateRestarts(t *testing.T) {
 	s, _ := startSiteWithBackedOffCandidate(t)
-	voter := s.nodes[2].manager.findReplica(0)
+	voter := s.nodes[2].host.findReplica(0)
 	voter.election.campaignCount = maxBackoffShift + 1
-	voter.election.resetTimer()
-	s.nodes[1].restartWith(s.nodes[1].fs) // It polls, but cannot campaign while node 0 is unresponsive.
-	s.waitUntil(time.Second, "node 2 starts a pre-vote", func() bool { return voter.raft.GetRole() == raftnode.PreCandidate })
+	voter.resetElectionTimer()
+	s.nodes[1].restartWith(s.nodes[1].fs) // It polls, but cannot campaign while node 0 is silent.
+	s.waitUntil(time.Second, "node 2 starts a pre-vote", func() bool { return voter.role == raft.StatePreCandidate })
 }

@@ -3,11 +3,8 @@
 package shard
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -72,70 +69,47 @@ func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Identity, bts, err = msgp.ReadStringBytes(bts)
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Identity, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Identity")
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Identity")
+			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shard")
-				return
-			}
-			z.Shard = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Member")
-				return
-			}
-			z.Member = group.MemberID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Newest.UnmarshalMsg(bts)
+		z.Shard = topology.ShardID(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Newest")
+			err = msgp.WrapError(err, "Member")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Image.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Image")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Log.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Log")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Member = memberID(zb0003)
+	}
+	bts, err = z.Newest.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
+	}
+	bts, err = z.Image.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Image")
+		return
+	}
+	bts, err = z.Log.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Log")
+		return
 	}
 	o = bts
 	return
@@ -144,6 +118,54 @@ func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *checkpoint) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Identity) + msgp.Uint32Size + msgp.Uint64Size + z.Newest.Msgsize() + z.Image.Msgsize() + z.Log.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z hardState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Vote)
+	o = msgp.AppendUint64(o, z.Commit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *hardState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.Vote, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Vote")
+		return
+	}
+	z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Commit")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z hardState) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -176,54 +198,34 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		bts, err = z.Applied.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Membership.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Membership")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RecordLength, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RecordLength")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RecordChecksum, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RecordChecksum")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Rows, bts, err = msgp.ReadBytesBytes(bts, z.Rows)
-		if err != nil {
-			err = msgp.WrapError(err, "Rows")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = z.Applied.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	bts, err = z.Membership.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
+	z.RecordLength, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RecordLength")
+		return
+	}
+	z.RecordChecksum, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RecordChecksum")
+		return
+	}
+	z.Rows, bts, err = msgp.ReadBytesBytes(bts, z.Rows)
+	if err != nil {
+		err = msgp.WrapError(err, "Rows")
+		return
 	}
 	o = bts
 	return
@@ -242,11 +244,11 @@ func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
-	o, err = z.HardState.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "HardState")
-		return
-	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.HardState.Term)
+	o = msgp.AppendUint64(o, z.HardState.Vote)
+	o = msgp.AppendUint64(o, z.HardState.Commit)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -308,24 +310,44 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.HardState.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "HardState")
+			return
+		}
+		if zb0002 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+			return
+		}
+		z.HardState.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HardState", "Term")
+			return
+		}
+		z.HardState.Vote, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HardState", "Vote")
+			return
+		}
+		z.HardState.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HardState", "Commit")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Entries")
 			return
 		}
-		if cap(z.Entries) >= int(zb0002) {
-			z.Entries = (z.Entries)[:zb0002]
+		if cap(z.Entries) >= int(zb0003) {
+			z.Entries = (z.Entries)[:zb0003]
 		} else {
-			z.Entries = make([]raftnode.Entry, zb0002)
+			z.Entries = make([]entry, zb0003)
 		}
 		for za0001 := range z.Entries {
 			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
@@ -353,7 +375,7 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Newest = nil
 		} else {
 			if z.Newest == nil {
-				z.Newest = new(group.Membership)
+				z.Newest = new(membership)
 			}
 			bts, err = z.Newest.UnmarshalMsg(bts)
 			if err != nil {
@@ -364,52 +386,41 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Witnessed")
 			return
 		}
-		if cap(z.Witnessed) >= int(zb0003) {
-			z.Witnessed = (z.Witnessed)[:zb0003]
+		if cap(z.Witnessed) >= int(zb0004) {
+			z.Witnessed = (z.Witnessed)[:zb0004]
 		} else {
-			z.Witnessed = make([]witnessRecord, zb0003)
+			z.Witnessed = make([]witnessRecord, zb0004)
 		}
 		for za0002 := range z.Witnessed {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Witnessed", za0002)
 				return
 			}
-			for zb0004 > 0 {
-				{
-					var zb0005 uint32
-					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Witnessed", za0002, "Shard")
-						return
-					}
-					z.Witnessed[za0002].Shard = topology.ShardID(zb0005)
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Witnessed[za0002].Evidence.UnmarshalMsg(bts)
+			if zb0005 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				return
+			}
+			{
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Witnessed", za0002, "Evidence")
+					err = msgp.WrapError(err, "Witnessed", za0002, "Shard")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
+				z.Witnessed[za0002].Shard = topology.ShardID(zb0006)
+			}
+			bts, err = z.Witnessed[za0002].Evidence.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnessed", za0002, "Evidence")
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -429,7 +440,7 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *logRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.HardState.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
@@ -443,6 +454,116 @@ func (z *logRecord) Msgsize() (s int) {
 	for za0002 := range z.Witnessed {
 		s += 1 + msgp.Uint32Size + z.Witnessed[za0002].Evidence.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *watermark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendBool(o, z.HasServed)
+	o = msgp.AppendUint64(o, uint64(z.Member))
+	o = msgp.AppendUint64(o, z.RunID)
+	o = msgp.AppendUint64(o, z.Sequence)
+	o, err = z.Committed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	o, err = z.Records.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Records")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasServed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasServed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member")
+				return
+			}
+			z.Member = memberID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RunID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RunID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Committed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Records.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *watermark) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Committed.Msgsize() + z.Records.Msgsize()
 	return
 }
 
@@ -468,34 +589,23 @@ func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shard")
-				return
-			}
-			z.Shard = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Evidence.UnmarshalMsg(bts)
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Evidence")
+			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Shard = topology.ShardID(zb0002)
+	}
+	bts, err = z.Evidence.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Evidence")
+		return
 	}
 	o = bts
 	return

@@ -3,13 +3,12 @@ package shard
 import (
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 //go:generate go tool msgp -file fragment.go -io=false -tests=false -unexported
-//msgp:vartuple fragment fragmentRequest
-//msgp:ignore assembler partialEntry
+//msgp:tuple fragment fragmentRequest
+//msgp:ignore partialEntry
 
 // An entry of any size can be replicated. One that is too large for a message travels as appends that each carry a
 // fragment in place of its data. The follower asks for one fragment at a time, which no queue can overflow on. Raft's
@@ -25,95 +24,87 @@ type fragment struct {
 }
 
 type fragmentRequest struct {
-	Entry  group.Position
+	Entry  position
 	Offset uint64
 }
 
-// assembler joins the fragments that a follower receives.
-type assembler struct {
-	replica *replica
-	partial partialEntry
-}
-
-// partialEntry is the start of an entry's data.
+// partialEntry is the start of an entry's data at a follower.
 type partialEntry struct {
-	sender   group.MemberID
-	position group.Position
+	sender   memberID
+	position position
 	data     []byte
 }
 
 // limitAppend ends an append before its first oversized entry. If it starts with one, the result is its first fragment.
-func (s *supervisor) limitAppend(message *raftMessage) {
-	maxSize := maxWholeEntryChunks * s.replica.manager.config.Tuning.ChunkBytes
-	switch index := slices.IndexFunc(message.Entries, func(e raftnode.Entry) bool { return len(e.Data) > maxSize }); {
+func (r *replica) limitAppend(message *raftMessage) {
+	maxSize := maxWholeEntryChunks * r.host.config.Tuning.ChunkBytes
+	switch index := slices.IndexFunc(message.Entries, func(e entry) bool { return len(e.Data) > maxSize }); {
 	case index > 0:
 		message.Entries = message.Entries[:index]
 	case index == 0:
-		s.replaceEntriesWithFragment(message, 0)
+		r.replaceEntriesWithFragment(message, 0)
 	}
 }
 
-func (s *supervisor) replaceEntriesWithFragment(message *raftMessage, offset uint64) {
+func (r *replica) replaceEntriesWithFragment(message *raftMessage, offset uint64) {
 	data := message.Entries[0].Data
 	totalSize := uint64(len(data))
 	remainder := data[min(offset, totalSize):]
-	message.Fragment = &fragment{Offset: offset, TotalSize: totalSize, Data: remainder[:min(len(remainder), s.replica.manager.config.Tuning.ChunkBytes)]}
+	message.Fragment = &fragment{Offset: offset, TotalSize: totalSize, Data: remainder[:min(len(remainder), r.host.config.Tuning.ChunkBytes)]}
 	message.Entries, message.Entries[0].Data = message.Entries[:1], nil
 }
 
 // serveFragment bypasses the Raft library, which is safe because a leader may send any part of its log at any time.
-func (s *supervisor) serveFragment(to group.MemberID, request *fragmentRequest) {
-	r := s.replica
+func (r *replica) serveFragment(to memberID, request *fragmentRequest) {
 	index := request.Entry.Index
-	if index <= r.raft.GetCompacted().Index || index > r.raft.GetLast().Index || r.raft.GetTermAt(index) != request.Entry.Term {
+	if index <= r.log.compacted.Index || index > r.log.getLast().Index || r.log.getTerm(index) != request.Entry.Term {
 		return
 	}
-	message := &raftMessage{Message: raftnode.Message{
-		Type: raftnode.Append, Term: r.raft.GetTerm(), Index: index - 1, LogTerm: r.raft.GetTermAt(index - 1), Commit: r.raft.GetCommit(),
-		Entries: []raftnode.Entry{r.raft.GetEntry(index)},
-	}}
-	s.replaceEntriesWithFragment(message, request.Offset)
+	message := &raftMessage{
+		Type: raftpb.MsgApp, Term: r.hardState.Term, Index: index - 1, LogTerm: r.log.getTerm(index - 1), Commit: r.hardState.Commit,
+		Entries: encodeEntries(r.log.getEntriesAfter(index - 1)[:1]),
+	}
+	r.replaceEntriesWithFragment(message, request.Offset)
 	r.sendEnvelope(&envelope{To: to, Raft: message})
 }
 
 // assembleAppend reports whether message is ready for Raft. It rewrites one with a fragment as an ordinary append, or
 // keeps the fragment and asks for the next.
-func (a *assembler) assembleAppend(from group.MemberID, message *raftMessage) bool {
-	r := a.replica
-	if a.partial.position.Index <= r.raft.GetCommit() {
-		a.partial = partialEntry{}
+func (r *replica) assembleAppend(from memberID, message *raftMessage) bool {
+	if r.partial.position.Index <= r.hardState.Commit {
+		r.partial = partialEntry{}
 	}
 	if message.Fragment == nil {
 		return true
 	}
-	if message.Type != raftnode.Append || len(message.Entries) != 1 {
+	if message.Type != raftpb.MsgApp || len(message.Entries) != 1 {
 		return false
 	}
 	switch at := message.Entries[0].Position; {
-	case r.raft.HasPosition(at): // The acknowledgement needs no data.
+	case r.hasPosition(at): // The acknowledgement needs no data.
 		message.Index, message.LogTerm, message.Entries = at.Index, at.Term, nil
 		return true
-	case message.Term < r.raft.GetTerm() || !r.raft.HasPosition(message.GetLogPosition()): // Nor does the rejection.
+	case message.Term < r.hardState.Term || !r.hasPosition(position{Term: message.LogTerm, Index: message.Index}): // Nor does the rejection.
 		message.Entries = nil
 		return true
 	}
-	return a.addFragment(from, &message.Entries[0], message.Fragment)
+	return r.addFragment(from, &message.Entries[0], message.Fragment)
 }
 
 // addFragment reports whether received was the last fragment of assembled, whose data it then sets.
-func (a *assembler) addFragment(from group.MemberID, assembled *raftnode.Entry, received *fragment) bool {
-	if a.partial.sender != from || a.partial.position != assembled.Position {
-		a.partial = partialEntry{sender: from, position: assembled.Position}
+func (r *replica) addFragment(from memberID, assembled *entry, received *fragment) bool {
+	if r.partial.sender != from || r.partial.position != assembled.Position {
+		r.partial = partialEntry{sender: from, position: assembled.Position}
 	}
-	if received.Offset == uint64(len(a.partial.data)) {
-		a.partial.data = append(a.partial.data, received.Data...)
+	if received.Offset == uint64(len(r.partial.data)) {
+		r.partial.data = append(r.partial.data, received.Data...)
 	} else if received.Offset != 0 {
 		return false // A duplicate causes no request, so requests cannot multiply.
 	}
-	if size := uint64(len(a.partial.data)); size < received.TotalSize {
-		a.replica.sendEnvelope(&envelope{To: from, FragmentRequest: &fragmentRequest{Entry: assembled.Position, Offset: size}})
+	if size := uint64(len(r.partial.data)); size < received.TotalSize {
+		r.sendEnvelope(&envelope{To: from, FragmentRequest: &fragmentRequest{Entry: assembled.Position, Offset: size}})
 		return false
 	}
-	assembled.Data, a.partial = a.partial.data, partialEntry{}
-	return assembled.Validate(validateBatch) == nil
+	assembled.Data, r.partial = r.partial.data, partialEntry{}
+	return assembled.validateData() == nil
 }

@@ -24,13 +24,13 @@ func startDownloadingSite(t testing.TB, seed uint64, record func(*envelope)) *te
 	s.startAll()
 	s.runFor(250 * time.Millisecond)
 	s.nodes[2].restartWith(disk.NewMemoryFS())
-	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return s.nodes[2].manager.findReplica(0).download != nil })
+	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return s.nodes[2].host.findReplica(0).download != nil })
 	return s
 }
 
 // disableChecks leaves panics as the only failure: a well-formed but false message can violate the model.
 func (s *testSite) disableChecks() {
-	s.isDropped, s.model.t = nil, nonFailingTB{s.t}
+	s.isDropped, s.model.t = nil, silentTB{s.t}
 	for _, shard := range s.model.shards {
 		shard.t = s.model.t
 	}
@@ -68,7 +68,7 @@ func FuzzReceive(f *testing.F) {
 		s.disableChecks()
 		for _, receiver := range s.nodes {
 			for _, sender := range s.nodes {
-				receiver.runOnLoop(receiver.manager, func() { receiver.manager.Receive(s.now, sender.id, message) })
+				receiver.runOnLoop(receiver.host, func() { receiver.host.Receive(s.now, sender.id, message) })
 			}
 		}
 		s.runFor(500 * time.Millisecond)
@@ -87,15 +87,15 @@ func describeKind(sent *envelope) string {
 		return "chunk request"
 	case sent.Witness != nil:
 		return fmt.Sprint("witness, isResponse=", sent.Witness.IsResponse)
-	case sent.PollResponse != nil:
-		return "poll response"
+	case sent.PollAnswer != nil:
+		return "poll answer"
 	}
 	return "poll request"
 }
 
-type nonFailingTB struct{ testing.TB }
+type silentTB struct{ testing.TB }
 
-func (nonFailingTB) Fatalf(string, ...any) {}
+func (silentTB) Fatalf(string, ...any) {}
 
 func FuzzRestoreState(f *testing.F) {
 	f.Add(appendOperation(appendOperation(nil, operationPutRow, "key", []byte("value")), operationPutRecord, "id", nil))

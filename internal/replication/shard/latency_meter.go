@@ -27,14 +27,8 @@ func (w *latencyWindow) addSample(sample time.Duration) {
 	w.summary = latencySummary{Median: sorted[latencyWindowTicks/2], UpperQuartile: sorted[latencyWindowTicks*3/4]}
 }
 
-func (w *latencyWindow) getMaximum() time.Duration { return slices.Max(w.samples[:]) }
-
-func (w *latencyWindow) getLatest() time.Duration {
-	return w.samples[(w.sampleCount+latencyWindowTicks-1)%latencyWindowTicks]
-}
-
 // latencyMeter measures the time from a leader's append to one member's acknowledgement, which includes that member's
-// CPU, disk and network. Its sample for a tick is the longest such time. Times are ReplicaManager.clock values.
+// CPU, disk and network. Its sample for a tick is the longest such time. Times are Host.clock values.
 type latencyMeter struct {
 	latencyWindow
 	// awaitedIndex is the entry that is being timed, or 0. currentWait is its age.

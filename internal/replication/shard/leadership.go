@@ -2,24 +2,30 @@ package shard
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+const (
+	maxInflightBatches = 4
+	// With bulkBytes in flight, a smaller batch waits for their commit. Each batch rewrites the rows of its
+	// pools on every replica, so small ones lower the throughput. journal/cpu-per-response.md has the measurements.
+	bulkBytes = 64 << 10
 )
 
 // Leadership is the right to write to one shard during one Raft term. Writes go into an open batch,
 // which Propose seals as one atomic log entry.
 //
-// A Leadership can end during any call on its ReplicaManager. Its methods then stay safe to call, but nothing
+// A Leadership can end during any call on its Host. Its methods then stay safe to call, but nothing
 // more commits through it, so any result derived from it since its last committed batch is void.
 type Leadership struct {
 	replica  *replica
-	records  *recordlog.Store
 	term     uint64
 	hasEnded bool
 
@@ -28,13 +34,14 @@ type Leadership struct {
 	spareBatches   []*batch
 	committedCount uint64
 
-	meanCommitLatency time.Duration
+	// isPaced is set while a batch waits for the next paced flush.
+	isPaced bool
 }
 
 func (r *replica) beginLeadership() {
-	r.leadership = &Leadership{replica: r, records: r.state.records, term: r.raft.GetTerm(), open: newBatch()}
-	r.manager.refreshLeaderships()
-	r.logger.Info("leadership began", "term", r.raft.GetTerm())
+	r.leadership = &Leadership{replica: r, term: r.hardState.Term, open: newBatch()}
+	r.host.refreshLeaderships()
+	r.logger.Info("leadership began", "term", r.hardState.Term)
 }
 
 func (r *replica) endLeadership() {
@@ -44,7 +51,7 @@ func (r *replica) endLeadership() {
 	r.logger.Info("leadership ended", "term", r.leadership.term)
 	r.leadership.hasEnded = true
 	r.leadership = nil
-	r.manager.refreshLeaderships()
+	r.host.refreshLeaderships()
 }
 
 // GetShard returns the shard that is led.
@@ -66,17 +73,17 @@ func (l *Leadership) DeleteRow(key string) {
 	l.open.data = appendOperation(l.open.data, operationDeleteRow, key, nil)
 }
 
-// PutRecord copies a record into the open batch.
+// PutRecord copies a record into the open batch. The key and the value are limited to 65,535 bytes each.
 func (l *Leadership) PutRecord(key string, value []byte) {
-	if len(key) > recordlog.MaxKeySize || len(value) > recordlog.MaxValueSize {
+	if max(len(key), len(value)) > math.MaxUint16 {
 		// Stopping this node is better than committing a batch that no replica can apply.
-		l.replica.manager.setError(fmt.Errorf("record has keySize=%d and valueSize=%d, limits %d and %d", len(key), len(value), recordlog.MaxKeySize, recordlog.MaxValueSize))
+		l.replica.host.setError(fmt.Errorf("record has keySize=%d and valueSize=%d, limit=%d", len(key), len(value), math.MaxUint16))
 	}
 	l.open.putRecord(key, value)
 }
 
 // GetRecord returns the latest value of key, committed or not. The value is valid until the next call
-// on the Leadership or its ReplicaManager. An error also stops the ReplicaManager.
+// on the Leadership or its Host. An error also stops the Host.
 func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error) {
 	hash := xxhash.Sum64String(key)
 	if _, value, found = l.open.findRecord(hash, key); found || l.hasEnded {
@@ -88,21 +95,34 @@ func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error)
 		}
 	}
 	if value, found, err = l.replica.state.records.Get(key); err != nil {
-		err = l.replica.manager.wrapShardError(l.replica.shard, err)
-		l.replica.manager.setError(err)
+		err = l.replica.host.wrapShardError(l.replica.shard, err)
+		l.replica.host.setError(err)
 	}
 	return value, found, err
 }
 
-// CanPropose reports whether Propose may be called. It is false while the open batch should wait for those in
-// flight, the disk is behind, or the leader or the membership is changing. It can become true only
-// after ReplicaManager.Advance or when the open batch grows.
-func (l *Leadership) CanPropose() bool {
-	return !l.isBlocked() && !l.isWaitingForCommit() && !l.replica.manager.log.isBacklogged()
+// CanPropose reports whether Propose may be called. It is false while the pipeline is full, batches are
+// being paced, the disk is behind, or the leader or the membership is changing. It can become true only
+// after Host.Advance or when the open batch grows.
+func (l *Leadership) CanPropose(now time.Duration) bool {
+	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.isWaitingForBulkCommit() || l.replica.host.log.isBacklogged() {
+		return false
+	}
+	log := &l.replica.host.log
+	l.isPaced = log.isPaced(len(l.open.data)) && !log.isPacedFlushDue(now)
+	return !l.isPaced
+}
+
+func (l *Leadership) isWaitingForBulkCommit() bool {
+	inflightBytes := 0
+	for _, pending := range l.inflight {
+		inflightBytes += len(pending.data)
+	}
+	return inflightBytes >= bulkBytes && len(l.open.data) < bulkBytes
 }
 
 func (l *Leadership) isBlocked() bool {
-	return l.hasEnded || l.replica.manager.err != nil || l.replica.supervisor.isBlockingProposals()
+	return l.hasEnded || l.replica.host.err != nil || l.replica.supervisor.isBlockingProposals()
 }
 
 // Propose seals the open batch, which may be empty, as batch number GetProposedCount()+1. Its commit also
@@ -110,10 +130,10 @@ func (l *Leadership) isBlocked() bool {
 // is changing, the call has no effect.
 func (l *Leadership) Propose() {
 	r := l.replica
-	if l.isBlocked() || r.raft.Propose(l.open.data) != nil {
+	if l.isBlocked() || r.raft.Propose(l.open.data) != nil { // The library copies the data.
 		return
 	}
-	l.open.proposedAt = r.manager.clock
+	r.drainReady()
 	l.inflight = append(l.inflight, l.open)
 	if spareCount := len(l.spareBatches); spareCount > 0 {
 		l.open, l.spareBatches = l.spareBatches[spareCount-1], l.spareBatches[:spareCount-1]
@@ -127,7 +147,6 @@ func (l *Leadership) commitBatch() {
 	oldest := l.inflight[0]
 	l.inflight = slices.Delete(l.inflight, 0, 1)
 	l.committedCount++
-	l.recordCommitLatency(l.replica.manager.clock - oldest.proposedAt)
 	if cap(oldest.data) <= maxReusedBufferBytes {
 		oldest.reset()
 		l.spareBatches = append(l.spareBatches, oldest)

@@ -3,11 +3,9 @@
 package shard
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
+	"github.com/tinylib/msgp/msgp"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Size limits for msgp deserialization
@@ -40,84 +38,59 @@ func (z *bootstrapMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsResponse")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "States")
+		return
+	}
+	if zb0002 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.States) >= int(zb0002) {
+		z.States = (z.States)[:zb0002]
+	} else {
+		z.States = make([]creationState, zb0002)
+	}
+	for za0001 := range z.States {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsResponse")
+			err = msgp.WrapError(err, "States", za0001)
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "States")
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 			return
 		}
-		if zb0002 > zdc5d9100limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.States) >= int(zb0002) {
-			z.States = (z.States)[:zb0002]
-		} else {
-			z.States = make([]creationState, zb0002)
-		}
-		for za0001 := range z.States {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "States", za0001)
+				err = msgp.WrapError(err, "States", za0001, "Shard")
 				return
 			}
-			for zb0003 > 0 {
-				{
-					var zb0004 uint32
-					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "States", za0001, "Shard")
-						return
-					}
-					z.States[za0001].Shard = topology.ShardID(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "States", za0001, "IsCreated")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "States", za0001, "Problem")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
+			z.States[za0001].Shard = topology.ShardID(zb0004)
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		z.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001, "IsCreated")
+			return
 		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
+		z.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001, "Problem")
+			return
 		}
 	}
 	o = bts
@@ -136,8 +109,8 @@ func (z *bootstrapMessage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.ImageIndex)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendInt64(o, z.TotalSize)
@@ -147,7 +120,6 @@ func (z *chunk) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsMismatch)
-	o = msgp.AppendBool(o, z.IsUrgent)
 	return
 }
 
@@ -159,62 +131,34 @@ func (z *chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.ImageIndex, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ImageIndex")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Offset")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.TotalSize, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TotalSize")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Data.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Data")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsMismatch, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsMismatch")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsUrgent")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.ImageIndex, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ImageIndex")
+		return
+	}
+	z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Offset")
+		return
+	}
+	z.TotalSize, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "TotalSize")
+		return
+	}
+	bts, err = z.Data.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Data")
+		return
+	}
+	z.IsMismatch, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsMismatch")
+		return
 	}
 	o = bts
 	return
@@ -222,7 +166,7 @@ func (z *chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunk) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + z.Data.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + z.Data.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -247,54 +191,34 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.IsImage, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsImage")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Offset")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ImageIndex, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ImageIndex")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Checksum")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsSmall, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsSmall")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.IsImage, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsImage")
+		return
+	}
+	z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Offset")
+		return
+	}
+	z.ImageIndex, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ImageIndex")
+		return
+	}
+	z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Checksum")
+		return
+	}
+	z.IsSmall, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsSmall")
+		return
 	}
 	o = bts
 	return
@@ -325,42 +249,28 @@ func (z *creationState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shard")
-				return
-			}
-			z.Shard = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsCreated")
+			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Problem, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Problem")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Shard = topology.ShardID(zb0002)
+	}
+	z.IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsCreated")
+		return
+	}
+	z.Problem, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Problem")
+		return
 	}
 	o = bts
 	return
@@ -369,6 +279,76 @@ func (z *creationState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z creationState) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Problem)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *entry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	o = msgp.AppendBool(o, z.IsMembershipChange)
+	o, err = z.Data.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Data")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Position", "Term")
+		return
+	}
+	z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Position", "Index")
+		return
+	}
+	z.IsMembershipChange, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsMembershipChange")
+		return
+	}
+	bts, err = z.Data.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Data")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *entry) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Data.Msgsize()
 	return
 }
 
@@ -410,10 +390,12 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.RunID)
 	o = msgp.AppendBool(o, z.IsProven)
-	o, err = z.Runs.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Runs")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0002 := range z.Runs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Runs[za0002].Member))
+		o = msgp.AppendUint64(o, z.Runs[za0002].ID)
 	}
 	if z.Raft == nil {
 		o = msgp.AppendNil(o)
@@ -436,12 +418,12 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.PollResponse == nil {
+	if z.PollAnswer == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.PollResponse.MarshalMsg(o)
+		o, err = z.PollAnswer.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "PollResponse")
+			err = msgp.WrapError(err, "PollAnswer")
 			return
 		}
 	}
@@ -483,364 +465,305 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.IsPing, bts, err = msgp.ReadBoolBytes(bts)
+	if zb0001 != 18 {
+		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
+		return
+	}
+	z.IsPing, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsPing")
+		return
+	}
+	z.IsPong, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsPong")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsPing")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		z.Witness = nil
+	} else {
+		if z.Witness == nil {
+			z.Witness = new(witnessMessage)
 		}
-		z.IsPong, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.Witness.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsPong")
+			err = msgp.WrapError(err, "Witness")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Witness = nil
+		z.Bootstrap = nil
+	} else {
+		if z.Bootstrap == nil {
+			z.Bootstrap = new(bootstrapMessage)
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bootstrap")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		z.Bootstrap.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bootstrap", "IsResponse")
+			return
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bootstrap", "States")
+			return
+		}
+		if zb0003 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Bootstrap.States) >= int(zb0003) {
+			z.Bootstrap.States = (z.Bootstrap.States)[:zb0003]
 		} else {
-			if z.Witness == nil {
-				z.Witness = new(witnessMessage)
-			}
-			bts, err = z.Witness.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Witness")
-				return
-			}
+			z.Bootstrap.States = make([]creationState, zb0003)
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
+		for za0001 := range z.Bootstrap.States {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
+				err = msgp.WrapError(err, "Bootstrap", "States", za0001)
 				return
 			}
-			z.Bootstrap = nil
-		} else {
-			if z.Bootstrap == nil {
-				z.Bootstrap = new(bootstrapMessage)
-			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Bootstrap")
+			if zb0004 != 3 {
+				err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 				return
 			}
-			for zb0002 > 0 {
-				z.Bootstrap.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bootstrap", "IsResponse")
+					err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Shard")
 					return
 				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Bootstrap", "States")
-					return
-				}
-				if zb0003 > zdc5d9100limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Bootstrap.States) >= int(zb0003) {
-					z.Bootstrap.States = (z.Bootstrap.States)[:zb0003]
-				} else {
-					z.Bootstrap.States = make([]creationState, zb0003)
-				}
-				for za0001 := range z.Bootstrap.States {
-					var zb0004 uint32
-					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Bootstrap", "States", za0001)
-						return
-					}
-					for zb0004 > 0 {
-						{
-							var zb0005 uint32
-							zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Shard")
-								return
-							}
-							z.Bootstrap.States[za0001].Shard = topology.ShardID(zb0005)
-						}
-						if zb0004--; zb0004 == 0 {
-							break
-						}
-						z.Bootstrap.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Bootstrap", "States", za0001, "IsCreated")
-							return
-						}
-						if zb0004--; zb0004 == 0 {
-							break
-						}
-						z.Bootstrap.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Problem")
-							return
-						}
-						if zb0004--; zb0004 == 0 {
-							break
-						}
-						for ; zb0004 > 0; zb0004-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
+				z.Bootstrap.States[za0001].Shard = topology.ShardID(zb0005)
+			}
+			z.Bootstrap.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bootstrap", "States", za0001, "IsCreated")
+				return
+			}
+			z.Bootstrap.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Problem")
+				return
 			}
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+	}
+	{
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		z.Shard = topology.ShardID(zb0006)
+	}
+	{
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		z.From = memberID(zb0007)
+	}
+	{
+		var zb0008 uint64
+		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		z.To = memberID(zb0008)
+	}
+	z.MembershipVersion, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "MembershipVersion")
+		return
+	}
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.RunID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RunID")
+		return
+	}
+	z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsProven")
+		return
+	}
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if zb0009 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Runs) >= int(zb0009) {
+		z.Runs = (z.Runs)[:zb0009]
+	} else {
+		z.Runs = make(runTable, zb0009)
+	}
+	for za0002 := range z.Runs {
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0002)
+			return
+		}
+		if zb0010 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+			return
 		}
 		{
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Shard")
+				err = msgp.WrapError(err, "Runs", za0002, "Member")
 				return
 			}
-			z.Shard = topology.ShardID(zb0006)
+			z.Runs[za0002].Member = memberID(zb0011)
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0007 uint64
-			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "From")
-				return
-			}
-			z.From = group.MemberID(zb0007)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0008 uint64
-			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "To")
-				return
-			}
-			z.To = group.MemberID(zb0008)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MembershipVersion, bts, err = msgp.ReadUint32Bytes(bts)
+		z.Runs[za0002].ID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "MembershipVersion")
+			err = msgp.WrapError(err, "Runs", za0002, "ID")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Incarnation")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		z.Raft = nil
+	} else {
+		if z.Raft == nil {
+			z.Raft = new(raftMessage)
 		}
-		z.RunID, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Raft.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RunID")
+			err = msgp.WrapError(err, "Raft")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsProven")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		z.PollRequest = nil
+	} else {
+		if z.PollRequest == nil {
+			z.PollRequest = new(pollRequest)
 		}
-		bts, err = z.Runs.UnmarshalMsg(bts)
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs")
+			err = msgp.WrapError(err, "PollRequest")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		if zb0012 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0012}
+			return
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Raft = nil
-		} else {
-			if z.Raft == nil {
-				z.Raft = new(raftMessage)
-			}
-			bts, err = z.Raft.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Raft")
-				return
-			}
+		z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PollRequest", "Nonce")
+			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		bts, err = z.PollRequest.Newest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PollRequest", "Newest")
+			return
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.PollRequest = nil
-		} else {
-			if z.PollRequest == nil {
-				z.PollRequest = new(pollRequest)
-			}
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PollRequest")
-				return
-			}
-			for zb0009 > 0 {
-				z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PollRequest", "Nonce")
-					return
-				}
-				if zb0009--; zb0009 == 0 {
-					break
-				}
-				bts, err = z.PollRequest.Newest.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PollRequest", "Newest")
-					return
-				}
-				if zb0009--; zb0009 == 0 {
-					break
-				}
-				for ; zb0009 > 0; zb0009-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		z.PollAnswer = nil
+	} else {
+		if z.PollAnswer == nil {
+			z.PollAnswer = new(pollAnswer)
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.PollResponse = nil
-		} else {
-			if z.PollResponse == nil {
-				z.PollResponse = new(recovery.PollResponse)
-			}
-			bts, err = z.PollResponse.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PollResponse")
-				return
-			}
+		bts, err = z.PollAnswer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PollAnswer")
+			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.ChunkRequest = nil
-		} else {
-			if z.ChunkRequest == nil {
-				z.ChunkRequest = new(chunkRequest)
-			}
-			bts, err = z.ChunkRequest.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ChunkRequest")
-				return
-			}
+		z.ChunkRequest = nil
+	} else {
+		if z.ChunkRequest == nil {
+			z.ChunkRequest = new(chunkRequest)
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		bts, err = z.ChunkRequest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChunkRequest")
+			return
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Chunk = nil
-		} else {
-			if z.Chunk == nil {
-				z.Chunk = new(chunk)
-			}
-			bts, err = z.Chunk.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Chunk")
-				return
-			}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		z.Chunk = nil
+	} else {
+		if z.Chunk == nil {
+			z.Chunk = new(chunk)
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.FragmentRequest = nil
-		} else {
-			if z.FragmentRequest == nil {
-				z.FragmentRequest = new(fragmentRequest)
-			}
-			bts, err = z.FragmentRequest.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FragmentRequest")
-				return
-			}
+		bts, err = z.Chunk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunk")
+			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
 		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
+		z.FragmentRequest = nil
+	} else {
+		if z.FragmentRequest == nil {
+			z.FragmentRequest = new(fragmentRequest)
+		}
+		bts, err = z.FragmentRequest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FragmentRequest")
+			return
 		}
 	}
 	o = bts
@@ -863,7 +786,7 @@ func (z *envelope) Msgsize() (s int) {
 			s += 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Bootstrap.States[za0001].Problem)
 		}
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Runs.Msgsize()
+	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	if z.Raft == nil {
 		s += msgp.NilSize
 	} else {
@@ -874,10 +797,10 @@ func (z *envelope) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + z.PollRequest.Newest.Msgsize()
 	}
-	if z.PollResponse == nil {
+	if z.PollAnswer == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.PollResponse.Msgsize()
+		s += z.PollAnswer.Msgsize()
 	}
 	if z.ChunkRequest == nil {
 		s += msgp.NilSize
@@ -894,6 +817,126 @@ func (z *envelope) Msgsize() (s int) {
 	} else {
 		s += z.FragmentRequest.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *evidence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendBool(o, z.HasServed)
+	o, err = z.Membership.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Committed.Term)
+	o = msgp.AppendUint64(o, z.Committed.Index)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Records.Length)
+	o = msgp.AppendUint32(o, z.Records.Checksum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasServed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasServed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Membership.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Membership")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		z.Committed.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed", "Term")
+			return
+		}
+		z.Committed.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed", "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Records.Length, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", "Length")
+			return
+		}
+		z.Records.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *evidence) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Membership.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 
@@ -915,18 +958,237 @@ func (z *latencySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Median, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Median")
+		return
+	}
+	z.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UpperQuartile")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z latencySummary) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint32(o, z.Version)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o = msgp.AppendUint64(o, uint64(z.Voters[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Learners)))
+	for za0002 := range z.Learners {
+		o = msgp.AppendUint64(o, uint64(z.Learners[za0002]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outgoing)))
+	for za0003 := range z.Outgoing {
+		o = msgp.AppendUint64(o, uint64(z.Outgoing[za0003]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0004 := range z.Runs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Runs[za0004].Member))
+		o = msgp.AppendUint64(o, z.Runs[za0004].ID)
+	}
+	o = msgp.AppendUint64(o, z.Incarnation)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
 	for zb0001 > 0 {
-		z.Median, bts, err = msgp.ReadDurationBytes(bts)
+		z.Version, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Median")
+			err = msgp.WrapError(err, "Version")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "UpperQuartile")
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Term")
+			return
+		}
+		z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters")
+			return
+		}
+		if zb0003 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Voters) >= int(zb0003) {
+			z.Voters = (z.Voters)[:zb0003]
+		} else {
+			z.Voters = make([]memberID, zb0003)
+		}
+		for za0001 := range z.Voters {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Voters", za0001)
+					return
+				}
+				z.Voters[za0001] = memberID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Learners")
+			return
+		}
+		if zb0005 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Learners) >= int(zb0005) {
+			z.Learners = (z.Learners)[:zb0005]
+		} else {
+			z.Learners = make([]memberID, zb0005)
+		}
+		for za0002 := range z.Learners {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Learners", za0002)
+					return
+				}
+				z.Learners[za0002] = memberID(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outgoing")
+			return
+		}
+		if zb0007 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Outgoing) >= int(zb0007) {
+			z.Outgoing = (z.Outgoing)[:zb0007]
+		} else {
+			z.Outgoing = make([]memberID, zb0007)
+		}
+		for za0003 := range z.Outgoing {
+			{
+				var zb0008 uint64
+				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outgoing", za0003)
+					return
+				}
+				z.Outgoing[za0003] = memberID(zb0008)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0009 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Runs) >= int(zb0009) {
+			z.Runs = (z.Runs)[:zb0009]
+		} else {
+			z.Runs = make(runTable, zb0009)
+		}
+		for za0004 := range z.Runs {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0004)
+				return
+			}
+			if zb0010 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+				return
+			}
+			{
+				var zb0011 uint64
+				zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Runs", za0004, "Member")
+					return
+				}
+				z.Runs[za0004].Member = memberID(zb0011)
+			}
+			z.Runs[za0004].ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0004, "ID")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -945,8 +1207,8 @@ func (z *latencySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z latencySummary) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.DurationSize
+func (z *membership) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Outgoing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 
@@ -973,72 +1235,44 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Latency")
-			return
-		}
-		for zb0002 > 0 {
-			z.Latency.Median, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Latency", "Median")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Latency.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Latency", "UpperQuartile")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.TickDelay, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TickDelay")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsBackingOff, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsBackingOff")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.LeadershipCount, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LeadershipCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Latency")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Latency.Median, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Latency", "Median")
+		return
+	}
+	z.Latency.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Latency", "UpperQuartile")
+		return
+	}
+	z.TickDelay, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "TickDelay")
+		return
+	}
+	z.IsBackingOff, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsBackingOff")
+		return
+	}
+	z.LeadershipCount, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeadershipCount")
+		return
 	}
 	o = bts
 	return
@@ -1047,6 +1281,133 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeHealth) Msgsize() (s int) {
 	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendUint64(o, z.Term)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Last.Term)
+	o = msgp.AppendUint64(o, z.Last.Index)
+	o = msgp.AppendBool(o, z.IsVoter)
+	o = msgp.AppendBool(o, z.IsProven)
+	o = msgp.AppendBool(o, z.IsActive)
+	o, err = z.Evidence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Evidence")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+	for za0001 := range z.Pending {
+		o, err = z.Pending[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last", "Term")
+		return
+	}
+	z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last", "Index")
+		return
+	}
+	z.IsVoter, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsVoter")
+		return
+	}
+	z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsProven")
+		return
+	}
+	z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsActive")
+		return
+	}
+	bts, err = z.Evidence.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Evidence")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pending")
+		return
+	}
+	if zb0003 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Pending) >= int(zb0003) {
+		z.Pending = (z.Pending)[:zb0003]
+	} else {
+		z.Pending = make([]membership, zb0003)
+	}
+	for za0001 := range z.Pending {
+		bts, err = z.Pending[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *pollAnswer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Pending {
+		s += z.Pending[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1072,30 +1433,19 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Nonce")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Newest.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Newest")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	bts, err = z.Newest.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
 	}
 	o = bts
 	return
@@ -1108,14 +1458,67 @@ func (z *pollRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z position) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *position) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z position) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *raftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Message.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Message")
-		return
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendInt32(o, int32(z.Type))
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint64(o, z.LogTerm)
+	o = msgp.AppendUint64(o, z.Commit)
+	o = msgp.AppendUint64(o, z.RejectHint)
+	o = msgp.AppendBool(o, z.Reject)
+	o = msgp.AppendBytes(o, z.Context)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o, err = z.Entries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
 	}
 	if z.Fragment == nil {
 		o = msgp.AppendNil(o)
@@ -1135,8 +1538,6 @@ func (z *raftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, uint64(z.Primary))
-	o = msgp.AppendBool(o, z.IsIdle)
 	return
 }
 
@@ -1148,79 +1549,122 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		bts, err = z.Message.UnmarshalMsg(bts)
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 int32
+		zb0002, bts, err = msgp.ReadInt32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Message")
+			err = msgp.WrapError(err, "Type")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Fragment = nil
-		} else {
-			if z.Fragment == nil {
-				z.Fragment = new(fragment)
-			}
-			bts, err = z.Fragment.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fragment")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Health = nil
-		} else {
-			if z.Health == nil {
-				z.Health = new(nodeHealth)
-			}
-			bts, err = z.Health.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Health")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Primary")
-				return
-			}
-			z.Primary = group.MemberID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsIdle, bts, err = msgp.ReadBoolBytes(bts)
+		z.Type = raftpb.MessageType(zb0002)
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	z.LogTerm, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LogTerm")
+		return
+	}
+	z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Commit")
+		return
+	}
+	z.RejectHint, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RejectHint")
+		return
+	}
+	z.Reject, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reject")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Context")
+		return
+	}
+	if zb0003 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Context == nil || uint32(cap(z.Context)) < zb0003 {
+		z.Context = make([]byte, zb0003)
+	} else {
+		z.Context = z.Context[:zb0003]
+	}
+	if uint32(len(bts)) < zb0003 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Context, bts[:zb0003])
+	bts = bts[zb0003:]
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Entries")
+		return
+	}
+	if zb0004 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Entries) >= int(zb0004) {
+		z.Entries = (z.Entries)[:zb0004]
+	} else {
+		z.Entries = make([]entry, zb0004)
+	}
+	for za0001 := range z.Entries {
+		bts, err = z.Entries[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsIdle")
+			err = msgp.WrapError(err, "Entries", za0001)
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
 		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
+		z.Fragment = nil
+	} else {
+		if z.Fragment == nil {
+			z.Fragment = new(fragment)
+		}
+		bts, err = z.Fragment.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fragment")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Health = nil
+	} else {
+		if z.Health == nil {
+			z.Health = new(nodeHealth)
+		}
+		bts, err = z.Health.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Health")
+			return
 		}
 	}
 	o = bts
@@ -1229,7 +1673,10 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *raftMessage) Msgsize() (s int) {
-	s = 1 + z.Message.Msgsize()
+	s = 1 + msgp.Int32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Context) + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += z.Entries[za0001].Msgsize()
+	}
 	if z.Fragment == nil {
 		s += msgp.NilSize
 	} else {
@@ -1240,7 +1687,160 @@ func (z *raftMessage) Msgsize() (s int) {
 	} else {
 		s += z.Health.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z recordPrefix) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Length)
+	o = msgp.AppendUint32(o, z.Checksum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *recordPrefix) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Length, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Length")
+		return
+	}
+	z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Checksum")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z recordPrefix) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z run) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Member))
+	o = msgp.AppendUint64(o, z.ID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *run) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Member")
+			return
+		}
+		z.Member = memberID(zb0002)
+	}
+	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z run) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z runTable) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z[za0001].Member))
+		o = msgp.AppendUint64(o, z[za0001].ID)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *runTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(runTable, zb0002)
+	}
+	for zb0001 := range *z {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001, "Member")
+				return
+			}
+			(*z)[zb0001].Member = memberID(zb0004)
+		}
+		(*z)[zb0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001, "ID")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z runTable) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -1257,16 +1857,14 @@ func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Evidence")
 		return
 	}
-	o, err = z.Checked.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Checked")
-		return
-	}
-	o, err = z.CheckedRecords.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "CheckedRecords")
-		return
-	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Checked.Term)
+	o = msgp.AppendUint64(o, z.Checked.Index)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.CheckedRecords.Length)
+	o = msgp.AppendUint32(o, z.CheckedRecords.Checksum)
 	return
 }
 
@@ -1278,62 +1876,69 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsResponse")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsDeselected, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsDeselected")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Nonce")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Evidence.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Evidence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Checked.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Checked")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.CheckedRecords.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CheckedRecords")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsResponse")
+		return
+	}
+	z.IsDeselected, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDeselected")
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	bts, err = z.Evidence.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Evidence")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Checked")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Checked.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Checked", "Term")
+		return
+	}
+	z.Checked.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Checked", "Index")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CheckedRecords")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.CheckedRecords.Length, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CheckedRecords", "Length")
+		return
+	}
+	z.CheckedRecords.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CheckedRecords", "Checksum")
+		return
 	}
 	o = bts
 	return
@@ -1341,6 +1946,6 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *witnessMessage) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize() + z.Checked.Msgsize() + z.CheckedRecords.Msgsize()
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Uint32Size
 	return
 }

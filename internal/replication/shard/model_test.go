@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // recentWriteCount is the number of acknowledged writes that each new leader is checked for.
@@ -76,10 +76,10 @@ func (m *shardModel) checkRecords(getRecord func(string) ([]byte, bool, error), 
 	}
 }
 
-func (m *model) checkReplicas(manager *ReplicaManager) {
-	for _, r := range manager.replicas {
+func (m *model) checkReplicas(host *Host) {
+	for _, r := range host.replicas {
 		index := r.state.applied.Index
-		if m.isDivergenceAllowed || r.recovery.Phase > recovery.PhaseActive || m.checkedIndexes[r] == index {
+		if m.isDivergenceAllowed || r.phase > phaseActive || m.checkedIndexes[r] == index {
 			continue
 		}
 		m.checkedIndexes[r] = index
@@ -89,7 +89,7 @@ func (m *model) checkReplicas(manager *ReplicaManager) {
 		}))
 		hashes := m.getShard(r.shard).stateHashes
 		if expected, found := hashes[index]; found && expected != stateHash {
-			m.t.Fatalf("shard=%d on node=%d differs from another replica at index=%d", r.shard, manager.config.Node, index)
+			m.t.Fatalf("shard=%d on node=%d differs from another replica at index=%d", r.shard, host.config.Node, index)
 		}
 		hashes[index] = stateHash
 	}
@@ -102,9 +102,9 @@ type writer struct {
 	pending    []write
 }
 
-// runWriters returns a writer for each Leadership of manager, after acknowledging and proposing its writes.
-func (m *model) runWriters(manager *ReplicaManager, previous []*writer) (writers []*writer) {
-	for _, leadership := range manager.GetLeaderships() {
+// runWriters returns a writer for each Leadership of host, after acknowledging and proposing its writes.
+func (m *model) runWriters(host *Host, previous []*writer, now time.Duration) (writers []*writer) {
+	for _, leadership := range host.GetLeaderships() {
 		shard := m.getShard(leadership.GetShard())
 		current := &writer{model: m, leadership: leadership}
 		if index := slices.IndexFunc(previous, func(w *writer) bool { return w.leadership == leadership }); index >= 0 {
@@ -116,7 +116,7 @@ func (m *model) runWriters(manager *ReplicaManager, previous []*writer) (writers
 			shard.leaderTerms[leadership.GetTerm()] = true
 			shard.checkRecords(leadership.GetRecord, leadership.GetTerm(), len(shard.acknowledged)-recentWriteCount)
 			if _, found := leadership.replica.state.rows.Get(incarnationKey); !found {
-				leadership.PutRow(incarnationKey, strconv.AppendUint(nil, manager.config.Random.Uint64()|1, 10))
+				leadership.PutRow(incarnationKey, strconv.AppendUint(nil, host.config.Random.Uint64()|1, 10))
 			}
 		}
 		for len(current.pending) > 0 && current.pending[0].batchNumber <= leadership.GetCommittedCount() {
@@ -124,7 +124,7 @@ func (m *model) runWriters(manager *ReplicaManager, previous []*writer) (writers
 			shard.lastAcknowledged = max(shard.lastAcknowledged, current.pending[0].number)
 			current.pending = current.pending[1:]
 		}
-		if leadership.GetOpenBatchSize() > 0 && leadership.CanPropose() {
+		if leadership.GetOpenBatchSize() > 0 && leadership.CanPropose(now) {
 			leadership.Propose()
 		}
 		writers = append(writers, current)

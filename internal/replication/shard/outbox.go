@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -19,29 +21,28 @@ type outbox struct {
 type outboxQueue struct {
 	node    topology.NodeID
 	message []byte
-	// delayed holds the envelopes that wait for the next tick or the next message for node. They follow its envelopes.
-	delayed []byte
-}
-
-func (o *outbox) getQueue(node topology.NodeID) *outboxQueue {
-	index := slices.IndexFunc(o.queues, func(queue outboxQueue) bool { return queue.node == node })
-	if index < 0 {
-		index = len(o.queues)
-		o.queues = append(o.queues, outboxQueue{node: node, message: []byte{wireVersion}})
-	}
-	return &o.queues[index]
+	// isUrgent is false if the message can wait for the next tick or the next envelope for node.
+	isUrgent bool
 }
 
 func (o *outbox) add(to topology.NodeID, added *envelope) {
-	queue := o.getQueue(to)
-	if added.mayWait {
-		queue.delayed = appendEncoding(queue.delayed, added)
-		return
+	index := slices.IndexFunc(o.queues, func(queue outboxQueue) bool { return queue.node == to })
+	if index < 0 {
+		index = len(o.queues)
+		o.queues = append(o.queues, outboxQueue{node: to})
 	}
-	queue.message, o.hasUrgentMessages = appendEncoding(queue.message, added), true
+	queue := &o.queues[index]
+	if len(queue.message) == 0 {
+		queue.message = append(queue.message, wireVersion)
+	}
+	queue.message = appendEncoding(queue.message, added)
+	// Holding heartbeat responses makes an idle node send to each partner once per tick.
+	if added.Raft == nil || added.Raft.Type != raftpb.MsgHeartbeatResp {
+		queue.isUrgent, o.hasUrgentMessages = true, true
+	}
 	if len(queue.message) >= maxOutboxBytes {
 		o.send(to, queue.message)
-		queue.message = []byte{wireVersion}
+		queue.message = nil
 	}
 }
 
@@ -51,10 +52,11 @@ func (o *outbox) flush(isTick bool) {
 	}
 	o.hasUrgentMessages = false
 	for index := range o.queues {
-		if queue := &o.queues[index]; len(queue.message) > 1 || (isTick && len(queue.delayed) > 0) {
-			queue.message = append(queue.message, queue.delayed...)
+		queue := &o.queues[index]
+		if len(queue.message) > 0 && (queue.isUrgent || isTick) {
 			o.send(queue.node, queue.message)
-			queue.message, queue.delayed = queue.message[:1], queue.delayed[:0]
+			queue.message = queue.message[:0]
 		}
+		queue.isUrgent = false
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -98,7 +97,7 @@ func (f *faultInjector) injectFault() {
 	case 1:
 		node.restartWith(node.fs)
 	case 2:
-		node.isPaused = node.manager != nil
+		node.isPaused = node.host != nil
 	case 3:
 		for _, other := range f.nodes {
 			other.crash()
@@ -121,7 +120,7 @@ func (f *faultInjector) injectFault() {
 	case 11:
 		f.setDrained(index, !f.cluster.GetNode(node.id).Drained)
 	case 12:
-		if node.manager != nil {
+		if node.host != nil {
 			node.mayFail = true
 			node.fs.HaltAfter(f.random.IntN(30)) // A crash in the middle of some disk operation.
 		}
@@ -166,13 +165,13 @@ func (f *faultInjector) damageDisk(node *testNode) {
 
 // hasRecovered reports whether node has caught up in every shard whose leader lists it.
 func (f *faultInjector) hasRecovered(node *testNode) bool {
-	return node.manager != nil && !slices.ContainsFunc(f.cluster.ListShards(), func(shard topology.ShardID) bool {
+	return node.host != nil && !slices.ContainsFunc(f.cluster.ListShards(), func(shard topology.ShardID) bool {
 		leader := f.findLeader(shard)
 		if leader == nil {
 			return true
 		}
-		member, isMember := leader.manager.findReplica(shard).recovery.GetNewest().FindMember(node.id)
-		r := node.manager.findReplica(shard)
-		return isMember && (r == nil || r.id != member || r.recovery.Phase != recovery.PhaseActive || !r.isLogDurable())
+		member, isMember := leader.host.findReplica(shard).newest.findMember(node.id)
+		r := node.host.findReplica(shard)
+		return isMember && (r == nil || r.id != member || r.phase != phaseActive || !r.isLogDurable())
 	})
 }

@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -47,20 +46,20 @@ func startSiteWithOneCopy(t *testing.T) *testSite {
 	return s
 }
 
-func TestRestartWaitsForUnresponsiveVoter(t *testing.T) {
+func TestRestartWaitsForSilentVoter(t *testing.T) {
 	s := startSiteWithOneCopy(t)
 	if s.findLeader(0) != nil {
 		t.Fatalf("a leader was elected without the acknowledged batches\n%s", s.describe())
 	}
-	if status := s.nodes[1].manager.GetStatus()[0]; status.Role != RoleRecovering || !strings.Contains(status.Problem, "[fra-0]") {
-		t.Errorf("status=%+v does not name the unresponsive voter", status)
+	if status := s.nodes[1].host.GetStatus()[0]; status.Role != RoleRecovering || !strings.Contains(status.Problem, "[fra-0]") {
+		t.Errorf("status=%+v does not name the silent voter", status)
 	}
 	s.nodes[0].start()
 	s.requireSteadyState(5 * time.Second)
 }
 
 // Unlike an empty log, a restored one would complete a quorum with the lagging voter's.
-func TestRestoredVoterWaitsForUnresponsiveVoter(t *testing.T) {
+func TestRestoredVoterWaitsForSilentVoter(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	oldDisk := s.nodes[1].fs.Clone()
 	s.isDropped = isolateNode(2)
@@ -73,51 +72,51 @@ func TestRestoredVoterWaitsForUnresponsiveVoter(t *testing.T) {
 	s.requireSteadyState(5 * time.Second)
 }
 
-func TestResponsesFromBeforeTheRestartAreIgnored(t *testing.T) {
+func TestAnswersFromBeforeTheRestartAreIgnored(t *testing.T) {
 	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
-	var responses []*envelope
+	var answers []*envelope
 	s.isDropped = func(_, to topology.NodeID, sent *envelope) bool {
-		if to == 1 && sent.PollResponse != nil {
-			responses = append(responses, sent)
+		if to == 1 && sent.PollAnswer != nil {
+			answers = append(answers, sent)
 		}
 		return false
 	}
 	s.startAll()
 	s.runFor(time.Second)
-	s.nodes[1].restartWith(s.nodes[1].fs) // The first poll's responses describe empty logs, which confirm nothing.
+	s.nodes[1].restartWith(s.nodes[1].fs) // The first poll's answers describe empty logs, which confirm nothing.
 	s.runFor(time.Second)
 	s.isDropped = isolateNode(1)
 	s.nodes[1].restartWith(s.nodes[1].fs)
-	for _, response := range responses {
-		s.nodes[1].deliverEnvelope(response)
+	for _, answer := range answers {
+		s.nodes[1].deliverEnvelope(answer)
 	}
 	s.runFor(2 * time.Second) // Outlasts the wait for every witness.
-	if status := s.nodes[1].manager.GetStatus()[0]; len(responses) == 0 || status.Role != RoleRecovering {
-		t.Errorf("status=%+v after responseCount=%d stale responses", status, len(responses))
+	if status := s.nodes[1].host.GetStatus()[0]; len(answers) == 0 || status.Role != RoleRecovering {
+		t.Errorf("status=%+v after answerCount=%d stale answers", status, len(answers))
 	}
 }
 
 func TestVoteOfTheAdoptedTermIsSpent(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.isDropped = func(from, to topology.NodeID, sent *envelope) bool {
-		if from == 1 && sent.Raft != nil && sent.Raft.Type == raftnode.VoteResponse && !sent.Raft.Reject {
+		if from == 1 && sent.Raft != nil && sent.Raft.Type == raftpb.MsgVoteResp && !sent.Raft.Reject {
 			t.Errorf("node 1 voted again in term=%d", sent.Raft.Term)
 		}
 		return to == 1 && sent.Raft != nil
 	}
 	s.nodes[1].restartWith(disk.NewMemoryFS())
-	s.waitUntil(time.Second, "node 1 has polled", func() bool { return s.nodes[1].manager.findReplica(0).recovery.Phase == recovery.PhaseCatchingUp })
-	term := s.nodes[0].manager.GetStatus()[0].Term
+	s.waitUntil(time.Second, "node 1 has polled", func() bool { return s.nodes[1].host.findReplica(0).phase == phaseCatchingUp })
+	term := s.nodes[0].host.GetStatus()[0].Term
 	s.nodes[1].deliverEnvelope(&envelope{
-		From: group.MakeMemberID(0, 2), To: group.MakeMemberID(0, 1), Raft: &raftMessage{Message: raftnode.Message{Type: raftnode.Vote, Term: term, LogTerm: term, Index: 1 << 20}},
+		From: makeMemberID(0, 2), To: makeMemberID(0, 1), Raft: &raftMessage{Type: raftpb.MsgVote, Term: term, LogTerm: term, Index: 1 << 20},
 	})
-	s.runFor(timeouts.tick)
+	s.runFor(tickInterval)
 }
 
-func (n *testNode) deliverEnvelope(sent *envelope) { n.deliverFrom(sent.From.GetNode(), sent) }
+func (n *testNode) deliverEnvelope(sent *envelope) { n.deliverFrom(sent.From.getNode(), sent) }
 
 func (n *testNode) deliverFrom(from topology.NodeID, sent *envelope) {
-	n.runOnLoop(n.manager, func() { n.manager.Receive(n.site.now, from, appendEncoding([]byte{wireVersion}, sent)) })
+	n.runOnLoop(n.host, func() { n.host.Receive(n.site.now, from, appendEncoding([]byte{wireVersion}, sent)) })
 }
 
 func TestWholeSiteRestarts(t *testing.T) {
@@ -139,9 +138,9 @@ func TestCommitWaitsForTheLeadersOwnFsync(t *testing.T) {
 	s.writeInterval = 0
 	leader := s.nodes[0]
 	leader.maxDiskDelay = 200 * time.Millisecond
-	leader.runOnLoop(leader.manager, func() { leader.writers[0].write(s.random) })
+	leader.runOnLoop(leader.host, func() { leader.writers[0].write(s.random) })
 	s.waitUntil(time.Second, "the batch commits", func() bool { return len(leader.writers[0].pending) == 0 })
-	if !leader.manager.findReplica(0).isLogDurable() {
+	if !leader.host.findReplica(0).isLogDurable() {
 		t.Error("the batch committed before the leader had synced it")
 	}
 }
@@ -153,7 +152,7 @@ func TestSnapshotFinishesUnderLoadOnALossyNetwork(t *testing.T) {
 	s.lossRate, s.duplicationRate = 0.01, 0.05
 	s.nodes[2].restartWith(disk.NewMemoryFS())
 	s.requireSteadyState(5 * time.Second)
-	if count := s.nodes[2].manager.GetCounters().SnapshotsInstalled; count < 3 {
+	if count := s.nodes[2].host.GetCounters().SnapshotsInstalled; count < 3 {
 		t.Errorf("snapshotCount=%d, expected one per shard", count)
 	}
 }
@@ -165,10 +164,10 @@ func TestReplicaBehindItsTargetElectsNoShorterLog(t *testing.T) {
 	s.runFor(time.Second)
 	leader, node := s.nodes[0], s.nodes[1]
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool { return from == 0 && sent.Raft != nil }
-	leader.runOnLoop(leader.manager, func() { leader.writers[0].write(s.random) }) // Node 1 may have acknowledged it.
+	leader.runOnLoop(leader.host, func() { leader.writers[0].write(s.random) }) // Node 1 may have acknowledged it.
 	s.runFor(10 * time.Millisecond)
 	node.restartWith(node.fs)
-	s.waitUntil(timeouts.tick, "node 1 has polled", func() bool { return node.manager.findReplica(0).recovery.Phase == recovery.PhaseCatchingUp })
+	s.waitUntil(tickInterval, "node 1 has polled", func() bool { return node.host.findReplica(0).phase == phaseCatchingUp })
 	leader.isPaused = true
 	s.requireNoLeader(2 * time.Second)
 	node.kill() // An unfinished recovery leaves no proof.
@@ -176,13 +175,13 @@ func TestReplicaBehindItsTargetElectsNoShorterLog(t *testing.T) {
 	s.requireNoLeader(2 * time.Second)
 }
 
-func TestVoteRequestsAndPollResponsesWaitForTheFsync(t *testing.T) {
+func TestVoteRequestsAndPollAnswersWaitForTheFsync(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.writeInterval = 0
 	s.runFor(time.Second)
-	term := s.nodes[1].manager.GetStatus()[0].Term
+	term := s.nodes[1].host.GetStatus()[0].Term
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
-		revealsTerm := (sent.Raft != nil && sent.Raft.Type == raftnode.Vote) || (sent.PollResponse != nil && sent.PollResponse.Term > term)
+		revealsTerm := (sent.Raft != nil && sent.Raft.Type == raftpb.MsgVote) || (sent.PollAnswer != nil && sent.PollAnswer.Term > term)
 		if from == 1 && sent.Shard == 0 && revealsTerm {
 			t.Fatalf("node 1 revealed an unsynced term in envelope=%+v", sent)
 		}
@@ -191,7 +190,7 @@ func TestVoteRequestsAndPollResponsesWaitForTheFsync(t *testing.T) {
 	s.nodes[1].maxDiskDelay = time.Hour
 	s.nodes[0].crash()
 	s.runFor(time.Second)
-	if status := s.nodes[1].manager.GetStatus()[0]; status.Term == term {
+	if status := s.nodes[1].host.GetStatus()[0]; status.Term == term {
 		t.Errorf("status=%+v, expected a new term", status)
 	}
 }
@@ -200,13 +199,13 @@ func TestPollWaitsForThePendingVoters(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.setDrained(2, true)
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
-		isPromoting := slices.Contains(s.nodes[0].manager.GetStatus()[0].PendingVoters, 3)
-		return isPromoting && (from == 3 || (sent.Raft != nil && sent.Raft.Type == raftnode.AppendResponse))
+		isPromoting := slices.Contains(s.nodes[0].host.GetStatus()[0].PendingVoters, 3)
+		return isPromoting && (from == 3 || (sent.Raft != nil && sent.Raft.Type == raftpb.MsgAppResp))
 	}
 	s.runFor(2 * time.Second)
 	s.nodes[1].restartWith(s.nodes[1].fs)
 	s.runFor(time.Second)
-	if problem := s.nodes[1].manager.GetStatus()[0].Problem; !strings.Contains(problem, "voters=[fra-3]") {
+	if problem := s.nodes[1].host.GetStatus()[0].Problem; !strings.Contains(problem, "voters=[fra-3]") {
 		t.Errorf("problem=%q, expected a wait for the pending voter", problem)
 	}
 }
@@ -219,22 +218,5 @@ func TestRestoredFollowerOfAnIdleShardCatchesUp(t *testing.T) {
 	s.writeInterval = 0
 	s.runFor(time.Second)
 	s.nodes[1].restartWith(oldDisk)
-	s.waitUntil(2*time.Second, "node 1 has caught up", func() bool { return s.nodes[1].manager.GetStatus()[0].Problem == "" })
-}
-
-// The witness's response is late, so it names entries that were committed after the follower's response.
-func TestRestartBesideARunningShardReportsNoHalt(t *testing.T) {
-	s := startTestSite(t, 3, 1)
-	s.nodes[2].kill()
-	s.runFor(500 * time.Millisecond)
-	startedAt := s.now
-	s.isDropped = func(from, to topology.NodeID, _ *envelope) bool {
-		return to == 2 && (from == 0 || (from == 1 && s.now > startedAt+timeouts.tick) || (from == 3 && s.now < startedAt+700*time.Millisecond))
-	}
-	s.nodes[2].start()
-	for range 200 {
-		if s.runFor(10 * time.Millisecond); s.nodes[2].manager.IsHalted(0) {
-			t.Fatalf("node 2 reports a halt\n%s", s.describe())
-		}
-	}
+	s.waitUntil(2*time.Second, "node 1 has caught up", func() bool { return s.nodes[1].host.GetStatus()[0].Problem == "" })
 }

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -17,7 +17,7 @@ func (s *testSite) waitForVoters(timeout time.Duration, expected ...topology.Nod
 	s.t.Helper()
 	s.waitUntil(timeout, fmt.Sprint("shard 0 has voters=", expected), func() bool {
 		leader := s.findLeader(0)
-		return leader != nil && slices.Equal(group.ListNodes(leader.manager.findReplica(0).state.membership.ListVoters()), expected)
+		return leader != nil && slices.Equal(listNodes(leader.host.findReplica(0).state.membership.listVoters()), expected)
 	})
 }
 
@@ -33,15 +33,15 @@ func TestLongPauseIsReplacedAndRestored(t *testing.T) {
 
 func (s *testSite) waitForJointMembership() {
 	s.t.Helper()
-	s.waitUntil(2*time.Second, "shard 0 has a joint membership", func() bool { return s.nodes[0].manager.findReplica(0).state.membership.IsJoint() })
+	s.waitUntil(2*time.Second, "shard 0 has a joint membership", func() bool { return s.nodes[0].host.findReplica(0).state.membership.isJoint() })
 }
 
 func TestFollowerWithHungDiskIsReportedAndReplaced(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.nodes[1].maxDiskDelay = time.Hour
-	s.waitUntil(2*timeouts.stall, "node 1 reports its disk", func() bool {
-		status := s.nodes[1].manager.GetStatus()[0]
-		return status.IsStalled && status.Problem != "" && s.nodes[0].manager.GetStatus()[0].HealthyVoterCount == 2
+	s.waitUntil(2*stallTimeout, "node 1 reports its disk", func() bool {
+		status := s.nodes[1].host.GetStatus()[0]
+		return status.IsStalled && status.Problem != "" && s.nodes[0].host.GetStatus()[0].HealthyVoterCount == 2
 	})
 	s.waitForVoters(15*time.Second, 0, 2, 3)
 	s.nodes[2].restartWith(s.nodes[2].fs)
@@ -52,10 +52,10 @@ func TestLeaderThatCommitsNothingIsReported(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	// Heartbeats still pass, and keep node 0 in its role.
 	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
-		return sent.Raft != nil && sent.Raft.Type == raftnode.Append
+		return sent.Raft != nil && sent.Raft.Type == raftpb.MsgApp
 	}
-	s.runFor(timeouts.stall + time.Second)
-	if status := s.nodes[0].manager.GetStatus()[0]; status.Role != RoleLeader || !status.IsStalled || status.Problem == "" {
+	s.runFor(stallTimeout + time.Second)
+	if status := s.nodes[0].host.GetStatus()[0]; status.Role != RoleLeader || !status.IsStalled || status.Problem == "" {
 		t.Errorf("status=%+v, expected a stalled leader", status)
 	}
 }
@@ -91,12 +91,12 @@ func TestElectionUsesAChangeThatOnlyTheFormerVoterKnowsToBeCommitted(t *testing.
 	s := startTestSite(t, 3, 1)
 	s.setDrained(2, true)
 	s.waitForJointMembership()
-	first := s.nodes[0].manager.findReplica(0)
+	first := s.nodes[0].host.findReplica(0)
 	s.isDropped = func(from, to topology.NodeID, sent *envelope) bool {
-		isFormerVotersVote := from == 2 && sent.Raft != nil && sent.Raft.Type == raftnode.VoteResponse
-		return !first.state.membership.IsJoint() && ((from == 0 && to != 2) || isFormerVotersVote)
+		isFormerVotersVote := from == 2 && sent.Raft != nil && sent.Raft.Type == raftpb.MsgVoteResp
+		return !first.state.membership.isJoint() && ((from == 0 && to != 2) || isFormerVotersVote)
 	}
-	s.waitUntil(time.Second, "node 2 knows that it is no voter", func() bool { return s.nodes[2].manager.GetStatus()[0].Role == RoleLearner })
+	s.waitUntil(time.Second, "node 2 knows that it is no voter", func() bool { return s.nodes[2].host.GetStatus()[0].Role == RoleLearner })
 	s.nodes[0].crash()
 	s.waitForCommit(2*time.Second, 0)
 }
@@ -114,25 +114,42 @@ func TestDrainMovesReplicasToAnAddedNode(t *testing.T) {
 	s.addNode(3).start()
 	s.addNode(4).start()
 	s.waitForVoters(3*time.Second, 1, 2, 4)
-	s.waitUntil(2*time.Second, "node 0 has no replicas", func() bool { return len(s.nodes[0].manager.GetStatus()) == 0 })
+	s.waitUntil(2*time.Second, "node 0 has no replicas", func() bool { return len(s.nodes[0].host.GetStatus()) == 0 })
 
-	// Neither node can tell from an empty disk that the initial membership is stale.
+	// Neither node can tell from an empty disk that the founding membership is stale.
 	for _, index := range []int{0, 4} {
 		s.nodes[index].restartWith(disk.NewMemoryFS())
 		s.runFor(2 * time.Second)
 	}
-	if statuses := s.nodes[0].manager.GetStatus(); len(statuses) != 0 {
+	if statuses := s.nodes[0].host.GetStatus(); len(statuses) != 0 {
 		t.Errorf("the drained node has replicas=%+v", statuses)
 	}
-	statuses := s.nodes[4].manager.GetStatus()
+	statuses := s.nodes[4].host.GetStatus()
 	if len(statuses) != 3 || slices.ContainsFunc(statuses, func(status ReplicaStatus) bool { return status.Problem != "" }) {
 		t.Errorf("the wiped spare has replicas=%+v", statuses)
 	}
 
 	s.setDrained(0, false)
 	s.requireSteadyState(5 * time.Second)
-	if id := s.nodes[0].manager.findReplica(0).id; id.GetGeneration() == 0 {
+	if id := s.nodes[0].host.findReplica(0).id; id.getGeneration() == 0 {
 		t.Errorf("member id=%#x was reused", id)
+	}
+}
+
+func TestInvalidMembershipChangesHaveNoEffect(t *testing.T) {
+	only := makeMemberID(0, 0)
+	current := membership{Voters: []memberID{only}}
+	for _, steps := range [][]*raftpb.ConfChangeSingle{
+		{makeStep(raftpb.ConfChangeRemoveNode, only)},
+		{makeStep(raftpb.ConfChangeAddNode, 0)},
+		{makeStep(raftpb.ConfChangeUpdateNode, only)},
+		{makeStep(raftpb.ConfChangeAddNode, only+1), makeStep(raftpb.ConfChangeAddNode, only+2)},
+		nil,
+	} {
+		change := &raftpb.ConfChangeV2{Changes: steps}
+		if next := current.applyChange(change, position{}); next.Version != current.Version {
+			t.Errorf("change=%v produced membership=%+v", change, next)
+		}
 	}
 }
 
@@ -143,7 +160,7 @@ func TestStaleHeartbeatsDoNotMultiplyTheCatchUp(t *testing.T) {
 	maxCopyCount, copyCounts := 0, map[uint64]int{}
 	s.isDropped = func(_, to topology.NodeID, sent *envelope) bool {
 		// The new leader of shard 2 probes its predecessor with entries or a snapshot offer.
-		if message := sent.Raft; to == 2 && sent.Shard == 2 && message != nil && (len(message.Entries) > 0 || message.Type == raftnode.SnapshotOffer) {
+		if message := sent.Raft; to == 2 && sent.Shard == 2 && message != nil && (len(message.Entries) > 0 || message.Type == raftpb.MsgSnap) {
 			copyCounts[message.Index]++
 			maxCopyCount = max(maxCopyCount, copyCounts[message.Index])
 		}

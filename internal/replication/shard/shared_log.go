@@ -4,28 +4,32 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/storage"
 )
 
 const (
-	// maxReusedBufferBytes is the largest scratch buffer that is kept for reuse.
-	maxReusedBufferBytes = 1 << 20
 	// maxLogBacklog is the size of non-durable WAL records at which this node stops proposing.
 	maxLogBacklog = 16 << 20
+	// stallTimeout is the time without a completed write or commit after which the status reports a stall.
+	stallTimeout = 3 * time.Second
 )
 
-// sharedLog is the node's WAL. Offsets count the record bytes appended since the ReplicaManager was created.
+// sharedLog is the node's WAL. Offsets count the record bytes appended since the Host was created.
 type sharedLog struct {
-	wal            *wal.WAL
-	appendedOffset int
-	flushedOffset  int
-	durableOffset  int
-	buffer         []byte
-	// progressTime is the ReplicaManager.clock value since which the oldest incomplete flush has been the next to complete.
+	wal                  *storage.WAL
+	appendedOffset       int
+	flushedOffset        int
+	durableOffset        int
+	buffer               []byte
+	largestUnflushedSize int
+	pacer                pacer
+	// progressTime is the Host.clock value since which the oldest incomplete flush has been the next to complete.
 	progressTime  time.Duration
 	hasProgressed bool
 
-	// checkpointOffset and checkpointTime are appendedOffset and ReplicaManager.clock when the last checkpoint round began.
+	// checkpointOffset and checkpointTime are appendedOffset and Host.clock when the last checkpoint round began.
 	checkpointOffset int
 	checkpointTime   time.Duration
 	// checkpointSegment is the first segment that the current checkpoint round retains, or 0.
@@ -37,34 +41,58 @@ type sharedLog struct {
 func (l *sharedLog) hasUnflushedRecords() bool { return l.appendedOffset > l.flushedOffset }
 func (l *sharedLog) isBacklogged() bool        { return l.appendedOffset-l.durableOffset > maxLogBacklog }
 
-func (m *ReplicaManager) isDiskStalled() bool {
-	return m.log.durableOffset < m.log.flushedOffset && m.clock-m.log.progressTime >= timeouts.stall
+func (h *Host) isDiskStalled() bool {
+	return h.log.durableOffset < h.log.flushedOffset && h.clock-h.log.progressTime >= stallTimeout
 }
 
-// FlushLog starts one fsync for the records of all replicas. Call it after Advance, once the messages have been sent:
-// a commit waits longer for a follower than for this disk.
-func (m *ReplicaManager) FlushLog() {
-	if m.err != nil || !m.log.hasUnflushedRecords() {
+// isPaced reports whether a batch of byteCount bytes, and each record that is waiting, is too small to skip the pacer.
+func (l *sharedLog) isPaced(byteCount int) bool {
+	return l.pacer.nextFlush != 0 && max(l.largestUnflushedSize, byteCount) < unpacedBytes
+}
+
+func (l *sharedLog) isPacedFlushDue(now time.Duration) bool {
+	return l.durableOffset == l.flushedOffset && now >= l.pacer.nextFlush
+}
+
+// FlushPacedWrites starts the flush that Advance leaves on a busy node, if it is due. Call it after each Advance that
+// follows the leaders' proposals, so that those share an fsync with the followers' writes.
+func (h *Host) FlushPacedWrites() {
+	if h.log.isPacedFlushDue(h.now) {
+		h.flushLog()
+	}
+}
+
+func (h *Host) flushUnpacedWrites() {
+	if !h.log.isPaced(0) {
+		h.flushLog()
+	}
+}
+
+// flushLog starts one fsync for the records of all replicas.
+func (h *Host) flushLog() {
+	if h.err != nil || !h.log.hasUnflushedRecords() {
 		return
 	}
-	if m.log.durableOffset == m.log.flushedOffset {
-		m.log.progressTime = m.clock
+	if h.log.durableOffset == h.log.flushedOffset {
+		h.log.progressTime = h.clock
 	}
-	offset := m.log.appendedOffset
-	m.log.flushedOffset = offset
-	m.log.wal.Flush(func(err error) {
+	offset := h.log.appendedOffset
+	h.log.flushedOffset, h.log.largestUnflushedSize = offset, 0
+	h.log.pacer.recordStart(h.now)
+	h.log.wal.Flush(func(err error) {
 		if err != nil {
-			m.setError(fmt.Errorf("flush the WAL: %w", err))
+			h.setError(fmt.Errorf("flush the WAL: %w", err))
 			return
 		}
-		m.log.durableOffset, m.log.hasProgressed = offset, true
+		h.log.durableOffset, h.log.hasProgressed = offset, true
 	})
 }
 
-// recordFlushProgress follows a flush's callback, which runs before the clock advances.
-func (m *ReplicaManager) recordFlushProgress() {
-	if m.log.hasProgressed {
-		m.log.progressTime, m.log.hasProgressed = m.clock, false
+// measureFlush follows a flush's callback, which runs before the clock advances.
+func (h *Host) measureFlush() {
+	if h.log.hasProgressed {
+		h.log.pacer.recordLatency(h.clock - h.log.progressTime)
+		h.log.progressTime, h.log.hasProgressed = h.clock, false
 	}
 }
 
@@ -73,8 +101,57 @@ func (l *sharedLog) appendRecord(record *logRecord) int {
 	l.buffer = encodeForDisk(l.buffer[:0], record)
 	l.wal.Append(l.buffer)
 	l.appendedOffset += len(l.buffer)
+	l.largestUnflushedSize = max(l.largestUnflushedSize, len(l.buffer))
 	if cap(l.buffer) > maxReusedBufferBytes {
 		l.buffer = nil
 	}
 	return l.appendedOffset
+}
+
+// writeLogRecord appends the replica's hard state and entries to the WAL.
+func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
+	r.sequence++
+	record := logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries)}
+	if r.hasUnsavedMembers {
+		record.Runs, record.Newest, r.hasUnsavedMembers = r.runs, &r.newest, false
+	}
+	r.writtenOffset = r.host.log.appendRecord(&record)
+	r.deferWatermark()
+}
+
+func (r *replica) isLogDurable() bool { return r.writtenOffset <= r.host.log.durableOffset }
+
+// deferredOutput is a Raft message, an envelope or else a watermark. It must not leave before the WAL is durable up
+// to offset.
+type deferredOutput struct {
+	offset    int
+	message   *raftpb.Message
+	envelope  *envelope
+	watermark watermark
+}
+
+// deferOutput holds output until everything that the replica has written so far is durable.
+func (r *replica) deferOutput(output deferredOutput) {
+	output.offset = r.writtenOffset
+	r.deferred = append(r.deferred, output)
+}
+
+func (r *replica) releaseDurableOutputs() {
+	for len(r.deferred) > 0 && r.deferred[0].offset <= r.host.log.durableOffset {
+		output := r.deferred[0]
+		r.deferred = removeFirst(r.deferred)
+		switch {
+		case output.envelope != nil:
+			r.sendEnvelope(output.envelope)
+		case output.message == nil:
+			r.storeWatermark(output.watermark)
+		case memberID(output.message.GetTo()) != r.id:
+			r.sendRaftMessage(output.message)
+			r.recordSentMessage(output.message)
+		case r.supervisor != nil && output.message.GetType() == raftpb.MsgAppResp:
+			r.supervisor.acknowledgeOwnWrite(output.message)
+		default:
+			r.stepRaft(output.message)
+		}
+	}
 }

@@ -15,8 +15,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
@@ -51,13 +49,13 @@ type event struct {
 	run func()
 }
 
-// testNode is one machine. Its process is running if manager is not nil.
+// testNode is one machine. Its process is running if host is not nil.
 type testNode struct {
 	site         *testSite
 	id           topology.NodeID
 	fs           *disk.MemoryFS
 	watermarks   []byte
-	manager      *ReplicaManager
+	host         *Host
 	maxDiskDelay time.Duration
 	crashCount   int
 	isPaused     bool
@@ -99,7 +97,7 @@ func (s *testSite) scheduleBootstrap() {
 		}
 		for _, node := range s.nodes {
 			if !node.isPaused {
-				node.runOnLoop(node.manager, func() { node.manager.createShards() })
+				node.runOnLoop(node.host, func() { node.host.createShards() })
 			}
 		}
 		s.schedule(10*time.Millisecond, runAttempt)
@@ -136,8 +134,8 @@ func (s *testSite) editNodes(edit func([]topology.Node) []topology.Node) {
 	edited.Sites = []topology.Site{site}
 	s.cluster = &edited
 	for _, node := range s.nodes {
-		if node.manager != nil {
-			node.manager.SetCluster(s.cluster)
+		if node.host != nil {
+			node.host.SetCluster(s.cluster)
 		}
 	}
 }
@@ -185,8 +183,8 @@ func (s *testSite) waitUntil(timeout time.Duration, description string, isDone f
 
 func (s *testSite) describe() (description string) {
 	for _, node := range s.nodes {
-		if node.manager != nil {
-			for _, status := range node.manager.GetStatus() {
+		if node.host != nil {
+			for _, status := range node.host.GetStatus() {
 				description += fmt.Sprintf("node=%d %+v\n", node.id, status)
 			}
 		}
@@ -196,8 +194,8 @@ func (s *testSite) describe() (description string) {
 
 func (s *testSite) sumCounter(selectCounter func(Counters) uint64) (sum uint64) {
 	for _, node := range s.nodes {
-		if node.manager != nil {
-			sum += selectCounter(node.manager.GetCounters())
+		if node.host != nil {
+			sum += selectCounter(node.host.GetCounters())
 		}
 	}
 	return sum
@@ -225,7 +223,7 @@ func (s *testSite) send(from, to topology.NodeID, message []byte) {
 	}
 	receiver := s.nodes[to.GetIndex()]
 	deliver := func() {
-		receiver.runOnLoop(receiver.manager, func() { receiver.manager.Receive(s.now, from, message) })
+		receiver.runOnLoop(receiver.host, func() { receiver.host.Receive(s.now, from, message) })
 	}
 	s.schedule(s.drawDelay(s.maxNetworkDelay), deliver)
 	if s.random.Float64() < s.duplicationRate {
@@ -254,17 +252,17 @@ func (n *testNode) getConfig() Config {
 
 // start starts the process unless it is running.
 func (n *testNode) start() {
-	if n.manager != nil {
+	if n.host != nil {
 		return
 	}
-	manager, err := NewReplicaManager(n.getConfig())
+	host, err := NewHost(n.getConfig())
 	if err != nil {
 		n.recordFailure(err)
 		return
 	}
-	n.manager, n.err, n.timerAt = manager, nil, -1
-	n.runOnLoop(manager, func() {})
-	n.scheduleWrite(manager)
+	n.host, n.err, n.timerAt = host, nil, -1
+	n.runOnLoop(host, func() {})
+	n.scheduleWrite(host)
 }
 
 func (n *testNode) recordFailure(err error) {
@@ -275,7 +273,7 @@ func (n *testNode) recordFailure(err error) {
 
 // kill ends the process. Its watermarks and unsynced writes survive.
 func (n *testNode) kill() {
-	n.manager, n.isPaused, n.backlog, n.writers = nil, false, nil, nil
+	n.host, n.isPaused, n.backlog, n.writers = nil, false, nil, nil
 	n.crashCount++
 	n.fs.Restart()
 }
@@ -297,28 +295,28 @@ func (n *testNode) restartWith(fs *disk.MemoryFS) {
 func (n *testNode) resume() {
 	backlog := n.backlog
 	n.isPaused, n.backlog = false, nil
-	n.runOnLoop(n.manager, func() {}) // Timers fire before the queued messages are read.
+	n.runOnLoop(n.host, func() {}) // Timers fire before the queued messages are read.
 	for _, run := range backlog {
 		run()
 	}
 }
 
-// runOnLoop runs one iteration of the event loop of manager, unless that process has ended.
-func (n *testNode) runOnLoop(manager *ReplicaManager, handleEvent func()) {
+// runOnLoop runs one turn of the event loop of host, unless that process has ended.
+func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
 	s := n.site
-	if manager == nil || n.manager != manager {
+	if host == nil || n.host != host {
 		return
 	}
 	if n.isPaused {
-		n.backlog = append(n.backlog, func() { n.runOnLoop(manager, handleEvent) })
+		n.backlog = append(n.backlog, func() { n.runOnLoop(host, handleEvent) })
 		return
 	}
 	handleEvent()
-	err := manager.Advance(s.now)
+	err := host.Advance(s.now)
 	if err == nil {
-		n.writers = s.model.runWriters(manager, n.writers)
-		err = manager.Advance(s.now)
-		manager.FlushLog()
+		n.writers = s.model.runWriters(host, n.writers, s.now)
+		err = host.Advance(s.now)
+		host.FlushPacedWrites()
 	}
 	if err != nil {
 		n.recordFailure(err)
@@ -328,8 +326,8 @@ func (n *testNode) runOnLoop(manager *ReplicaManager, handleEvent func()) {
 		}
 		return
 	}
-	s.model.checkReplicas(manager)
-	deadline := manager.GetNextDeadline()
+	s.model.checkReplicas(host)
+	deadline := host.GetNextDeadline()
 	if deadline <= s.now {
 		s.t.Fatalf("node=%d has deadline=%v at time=%v", n.id, deadline, s.now)
 	}
@@ -337,21 +335,21 @@ func (n *testNode) runOnLoop(manager *ReplicaManager, handleEvent func()) {
 		n.timerAt = deadline
 		s.schedule(deadline-s.now, func() {
 			if n.timerAt == deadline {
-				n.runOnLoop(manager, func() {})
+				n.runOnLoop(host, func() {})
 			}
 		})
 	}
 }
 
-func (n *testNode) scheduleWrite(manager *ReplicaManager) {
+func (n *testNode) scheduleWrite(host *Host) {
 	s := n.site
 	s.schedule(s.drawDelay(cmp.Or(s.writeInterval, 10*time.Millisecond)*8/5), func() {
-		if n.manager != manager {
+		if n.host != host {
 			return
 		}
-		n.scheduleWrite(manager)
+		n.scheduleWrite(host)
 		if s.writeInterval > 0 && !n.isPaused {
-			n.runOnLoop(manager, func() {
+			n.runOnLoop(host, func() {
 				for _, current := range n.writers {
 					current.write(s.random)
 				}
@@ -363,12 +361,12 @@ func (n *testNode) scheduleWrite(manager *ReplicaManager) {
 // Submit implements disk.Executor.
 func (n *testNode) Submit(work func() error, done func(error)) {
 	s, crashCount := n.site, n.crashCount
-	s.schedule(0, func() { // Work that NewReplicaManager submits belongs to the manager that it returns.
-		manager := n.manager
+	s.schedule(0, func() { // Work that NewHost submits belongs to the host that it returns.
+		host := n.host
 		s.schedule(s.drawDelay(n.maxDiskDelay), func() {
-			if manager != nil && n.crashCount == crashCount {
+			if host != nil && n.crashCount == crashCount {
 				err := work()
-				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(manager, func() { done(err) }) })
+				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(host, func() { done(err) }) })
 			}
 		})
 	})
@@ -396,29 +394,29 @@ func (s *testSite) waitForCommit(timeout time.Duration, shard topology.ShardID) 
 	})
 }
 
-func (s *testSite) hasInitialPlacement(shard topology.ShardID) bool {
-	initial := slices.Sorted(slices.Values(s.cluster.GetInitialReplicas(shard)))
+func (s *testSite) hasFoundingPlacement(shard topology.ShardID) bool {
+	founding := slices.Sorted(slices.Values(s.cluster.GetFoundingReplicas(shard)))
 	for _, node := range s.nodes {
-		if node.manager == nil {
+		if node.host == nil {
 			return false
 		}
-		if !slices.Contains(initial, node.id) {
+		if !slices.Contains(founding, node.id) {
 			continue
 		}
-		r := node.manager.findReplica(shard)
-		if r == nil || r.recovery.Phase != recovery.PhaseActive || len(r.state.membership.Learners) > 0 || !slices.Equal(group.ListNodes(r.state.membership.Voters), initial) {
+		r := node.host.findReplica(shard)
+		if r == nil || r.phase != phaseActive || len(r.state.membership.Learners) > 0 || !slices.Equal(listNodes(r.state.membership.Voters), founding) {
 			return false
 		}
 	}
 	return s.findLeader(shard) == s.nodes[shard.GetIndex()]
 }
 
-// requireSteadyState waits until every shard has its initial voters and its preferred leader, and commits.
+// requireSteadyState waits until every shard has its founding voters and its preferred leader, and commits.
 // It then checks that the replicas are identical and that other nodes hold no records of the shard.
 func (s *testSite) requireSteadyState(timeout time.Duration) {
 	s.t.Helper()
-	s.waitUntil(timeout, "the initial placement is restored", func() bool {
-		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasInitialPlacement(shard) })
+	s.waitUntil(timeout, "the founding placement is restored", func() bool {
+		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasFoundingPlacement(shard) })
 	})
 	for _, shard := range s.cluster.ListShards() {
 		s.waitForCommit(2*time.Second, shard)
@@ -429,8 +427,8 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasConverged(shard) })
 	})
 	for _, node := range s.nodes {
-		for _, r := range node.manager.replicas {
-			if r.recovery.Phase == recovery.PhaseActive {
+		for _, r := range node.host.replicas {
+			if r.phase == phaseActive {
 				s.model.getShard(r.shard).checkRecords(r.state.records.Get, ^uint64(0), 0)
 			}
 		}
@@ -439,11 +437,11 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 }
 
 func (s *testSite) hasConverged(shard topology.ShardID) bool {
-	last := s.nodes[shard.GetIndex()].manager.findReplica(shard).raft.GetLast()
+	last := s.nodes[shard.GetIndex()].host.findReplica(shard).log.getLast()
 	for _, node := range s.nodes {
 		names, _ := node.fs.List()
-		if slices.Contains(s.cluster.GetInitialReplicas(shard), node.id) {
-			if node.manager.findReplica(shard).state.applied != last {
+		if slices.Contains(s.cluster.GetFoundingReplicas(shard), node.id) {
+			if node.host.findReplica(shard).state.applied != last {
 				return false
 			}
 		} else if slices.Contains(names, getRecordsName(shard)) {

@@ -2,20 +2,19 @@ package shard
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/escrowd/escrowd/internal/base/failpoint"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
 )
 
 // A node cannot tell its own slowness from that of its peers. So each leader tells its followers their latency, and a node
 // takes the lowest that it is told, which omits the delays of any one observer. journal/slow-nodes.md derives the values.
 const (
 	// One latency is much higher than another if it is slowFactor times as high, and higher by slowMargin. The margin
-	// exceeds the jitter of a busy machine.
+	// exceeds the wait for a paced flush.
 	slowFactor = 2
 	slowMargin = 12 * time.Millisecond
 	// stalledWriteFactor replaces slowFactor when a single write is compared with the longest of a window.
@@ -28,6 +27,13 @@ func isMuchHigher(latency, reference time.Duration) bool {
 	return latency > max(slowFactor*reference, reference+slowMargin)
 }
 
+// recordTickDelay counts a stall twice if it has skipped a tick. One stall, however long, then moves no quantile.
+func (h *Host) recordTickDelay(delay time.Duration) {
+	for range min(1+delay/tickInterval, 2) {
+		h.tickDelays.addSample(delay)
+	}
+}
+
 // selectLower ignores a summary that is unknown.
 func selectLower(left, right latencySummary) latencySummary {
 	if left.Median == 0 || right.Median == 0 {
@@ -37,9 +43,9 @@ func selectLower(left, right latencySummary) latencySummary {
 }
 
 // getReportedLatency returns the lowest latency that the leaders of other shards measure for this node.
-func (m *ReplicaManager) getReportedLatency() (lowest latencySummary, reportCount int) {
-	for _, r := range m.replicas {
-		if r.supervisor == nil && r.reportedLatency.Median > 0 && m.clock < r.election.lastContact+timeouts.getElectionTimeout() {
+func (h *Host) getReportedLatency() (lowest latencySummary, reportCount int) {
+	for _, r := range h.replicas {
+		if r.supervisor == nil && r.reportedLatency.Median > 0 && h.clock < r.election.lastContact+electionTimeout {
 			lowest = selectLower(lowest, r.reportedLatency)
 			reportCount++
 		}
@@ -48,42 +54,38 @@ func (m *ReplicaManager) getReportedLatency() (lowest latencySummary, reportCoun
 }
 
 func (r *replica) describeHealth() *nodeHealth {
-	m := r.manager
-	latency, reportCount := m.getReportedLatency()
+	h := r.host
+	latency, reportCount := h.getReportedLatency()
 	if reportCount < 2 {
 		// The only observer may be slow itself. Commits are a last resort, because a stalled node starts none.
-		for _, leadership := range m.leaderships {
+		for _, leadership := range h.leaderships {
 			latency = selectLower(latency, leadership.replica.supervisor.commits.getCurrentSummary())
 		}
 	}
 	return &nodeHealth{
-		Latency: latency, TickDelay: m.tickDelays.summary.UpperQuartile,
-		IsBackingOff: r.returnBackoff.isActive(m.clock), LeadershipCount: len(m.leaderships),
+		Latency: latency, TickDelay: h.tickDelays.summary.UpperQuartile,
+		IsBackingOff: r.returnBackoff.isActive(h.clock), LeadershipCount: len(h.leaderships),
 	}
 }
 
 // measureLatencies must run after each append and each acknowledgement, before the clock advances.
 func (s *supervisor) measureLatencies() {
 	r := s.replica
-	lastIndex, ownIndex := r.raft.GetLast().Index, s.durableIndex
+	lastIndex, ownIndex := r.log.getLast().Index, s.durableIndex
 	if r.state.records.IsBacklogged() {
 		ownIndex = r.state.applied.Index
 	}
-	s.ownWrites.recordProgress(r.manager.clock, ownIndex, lastIndex)
-	s.commits.recordProgress(r.manager.clock, min(r.raft.GetCommit(), ownIndex), lastIndex)
+	s.ownWrites.recordProgress(r.host.clock, ownIndex, lastIndex)
+	s.commits.recordProgress(r.host.clock, min(r.hardState.Commit, ownIndex), lastIndex)
 	for _, member := range s.followerList {
-		sentIndex := lastIndex
-		if deferred := member.deferred.message; deferred != nil {
-			sentIndex = deferred.Index
-		}
-		member.writes.recordProgress(r.manager.clock, member.match, sentIndex)
+		member.writes.recordProgress(r.host.clock, member.match, lastIndex)
 	}
 }
 
 func (s *supervisor) getOwnMedianLatency() time.Duration {
-	m := s.replica.manager
-	reported, _ := m.getReportedLatency()
-	return max(s.ownWrites.getCurrentSummary().Median, reported.Median, m.tickDelays.summary.Median)
+	h := s.replica.host
+	reported, _ := h.getReportedLatency()
+	return max(s.ownWrites.getCurrentSummary().Median, reported.Median, h.tickDelays.summary.Median)
 }
 
 // compareWithFollowers runs once per tick.
@@ -95,37 +97,28 @@ func (s *supervisor) compareWithFollowers() {
 	}
 	for _, member := range s.followerList {
 		member.writes.handleTick()
-		member.hasOutlier = isMuchHigher(member.writes.getMaximum(), s.commits.getMaximum())
-		if member.fasterSince = cmp.Or(member.fasterSince, s.replica.manager.now); !s.isMuchFaster(member) {
+		if member.fasterSince = cmp.Or(member.fasterSince, s.replica.host.now); !s.isMuchFaster(member) {
 			member.fasterSince = 0
 		}
 	}
 }
 
 func (s *supervisor) shouldYieldTo(candidate *follower) bool {
-	if os.Getenv("NY") != "" {
-		return false
-	}
-	if s.ownWrites.currentWait >= timeouts.getElectionTimeout() {
+	if s.ownWrites.currentWait >= electionTimeout {
 		// One write is as late as a failed leader. Reports would be out of date, and a backoff would cost more than it saves.
 		writes := &candidate.writes
-		return s.ownWrites.currentWait > stalledWriteFactor*writes.getMaximum() && writes.summary.UpperQuartile < maxSuccessorLatency
+		return s.ownWrites.currentWait > stalledWriteFactor*slices.Max(writes.samples[:]) && writes.summary.UpperQuartile < maxSuccessorLatency
 	}
 	// An idle shard delays no request, so an election would gain nothing.
 	return s.ownWrites.idleTicks <= maxYieldIdleTicks && candidate.fasterSince != 0 &&
-		s.replica.manager.now-candidate.fasterSince >= s.getConfirmationDelay(candidate)
+		s.replica.host.now-candidate.fasterSince >= s.getConfirmationDelay(candidate)
 }
 
 // isMuchFaster reports whether candidate's bad ticks are much better than this node's ordinary ones.
 func (s *supervisor) isMuchFaster(candidate *follower) bool {
-	latency := candidate.getLatency()
-	return latency.Median > 0 && latency.UpperQuartile < maxSuccessorLatency && isMuchHigher(s.getOwnMedianLatency(), latency.UpperQuartile)
-}
-
-func (member *follower) getLatency() latencySummary {
-	latency := cmp.Or(member.health.Latency, member.writes.summary)
-	latency.UpperQuartile = max(latency.UpperQuartile, member.health.TickDelay)
-	return latency
+	measured := cmp.Or(candidate.health.Latency, candidate.writes.summary)
+	latency := max(measured.UpperQuartile, candidate.health.TickDelay)
+	return measured.Median > 0 && latency < maxSuccessorLatency && isMuchHigher(s.getOwnMedianLatency(), latency)
 }
 
 // isFitToLead compares the opposite quantiles to isMuchFaster, which leaves a range in which leadership stays where it is.
@@ -135,7 +128,7 @@ func (s *supervisor) isFitToLead(candidate *follower) bool {
 }
 
 // selectFasterSuccessor returns the much faster successor that leads the fewest shards, or 0.
-func (s *supervisor) selectFasterSuccessor() (selected group.MemberID) {
+func (s *supervisor) selectFasterSuccessor() (selected memberID) {
 	for _, id := range s.listSuccessors() {
 		candidate := s.getFollower(id)
 		if s.shouldYieldTo(candidate) && (selected == 0 || candidate.health.LeadershipCount < s.getFollower(selected).health.LeadershipCount) {
@@ -146,16 +139,16 @@ func (s *supervisor) selectFasterSuccessor() (selected group.MemberID) {
 }
 
 // yieldLeadership does not wait for the batches in flight, as the library's transfer would. Their calls are repeated.
-func (s *supervisor) yieldLeadership(successor group.MemberID) {
+func (s *supervisor) yieldLeadership(successor memberID) {
 	r := s.replica
-	if s.transferLeadership(successor) {
+	if s.handOver(successor) {
 		failpoint.Count("slow_leader_yields")
 		s.startYieldBackoff()
-		r.logger.Warn("yielding leadership because this node is slow", "to", r.manager.getName(successor.GetNode()),
+		r.logger.Warn("yielding leadership because this node is slow", "to", r.host.getName(successor.getNode()),
 			"latency", s.getOwnMedianLatency(), "own_write_latency", max(s.ownWrites.summary.Median, s.ownWrites.currentWait),
 			"successor_latency", s.getFollower(successor).health.Latency.UpperQuartile, "backoff", r.returnBackoff.duration)
 	}
-	if s.transferTarget == successor {
-		r.sendRaftMessage(successor, raftnode.Message{Type: raftnode.TimeoutNow, Term: r.raft.GetTerm()})
+	if s.handOverTarget == successor {
+		r.sendEnvelope(&envelope{To: successor, Raft: &raftMessage{Type: raftpb.MsgTimeoutNow, Term: r.hardState.Term}})
 	}
 }

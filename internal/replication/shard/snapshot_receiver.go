@@ -6,26 +6,28 @@ import (
 	"math"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
-	"github.com/escrowd/escrowd/internal/storage/recordlog"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
 const (
+	// chunkTimeout is the time after which a chunk request is repeated.
+	chunkTimeout = 2 * tickInterval
 	// A chunk that takes longer than idleChunkLatency has competed with live traffic. The follower then
-	// pauses for chunkPauseFactor times the excess, up to timeouts.chunkPause, and asks for a small chunk.
+	// pauses for chunkPauseFactor times the excess, up to maxChunkPause, and asks for a small chunk.
 	idleChunkLatency  = 20 * time.Millisecond
 	smallChunkDivisor = 4
 	chunkPauseFactor  = 4
+	maxChunkPause     = 2 * tickInterval
 	// maxUnsyncedChunks bounds the fetched records that are not yet durable, so that the sync before
 	// the install is short and does not delay the WAL.
 	maxUnsyncedChunks = 8
 )
 
 // download is a follower's snapshot transfer. The follower pulls one chunk at a time, and pauses between
-// them on busy machines, so that it cannot crowd out live traffic, unless that traffic waits for it. It fetches, in order:
+// them on busy machines, so that it cannot crowd out live traffic. It fetches, in order:
 //
 //  1. records, until it is within one chunk of the end of the leader's record log;
 //  2. an image, which the leader captures only then, and retains the log after;
@@ -34,10 +36,9 @@ const (
 // The record log is append-only and identical on all replicas, so fetched records stay valid if the
 // leader changes or the transfer is abandoned.
 type download struct {
-	replica    *replica
-	leader     group.MemberID
+	leader     memberID
 	leaderTerm uint64
-	// requestedAt and nextRequestAt are ReplicaManager.clock values.
+	// requestedAt and nextRequestAt are Host.clock values.
 	requestedAt, nextRequestAt time.Duration
 	// missingBytes is how far the record log was behind the leader's at the last pause.
 	missingBytes int64
@@ -61,56 +62,56 @@ type decodedImage struct {
 	recordChecksum uint32
 }
 
-func (r *replica) acceptSnapshotOffer(leader group.MemberID, term uint64) {
+func (r *replica) acceptSnapshotOffer(leader memberID, term uint64) {
 	if r.download == nil {
-		r.logger.Info("fetching a snapshot", "from", r.manager.getName(leader.GetNode()), "last", r.raft.GetLast().Index)
+		r.logger.Info("fetching a snapshot", "from", r.host.getName(leader.getNode()), "last", r.log.getLast().Index)
 	}
 	if r.download == nil || r.download.leaderTerm != term {
-		r.download = &download{replica: r, leader: leader, leaderTerm: term}
+		r.download = &download{leader: leader, leaderTerm: term}
 	}
 }
 
-func (d *download) advance() {
-	r, records := d.replica, d.replica.state.records
+func (r *replica) advanceDownload() {
+	d, records := r.download, r.state.records
 	isComplete := d.image != nil && records.GetLength() >= d.image.state.recordLength
 	switch {
 	case isComplete && !d.isInstalling && !r.checkpointer.isWriting:
-		r.manager.setError(r.manager.wrapShardError(r.shard, d.installImage()))
-	case r.manager.clock < d.nextRequestAt:
+		r.host.setError(r.host.wrapShardError(r.shard, r.installImage()))
+	case r.host.clock < d.nextRequestAt:
 	case isComplete || d.isDecoding:
-		// A large image takes longer than timeouts.upload to decode and install. This request fetches nothing,
+		// A large image takes longer than uploadTimeout to decode and install. This request fetches nothing,
 		// but makes the leader retain the log after the image.
-		d.requestChunk(&chunkRequest{Offset: math.MaxInt64})
+		r.requestChunk(&chunkRequest{Offset: math.MaxInt64})
 	case records.IsBacklogged() || d.unsyncedChunks >= maxUnsyncedChunks:
 	case d.isNearEnd && d.image == nil:
-		d.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.rowCount})
+		r.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.rowCount})
 	default:
-		checksum, _, err := records.GetChecksum(records.GetLength())
-		r.manager.setError(r.manager.wrapShardError(r.shard, err))
-		d.requestChunk(&chunkRequest{Offset: records.GetLength(), Checksum: checksum, IsSmall: d.isChunkSmall})
+		checksum, err := records.GetChecksum(records.GetLength())
+		r.host.setError(r.host.wrapShardError(r.shard, err))
+		r.requestChunk(&chunkRequest{Offset: records.GetLength(), Checksum: checksum, IsSmall: d.isChunkSmall})
 	}
 }
 
-func (d *download) requestChunk(request *chunkRequest) {
-	r := d.replica
-	d.requestedAt, d.nextRequestAt = r.manager.clock, r.manager.clock+timeouts.chunk
+func (r *replica) requestChunk(request *chunkRequest) {
+	d := r.download
+	d.requestedAt, d.nextRequestAt = r.host.clock, r.host.clock+chunkTimeout
 	r.sendEnvelope(&envelope{To: d.leader, ChunkRequest: request})
 }
 
 // receiveChunk ignores a chunk that does not continue the transfer, so duplicates cause no requests.
-func (d *download) receiveChunk(received *chunk) error {
-	switch r := d.replica; {
+func (r *replica) receiveChunk(received *chunk) error {
+	switch d := r.download; {
 	case d.isInstalling || d.isDecoding:
 	case received.ImageIndex == 0 && received.Offset == r.state.records.GetLength():
-		return d.receiveRecordChunk(received)
+		return r.receiveRecordChunk(received)
 	case received.ImageIndex != 0 && d.image == nil:
-		d.receiveImageChunk(received)
+		r.receiveImageChunk(received)
 	}
 	return nil
 }
 
-func (d *download) receiveRecordChunk(received *chunk) error {
-	r, records := d.replica, d.replica.state.records
+func (r *replica) receiveRecordChunk(received *chunk) error {
+	d, records := r.download, r.state.records
 	if received.IsMismatch {
 		r.stopAsDiverged(fmt.Sprintf("the first length=%d bytes of the record log differ from the leader's", received.Offset))
 		return nil
@@ -118,20 +119,17 @@ func (d *download) receiveRecordChunk(received *chunk) error {
 	if len(received.Data) == 0 && d.isNearEnd {
 		return nil
 	}
-	if err := records.AppendRaw(received.Data); errors.Is(err, recordlog.ErrChunkMismatch) {
+	if err := records.AppendRaw(received.Data); errors.Is(err, storage.ErrChunkMismatch) {
 		r.logger.Warn("dropped a snapshot chunk", "error", err)
 		return nil
 	} else if err != nil {
 		return err
 	}
-	missingBytes, chunkBytes := received.TotalSize-records.GetLength(), int64(r.manager.config.Tuning.ChunkBytes)
-	d.scheduleRecordChunk(r.manager.clock, missingBytes, chunkBytes/(2*smallChunkDivisor))
-	if received.IsUrgent {
-		d.nextRequestAt, d.isChunkSmall = 0, false
-	}
+	missingBytes, chunkBytes := received.TotalSize-records.GetLength(), int64(r.host.config.Tuning.ChunkBytes)
+	d.scheduleRecordChunk(r.host.clock, missingBytes, chunkBytes/(2*smallChunkDivisor))
 	d.isNearEnd = d.isNearEnd || missingBytes <= chunkBytes
 	d.unsyncedChunks++
-	d.syncRecords()
+	r.syncDownload(d)
 	return nil
 }
 
@@ -145,13 +143,12 @@ func (d *download) scheduleRecordChunk(now time.Duration, missingBytes, minGainB
 	if d.missingBytes == 0 {
 		d.missingBytes = missingBytes
 	} else if missingBytes > 0 && d.missingBytes-missingBytes >= minGainBytes {
-		d.missingBytes, pause = missingBytes, min(chunkPauseFactor*max(0, now-d.requestedAt-idleLatency), timeouts.chunkPause)
+		d.missingBytes, pause = missingBytes, min(chunkPauseFactor*max(0, now-d.requestedAt-idleLatency), maxChunkPause)
 	}
 	d.nextRequestAt, d.isChunkSmall = now+pause, pause > 0
 }
 
-func (d *download) syncRecords() {
-	r := d.replica
+func (r *replica) syncDownload(d *download) {
 	if d.isSyncing || d.unsyncedChunks < maxUnsyncedChunks/2 {
 		return
 	}
@@ -159,16 +156,16 @@ func (d *download) syncRecords() {
 	chunkCount := d.unsyncedChunks
 	r.state.records.Sync(func(err error) {
 		// The store of a retired replica may have been closed under the sync.
-		if r.recovery.Phase < recovery.PhaseRetiring && !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
+		if r.phase < phaseRetiring && !r.host.setError(r.host.wrapShardError(r.shard, err)) {
 			d.isSyncing = false
 			d.unsyncedChunks -= chunkCount
-			d.syncRecords()
+			r.syncDownload(d)
 		}
 	})
 }
 
-func (d *download) receiveImageChunk(received *chunk) {
-	r := d.replica
+func (r *replica) receiveImageChunk(received *chunk) {
+	d := r.download
 	if received.ImageIndex > d.imageIndex && received.Offset == 0 {
 		d.imageIndex, d.imageParts, d.rowCount = received.ImageIndex, nil, 0
 	}
@@ -177,7 +174,7 @@ func (d *download) receiveImageChunk(received *chunk) {
 	}
 	part, rowCount, err := decodeImagePart(received.Data, d.leaderTerm)
 	if err != nil {
-		d.dropMalformedImage(err)
+		r.dropMalformedImage(err)
 		return
 	}
 	d.imageParts = append(d.imageParts, part)
@@ -185,25 +182,24 @@ func (d *download) receiveImageChunk(received *chunk) {
 		d.nextRequestAt = 0
 		return
 	}
-	parts, rankRow := d.imageParts, r.manager.config.RankRow
+	parts, rankRow := d.imageParts, r.host.config.RankRow
 	d.imageParts, d.isDecoding = nil, true
 	var decoded *decodedImage
-	r.manager.config.Executor.Submit(func() (err error) {
+	r.host.config.Executor.Submit(func() (err error) {
 		decoded, err = joinImageParts(parts, rankRow)
 		return err
 	}, func(err error) {
 		switch {
 		case r.download != d:
 		case err != nil:
-			d.dropMalformedImage(err)
+			r.dropMalformedImage(err)
 		default:
 			d.image, d.isDecoding, d.nextRequestAt = decoded, false, 0
 		}
 	})
 }
 
-func (d *download) dropMalformedImage(err error) {
-	r := d.replica
+func (r *replica) dropMalformedImage(err error) {
 	r.logger.Warn("dropped a malformed snapshot image", "error", err)
 	r.download = nil // The leader repeats its offer.
 }
@@ -213,8 +209,8 @@ func decodeImagePart(data []byte, leaderTerm uint64) (part *image, rowCount int6
 	if _, err := part.UnmarshalMsg(data); err != nil {
 		return nil, 0, err
 	}
-	if !part.Membership.IsValid() || part.RecordLength < 0 ||
-		part.Applied.Term == 0 || part.Applied.Term > leaderTerm || part.Applied.Index > group.MaxCounter {
+	if !part.Membership.isValid() || part.RecordLength < 0 ||
+		part.Applied.Term == 0 || part.Applied.Term > leaderTerm || part.Applied.Index > maxCounter {
 		return nil, 0, fmt.Errorf("applied=%+v, recordLength=%d or membership=%+v is invalid in leaderTerm=%d",
 			part.Applied, part.RecordLength, part.Membership, leaderTerm)
 	}
@@ -235,10 +231,10 @@ func joinImageParts(parts []*image, rankRow rowtable.RankFunc) (*decodedImage, e
 
 // installImage replaces the state and the log, first on disk and then in memory. The log lacks the image's
 // committed position, so none of its entries beyond the image can have been committed.
-func (d *download) installImage() error {
-	r := d.replica
+func (r *replica) installImage() error {
+	d := r.download
 	restored := d.image.state
-	if r.raft.HasPosition(restored.applied) {
+	if r.hasPosition(restored.applied) {
 		r.download = nil // The leader repeats its offer if a snapshot is still needed.
 		return nil
 	}
@@ -247,8 +243,7 @@ func (d *download) installImage() error {
 	if err != nil {
 		return err
 	}
-	// The leader may have compacted the image's last records since it captured it.
-	if _, isKnown, _ := restored.records.GetChecksum(restored.recordLength); isKnown && applied.RecordChecksum != d.image.recordChecksum {
+	if applied.RecordChecksum != d.image.recordChecksum {
 		r.stopAsDiverged(fmt.Sprintf("the first length=%d bytes of the record log differ from the snapshot's", restored.recordLength))
 		return nil
 	}
@@ -256,19 +251,24 @@ func (d *download) installImage() error {
 	saved := r.captureCheckpoint(applied, nil)
 	saved.Log.HardState.Commit = restored.applied.Index
 	r.writeCheckpoint(saved, rows, func() {
-		if r.recovery.Phase > recovery.PhaseActive {
+		if r.phase > phaseActive {
 			return
 		}
 		r.logger.Info("installed a snapshot", "index", restored.applied.Index)
-		r.manager.counters.SnapshotsInstalled++
-		r.state, r.download = restored, nil
-		r.raft.InstallSnapshot(restored.applied)
-		r.recovery.LearnMembership(restored.membership)
+		r.host.counters.SnapshotsInstalled++
+		r.state, r.log, r.download = restored, entryLog{compacted: restored.applied}, nil
+		r.hardState.Commit = restored.applied.Index
+		r.learnMembership(restored.membership)
 		r.readIncarnation()
 		r.writeLogRecord(nil) // A disk from before the install must not match the next watermark.
-		r.poller.checkCaughtUp()
+		if r.phase == phasePolling {
+			return
+		}
+		r.restartRaft()
+		r.checkCaughtUp()
 		// Acknowledges the image without waiting for the next offer.
-		r.raft.Step(d.leader, &raftnode.Message{Type: raftnode.Append, Term: d.leaderTerm, Index: restored.applied.Index, LogTerm: restored.applied.Term})
+		repeatedOffer := raftMessage{Type: raftpb.MsgApp, Term: d.leaderTerm, Index: restored.applied.Index, LogTerm: restored.applied.Term}
+		r.stepRaft(repeatedOffer.decode(d.leader, r.id))
 	})
 	return nil
 }

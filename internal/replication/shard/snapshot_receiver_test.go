@@ -13,7 +13,7 @@ func TestDownloadPausesOnlyWhileSlowAndGaining(t *testing.T) {
 	}{
 		"idle machines":    {time.Millisecond, 900, 0},
 		"busy machines":    {15 * time.Millisecond, 900, 40 * time.Millisecond},
-		"stalled machine":  {time.Second, 900, timeouts.chunkPause},
+		"stalled machine":  {time.Second, 900, maxChunkPause},
 		"falling behind":   {15 * time.Millisecond, 1100, 0},
 		"last record read": {15 * time.Millisecond, 0, 0},
 	} {

@@ -1,18 +1,11 @@
 package shard
 
 import (
-	"errors"
 	"time"
-
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
-// urgentChunkFactor enlarges the chunks for a follower without which the shard commits nothing.
-const urgentChunkFactor = 4
-
-// retainedLogFactor times Tuning.LogCacheBytes is the least that a leader retains for a follower that is catching up.
-const retainedLogFactor = 32
+// uploadTimeout is the time after the last chunk request at which a leader drops its image.
+const uploadTimeout = 2 * time.Second
 
 // retainedRowsFactor times the size of the rows is added to the log that a leader retains.
 const retainedRowsFactor = 4
@@ -20,7 +13,7 @@ const retainedRowsFactor = 4
 // getMaxRetainedLogSize bounds the log that is kept for a follower that is catching up. The bound grows with the rows,
 // like the duration of a snapshot transfer, which is wasted if the entries of that time are gone.
 func (r *replica) getMaxRetainedLogSize() int {
-	return retainedLogFactor*r.manager.config.Tuning.LogCacheBytes + retainedRowsFactor*r.checkpointer.rowBytes
+	return retainedLogFactor*r.host.config.Tuning.LogCacheBytes + retainedRowsFactor*r.checkpointer.rowBytes
 }
 
 // upload is an image that followers are fetching. The log after it is retained meanwhile.
@@ -32,78 +25,69 @@ type upload struct {
 }
 
 func (s *supervisor) expireUpload() {
-	if s.upload != nil && s.replica.manager.clock >= s.upload.deadline {
+	if s.upload != nil && s.replica.host.clock >= s.upload.deadline {
 		s.upload = nil
 	}
 }
 
-func (s *supervisor) serveChunk(to group.MemberID, request *chunkRequest) error {
-	if request.Offset < 0 || !s.replica.state.membership.HasMember(to) {
+func (s *supervisor) serveChunk(to memberID, request *chunkRequest) (err error) {
+	if request.Offset < 0 || !s.replica.state.membership.hasMember(to) {
 		return nil
 	}
-	chunkBytes, isUrgent := s.replica.manager.config.Tuning.ChunkBytes, !s.replica.state.membership.HasQuorum(s.canAcknowledge)
-	if isUrgent {
-		chunkBytes *= urgentChunkFactor
+	var response *chunk
+	if request.IsImage {
+		response, err = s.readImageChunk(request)
+	} else {
+		response, err = s.readRecordChunk(request)
 	}
-	if request.IsImage || request.IsSmall { // Rows cost more to encode than records do to read.
-		chunkBytes = max(1, chunkBytes/smallChunkDivisor)
+	if err != nil {
+		return err
 	}
 	if s.upload != nil {
-		s.upload.deadline = s.replica.manager.clock + timeouts.upload
+		s.upload.deadline = s.replica.host.clock + uploadTimeout
 	}
-	sendChunk := func(response *chunk) {
-		response.IsUrgent = isUrgent
-		s.replica.sendEnvelope(&envelope{To: to, Chunk: response})
-	}
-	if !request.IsImage {
-		s.readRecordChunk(request, chunkBytes, sendChunk)
-		return nil
-	}
-	response, err := s.readImageChunk(request, chunkBytes)
-	if err == nil {
-		sendChunk(response)
-	}
-	return err
+	s.replica.sendEnvelope(&envelope{To: to, Chunk: response})
+	return nil
 }
 
-// canAcknowledge reports whether a member is responsive and needs no snapshot.
-func (s *supervisor) canAcknowledge(id group.MemberID) bool {
-	return id == s.replica.id || (s.isResponsive(id) && s.getFollower(id).match >= s.replica.raft.GetCompacted().Index)
-}
-
-func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int, sendChunk func(*chunk)) {
-	r := s.replica
-	response := &chunk{Offset: request.Offset, TotalSize: r.state.records.GetLength()}
+func (s *supervisor) readRecordChunk(request *chunkRequest) (*chunk, error) {
+	records := s.replica.state.records
+	response := &chunk{Offset: request.Offset, TotalSize: records.GetLength()}
 	if request.Offset > response.TotalSize {
-		sendChunk(response)
-		return
+		return response, nil
 	}
-	r.state.records.ReadRaw(request.Offset, request.Checksum, chunkBytes, func(data []byte, err error) {
-		response.Data, response.IsMismatch = data, errors.Is(err, recordlog.ErrChunkMismatch)
-		if (r.checkRead(err) == nil || response.IsMismatch) && r.supervisor == s {
-			sendChunk(response)
-		}
-	})
+	// A matching checksum also shows that the offset is a record boundary.
+	checksum, err := records.GetChecksum(request.Offset)
+	if response.IsMismatch = checksum != request.Checksum; err != nil || response.IsMismatch {
+		return response, err
+	}
+	chunkBytes := s.replica.host.config.Tuning.ChunkBytes
+	if request.IsSmall {
+		chunkBytes = max(1, chunkBytes/smallChunkDivisor)
+	}
+	response.Data, err = records.ReadRaw(request.Offset, chunkBytes)
+	return response, err
 }
 
 // readImageChunk returns a copy of the image that has only some of its rows. Offset and TotalSize count rows, so
 // a chunk costs the same however large the image is.
-func (s *supervisor) readImageChunk(request *chunkRequest, chunkBytes int) (*chunk, error) {
+func (s *supervisor) readImageChunk(request *chunkRequest) (*chunk, error) {
 	r := s.replica
 	// An image that the log no longer continues is finished only for a follower that has begun it.
-	if s.upload == nil || (s.upload.index < r.raft.GetCompacted().Index && s.upload.index != request.ImageIndex) {
+	if s.upload == nil || (s.upload.index < r.log.compacted.Index && s.upload.index != request.ImageIndex) {
 		captured, rows, err := r.state.captureImage()
 		if err != nil {
 			return nil, err
 		}
-		s.upload = &upload{index: captured.Applied.Index, image: captured, rows: rows, deadline: r.manager.clock + timeouts.upload}
+		s.upload = &upload{index: captured.Applied.Index, image: captured, rows: rows}
 	}
 	response := &chunk{ImageIndex: s.upload.index, TotalSize: int64(s.upload.rows.CountRows())}
 	if request.ImageIndex == s.upload.index {
 		response.Offset = min(request.Offset, response.TotalSize)
 	}
 	part := s.upload.image
-	part.Rows, _ = s.upload.rows.encodePart(nil, int(response.Offset), chunkBytes)
+	// Rows cost more to encode than records do to read.
+	part.Rows, _ = s.upload.rows.encodePart(nil, int(response.Offset), r.host.config.Tuning.ChunkBytes/smallChunkDivisor)
 	response.Data = appendEncoding(nil, &part)
 	return response, nil
 }

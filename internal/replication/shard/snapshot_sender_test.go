@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -17,10 +16,10 @@ func TestLeaderRetainsItsLogDuringASlowInstall(t *testing.T) {
 	s.writeInterval = 50 * time.Millisecond // The writes of the wait exceed the log cache, but not retainedLogFactor times it.
 	follower := s.nodes[2]
 	checkpointer := s.startBlockedInstall(follower)
-	s.runFor(2 * timeouts.upload)
+	s.runFor(2 * uploadTimeout)
 	checkpointer.isWriting = false
 	s.requireSteadyState(5 * time.Second)
-	if count := follower.manager.GetCounters().SnapshotsInstalled; count != 3 {
+	if count := follower.host.GetCounters().SnapshotsInstalled; count != 3 {
 		t.Errorf("snapshotCount=%d, expected one per shard", count)
 	}
 }
@@ -29,22 +28,22 @@ func TestLeaderRetainsItsLogDuringASlowInstall(t *testing.T) {
 func TestLeaderRetainsALogInProportionToItsRows(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	leader, follower := s.nodes[0], s.nodes[2]
-	leader.runOnLoop(leader.manager, func() {
+	leader.runOnLoop(leader.host, func() {
 		for index := range 200 {
-			leader.manager.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, 1000))
+			leader.host.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, 1000))
 		}
 	})
 	s.runFor(time.Second)
 	checkpointer := s.startBlockedInstall(follower)
-	s.waitUntil(5*time.Second, "node 2 has the image", func() bool { return follower.manager.findReplica(0).download.image != nil })
-	imageIndex, fixedLimit := follower.manager.findReplica(0).download.imageIndex, retainedLogFactor*testTuning.LogCacheBytes
+	s.waitUntil(5*time.Second, "node 2 has the image", func() bool { return follower.host.findReplica(0).download.image != nil })
+	imageIndex, fixedLimit := follower.host.findReplica(0).download.imageIndex, retainedLogFactor*testTuning.LogCacheBytes
 	s.waitUntil(time.Minute, "the entries after the image exceed the fixed limit", func() bool {
-		return leader.manager.findReplica(0).state.applied.Index > imageIndex+uint64(fixedLimit/raftnode.EntryOverhead)
+		return leader.host.findReplica(0).state.applied.Index > imageIndex+uint64(fixedLimit/entryOverhead)
 	})
-	snapshotCount := follower.manager.GetCounters().SnapshotsInstalled
+	snapshotCount := follower.host.GetCounters().SnapshotsInstalled
 	checkpointer.isWriting = false
 	s.requireSteadyState(5 * time.Second)
-	if count := follower.manager.GetCounters().SnapshotsInstalled - snapshotCount; count != 1 {
+	if count := follower.host.GetCounters().SnapshotsInstalled - snapshotCount; count != 1 {
 		t.Errorf("snapshotCount=%d, expected 1", count)
 	}
 }
@@ -53,22 +52,9 @@ func TestLeaderRetainsALogInProportionToItsRows(t *testing.T) {
 func (s *testSite) startBlockedInstall(follower *testNode) *checkpointer {
 	follower.restartWith(disk.NewMemoryFS())
 	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool { return sent.Chunk != nil }
-	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return follower.manager.findReplica(0).download != nil })
+	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return follower.host.findReplica(0).download != nil })
 	s.isDropped = nil
-	checkpointer := &follower.manager.findReplica(0).checkpointer
+	checkpointer := &follower.host.findReplica(0).checkpointer
 	checkpointer.isWriting = true // The install waits as if behind a long checkpoint.
 	return checkpointer
-}
-
-func TestSnapshotThatCommitsWaitForIsNotThrottled(t *testing.T) {
-	s := startTestSite(t, 3, 0)
-	s.nodes[2].kill()
-	s.runFor(20 * time.Second)
-	s.maxNetworkDelay = 30 * time.Millisecond // Each chunk looks as if it had competed with live traffic.
-	s.nodes[1].kill()
-	s.nodes[2].start()
-	t.Logf("commitDelay=%v", s.waitForCommit(2*time.Second, 0))
-	if s.nodes[2].manager.GetCounters().SnapshotsInstalled == 0 {
-		t.Error("node 2 needed no snapshot")
-	}
 }

@@ -7,20 +7,20 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// minFollowerStall is well above the jitter of a busy machine.
+// minFollowerStall is well above the wait for a paced flush.
 const minFollowerStall = 25 * time.Millisecond
 
 // ListStalledFollowers returns, in any order, the nodes that are much later with an acknowledgement than the rest of their
-// shard. It omits one that is late by an election timeout, since that has lost its own leaderships.
-func (m *ReplicaManager) ListStalledFollowers() (nodes []topology.NodeID) {
-	for _, leadership := range m.leaderships {
+// shard. It omits one that is late by electionTimeout, since that has lost its own leaderships.
+func (h *Host) ListStalledFollowers() (nodes []topology.NodeID) {
+	for _, leadership := range h.leaderships {
 		s := leadership.replica.supervisor
 		if !slices.ContainsFunc(s.followerList, s.isStalled) {
 			continue
 		}
 		for id, member := range s.followers {
 			if s.isStalled(member) {
-				nodes = append(nodes, id.GetNode())
+				nodes = append(nodes, id.getNode())
 			}
 		}
 	}
@@ -29,6 +29,6 @@ func (m *ReplicaManager) ListStalledFollowers() (nodes []topology.NodeID) {
 
 func (s *supervisor) isStalled(member *follower) bool {
 	wait := member.writes.currentWait
-	return wait >= minFollowerStall && wait < timeouts.getElectionTimeout() &&
+	return wait >= minFollowerStall && wait < electionTimeout &&
 		wait > stalledWriteFactor*max(s.commits.currentWait, s.commits.longestWait, s.commits.summary.UpperQuartile)
 }

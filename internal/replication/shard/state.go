@@ -1,17 +1,16 @@
 package shard
 
 import (
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/storage/recordlog"
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
 // state is the result of applying a replica's committed entries.
 type state struct {
-	applied    group.Position
-	membership group.Membership
+	applied    position
+	membership membership
 	rows       rowTable
-	records    *recordlog.Store
+	records    *storage.RecordStore
 	// recordLength is the length of the record log as of applied. The store is longer if a snapshot
 	// transfer has fetched later records.
 	recordLength int64
@@ -25,7 +24,7 @@ func (s *state) applyBatch(data []byte) error {
 		case operationDeleteRow:
 			s.rows.Delete(string(key))
 		case operationPutRecord:
-			s.recordLength += int64(len(key) + len(value) + recordlog.RecordOverhead)
+			s.recordLength += int64(len(key) + len(value) + storage.RecordOverhead)
 			if s.recordLength > s.records.GetLength() {
 				return s.records.Put(key, value)
 			}
@@ -36,8 +35,7 @@ func (s *state) applyBatch(data []byte) error {
 
 // captureImage returns an image without Rows, and a clone of the rows for the caller to encode off the event loop.
 func (s *state) captureImage() (image, rowTable, error) {
-	// The checksum is unknown only at a follower that has fetched a gap, and only a leader's is ever compared.
-	checksum, _, err := s.records.GetChecksum(s.recordLength)
+	checksum, err := s.records.GetChecksum(s.recordLength)
 	return image{
 		Applied:        s.applied,
 		Membership:     s.membership,

@@ -3,13 +3,16 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
+
+// leaderlessTimeout outlasts an ordinary election, so that a failover does not make the surviving nodes unready.
+const leaderlessTimeout = time.Second
 
 // Values of ReplicaStatus.Role.
 const (
@@ -30,7 +33,7 @@ type ReplicaStatus struct {
 	HasLeader bool
 	Voters    []topology.NodeID
 	Learners  []topology.NodeID
-	// HealthyVoterCount counts, on a leader, the Voters that have made progress within timeouts.stall.
+	// HealthyVoterCount counts, on a leader, the Voters that have made progress within stallTimeout.
 	HealthyVoterCount int
 	// OutgoingVoters are the previous Voters while the membership is joint.
 	OutgoingVoters []topology.NodeID
@@ -46,7 +49,7 @@ type ReplicaStatus struct {
 	LastTerm, LastIndex, CommitIndex, AppliedIndex uint64
 }
 
-// Counters are cumulative since the ReplicaManager was created.
+// Counters are cumulative since the Host was created.
 type Counters struct {
 	// Fsyncs counts the WAL's writes.
 	Fsyncs uint64
@@ -57,72 +60,71 @@ type Counters struct {
 	// MembershipChanges counts the changes applied, summed over replicas.
 	MembershipChanges uint64
 	// Rebuilds counts the damaged replicas and WALs that were left to peers to restore.
-	Rebuilds    uint64
-	Compactions uint64
+	Rebuilds uint64
 }
 
 // GetCounters returns the cumulative counters.
-func (m *ReplicaManager) GetCounters() Counters {
-	counters := m.counters
-	counters.Fsyncs = m.log.wal.GetSyncCount()
+func (h *Host) GetCounters() Counters {
+	counters := h.counters
+	counters.Fsyncs = h.log.wal.GetSyncCount()
 	return counters
 }
 
 // GetLeader returns the leader that this node's replica of shard follows or is, and its term.
-func (m *ReplicaManager) GetLeader(shard topology.ShardID) (leader topology.NodeID, term uint64, found bool) {
-	if r := m.findReplica(shard); r != nil && r.raft.GetLeader() != 0 {
-		return r.raft.GetLeader().GetNode(), r.raft.GetTerm(), true
+func (h *Host) GetLeader(shard topology.ShardID) (leader topology.NodeID, term uint64, found bool) {
+	if r := h.findReplica(shard); r != nil && r.leader != 0 {
+		return r.leader.getNode(), r.hardState.Term, true
 	}
 	return 0, 0, false
 }
 
 // IsHalted reports ReplicaStatus.IsHalted of this node's replica of shard, if it has one.
-func (m *ReplicaManager) IsHalted(shard topology.ShardID) bool {
-	r := m.findReplica(shard)
-	return r != nil && r.recovery.IsHalted()
+func (h *Host) IsHalted(shard topology.ShardID) bool {
+	r := h.findReplica(shard)
+	return r != nil && r.isHalted()
 }
 
 // GetStatus describes every replica, ordered by shard.
-func (m *ReplicaManager) GetStatus() (statuses []ReplicaStatus) {
-	for _, r := range m.replicas {
+func (h *Host) GetStatus() (statuses []ReplicaStatus) {
+	for _, r := range h.replicas {
 		if r.isOutsideGroup() {
 			continue
 		}
 		status := ReplicaStatus{
 			Shard:          r.shard,
 			Role:           r.describeRole(),
-			Term:           r.raft.GetTerm(),
-			Voters:         group.ListNodes(r.recovery.GetNewest().Voters),
-			Learners:       group.ListNodes(r.recovery.GetNewest().Learners),
-			OutgoingVoters: group.ListNodes(r.recovery.GetNewest().Outgoing),
+			Term:           r.hardState.Term,
+			Voters:         listNodes(r.newest.Voters),
+			Learners:       listNodes(r.newest.Learners),
+			OutgoingVoters: listNodes(r.newest.Outgoing),
 			Problem:        r.describeProblem(),
-			CanVouch:       r.poller.canVouch(),
-			IsHalted:       r.recovery.IsHalted(),
-			IsStalled:      m.isDiskStalled() || r.isCommitStalled(),
-			IsProven:       r.recovery.IsProven(),
-			LastTerm:       r.raft.GetLast().Term,
-			LastIndex:      r.raft.GetLast().Index,
-			CommitIndex:    r.raft.GetCommit(),
+			CanVouch:       r.checkVouch() == nil,
+			IsHalted:       r.isHalted(),
+			IsStalled:      h.isDiskStalled() || r.isCommitStalled(),
+			IsProven:       r.isProven,
+			LastTerm:       r.log.getLast().Term,
+			LastIndex:      r.log.getLast().Index,
+			CommitIndex:    r.hardState.Commit,
 			AppliedIndex:   r.state.applied.Index,
 		}
-		if pending := r.listPendingMemberships(); len(pending) > 0 && pending[len(pending)-1].Version > r.recovery.GetNewest().Version {
-			status.PendingVoters = group.ListNodes(pending[len(pending)-1].Voters)
+		if pending := r.listPendingMemberships(); len(pending) > 0 && pending[len(pending)-1].Version > r.newest.Version {
+			status.PendingVoters = listNodes(pending[len(pending)-1].Voters)
 		}
 		if r.supervisor != nil {
 			status.HealthyVoterCount = r.supervisor.countHealthyVoters()
 		}
-		status.Leader, _, status.HasLeader = m.GetLeader(r.shard)
+		status.Leader, _, status.HasLeader = h.GetLeader(r.shard)
 		statuses = append(statuses, status)
 	}
 	return statuses
 }
 
 // ListWitnessed describes this node's records of other nodes' shards.
-func (m *ReplicaManager) ListWitnessed() (statuses []protocol.WitnessStatus) {
-	for _, record := range m.witness.records {
+func (h *Host) ListWitnessed() (statuses []protocol.WitnessStatus) {
+	for _, record := range h.witness.records {
 		status := protocol.WitnessStatus{Shard: record.Shard, Term: record.Evidence.Committed.Term, Index: record.Evidence.Committed.Index}
 		if record.savedAt != 0 {
-			status.Age = m.clock - record.savedAt
+			status.Age = h.clock - record.savedAt
 		}
 		if status.Index > 0 {
 			statuses = append(statuses, status)
@@ -133,9 +135,9 @@ func (m *ReplicaManager) ListWitnessed() (statuses []protocol.WitnessStatus) {
 
 // RangeCommittedRows visits the applied rows of this node's replica of shard in key order, and returns the
 // log index that they reflect. A value is valid only during its visit.
-func (m *ReplicaManager) RangeCommittedRows(shard topology.ShardID, visit func(key string, value []byte)) (appliedIndex uint64, found bool) {
-	r := m.findReplica(shard)
-	if r == nil || r.recovery.Phase > recovery.PhaseActive {
+func (h *Host) RangeCommittedRows(shard topology.ShardID, visit func(key string, value []byte)) (appliedIndex uint64, found bool) {
+	r := h.findReplica(shard)
+	if r == nil || r.phase > phaseActive {
 		return 0, false
 	}
 	r.state.rows.rangeSorted(visit)
@@ -143,9 +145,9 @@ func (m *ReplicaManager) RangeCommittedRows(shard topology.ShardID, visit func(k
 }
 
 // RangeAppliedIndexes visits every replica's applied index, ordered by shard, without allocating.
-func (m *ReplicaManager) RangeAppliedIndexes(visit func(shard topology.ShardID, appliedIndex uint64)) {
-	for _, r := range m.replicas {
-		if r.recovery.Phase <= recovery.PhaseActive {
+func (h *Host) RangeAppliedIndexes(visit func(shard topology.ShardID, appliedIndex uint64)) {
+	for _, r := range h.replicas {
+		if r.phase <= phaseActive {
 			visit(r.shard, r.state.applied.Index)
 		}
 	}
@@ -153,18 +155,21 @@ func (m *ReplicaManager) RangeAppliedIndexes(visit func(shard topology.ShardID, 
 
 // isOutsideGroup also holds for an empty replica that another incarnation has left behind.
 func (r *replica) isOutsideGroup() bool {
-	return r.recovery.IsAbandoned() || r.recovery.Phase == recovery.PhaseRemoved || (r.recovery.Phase == recovery.PhaseRetiring && r.recovery.GetNewest().HasRemoved(r.checkpointer.successor))
+	if r.phase == phasePolling {
+		return r.log.getLast().Index == 0 && !r.newest.hasMember(r.id) && r.hasPolledQuorum(r.hasProof)
+	}
+	return r.phase == phaseRemoved || (r.phase == phaseRetiring && r.newest.hasRemoved(r.checkpointer.successor))
 }
 
 func (r *replica) describeRole() string {
 	switch {
-	case r.recovery.Phase != recovery.PhaseActive:
+	case r.phase != phaseActive:
 		return RoleRecovering
-	case r.raft.GetRole() == raftnode.Leader:
+	case r.role == raft.StateLeader:
 		return RoleLeader
-	case r.raft.GetRole() != raftnode.Follower:
+	case r.role != raft.StateFollower:
 		return RoleCandidate
-	case r.state.membership.HasVoter(r.id):
+	case r.state.membership.hasVoter(r.id):
 		return RoleFollower
 	}
 	return RoleLearner
@@ -172,52 +177,62 @@ func (r *replica) describeRole() string {
 
 // countHealthyVoters returns the lower count of a joint membership.
 func (s *supervisor) countHealthyVoters() int {
-	healthyCount := len(s.replica.recovery.GetNewest().Voters)
-	for _, voters := range s.replica.recovery.GetNewest().ListVoterSets() {
-		healthyCount = min(healthyCount, group.CountMatches(voters, func(id group.MemberID) bool { return s.getTimeWithoutProgress(id) < timeouts.stall }))
+	healthyCount := len(s.replica.newest.Voters)
+	for _, voters := range s.replica.newest.listVoterSets() {
+		healthyCount = min(healthyCount, countMatches(voters, func(id memberID) bool { return s.getTimeWithoutProgress(id) < stallTimeout }))
 	}
 	return healthyCount
 }
 
 func (r *replica) isCommitStalled() bool {
-	return r.supervisor != nil && r.supervisor.stalledTicks >= int(timeouts.stall/timeouts.tick)
+	return r.supervisor != nil && r.supervisor.stalledTicks >= int(stallTimeout/tickInterval)
 }
 
 func (r *replica) describeProblem() string {
+	last := r.log.getLast()
 	switch {
-	case r.recovery.Phase == recovery.PhaseDiverged:
-		return "diverged: " + r.divergence + "; keep a copy of the data directory, then start this node with an empty one"
-	case r.manager.isDiskStalled():
-		return fmt.Sprintf("stalled: the disk has completed no write for timeout=%v", timeouts.stall)
-	case r.recovery.Phase == recovery.PhaseRetiring:
+	case r.phase == phaseDiverged:
+		return "diverged: " + r.recovery.divergence + "; keep a copy of the data directory, then start this node with an empty one"
+	case r.host.isDiskStalled():
+		return fmt.Sprintf("stalled: the disk has completed no write for timeout=%v", stallTimeout)
+	case r.phase == phaseRetiring:
 		return "creating an empty replica"
 	case r.isCommitStalled():
-		return fmt.Sprintf("stalled: this leader has committed nothing for timeout=%v; check its followers", timeouts.stall)
-	case r.recovery.IsHalted():
-		return r.recovery.DescribeHalt()
-	case r.recovery.Phase == recovery.PhasePolling || r.poller.canVouch():
-		return r.recovery.DescribeWait(r.poller.foreignSender, r.poller.canVouch())
+		return fmt.Sprintf("stalled: this leader has committed nothing for timeout=%v; check its followers", stallTimeout)
+	case r.isHalted():
+		return r.describeHalt()
+	case r.phase == phasePolling || r.checkVouch() == nil:
+		return r.describeWait()
 	case r.download != nil:
 		return fmt.Sprintf("fetching a snapshot: record_bytes=%d so far", r.state.records.GetLength())
-	case r.recovery.Phase == recovery.PhaseCatchingUp:
-		return r.recovery.DescribeCatchUp()
-	case r.watermark.stored.Member == 0:
+	case r.phase == phaseCatchingUp:
+		target := commitPoint{position: r.recovery.target}.extendTo(r.committed)
+		return fmt.Sprintf("waiting for a leader to extend this log from term=%d index=%d to term=%d index=%d",
+			last.Term, last.Index, target.Term, target.Index)
+	case r.watermark.Member == 0:
 		return "syncing the recovered log"
-	case !r.state.membership.HasVoter(r.id):
+	case !r.state.membership.hasVoter(r.id):
 		return "waiting to be promoted to a voter"
-	case r.recovery.GetNewest().IsJoint() && !slices.Contains(r.recovery.GetNewest().Outgoing, r.id) && r.raft.GetRole() != raftnode.Leader:
+	case r.newest.isJoint() && !slices.Contains(r.newest.Outgoing, r.id) && r.role != raft.StateLeader:
 		return fmt.Sprintf("waiting for most of witnesses=%v to save this promotion; until then the shard also needs two of voters=%v",
-			r.manager.listNames(r.recovery.SelectIndependentWitnesses(r.recovery.GetNewest().Outgoing).ListLocal()), r.manager.listNames(group.ListNodes(r.recovery.GetNewest().Outgoing)))
-	case r.raft.GetLeader() == 0 && r.manager.clock-r.election.leaderChangedAt >= timeouts.leaderless:
-		return fmt.Sprintf("no leader: most of voters=%v must run and reach each other", r.manager.listNames(group.ListNodes(r.recovery.GetNewest().Voters)))
+			r.host.listNames(r.selectIndependentWitnesses(r.newest.Outgoing).local), r.host.listNames(listNodes(r.newest.Outgoing)))
+	case r.leader == 0 && r.host.clock-r.election.leaderChangedAt >= leaderlessTimeout:
+		return fmt.Sprintf("no leader: most of voters=%v must run and reach each other", r.host.listNames(listNodes(r.newest.Voters)))
 	}
 	return ""
 }
 
-func (m *ReplicaManager) getName(id topology.NodeID) string {
-	return group.GetNodeName(m.config.Cluster, id)
+// getName falls back to the id of a node that this node's configuration does not list yet.
+func (h *Host) getName(id topology.NodeID) string {
+	if node := h.config.Cluster.GetNode(id); node != nil {
+		return node.Name
+	}
+	return fmt.Sprint(id)
 }
 
-func (m *ReplicaManager) listNames(nodes []topology.NodeID) []string {
-	return group.ListNodeNames(m.config.Cluster, nodes)
+func (h *Host) listNames(nodes []topology.NodeID) (names []string) {
+	for _, node := range nodes {
+		names = append(names, h.getName(node))
+	}
+	return names
 }

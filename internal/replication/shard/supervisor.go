@@ -4,21 +4,22 @@ import (
 	"math"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/escrowd/escrowd/internal/base/failpoint"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
 )
 
-// supervisor is a leader's view of its followers. It transfers leadership (leadership_transfer.go, slow_node.go), repairs the
+// responsiveTimeout is the silence after which a leader no longer counts on a follower.
+const responsiveTimeout = 3 * tickInterval
+
+// supervisor is a leader's view of its followers. It hands leadership over (hand_over.go, slow_node.go), repairs the
 // membership (repair.go), reports to witnesses (witness_report.go) and serves snapshots (snapshot_sender.go).
-// Times are ReplicaManager.clock values.
+// Times are Host.clock values.
 type supervisor struct {
 	replica   *replica
-	followers map[group.MemberID]*follower
+	followers map[memberID]*follower
 	// followerList holds the values of followers, for the loops that run in every Advance.
 	followerList []*follower
-	// probedFollower may get an append without entries in response to the message that is being stepped.
-	probedFollower group.MemberID
 	// durableIndex is the last index that this node has synced in this term, or 0.
 	durableIndex uint64
 	// previous holds the indexes at the previous tick.
@@ -27,15 +28,13 @@ type supervisor struct {
 	stalledTicks       int
 	ownWrites, commits latencyMeter
 	healthyTicks       int
-	hedge              hedgeTimer
-	idle               idleState
 
-	transferTarget   group.MemberID // 0 if there is no leadership transfer.
-	transferDeadline time.Duration
-	nextTransfer     time.Duration
+	handOverTarget   memberID // 0 if there is no hand-over.
+	handOverDeadline time.Duration
+	nextHandOver     time.Duration
 
 	// pending is the result of the last membership change in the log, which may have been applied since.
-	pending  group.Membership
+	pending  membership
 	nextPing time.Duration
 
 	reporter reporter
@@ -47,8 +46,6 @@ type logIndexes struct {
 }
 
 type follower struct {
-	id           group.MemberID
-	deferred     deferredAppend
 	lastResponse time.Duration
 	// lastProgress is when the follower last had the whole log, or had synced or fetched more of it. Responses
 	// alone do not show that its disk works.
@@ -64,15 +61,13 @@ type follower struct {
 	writes       latencyMeter
 	// health is from the follower's last heartbeat response.
 	health nodeHealth
-	// hasOutlier means that the follower alone has recently been slow. Measuring that takes more than one append per tick.
-	hasOutlier bool
-	// fasterSince is the value of ReplicaManager.now since which isMuchFaster has held, or 0.
+	// fasterSince is the value of Host.now since which isMuchFaster has held, or 0.
 	fasterSince time.Duration
 }
 
 func newSupervisor(r *replica) *supervisor {
-	last := r.raft.GetLast().Index
-	s := &supervisor{replica: r, followers: map[group.MemberID]*follower{}, previous: logIndexes{commit: last, last: last}}
+	last := r.log.getLast().Index
+	s := &supervisor{replica: r, followers: map[memberID]*follower{}, previous: logIndexes{commit: last, last: last}}
 	s.findPendingChange()
 	return s
 }
@@ -84,72 +79,66 @@ func (s *supervisor) findPendingChange() {
 }
 
 // getFollower starts a member's timeouts at the first call for it.
-func (s *supervisor) getFollower(id group.MemberID) *follower {
+func (s *supervisor) getFollower(id memberID) *follower {
 	if s.followers[id] == nil {
-		s.followers[id] = &follower{id: id, lastResponse: s.replica.manager.clock, lastProgress: s.replica.manager.clock}
+		s.followers[id] = &follower{lastResponse: s.replica.host.clock, lastProgress: s.replica.host.clock}
 		s.followerList = append(s.followerList, s.followers[id])
 	}
 	return s.followers[id]
 }
 
-func (s *supervisor) getTimeWithoutProgress(id group.MemberID) time.Duration {
+func (s *supervisor) getTimeWithoutProgress(id memberID) time.Duration {
 	if id == s.replica.id {
 		return 0
 	}
-	return s.replica.manager.clock - s.getFollower(id).lastProgress
+	return s.replica.host.clock - s.getFollower(id).lastProgress
 }
 
-func (s *supervisor) isResponsive(id group.MemberID) bool {
-	return id == s.replica.id || s.replica.manager.clock-s.getFollower(id).lastResponse < timeouts.responsive
+func (s *supervisor) isResponsive(id memberID) bool {
+	return id == s.replica.id || s.replica.host.clock-s.getFollower(id).lastResponse < responsiveTimeout
 }
 
-func (s *supervisor) recordChunkRequest(from group.MemberID, request *chunkRequest) {
+func (s *supervisor) recordChunkRequest(from memberID, request *chunkRequest) {
 	if sender := s.followers[from]; sender != nil && request.Offset != sender.chunkOffset {
-		sender.chunkOffset, sender.lastProgress = request.Offset, s.replica.manager.clock
+		sender.chunkOffset, sender.lastProgress = request.Offset, s.replica.host.clock
 	}
 }
 
 // admitResponse records a response of the current term, and reports whether Raft may see it.
 func (s *supervisor) admitResponse(received *envelope) bool {
 	r, from, message := s.replica, received.From, received.Raft
-	if !r.state.membership.HasMember(from) {
+	if !r.state.membership.hasMember(from) {
 		return false
 	}
 	sender := s.getFollower(from)
-	sender.lastResponse, sender.isProven = r.manager.clock, received.IsProven
+	sender.lastResponse, sender.isProven = r.host.clock, received.IsProven
 	if sender.match >= s.previous.last {
-		sender.lastProgress = r.manager.clock
+		sender.lastProgress = r.host.clock
 	}
 	switch {
-	case message.Type == raftnode.HeartbeatResponse:
+	case message.Type == raftpb.MsgHeartbeatResp:
 		sender.isDeclining, sender.health = message.Reject, message.getHealth()
 		if sender.match < s.previous.last {
 			// While probing, the library resends a full append for each response, and a follower that
-			// resumes responds to all the heartbeats of its pause at once.
-			if r.manager.clock < sender.nextProbe {
+			// resumes answers all the heartbeats of its pause at once.
+			if r.host.clock < sender.nextProbe {
 				return false
 			}
-			sender.nextProbe = r.manager.clock + timeouts.tick/2
-			// An append from before the heartbeat may have been lost. A deferred one gets a tick, unless a commit waits.
-			if sender.currentTicks == 0 || r.raft.GetCommit() < s.previous.last {
-				s.probedFollower = from
-			}
+			sender.nextProbe = r.host.clock + tickInterval/2
+			r.probedFollower = from // An append from before the heartbeat may have been lost.
 		}
-	case message.Type != raftnode.AppendResponse:
-	case message.Index > r.raft.GetLast().Index:
+	case message.Type != raftpb.MsgAppResp:
+	case message.Index > r.log.getLast().Index:
 		return false
 	case message.Reject && message.Index <= sender.match:
 		return false // The follower has lost entries. Resending cannot help; it will raise the term.
 	case message.Reject:
-		s.probedFollower = from
+		r.probedFollower = from
 	default:
 		// Raft would take it for a repeat of durableIndex, and while probing would resend all that follows.
 		isRedundant := message.Index > s.durableIndex && sender.match >= s.durableIndex
 		if message.Index > sender.match {
-			sender.match, sender.lastProgress = message.Index, r.manager.clock
-		}
-		if r.state.membership.HasVoter(from) {
-			s.hedge.recordAcknowledgement(r.manager.clock, from, message.Index)
+			sender.match, sender.lastProgress = message.Index, r.host.clock
 		}
 		if failpoint.IsEnabled("commit_before_leader_fsync") {
 			return true
@@ -163,17 +152,18 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 }
 
 // acknowledgeOwnWrite steps the leader's own acknowledgement, and those of followers that awaited it.
-func (s *supervisor) acknowledgeOwnWrite(own *raftnode.Message) {
+func (s *supervisor) acknowledgeOwnWrite(own *raftpb.Message) {
 	r := s.replica
-	if own.Term != r.raft.GetTerm() {
+	if own.GetTerm() != r.hardState.Term {
 		return
 	}
 	previous := s.durableIndex
-	s.durableIndex = own.Index
-	r.raft.Step(r.id, own)
-	for _, id := range r.state.membership.ListMembers() {
+	s.durableIndex = own.GetIndex()
+	r.stepRaft(own)
+	for _, id := range r.state.membership.listMembers() {
 		if member := s.followers[id]; member != nil && member.match > previous {
-			r.raft.Step(id, &raftnode.Message{Type: raftnode.AppendResponse, Term: own.Term, Index: min(member.match, s.durableIndex)})
+			held := raftMessage{Type: raftpb.MsgAppResp, Term: own.GetTerm(), Index: min(member.match, s.durableIndex)}
+			r.stepRaft(held.decode(id, r.id))
 		}
 	}
 }
@@ -185,13 +175,13 @@ func (s *supervisor) isChangingMembership() bool {
 // isBlockingProposals holds during a membership change, so that every batch is committed by a quorum of
 // the membership that precedes it in the log. Recovery relies on that.
 func (s *supervisor) isBlockingProposals() bool {
-	return s.transferTarget != 0 || s.isChangingMembership()
+	return s.handOverTarget != 0 || s.isChangingMembership()
 }
 
 // getRetainedIndex returns the index above which responsive followers still need the log.
 func (s *supervisor) getRetainedIndex() uint64 {
 	retained := uint64(math.MaxUint64)
-	compacted := s.replica.raft.GetCompacted().Index
+	compacted := s.replica.log.compacted.Index
 	for id, member := range s.followers { // Computes a minimum, so the order is irrelevant.
 		if member.match >= compacted && s.isResponsive(id) {
 			retained = min(retained, member.match)
@@ -203,47 +193,34 @@ func (s *supervisor) getRetainedIndex() uint64 {
 	return retained
 }
 
-func (s *supervisor) runTimers(tick tickKind) {
-	isTick := s.isTickDue(tick)
-	s.sendDeferredAppends(isTick)
-	s.measureLatencies()
-	if !isTick {
-		return
-	}
-	if s.replica.raft.Tick(); s.replica.supervisor == s {
-		s.handleTick()
-	}
-}
-
 func (s *supervisor) handleTick() {
 	r := s.replica
-	if r.manager.isDiskStalled() || !r.recovery.ReachesEvidence(r.raft.GetLast()) {
-		r.raft.StepDown() // While it leads, no follower campaigns, and other shards choose no fallback broker.
+	if r.host.isDiskStalled() || !r.reachesEvidence(r.log.getLast()) {
+		r.restartRaft() // While it leads, no follower campaigns, and other shards choose no fallback broker.
 		return
 	}
 	s.measureProgress()
 	s.compareWithFollowers()
-	s.restorePrimary()
 	s.expireUpload()
 	r.compactLog()
-	s.checkTransfer()
+	s.checkHandOver()
 	if r.leadership != nil {
 		s.reportToWitnesses()
 	}
-	if r.leadership != nil && !s.isBlockingProposals() && r.manager.isReplicated() && !r.manager.isShuttingDown {
+	if r.leadership != nil && !s.isBlockingProposals() && r.host.isReplicated() && !r.host.isShuttingDown {
 		s.repairMembership()
 	}
 }
 
 func (s *supervisor) measureProgress() {
 	r := s.replica
-	for _, id := range r.state.membership.ListMembers() {
+	for _, id := range r.state.membership.listMembers() {
 		if id != r.id {
 			member := s.getFollower(id)
 			countTick(&member.currentTicks, s.isResponsive(id) && member.match >= s.previous.commit)
 		}
 	}
-	indexes := logIndexes{applied: r.state.applied.Index, commit: r.raft.GetCommit(), last: r.raft.GetLast().Index}
+	indexes := logIndexes{applied: r.state.applied.Index, commit: r.hardState.Commit, last: r.log.getLast().Index}
 	countTick(&s.stalledTicks, indexes.applied == s.previous.applied && indexes.applied < indexes.last)
 	s.previous = indexes
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
-	"github.com/escrowd/escrowd/internal/storage/wal"
 )
 
 // Peers of an older build reject the node, so its operator must be able to return it to that build.
@@ -16,7 +15,7 @@ func TestOlderDirectoryIsConvertedOnlyAfterAPeerResponds(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.nodes[0].start()
-	s.nodes[0].manager.config.Tuning.CheckpointBytes, s.nodes[0].manager.log.checkpointOffset = 1, -1<<30 // As after a long WAL.
+	s.nodes[0].host.config.Tuning.CheckpointBytes, s.nodes[0].host.log.checkpointOffset = 1, -1<<30 // As after a long WAL.
 	s.runFor(5 * time.Second)
 	if version := s.findNewestDiskVersion(s.nodes[0]); version != 1 {
 		t.Errorf("diskVersion=%d without a peer, expected 1", version)
@@ -30,14 +29,14 @@ func TestOlderDirectoryIsConvertedOnlyAfterAPeerResponds(t *testing.T) {
 
 func (s *testSite) findNewestDiskVersion(node *testNode) (version byte) {
 	copied := node.fs.Clone()
-	for _, r := range node.manager.replicas {
+	for _, r := range node.host.replicas {
 		data, err := storage.ReadAtomicFile(copied, getCheckpointName(r.shard))
 		if err != nil {
 			s.t.Fatal(err)
 		}
 		version = max(version, data[0])
 	}
-	if _, _, err := wal.Open(copied, &disk.QueueExecutor{}, wal.Options{}, func(_ uint64, data []byte) error {
+	if _, _, err := storage.OpenWAL(copied, &disk.QueueExecutor{}, storage.WALOptions{}, func(_ uint64, data []byte) error {
 		version = max(version, data[0])
 		return nil
 	}); err != nil {

@@ -3,43 +3,59 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
+
+// maxAnswerAge is the age of a voter's last answer at which a vouch no longer counts on it. Polls repeat several
+// times in that period.
+const maxAnswerAge = time.Second
 
 // Vouch ends a recovering replica's wait for unresponsive voters or witnesses, on the operator's word that they know
 // of nothing which the responding voters lack. If they do, those batches are lost. It returns an error, and changes
 // nothing, if the responding voters could not elect a leader.
-func (m *ReplicaManager) Vouch(shard topology.ShardID) error {
-	r := m.findReplica(shard)
-	if r == nil || r.recovery.Phase > recovery.PhaseDiverged {
-		return fmt.Errorf("this node has no replica of shard=%s", m.config.Cluster.FormatShard(shard))
+func (h *Host) Vouch(shard topology.ShardID) error {
+	r := h.findReplica(shard)
+	if r == nil || r.phase > phaseDiverged {
+		return fmt.Errorf("this node has no replica of shard=%s", h.config.Cluster.FormatShard(shard))
 	}
-	decision, err := r.poller.decideVouch()
-	if err != nil {
-		return m.wrapShardError(shard, err)
+	if err := r.checkVouch(); err != nil {
+		return h.wrapShardError(shard, err)
 	}
 	r.logger.Warn("an operator vouched for this disk", "problem", r.describeProblem())
-	r.poller.executeDecision(decision)
+	r.adoptAnswers(r.findLongestLog(r.isResponding))
 	return nil
 }
 
-func (p *poller) canVouch() bool {
-	_, err := p.decideVouch()
-	return err == nil
+// checkVouch says why vouching would have no effect, or returns nil.
+func (r *replica) checkVouch() error {
+	longest := r.findLongestLog(r.isResponding)
+	if r.state.membership.hasVoter(r.id) && longest.isBefore(r.log.getLast()) {
+		longest = r.log.getLast()
+	}
+	lacksQuorum := func(known membership) bool { return !known.hasQuorum(r.isResponding) }
+	switch {
+	case r.phase > phaseCatchingUp || r.leader != 0:
+		return errors.New("the replica is not waiting for a vouch")
+	case r.host.counters.Rebuilds > 0 && !r.isProven:
+		return errors.New("this node dropped damaged data when it started")
+	case r.host.isDiskStalled():
+		return fmt.Errorf("the disk has completed no write for timeout=%v", stallTimeout)
+	case !r.newest.hasMember(r.id) || slices.ContainsFunc(r.listMembershipsKnownTo(r.isResponding), lacksQuorum):
+		unresponsive := slices.DeleteFunc(r.listPolledVoters(), r.isResponding)
+		return fmt.Errorf("the responding voters are no quorum; start one of voters=%v", r.host.listNames(listNodes(unresponsive)))
+	case r.recovery.conflict != nil:
+		return errors.New("another history of this shard has decided requests that this disk lacks")
+	case longest.Index == 0:
+		return errors.New("every responding voter has an empty disk")
+	case !longest.reaches(r.getEvidence().Committed):
+		return fmt.Errorf("the longest log of the responding voters ends at index=%d, but index=%d was committed", longest.Index, r.getEvidence().Committed.Index)
+	}
+	return nil
 }
 
-// decideVouch returns an error if vouching would have no effect.
-func (p *poller) decideVouch() (recovery.Decision, error) {
-	r := p.replica
-	switch {
-	case r.recovery.Phase > recovery.PhaseCatchingUp || r.raft.GetLeader() != 0:
-		return recovery.Decision{}, errors.New("the replica is not waiting for a vouch")
-	case r.manager.counters.Rebuilds > 0 && !r.recovery.IsProven():
-		return recovery.Decision{}, errors.New("this node dropped damaged data when it started")
-	case r.manager.isDiskStalled():
-		return recovery.Decision{}, fmt.Errorf("the disk has completed no write for timeout=%v", timeouts.stall)
-	}
-	return r.recovery.DecideVouch(r.manager.clock)
+func (r *replica) isResponding(id memberID) bool {
+	return id == r.id || (r.hasAnswered(id) && r.host.clock-r.recovery.answers[id].receivedAt < maxAnswerAge)
 }

@@ -6,14 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 func (n *testNode) vouch() (err error) {
-	canVouch := n.manager.GetStatus()[0].CanVouch
-	n.runOnLoop(n.manager, func() { err = n.manager.Vouch(0) })
+	canVouch := n.host.GetStatus()[0].CanVouch
+	n.runOnLoop(n.host, func() { err = n.host.Vouch(0) })
 	if canVouch != (err == nil) {
 		n.site.t.Errorf("node=%d has canVouch=%t, but err=%v", n.id, canVouch, err)
 	}
@@ -39,7 +37,7 @@ func TestVouchEndsTheWait(t *testing.T) {
 	s.nodes[0].crash()
 	s.nodes[1].restartWith(s.nodes[1].fs)
 	s.runFor(2 * time.Second)
-	if problem := s.nodes[1].manager.GetStatus()[0].Problem; !strings.Contains(problem, "escrowd cluster vouch --site fra") {
+	if problem := s.nodes[1].host.GetStatus()[0].Problem; !strings.Contains(problem, "escrowd cluster vouch --site fra") {
 		t.Errorf("problem=%q does not name the command", problem)
 	}
 	s.nodes[1].requireVouch()
@@ -82,19 +80,19 @@ func checkDivergedReplica(t *testing.T, downtime time.Duration) {
 	s.runFor(downtime)
 	node := s.nodes[0]
 	node.start()
-	recordLength := node.manager.findReplica(0).state.recordLength
-	s.waitUntil(2*time.Second, "node 0 reports the divergence", func() bool { return strings.HasPrefix(node.manager.GetStatus()[0].Problem, "diverged") })
+	recordLength := node.host.findReplica(0).state.recordLength
+	s.waitUntil(2*time.Second, "node 0 reports the divergence", func() bool { return strings.HasPrefix(node.host.GetStatus()[0].Problem, "diverged") })
 	s.waitForCommit(time.Second, 0)
 	s.runFor(2 * time.Second) // Node 1 recovers the other shards.
 	node.restartWith(node.fs)
-	if names, _ := node.fs.List(); !slices.Contains(names, getRecordsName(0)) || node.manager.findReplica(0).state.recordLength < recordLength {
+	if names, _ := node.fs.List(); !slices.Contains(names, getRecordsName(0)) || node.host.findReplica(0).state.recordLength < recordLength {
 		t.Errorf("the diverged replica lost records: names=%q", names)
 	}
 	node.restartWith(disk.NewMemoryFS())
 	s.requireSteadyState(5 * time.Second)
 }
 
-func TestVouchCountsNoVoterThatHasFailedSinceItResponded(t *testing.T) {
+func TestVouchCountsNoVoterThatHasFailedSinceItAnswered(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.nodes[0].crash()
 	s.nodes[1].restartWith(s.nodes[1].fs)
@@ -113,8 +111,8 @@ func TestVouchCountsNoVoterWithAHungDisk(t *testing.T) {
 	// The write that hangs is another shard's, so the log of shard 0 is durable.
 	hung := s.nodes[2]
 	hung.maxDiskDelay = time.Hour
-	hung.runOnLoop(hung.manager, func() { hung.manager.findReplica(1).writeLogRecord(nil) })
-	s.runFor(timeouts.stall + 2*timeouts.pollResponse)
+	hung.runOnLoop(hung.host, func() { hung.host.findReplica(1).writeLogRecord(nil) })
+	s.runFor(stallTimeout + 2*maxAnswerAge)
 	s.nodes[1].requireVouchError("no quorum")
 }
 
@@ -134,10 +132,10 @@ func TestVouchIgnoresAChangeThatOnlyAFailedVoterHeld(t *testing.T) {
 	s.nodes[0].crash()
 	s.nodes[3].crash()
 	s.nodes[1].restartWith(s.nodes[1].fs)
-	r := s.nodes[1].manager.findReplica(0)
-	swap := group.Membership{Version: 2, Outgoing: r.recovery.GetNewest().Voters, Voters: []group.MemberID{group.MakeMemberID(0, 0), r.id, group.MakeMemberID(1, 3)}}
-	s.nodes[1].deliverEnvelope(&envelope{From: group.MakeMemberID(0, 0), To: r.id, PollResponse: &recovery.PollResponse{Nonce: r.recovery.GetNonce(), Pending: []group.Membership{swap}}})
-	s.runFor(2 * timeouts.pollResponse)
+	r := s.nodes[1].host.findReplica(0)
+	swap := membership{Version: 2, Outgoing: r.newest.Voters, Voters: []memberID{makeMemberID(0, 0), r.id, makeMemberID(1, 3)}}
+	s.nodes[1].deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: r.id, PollAnswer: &pollAnswer{Nonce: r.recovery.nonce, Pending: []membership{swap}}})
+	s.runFor(2 * maxAnswerAge)
 	s.nodes[1].requireVouch()
 	s.waitForCommit(time.Second, 0)
 }

@@ -8,11 +8,10 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
-// Config.Watermarks has a slot for each shard that the site can have. A slot holds two copies of a watermark, so that a
-// process which is killed during a store leaves one of them intact. A copy is a checksum and a MessagePack tuple.
+// Config.Watermarks has a slot for each shard of the site. A slot holds two copies of a watermark, so that a process
+// which is killed during a store leaves one of them intact. A copy is a checksum and a MessagePack tuple.
 const (
 	watermarkChecksumSize = 4
 	watermarkCopySize     = 64
@@ -21,73 +20,57 @@ const (
 
 // GetWatermarkSize returns the size of a node's Config.Watermarks.
 func GetWatermarkSize(cluster *topology.Cluster, node topology.NodeID) int {
-	return (cluster.Sites[node.GetSiteIndex()].GetInitialShardCount() + topology.MaxAddedShardCount) * watermarkSlotSize
+	return cluster.Sites[node.GetSiteIndex()].ShardCount * watermarkSlotSize
 }
 
-func (m *ReplicaManager) getWatermarkSlot(shard topology.ShardID) []byte {
-	return m.config.Watermarks[shard.GetIndex()*watermarkSlotSize:][:watermarkSlotSize]
+func (h *Host) getWatermarkSlot(shard topology.ShardID) []byte {
+	return h.config.Watermarks[shard.GetIndex()*watermarkSlotSize:][:watermarkSlotSize]
 }
 
 // loadWatermark returns the zero watermark if the slot holds none.
-func (m *ReplicaManager) loadWatermark(shard topology.ShardID) recovery.Watermark {
-	for stored := range slices.Chunk(m.getWatermarkSlot(shard), watermarkCopySize) {
-		var loaded recovery.Watermark
+func (h *Host) loadWatermark(shard topology.ShardID) watermark {
+	for stored := range slices.Chunk(h.getWatermarkSlot(shard), watermarkCopySize) {
+		var loaded watermark
 		payload := stored[watermarkChecksumSize:]
 		if _, err := loaded.UnmarshalMsg(payload); err == nil && binary.LittleEndian.Uint32(stored) == uint32(xxhash.Sum64(payload)) {
 			return loaded
 		}
 	}
-	return recovery.Watermark{}
+	return watermark{}
 }
 
-// watermarkWriter keeps one replica's watermark current.
-type watermarkWriter struct {
-	replica *replica
-	// stored is the last watermark of this run, or zero.
-	stored recovery.Watermark
+// matchesWatermark reports whether the replayed disk holds every write that loaded covers.
+func (r *replica) matchesWatermark(loaded watermark) bool {
+	return loaded.Member == r.id && loaded.RunID == r.runs.getID(r.id) &&
+		(r.sequence >= loaded.Sequence || failpoint.IsEnabled("watermark_matches_old_disk"))
 }
 
-// deferStore stores a watermark of the writes so far once they are durable, and before any later output leaves.
-func (w *watermarkWriter) deferStore() {
-	r := w.replica
-	isProven := r.recovery.IsProven()
-	if failpoint.IsEnabled("watermark_before_catch_up") {
-		isProven = true
-	}
-	if isProven {
-		r.deferOutput(deferredOutput{runID: r.recovery.GetRunID(), sequence: r.sequence})
+// deferWatermark stores a watermark of the writes so far once they are durable, and before any later output leaves.
+func (r *replica) deferWatermark() {
+	if r.isProven || failpoint.IsEnabled("watermark_before_catch_up") {
+		r.deferOutput(deferredOutput{watermark: watermark{Member: r.id, RunID: r.recovery.runID, Sequence: r.sequence}})
 	}
 }
 
 // storeCommittedPosition precedes the responses to the batches that have just been applied.
-func (w *watermarkWriter) storeCommittedPosition() {
-	if w.stored.Member != 0 && w.replica.state.applied.Index > w.stored.Committed.Index {
-		w.store(w.stored.RunID, w.stored.Sequence)
+func (r *replica) storeCommittedPosition() {
+	if r.watermark.Member != 0 && r.state.applied.Index > r.watermark.Committed.Index {
+		r.storeWatermark(r.watermark)
 	}
 }
 
-func (w *watermarkWriter) store(runID, sequence uint64) {
-	r := w.replica
-	w.stored = r.recovery.ExtendWatermark(w.stored, recovery.Watermark{Member: r.id, RunID: runID, Sequence: sequence})
-	w.writeSlot(&w.stored)
-}
-
-// reserveRun stores a watermark that matches no member. The next process then begins a later run, even if the disk lacks
-// this one. Otherwise a peer that has heard of this run could supersede that one, and discard its proof.
-func (w *watermarkWriter) reserveRun() {
-	w.writeSlot(&recovery.Watermark{RunID: w.replica.recovery.GetRunID()})
-}
-
-func (w *watermarkWriter) writeSlot(watermark *recovery.Watermark) {
-	r := w.replica
-	slot := r.manager.getWatermarkSlot(r.shard)
+func (r *replica) storeWatermark(next watermark) {
+	point := commitPoint{r.watermark.Committed, r.watermark.Records}.extendTo(r.getAppliedPoint())
+	next.Incarnation, next.HasServed, next.Committed, next.Records = r.incarnation, r.hasServed, point.position, point.records
+	r.watermark = next
+	slot := r.host.getWatermarkSlot(r.shard)
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
-	r.manager.log.buffer = appendEncoding(r.manager.log.buffer[:0], watermark)
-	if len(r.manager.log.buffer) > len(payload) {
-		watermark.Records = recovery.RecordPrefix{} // It may not fit beside counters above 2^32. The position then stands alone.
-		r.manager.log.buffer = appendEncoding(r.manager.log.buffer[:0], watermark)
+	r.host.log.buffer = appendEncoding(r.host.log.buffer[:0], &r.watermark)
+	if len(r.host.log.buffer) > len(payload) {
+		r.watermark.Records = recordPrefix{} // It may not fit beside counters above 2^32. The position then stands alone.
+		r.host.log.buffer = appendEncoding(r.host.log.buffer[:0], &r.watermark)
 	}
-	copy(payload, r.manager.log.buffer)
+	copy(payload, r.host.log.buffer)
 	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
 	copy(slot[watermarkCopySize:], slot)
 }

@@ -11,10 +11,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -65,7 +64,7 @@ func TestOldDiskDoesNotMatchTheWatermark(t *testing.T) {
 	node, oldDisk := s.nodes[1], s.nodes[1].fs.Clone()
 	// Node 1 acknowledges one batch, and never learns that it has committed.
 	s.isDropped = isolateNode(2)
-	s.nodes[0].runOnLoop(s.nodes[0].manager, func() { s.nodes[0].writers[0].write(s.random) })
+	s.nodes[0].runOnLoop(s.nodes[0].host, func() { s.nodes[0].writers[0].write(s.random) })
 	s.waitUntil(time.Second, "the batch commits", func() bool { return len(s.nodes[0].writers[0].pending) == 0 })
 	s.nodes[0].kill()
 	node.kill()
@@ -118,7 +117,7 @@ func TestProofSurvivesRestartsAfterAMembershipChange(t *testing.T) {
 		for _, index := range []int{0, 1, 3} {
 			s.nodes[index].kill()
 			s.nodes[index].start()
-			if !s.nodes[index].manager.findReplica(0).recovery.IsProven() {
+			if !s.nodes[index].host.findReplica(0).isProven {
 				t.Fatalf("node=%d has no proof at restartIndex=%d", index, restartIndex)
 			}
 		}
@@ -137,12 +136,12 @@ func TestPausedProcessOfAReplacedMachineIsIgnored(t *testing.T) {
 	s.nodes[1] = paused
 	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == 1 }
 	paused.resume()
-	term := s.nodes[2].manager.GetStatus()[0].Term
-	paused.runOnLoop(paused.manager, func() {
-		paused.manager.findReplica(0).sendEnvelope(&envelope{To: group.MakeMemberID(0, 2), Raft: &raftMessage{Message: raftnode.Message{Type: raftnode.Heartbeat, Term: term + 1}}})
+	term := s.nodes[2].host.GetStatus()[0].Term
+	paused.runOnLoop(paused.host, func() {
+		paused.host.findReplica(0).sendEnvelope(&envelope{To: makeMemberID(0, 2), Raft: &raftMessage{Type: raftpb.MsgHeartbeat, Term: term + 1}})
 	})
-	s.runFor(timeouts.tick)
-	if status := s.nodes[2].manager.GetStatus()[0]; status.Term != term {
+	s.runFor(tickInterval)
+	if status := s.nodes[2].host.GetStatus()[0]; status.Term != term {
 		t.Errorf("node 2 has followed the superseded process: status=%+v", status)
 	}
 	s.isDropped = nil
@@ -168,22 +167,22 @@ func TestHaltOutlivesTheWatermarks(t *testing.T) {
 
 func TestWipedSparesReportAHalt(t *testing.T) {
 	s := startTestSite(t, 3, 3)
-	s.replaceInitialVoters()
+	s.replaceFounders()
 	for _, node := range s.nodes[3:] {
 		node.kill()
 		node.fs = disk.NewMemoryFS()
 	}
 	s.startAll()
-	s.waitUntil(2*time.Second, "node 3 reports the halt", func() bool { return s.nodes[3].manager.IsHalted(0) })
+	s.waitUntil(2*time.Second, "node 3 reports the halt", func() bool { return s.nodes[3].host.IsHalted(0) })
 }
 
 func TestMembershipNamesTheRunsOfItsMembers(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.setDrained(2, true)
 	s.waitForVoters(5*time.Second, 0, 1, 3)
-	member := s.nodes[1].manager.findReplica(0)
-	if saved := s.nodes[0].manager.findReplica(0).recovery.GetNewest().Runs.GetID(member.id); saved != member.recovery.GetRunID() {
-		t.Errorf("the membership has runID=%#x for node 1, expected %#x", saved, member.recovery.GetRunID())
+	member := s.nodes[1].host.findReplica(0)
+	if saved := s.nodes[0].host.findReplica(0).newest.Runs.getID(member.id); saved != member.recovery.runID {
+		t.Errorf("the membership has runID=%#x for node 1, expected %#x", saved, member.recovery.runID)
 	}
 }
 
@@ -206,7 +205,7 @@ func TestWatermarksHaltASiteOnTheWrongDisks(t *testing.T) {
 			swapDisks()
 			s.requireNoLeader(3 * time.Second)
 			for _, node := range s.nodes {
-				if status := node.manager.GetStatus()[0]; !status.IsHalted || status.CanVouch {
+				if status := node.host.GetStatus()[0]; !status.IsHalted || status.CanVouch {
 					t.Errorf("node=%d has status=%+v, expected a halted shard", node.id, status)
 				}
 			}
@@ -217,17 +216,16 @@ func TestWatermarksHaltASiteOnTheWrongDisks(t *testing.T) {
 }
 
 func TestInterruptedStoreLeavesAWatermark(t *testing.T) {
-	r := startTestSite(t, 3, 0).nodes[0].manager.findReplica(0)
-	slot, previous := r.manager.getWatermarkSlot(r.shard), r.watermark.stored
+	r := startTestSite(t, 3, 0).nodes[0].host.findReplica(0)
+	slot, previous := r.host.getWatermarkSlot(r.shard), r.watermark
 	before := slices.Clone(slot)
-	r.state.applied = group.Position{Term: math.MaxUint64, Index: math.MaxUint64}
-	r.id = math.MaxUint64
-	r.watermark.store(math.MaxUint64, math.MaxUint64)
+	r.state.applied = position{Term: math.MaxUint64, Index: math.MaxUint64}
+	r.storeWatermark(watermark{Member: math.MaxUint64, RunID: math.MaxUint64, Sequence: math.MaxUint64})
 	after := slices.Clone(slot)
 	for storedCount := range len(slot) + 1 {
 		copy(slot, before)
 		copy(slot, after[:storedCount])
-		if loaded := r.manager.loadWatermark(r.shard); loaded != r.watermark.stored && (loaded != previous || storedCount >= watermarkCopySize) {
+		if loaded := r.host.loadWatermark(r.shard); loaded != r.watermark && (loaded != previous || storedCount >= watermarkCopySize) {
 			t.Fatalf("storedCount=%d: watermark=%+v", storedCount, loaded)
 		}
 	}
@@ -236,33 +234,33 @@ func TestInterruptedStoreLeavesAWatermark(t *testing.T) {
 func TestRebootedLearnerDoesNotWaitForTheVoterThatItReplaces(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.nodes[2].crash()
-	s.waitUntil(17*time.Second, "node 3 has a replica", func() bool { return s.nodes[3].manager.findReplica(topology.ShardID(0)) != nil })
+	s.waitUntil(17*time.Second, "node 3 has a replica", func() bool { return s.nodes[3].host.findReplica(topology.ShardID(0)) != nil })
 	s.nodes[3].restartWith(disk.NewMemoryFS())
 	s.waitForVoters(5*time.Second, 0, 1, 3)
 }
 
 // An upgrade without a reboot must keep the proof.
 func TestWatermarkOfFormat2IsRead(t *testing.T) {
-	manager := startTestSite(t, 3, 0).nodes[0].manager
-	slot := manager.getWatermarkSlot(0)
+	host := startTestSite(t, 3, 0).nodes[0].host
+	slot := host.getWatermarkSlot(0)
 	clear(slot)
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
 	copy(payload, "\x96\x01\xc3\x02\x03\x04\x92\x05\x06")
 	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
-	expected := recovery.Watermark{Incarnation: 1, HasServed: true, Member: 2, RunID: 3, Sequence: 4, Committed: group.Position{Term: 5, Index: 6}}
-	if loaded := manager.loadWatermark(0); loaded != expected {
+	expected := watermark{Incarnation: 1, HasServed: true, Member: 2, RunID: 3, Sequence: 4, Committed: position{Term: 5, Index: 6}}
+	if loaded := host.loadWatermark(0); loaded != expected {
 		t.Errorf("watermark=%+v, expected %+v", loaded, expected)
 	}
 }
 
 // A failed write can end a batch after some of its records, and no replica has ever committed that record log.
 func TestInterruptedBatchLeavesNoRecordsInTheWatermark(t *testing.T) {
-	r := startTestSite(t, 3, 0).nodes[0].manager.findReplica(0)
+	r := startTestSite(t, 3, 0).nodes[0].host.findReplica(0)
 	r.state.applied.Index++
 	r.state.recordLength += 100
-	r.manager.setError(errors.New("injected write failure"))
-	r.watermark.storeCommittedPosition()
-	if loaded := r.manager.loadWatermark(0); loaded.Committed != r.state.applied || loaded.Records != (recovery.RecordPrefix{}) {
+	r.host.setError(errors.New("injected write failure"))
+	r.storeCommittedPosition()
+	if loaded := r.host.loadWatermark(0); loaded.Committed != r.state.applied || loaded.Records.isKnown() {
 		t.Errorf("watermark=%+v, expected position=%v without records", loaded, r.state.applied)
 	}
 }

@@ -1,19 +1,20 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
-// replaceInitialVoters moves every replica from nodes 0 to 2 to the first three spares.
-func (s *testSite) replaceInitialVoters() {
+// replaceFounders moves every replica from nodes 0 to 2 to the first three spares.
+func (s *testSite) replaceFounders() {
 	s.t.Helper()
 	for index := range 3 {
 		s.setDrained(index, true)
@@ -22,30 +23,30 @@ func (s *testSite) replaceInitialVoters() {
 	s.runFor(5 * time.Second)
 }
 
-func separateInitialVoters(from, to topology.NodeID, _ *envelope) bool { return (from < 3) != (to < 3) }
+func separateFounders(from, to topology.NodeID, _ *envelope) bool { return (from < 3) != (to < 3) }
 
-// requireOneGroup starts the former initial nodes, first cut off from the current members. The model fails the test if
+// requireOneGroup starts the former founders, first cut off from the current members. The model fails the test if
 // they elect a leader.
 func (s *testSite) requireOneGroup() {
 	s.t.Helper()
-	current := s.nodes[3].manager.findReplica(0)
-	s.isDropped = separateInitialVoters
+	current := s.nodes[3].host.findReplica(0)
+	s.isDropped = separateFounders
 	s.startAll()
 	s.runFor(20 * time.Second)
 	s.isDropped = nil
-	s.waitUntil(2*time.Second, "the former initial nodes have learned of their removal", func() bool {
+	s.waitUntil(2*time.Second, "the former founders have learned of their removal", func() bool {
 		return !slices.ContainsFunc(s.nodes[:3], func(node *testNode) bool {
-			r := node.manager.findReplica(0)
-			return r.id.GetGeneration() == 0 && r.recovery.Phase != recovery.PhaseRemoved
+			r := node.host.findReplica(0)
+			return r.id.getGeneration() == 0 && r.phase != phaseRemoved
 		})
 	})
-	if s.nodes[3].manager.findReplica(0) != current || current.recovery.Phase != recovery.PhaseActive {
+	if s.nodes[3].host.findReplica(0) != current || current.phase != phaseActive {
 		s.t.Errorf("a current replica was emptied or stopped\n%s", s.describe())
 	}
 	s.waitForCommit(2*time.Second, 0)
 }
 
-func TestFormerVotersFormNoSecondGroup(t *testing.T) {
+func TestFormerFoundersFormNoSecondGroup(t *testing.T) {
 	// Node 0 is killed (k) or paused (p) before the move. The others are wiped (w) or restored (r), and rebooted.
 	for _, states := range []string{"www", "rrr", "rww", "kww", "krr", "krw", "pww", "prr"} {
 		t.Run(states, func(t *testing.T) {
@@ -64,7 +65,7 @@ func TestFormerVotersFormNoSecondGroup(t *testing.T) {
 					disks[index] = disk.NewMemoryFS()
 				}
 			}
-			s.replaceInitialVoters()
+			s.replaceFounders()
 			for index, fs := range disks {
 				if fs != nil {
 					s.nodes[index].crash()
@@ -92,9 +93,9 @@ func TestOnlyWitnessOfAFourNodeSiteIsRequired(t *testing.T) {
 	s.requireNoLeader(3 * time.Second)
 }
 
-func TestWipedInitialVotersWaitForDrainedWitnesses(t *testing.T) {
+func TestWipedFoundersWaitForDrainedWitnesses(t *testing.T) {
 	s := startTestSite(t, 3, 3)
-	s.replaceInitialVoters()
+	s.replaceFounders()
 	for index, node := range s.nodes[:3] {
 		node.crash()
 		node.fs = disk.NewMemoryFS()
@@ -113,7 +114,7 @@ func TestWipedWitnessesDoNotConfirmWipedVoters(t *testing.T) {
 	}
 	s.scheduleBootstrap()
 	s.requireNoLeader(3 * time.Second)
-	if problem := s.nodes[0].manager.GetStatus()[0].Problem; !strings.Contains(problem, "nodes=[fra-5]") {
+	if problem := s.nodes[0].host.GetStatus()[0].Problem; !strings.Contains(problem, "nodes=[fra-5]") {
 		t.Errorf("problem=%q does not name the witness", problem)
 	}
 }
@@ -130,14 +131,14 @@ func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
 	s.startAll()
 	s.runFor(2 * time.Second)
 	oldDisks := []*disk.MemoryFS{s.nodes[0].fs.Clone(), s.nodes[1].fs.Clone(), s.nodes[2].fs.Clone()}
-	s.runFor(timeouts.report + 2*timeouts.tick)
+	s.runFor(reportInterval + 2*tickInterval)
 	for _, node := range s.nodes[:3] {
 		node.crash()
 	}
 	// The records must outlive the WAL segments that they were first written to.
-	checkpointCount := s.nodes[4].manager.GetCounters().Checkpoints
-	s.waitUntil(time.Minute, "the witnesses have written checkpoints", func() bool { return s.nodes[4].manager.GetCounters().Checkpoints >= checkpointCount+9 })
-	s.isDropped = separateInitialVoters
+	checkpointCount := s.nodes[4].host.GetCounters().Checkpoints
+	s.waitUntil(time.Minute, "the witnesses have written checkpoints", func() bool { return s.nodes[4].host.GetCounters().Checkpoints >= checkpointCount+9 })
+	s.isDropped = separateFounders
 	for index, node := range s.nodes {
 		if index < len(oldDisks) {
 			node.fs = oldDisks[index]
@@ -150,7 +151,7 @@ func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
 	s.requireNoLeader(2 * time.Second)
 	s.isDropped = nil
 	s.requireNoLeader(2 * time.Second)
-	if status := s.nodes[0].manager.GetStatus()[0]; !status.IsHalted {
+	if status := s.nodes[0].host.GetStatus()[0]; !status.IsHalted {
 		t.Errorf("status=%+v, expected a halted shard", status)
 	}
 }
@@ -158,7 +159,7 @@ func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
 func TestWitnessesThatSparesDisplaceStillHaltARestoredShard(t *testing.T) {
 	s := startTestSite(t, 6, 0)
 	oldDisks := []*disk.MemoryFS{s.nodes[0].fs.Clone(), s.nodes[1].fs.Clone(), s.nodes[2].fs.Clone()}
-	s.runFor(2 * timeouts.report)
+	s.runFor(2 * reportInterval)
 	for index, fs := range oldDisks {
 		s.nodes[index].crash()
 		s.nodes[index].fs = fs
@@ -173,9 +174,9 @@ func TestWitnessesThatSparesDisplaceStillHaltARestoredShard(t *testing.T) {
 
 func TestEmptyReplicaThatItsGroupDoesNotListHasNoStatus(t *testing.T) {
 	s := startTestSite(t, 3, 1)
-	s.nodes[3].deliverEnvelope(&envelope{From: group.MakeMemberID(0, 0), To: group.MakeMemberID(9, 3), PollRequest: &pollRequest{}})
+	s.nodes[3].deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: makeMemberID(9, 3), PollRequest: &pollRequest{}})
 	s.runFor(time.Second)
-	if statuses := s.nodes[3].manager.GetStatus(); s.nodes[3].manager.findReplica(0) == nil || len(statuses) > 0 {
+	if statuses := s.nodes[3].host.GetStatus(); s.nodes[3].host.findReplica(0) == nil || len(statuses) > 0 {
 		t.Errorf("statuses=%+v, expected a replica that readiness does not wait for", statuses)
 	}
 }
@@ -187,8 +188,8 @@ func TestJointMembershipWaitsForWitnesses(t *testing.T) {
 	s.waitForJointMembership()
 	s.runFor(5 * time.Second)
 	s.waitForVoters(0, 0, 1, 2, 3)
-	s.waitForCommit(timeouts.tick, 0)
-	if problem := s.nodes[3].manager.GetStatus()[0].Problem; !strings.Contains(problem, "witnesses=[fra-4 fra-5]") {
+	s.waitForCommit(tickInterval, 0)
+	if problem := s.nodes[3].host.GetStatus()[0].Problem; !strings.Contains(problem, "witnesses=[fra-4 fra-5]") {
 		t.Errorf("problem=%q does not name the witnesses", problem)
 	}
 	s.nodes[4].maxDiskDelay = time.Millisecond
@@ -198,28 +199,17 @@ func TestJointMembershipWaitsForWitnesses(t *testing.T) {
 
 func TestMessageForAHigherMemberIDDeletesNothing(t *testing.T) {
 	s := startTestSite(t, 3, 1)
-	current := s.nodes[1].manager.findReplica(0)
-	s.nodes[1].deliverEnvelope(&envelope{From: group.MakeMemberID(7, 3), To: group.MakeMemberID(9, 1), PollRequest: &pollRequest{}})
+	current := s.nodes[1].host.findReplica(0)
+	s.nodes[1].deliverEnvelope(&envelope{From: makeMemberID(7, 3), To: makeMemberID(9, 1), PollRequest: &pollRequest{}})
 	s.runFor(time.Second)
-	if s.nodes[1].manager.findReplica(0) != current {
+	if s.nodes[1].host.findReplica(0) != current {
 		t.Error("the replica was replaced")
 	}
 }
 
 // Without witnesses, a site that is bootstrapped on empty disks cannot be told from a new one.
 func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
-	t.Run("equal logs", func(t *testing.T) { restoreFirstIncarnation(t, true) })
-	t.Run("restart of the longest log", func(t *testing.T) { restoreFirstIncarnation(t, false) })
-}
-
-// restoreFirstIncarnation lets node 1 hear of both incarnations. If only its log is complete, it must restart too.
-func restoreFirstIncarnation(t *testing.T, hasEqualLogs bool) {
 	s := startTestSite(t, 3, 0)
-	if hasEqualLogs {
-		s.writeInterval = 0
-		s.runFor(2 * timeouts.tick)
-		s.writeInterval = 10 * time.Millisecond
-	}
 	node, originalDisk, secondDisk := s.nodes[1], s.nodes[1].fs, s.nodes[0].fs
 	s.model = newModel(t)
 	for _, wiped := range s.nodes {
@@ -229,9 +219,9 @@ func restoreFirstIncarnation(t *testing.T, hasEqualLogs bool) {
 	s.runFor(4 * time.Second)
 	s.model.isDivergenceAllowed = true
 	node.restartWith(originalDisk)
-	expected := node.manager.GetStatus()[0].LastIndex
+	expected := node.host.GetStatus()[0].LastIndex
 	s.runFor(2 * time.Second)
-	if status := node.manager.GetStatus()[0]; status.LastIndex != expected || !strings.Contains(status.Problem, "another incarnation") {
+	if status := node.host.GetStatus()[0]; status.LastIndex != expected || !strings.Contains(status.Problem, "another incarnation") {
 		t.Errorf("status=%+v, expected lastIndex=%d and a report", status, expected)
 	}
 
@@ -241,30 +231,27 @@ func restoreFirstIncarnation(t *testing.T, hasEqualLogs bool) {
 	s.nodes[2].kill()
 	s.nodes[2].fs = disk.NewMemoryFS()
 	s.nodes[2].start()
-	if !hasEqualLogs {
-		node.restartWith(originalDisk)
-	}
 	s.requireSteadyState(5 * time.Second)
 }
 
 func TestMembershipOfAnotherIncarnationDeletesNothing(t *testing.T) {
 	s := startTestSite(t, 3, 1)
-	current, sender := s.nodes[1].manager.findReplica(0), group.MakeMemberID(7, 3)
-	foreign := group.Membership{Version: 9, Position: group.Position{Term: 9, Index: 1 << 20}, Voters: []group.MemberID{sender}, Incarnation: 2}
+	current, sender := s.nodes[1].host.findReplica(0), makeMemberID(7, 3)
+	foreign := membership{Version: 9, Position: position{Term: 9, Index: 1 << 20}, Voters: []memberID{sender}, Incarnation: 2}
 	s.nodes[1].deliverEnvelope(&envelope{From: sender, To: current.id, PollRequest: &pollRequest{Newest: foreign}})
 	s.runFor(time.Second)
-	if s.nodes[1].manager.findReplica(0) != current {
+	if s.nodes[1].host.findReplica(0) != current {
 		t.Error("the replica was replaced")
 	}
 }
 
 func TestReplayKeepsTheIncarnationOfAMembership(t *testing.T) {
-	manager := startTestSite(t, 3, 0).nodes[0].manager
-	empty := manager.newCheckpoint(0, group.MakeMemberID(0, 0))
+	host := startTestSite(t, 3, 0).nodes[0].host
+	empty := host.newCheckpoint(0, makeMemberID(0, 0))
 	empty.Newest.Incarnation = 1
-	r, learned := newReplica(manager, empty), group.Membership{Version: 1, Voters: empty.Newest.Voters, Incarnation: 2}
-	if err := r.replayRecord(&logRecord{Newest: &learned}); err != nil || r.recovery.GetNewest().Incarnation != learned.Incarnation {
-		t.Errorf("membership=%+v err=%v, expected incarnation=%d", r.recovery.GetNewest(), err, learned.Incarnation)
+	r, learned := newReplica(host, empty), membership{Version: 1, Voters: empty.Newest.Voters, Incarnation: 2}
+	if err := r.replayRecord(&logRecord{Newest: &learned}); err != nil || r.newest.Incarnation != learned.Incarnation {
+		t.Errorf("membership=%+v err=%v, expected incarnation=%d", r.newest, err, learned.Incarnation)
 	}
 }
 
@@ -286,25 +273,62 @@ func TestIncarnationWaitsWhereAnotherHasServed(t *testing.T) {
 	}
 	s.startAll()
 	s.requireNoLeader(3 * time.Second)
-	if status := s.nodes[0].manager.GetStatus()[0]; !status.CanVouch || !strings.Contains(status.Problem, "another incarnation") {
+	if status := s.nodes[0].host.GetStatus()[0]; !status.CanVouch || !strings.Contains(status.Problem, "another incarnation") {
 		t.Errorf("status=%+v, expected it to name the other incarnation", status)
 	}
 }
 
+func TestWitnessSelection(t *testing.T) {
+	cluster := newTestCluster(9, 3, 3)
+	cluster.Sites = append(cluster.Sites, newTestCluster(3, 3, 3).Sites[0])
+	nodes := cluster.Sites[0].Nodes
+	nodes[9].Drained, nodes[9].PeerAddress = true, ""
+	nodes[10].Drained = true
+	nodes[5].Host = nodes[4].Host
+	cluster.Sites[1].Nodes[1].Drained = true
+	expected := witnessSet{local: []topology.NodeID{6, 7, 8, 0, 1, 2, 3}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 3)}}
+	expected.substitutes = []topology.NodeID{5, 10, 11, topology.MakeNodeID(1, 1), topology.MakeNodeID(1, 4), topology.MakeNodeID(1, 5)}
+	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
+		t.Errorf("witnesses=%v, expected %v", selected, expected)
+	}
+}
+
+func TestWitnessQuorumsIntersect(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := []topology.NodeID{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}[:rapid.IntRange(2, 10).Draw(t, "count")]
+		set := witnessSet{local: nodes}
+		if rapid.Bool().Draw(t, "isRemote") {
+			set = witnessSet{local: []topology.NodeID{10, 11}, remote: nodes}
+		}
+		drawQuorum := func(isQuorum func(func(topology.NodeID) bool) bool) (quorum []topology.NodeID) {
+			order := rapid.Permutation(nodes).Draw(t, "order")
+			for !isQuorum(func(id topology.NodeID) bool { return slices.Contains(quorum, id) }) {
+				quorum = order[:len(quorum)+1]
+			}
+			return quorum
+		}
+		written := drawQuorum(set.hasWriteQuorum)
+		read := drawQuorum(func(isMember func(topology.NodeID) bool) bool { return set.hasReadQuorum(isMember, isMember) })
+		if !slices.ContainsFunc(read, func(id topology.NodeID) bool { return slices.Contains(written, id) }) {
+			t.Fatalf("read=%v and written=%v of set=%v are disjoint", read, written, set)
+		}
+	})
+}
+
 func TestWitnessRecordLeavesAnAbandonedFork(t *testing.T) {
-	manager := startTestSite(t, 3, 1).nodes[3].manager
-	known := manager.witness.getEvidence(0)
-	report := func(term, indexOffset uint64, version uint32) recovery.Evidence {
-		return recovery.Evidence{
+	host := startTestSite(t, 3, 1).nodes[3].host
+	known := host.witness.getEvidence(0)
+	report := func(term, indexOffset uint64, version uint32) evidence {
+		return evidence{
 			Incarnation: known.Incarnation, HasServed: true,
-			Committed:  group.Position{Term: term, Index: known.Committed.Index + indexOffset},
-			Membership: group.Membership{Version: version, Voters: []group.MemberID{1, 2, 3}},
+			Committed:  position{Term: term, Index: known.Committed.Index + indexOffset},
+			Membership: membership{Version: version, Voters: []memberID{1, 2, 3}},
 		}
 	}
 	fork, expected := report(9, 5, 3), report(2, 50, 1)
-	manager.serveWitnessRequest(0, 0, &witnessMessage{Evidence: fork, Checked: known.Committed, CheckedRecords: known.Records})
-	manager.serveWitnessRequest(0, 0, &witnessMessage{Evidence: expected, Checked: fork.Committed})
-	if saved := manager.witness.getEvidence(0); saved.Committed != expected.Committed || saved.Membership.Version != 1 {
+	host.serveWitnessRequest(0, 0, &witnessMessage{Evidence: fork, Checked: known.Committed, CheckedRecords: known.Records})
+	host.serveWitnessRequest(0, 0, &witnessMessage{Evidence: expected, Checked: fork.Committed})
+	if saved := host.witness.getEvidence(0); saved.Committed != expected.Committed || saved.Membership.Version != 1 {
 		t.Errorf("committed=%v version=%d, expected %v and 1", saved.Committed, saved.Membership.Version, expected.Committed)
 	}
 }
@@ -316,5 +340,5 @@ func TestElectionFollowsTheWaitForAStoppedWitnessAtOnce(t *testing.T) {
 	}
 	s.nodes[1].start()
 	s.nodes[2].start()
-	s.waitForCommit(timeouts.witness+timeouts.getElectionTimeout(), 0)
+	s.waitForCommit(witnessTimeout+electionTimeout, 0)
 }

@@ -6,16 +6,14 @@ import "time"
 const (
 	// confirmationDelay outlasts the age of a report, so that a slowdown of all nodes does not look like one of this node.
 	confirmationDelay = 280 * time.Millisecond
-	// A replica that has yielded or been deposed gets no leadership for a backoff, which doubles each time. It
+	// A replica that has yielded or been deposed is not handed leadership for a backoff, which doubles each time. It
 	// starts again from its minimum after maxReturnBackoff without either.
 	minDeposedBackoff = time.Second
 	minYieldBackoff   = 4 * time.Second
 	maxReturnBackoff  = 256 * time.Second
 
-	// A median latency of severeLatency and of severeFactor times the successor's is always worth an election. A lower
-	// one must last for mildConfirmationDelay, unless the site's leaders are stable: on noisy hosts it usually ends by
-	// itself, and on saturated ones it moves with the shard.
-	severeFactor          = 6
+	// A median latency of severeLatency is always worth an election. A lower one must last for mildConfirmationDelay,
+	// unless the site's leaders are stable: on noisy hosts it usually ends by itself.
 	severeLatency         = 75 * time.Millisecond
 	mildConfirmationDelay = 15 * time.Second
 	// backoffConfirmationDelay spaces the yields of a shard that overloads whichever node leads it.
@@ -30,7 +28,7 @@ const (
 	maxYieldIdleTicks = 2
 )
 
-// returnBackoff keeps leadership from a replica that has lost it. Times are ReplicaManager.clock values.
+// returnBackoff keeps leadership from a replica that has lost it. Times are Host.clock values.
 type returnBackoff struct {
 	duration, deadline time.Duration
 }
@@ -48,26 +46,26 @@ func (b *returnBackoff) recordLoss(clock, minDuration time.Duration) {
 	b.deadline = clock + b.duration
 }
 
-// leaderChanges is the period in which the site's leaders are not stable. Times are ReplicaManager.clock values.
+// leaderChanges is the period in which the site's leaders are not stable. Times are Host.clock values.
 type leaderChanges struct {
 	unstableFrom, unstableUntil time.Duration
 }
 
 // ReportLeaderChange says that a shard of this site has moved to another node. Every node of the site learns that, so
 // the limit on yields is site-wide.
-func (m *ReplicaManager) ReportLeaderChange() {
-	if m.clock >= m.leaderChanges.unstableUntil {
-		m.leaderChanges.unstableFrom = m.clock + incidentDuration
+func (h *Host) ReportLeaderChange() {
+	if h.clock >= h.leaderChanges.unstableUntil {
+		h.leaderChanges.unstableFrom = h.clock + incidentDuration
 	}
-	m.leaderChanges.unstableUntil = m.clock + stablePeriod
+	h.leaderChanges.unstableUntil = h.clock + stablePeriod
 }
 
 // getConfirmationDelay returns for how long candidate must have been much faster before this node yields to it.
 func (s *supervisor) getConfirmationDelay(candidate *follower) time.Duration {
-	m, isBackingOff := s.replica.manager, candidate.health.IsBackingOff
-	isUnstable := m.clock >= m.leaderChanges.unstableFrom && m.clock < m.leaderChanges.unstableUntil
+	h, isBackingOff := s.replica.host, candidate.health.IsBackingOff
+	isUnstable := h.clock >= h.leaderChanges.unstableFrom && h.clock < h.leaderChanges.unstableUntil
 	switch {
-	case (isUnstable || isBackingOff) && s.getOwnMedianLatency() < max(severeLatency, severeFactor*candidate.getLatency().UpperQuartile):
+	case (isUnstable || isBackingOff) && s.getOwnMedianLatency() < severeLatency:
 		return mildConfirmationDelay
 	case isBackingOff:
 		return backoffConfirmationDelay
@@ -81,5 +79,5 @@ func (s *supervisor) startYieldBackoff() {
 	if s.healthyTicks >= minHealthyTicks {
 		r.returnBackoff = returnBackoff{}
 	}
-	r.returnBackoff.recordLoss(r.manager.clock, minYieldBackoff)
+	r.returnBackoff.recordLoss(r.host.clock, minYieldBackoff)
 }

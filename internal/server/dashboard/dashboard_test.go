@@ -49,7 +49,11 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	var requestCount atomic.Int64
 	for index, handle := range []http.HandlerFunc{
 		func(output http.ResponseWriter, _ *http.Request) {
-			_ = json.MarshalWrite(output, Report{Node: "fra-0", IsReady: true, Links: make([]LinkSummary, 1)})
+			_ = json.MarshalWrite(output, Report{Node: "fra-0", IsReady: true, Links: make([]LinkSummary, 1), Replicas: []ReplicaReport{
+				{Shard: topology.MakeShardID(0, 0), IsLeader: true, VoterCount: 3},
+				{Shard: topology.MakeShardID(0, 1), IsLeader: true, VoterCount: 2},
+				{Shard: topology.MakeShardID(0, 2), IsLeader: true, VoterCount: 3, Problem: "halted"},
+			}})
 		},
 		func(http.ResponseWriter, *http.Request) { <-t.Context().Done() },
 		func(output http.ResponseWriter, _ *http.Request) { output.WriteHeader(http.StatusUnauthorized) },
@@ -65,7 +69,7 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	dashboard := New(Config{GetCluster: func() *topology.Cluster { return cluster }})
 
 	startedAt := time.Now()
-	expectedStates := []string{stateReady, stateUnresponsive, stateFailed, stateFailed}
+	expectedStates := []string{stateReady, stateSilent, stateFailed, stateFailed}
 	var overview Overview
 	for states := []string{}; !slices.Equal(states, expectedStates); {
 		if time.Since(startedAt) > fetchTimeout {
@@ -83,6 +87,12 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	}
 	if count, maxCount := requestCount.Load(), 4+3*int64(time.Since(startedAt)/minRoundInterval); count > maxCount {
 		t.Errorf("got requestCount=%d: expected at most %d", count, maxCount)
+	}
+	expectedProblems := []Problem{
+		{"fra/1", "fra-0", "serving with 2 of 3 voters"}, {"fra/2", "fra-0", "halted"}, {"fra/3", "", "no node that reports is its leader"},
+	}
+	if !slices.Equal(overview.Problems, expectedProblems) {
+		t.Errorf("got problems=%q: expected %q", overview.Problems, expectedProblems)
 	}
 }
 
@@ -119,41 +129,22 @@ func TestWaitsAreWeightedByRate(t *testing.T) {
 	}
 }
 
-func TestLargeClusterIsScannedRarely(t *testing.T) {
+func TestLargeClusterIsScannedRarelyAndRankedByRecentSales(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var scanCount atomic.Int64
-		scanner := nameScanner{listPools: func(poolview.PoolFilter) poolview.PoolPage {
-			scanCount.Add(1)
-			return poolview.PoolPage{Pools: make([]poolview.PoolStatus, 20_000)}
+		ranking := poolRanking{listPools: func() ([]poolview.PoolStatus, bool) {
+			pools := make([]poolview.PoolStatus, 20_000)
+			pools[1] = poolview.PoolStatus{Name: "sold-earlier", Allocated: 1000}
+			pools[2] = poolview.PoolStatus{Name: "selling", Allocated: scanCount.Add(1)}
+			return pools, true
 		}}
+		var scan *poolScan
 		for range 300 {
-			if nameCount := len(scanner.getScan(200).names); nameCount != 20_000 {
-				t.Fatalf("got nameCount=%d", nameCount)
-			}
+			scan = ranking.getScan(200)
 			time.Sleep(time.Second)
 		}
-		if scanCount.Load() != 2 {
-			t.Errorf("got scanCount=%d in 300 s", scanCount.Load())
+		if first, second := scan.pools[0].Name, scan.pools[1].Name; scanCount.Load() != 2 || first != "selling" || second != "sold-earlier" {
+			t.Errorf("got scanCount=%d in 300 s, and the order %q, %q", scanCount.Load(), first, second)
 		}
 	})
-}
-
-func TestPoolStaysFirstAfterItsRush(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var ranking poolRanking
-		ranking.rankPools(map[string]float64{"hot": 4000, "steady": 400})
-		for _, expected := range []string{"hot", "steady"} {
-			time.Sleep(time.Minute)
-			if names := ranking.rankPools(map[string]float64{"steady": 400}); names[0] != expected {
-				t.Errorf("got names=%q, expected %q first", names, expected)
-			}
-		}
-	})
-}
-
-func TestExactMatchPrecedesBusierPools(t *testing.T) {
-	names := selectNames([]string{"show-1", "show-21"}, []string{"show-1", "show-2", "show-20", "show-21"}, "Show-2")
-	if expected := []string{"show-2", "show-21", "show-20"}; !slices.Equal(names, expected) {
-		t.Errorf("got names=%q, expected %q", names, expected)
-	}
 }

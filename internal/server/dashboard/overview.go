@@ -2,20 +2,24 @@ package dashboard
 
 import (
 	"errors"
+	"fmt"
 	"net"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
+// maxProblemCount bounds Overview.Problems when a large site fails.
+const maxProblemCount = 20
+
 // Values of NodeOverview.State.
 const (
-	stateReady        = "ready"
-	stateNotReady     = "not_ready"
-	stateUnresponsive = "silent"
-	stateFailed       = "failed"
+	stateReady    = "ready"
+	stateNotReady = "not_ready"
+	stateSilent   = "silent"
+	stateFailed   = "failed"
 )
 
-// Overview combines the reports of all nodes that respond.
+// Overview combines the reports of all nodes that answer.
 type Overview struct {
 	// Node is the node that serves the page.
 	Node         string         `json:"node"`
@@ -24,9 +28,12 @@ type Overview struct {
 	// Rates, MedianWait and TailWait cover MeasuredNodeCount nodes. A node is measured from its
 	// second report on.
 	MeasuredNodeCount int       `json:"measured_node_count"`
-	Rates             Responses `json:"rates"`
+	Rates             Answers   `json:"rates"`
 	MedianWait        *Wait     `json:"p50"`
 	TailWait          *Wait     `json:"p99"`
+	Problems          []Problem `json:"problems"`
+	// ProblemCount includes those beyond maxProblemCount.
+	ProblemCount int `json:"problem_count"`
 }
 
 // SiteOverview describes one site.
@@ -49,6 +56,14 @@ type NodeOverview struct {
 	IsDrained     bool    `json:"drained"`
 	LedShardCount int     `json:"led_shard_count"`
 	GrantRate     float64 `json:"grant_rate"`
+}
+
+// Problem is a reason for which a shard does not serve, or has less redundancy than configured.
+type Problem struct {
+	Shard string `json:"shard"`
+	// Node is "" if the problem is not that of one replica.
+	Node string `json:"node"`
+	Text string `json:"text"`
 }
 
 // GetOverview reads every node, from the node nodeName, on behalf of the caller who sent the
@@ -78,19 +93,20 @@ func (dashboard *Dashboard) GetOverview(nodeName, authorization string) Overview
 		for destination := range cluster.Sites {
 			siteOverview.Cuts = append(siteOverview.Cuts, devCluster != nil && devCluster.IsCut(siteIndex, destination))
 			for _, report := range reports {
-				if destination < len(report.Links) { // The node may not have loaded an added site yet.
-					siteOverview.Links[destination].add(report.Links[destination])
-				}
+				siteOverview.Links[destination].add(report.Links[destination])
 			}
 		}
 		overview.Sites = append(overview.Sites, siteOverview)
+		overview.Problems = append(overview.Problems, listProblems(cluster, siteIndex, reports)...)
 	}
-	overview.Rates, overview.MedianWait, overview.TailWait = clusterRates.responses, clusterRates.findWait(0.5), clusterRates.findWait(0.99)
+	overview.Rates, overview.MedianWait, overview.TailWait = clusterRates.answers, clusterRates.findWait(0.5), clusterRates.findWait(0.99)
+	overview.ProblemCount = len(overview.Problems)
+	overview.Problems = overview.Problems[:min(overview.ProblemCount, maxProblemCount)]
 	return overview
 }
 
 func describeNode(node *topology.Node, url string, observed observation) NodeOverview {
-	overview := NodeOverview{Name: node.Name, URL: url, State: stateUnresponsive, IsDrained: node.Drained}
+	overview := NodeOverview{Name: node.Name, URL: url, State: stateSilent, IsDrained: node.Drained}
 	if observed.report == nil {
 		if netError, isNetError := errors.AsType[net.Error](observed.err); observed.err != nil && (!isNetError || !netError.Timeout()) {
 			overview.State, overview.Error = stateFailed, observed.err.Error()
@@ -100,11 +116,38 @@ func describeNode(node *topology.Node, url string, observed observation) NodeOve
 	if overview.State = stateNotReady; observed.report.IsReady {
 		overview.State = stateReady
 	}
-	overview.LedShardCount = observed.report.LedShardCount
+	for _, replica := range observed.report.Replicas {
+		if replica.IsLeader {
+			overview.LedShardCount++
+		}
+	}
 	if observed.previous != nil {
 		var nodeRates rates
 		nodeRates.addInterval(&observed.previous.Counters, &observed.report.Counters)
-		overview.GrantRate = nodeRates.responses.Granted
+		overview.GrantRate = nodeRates.answers.Granted
 	}
 	return overview
+}
+
+// listProblems takes the reports of one site's nodes.
+func listProblems(cluster *topology.Cluster, siteIndex int, reports []*Report) (problems []Problem) {
+	ledShards := map[topology.ShardID]bool{}
+	for _, report := range reports {
+		for _, replica := range report.Replicas {
+			text := replica.Problem
+			if text == "" && replica.IsLeader && replica.VoterCount < cluster.ReplicaCount {
+				text = fmt.Sprintf("serving with %d of %d voters", replica.VoterCount, cluster.ReplicaCount)
+			}
+			if text != "" && cluster.HasShard(replica.Shard) {
+				problems = append(problems, Problem{cluster.FormatShard(replica.Shard), report.Node, text})
+			}
+			ledShards[replica.Shard] = ledShards[replica.Shard] || replica.IsLeader
+		}
+	}
+	for index := range cluster.Sites[siteIndex].ShardCount {
+		if shard := topology.MakeShardID(siteIndex, index); !ledShards[shard] {
+			problems = append(problems, Problem{Shard: cluster.FormatShard(shard), Text: "no node that reports is its leader"})
+		}
+	}
+	return problems
 }

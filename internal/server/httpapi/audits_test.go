@@ -1,9 +1,18 @@
 package httpapi
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
 
 func TestAuditPageParameters(t *testing.T) {
-	fixture := startFixtureWithPools(t, "a", "b&1", "b&2")
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+		if len(request.Query.Pools) == 0 {
+			request.Query = &protocol.Query{Pools: []string{"a", "b&1", "b&2"}}
+		}
+		return answerSuccess(request)
+	})
 	fixture.sendCall("GET /v1/audits?prefix=b%26&limit=1", "").assertContains(t, 200, `"next_cursor":"YiYy"`)
 	fixture.sendCall("GET /v1/audits?prefix=b%26&cursor=YiYy", "").assertContains(t, 200, `{"audits":[{"name":"b&2"`)
 	fixture.sendCall("GET /v1/audits?prefix=c", "").assertContains(t, 200, `{"audits":[],"complete":true}`)

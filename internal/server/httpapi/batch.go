@@ -16,7 +16,7 @@ const (
 	// streamLinger is how long the first results of a streamed batch wait for the others. Most
 	// batches finish within it and are sent in one write.
 	streamLinger = 500 * time.Microsecond
-	// heartbeatInterval is the longest time without output in a streamed batch. It lets a client tell a slow
+	// heartbeatInterval is the longest silence in a streamed batch. It lets a client tell a slow
 	// item from a paused node.
 	heartbeatInterval = 100 * time.Millisecond
 )
@@ -26,91 +26,85 @@ type invalidItem struct {
 	err   error
 }
 
-// Batch holds the items of one POST /v1/batch.
-type Batch struct {
-	// Requests, responses and itemIndexes describe the valid items.
-	Requests     []protocol.Request
+// batch holds the items of one POST /v1/batch.
+type batch struct {
+	// requests, responses and itemIndexes describe the valid items.
+	requests     []protocol.Request
 	responses    []protocol.Response
 	itemIndexes  []int
 	invalidItems []invalidItem
 	// appendResult is like Server.appendResult, for a completed request.
 	appendResult func(output []byte, requestIndex int) []byte
 
-	// Completed gets the index in Requests of each request that has its result. A send never blocks.
-	Completed chan int
 	// The remaining fields are used only by streamed batches.
+	completed    chan int
 	pendingCount int
 	timer        *time.Timer
 }
 
 var batchPool = sync.Pool{New: func() any {
-	return &Batch{Completed: make(chan int, maxBatchItems), timer: time.NewTimer(heartbeatInterval)}
+	return &batch{completed: make(chan int, maxBatchItems), timer: time.NewTimer(heartbeatInterval)}
 }}
 
-func (batch *Batch) addItem(request protocol.Request, err error) {
-	index := len(batch.Requests) + len(batch.invalidItems)
+func (batch *batch) addItem(request protocol.Request, err error) {
+	index := len(batch.requests) + len(batch.invalidItems)
 	if err != nil {
 		batch.invalidItems = append(batch.invalidItems, invalidItem{index, err})
 		return
 	}
-	batch.Requests = append(batch.Requests, request)
+	batch.requests = append(batch.requests, request)
 	batch.itemIndexes = append(batch.itemIndexes, index)
 }
 
-// Recycle must not be called while the backend may still write a response.
-func (batch *Batch) Recycle() {
-	batch.Requests, batch.itemIndexes, batch.invalidItems = batch.Requests[:0], batch.itemIndexes[:0], nil
+// recycle must not be called while the backend may still write a response.
+func (batch *batch) recycle() {
+	batch.requests, batch.itemIndexes, batch.invalidItems = batch.requests[:0], batch.itemIndexes[:0], nil
 	batch.appendResult = nil
 	batchPool.Put(batch)
 }
 
-// ParseBatch returns the request's batch, or rejects the request and returns nil.
-func (front *Frontend) ParseBatch(exchange *Exchange) *Batch {
-	batch := batchPool.Get().(*Batch)
+// parseBatch returns the request's batch, or rejects the request and returns nil.
+func (front *frontend) parseBatch(exchange *exchange) *batch {
+	batch := batchPool.Get().(*batch)
 	if err := exchange.decoder.parseBatch(exchange.getBody(), batch.addItem); err != nil {
 		problem := problemInvalidRequest
 		if errors.Is(err, errBatchTooLarge) {
 			problem = problemTooLarge
 		}
-		front.Reject(exchange, problem, err.Error())
-		batch.Recycle()
+		front.reject(exchange, problem, err.Error())
+		batch.recycle()
 		return nil
 	}
 	return batch
 }
 
-func (server *Server) handleBatch(exchange *Exchange) {
-	batch := server.ParseBatch(exchange)
+func (server *Server) handleBatch(exchange *exchange) {
+	batch := server.parseBatch(exchange)
 	if batch == nil {
 		return
 	}
-	batch.responses = slices.Grow(batch.responses[:0], len(batch.Requests))[:len(batch.Requests)]
-	isStreamed := exchange.AcceptsLines()
+	batch.responses = slices.Grow(batch.responses[:0], len(batch.requests))[:len(batch.requests)]
 	batch.appendResult = func(output []byte, requestIndex int) []byte {
-		if isStreamed {
-			output = appendRouting(output, batch.responses[requestIndex].Routing)
-		}
-		return server.appendResult(output, &batch.Requests[requestIndex], &batch.responses[requestIndex])
+		return server.appendResult(output, &batch.requests[requestIndex], &batch.responses[requestIndex])
 	}
-	if isStreamed {
-		if len(batch.Requests) > 0 {
-			server.backend.Submit(batch.Requests, batch.responses, batch.Completed)
+	if exchange.acceptsLines() {
+		if len(batch.requests) > 0 {
+			server.backend.Submit(batch.requests, batch.responses, batch.completed)
 		}
-		server.StreamBatch(exchange, batch)
+		server.streamBatch(exchange, batch)
 		return
 	}
-	if len(batch.Requests) > 0 {
-		server.backend.Execute(batch.Requests, batch.responses)
+	if len(batch.requests) > 0 {
+		server.backend.Execute(batch.requests, batch.responses)
 	}
-	server.WriteOrderedResults(exchange, batch)
+	server.writeOrderedResults(exchange, batch)
 }
 
-// WriteOrderedResults responds with the results of a completed batch in the order of its items, and recycles it.
-func (front *Frontend) WriteOrderedResults(exchange *Exchange, batch *Batch) {
+func (front *frontend) writeOrderedResults(exchange *exchange, batch *batch) {
 	output := exchange.output[:0]
 	output = append(output, `{"results":[`...)
 	invalidItems, requestIndex := batch.invalidItems, 0
-	for index := range len(batch.Requests) + len(batch.invalidItems) {
+	for index := range len(batch.requests) + len(batch.invalidItems) {
 		if index > 0 {
 			output = append(output, ',')
 		}
@@ -124,7 +118,7 @@ func (front *Frontend) WriteOrderedResults(exchange *Exchange, batch *Batch) {
 		}
 	}
 	exchange.writeOutput(http.StatusOK, append(output, "]}"...))
-	batch.Recycle()
+	batch.recycle()
 }
 
 // appendResult appends the last members of a result object, and closes it.
@@ -132,47 +126,33 @@ func (server *Server) appendResult(output []byte, request *protocol.Request, res
 	if err := server.findIDError(request, response); err != nil {
 		return server.appendInvalidResult(output, err)
 	}
-	server.metrics.countResponse(request.Operation, response)
-	output = appendResultHeader(output, getStatusCode(request, response), response.Replayed, getGrantState(request, response))
-	return append(appendResponse(output, request, response), '}')
-}
-
-// appendRouting appends the members that follow the index of a result line, each with its comma.
-func appendRouting(output []byte, routing protocol.Routing) []byte {
-	if routing.IsSpread {
-		output = append(output, `"spread":true,`...)
-	}
-	if routing.Load > 0 {
-		output = append(appendInteger(output, `"load":`, int64(routing.Load)), ',')
-	}
-	return output
+	server.metrics.countAnswer(request.Operation, response)
+	output = appendResultHeader(output, getStatusCode(request, response), response.Replayed)
+	return append(appendAnswer(output, request, response), '}')
 }
 
 // appendResultHeader appends the members of a result object up to the value of its body.
-func appendResultHeader(output []byte, status int, isReplayed bool, grantState string) []byte {
+func appendResultHeader(output []byte, status int, isReplayed bool) []byte {
 	output = appendInteger(output, `"status":`, int64(status))
 	if isReplayed {
 		output = append(output, `,"replayed":true`...)
 	}
-	if grantState != "" {
-		output = appendString(append(output, `,"grant_state":`...), grantState)
-	}
 	return append(output, `,"body":`...)
 }
 
-func (front *Frontend) appendInvalidResult(output []byte, err error) []byte {
+func (front *frontend) appendInvalidResult(output []byte, err error) []byte {
 	front.countRejection(problemInvalidRequest)
 	return append(problemInvalidRequest.appendDocument(append(output, `"status":400,"body":`...), err.Error()), '}')
 }
 
-// StreamBatch writes one line per item in order of completion, so that a slow item delays no other.
-func (front *Frontend) StreamBatch(exchange *Exchange, batch *Batch) {
+// streamBatch writes one line per item in order of completion, so that a slow item delays no other.
+func (front *frontend) streamBatch(exchange *exchange, batch *batch) {
 	output := exchange.output[:0]
 	for _, item := range batch.invalidItems {
 		output = append(appendInteger(output, `{"index":`, int64(item.index)), ',')
 		output = append(front.appendInvalidResult(output, item.err), '\n')
 	}
-	batch.pendingCount = len(batch.Requests)
+	batch.pendingCount = len(batch.requests)
 	output, err := front.appendCompletedLines(output, batch)
 	if err != nil {
 		exchange.setLineHeaders()
@@ -180,7 +160,7 @@ func (front *Frontend) StreamBatch(exchange *Exchange, batch *Batch) {
 		return
 	}
 	firstLines := bytes.Clone(output)
-	exchange.WriteLines(func(output []byte) ([]byte, error) {
+	exchange.writeLines(func(output []byte) ([]byte, error) {
 		if firstLines != nil {
 			output, firstLines = firstLines, nil
 			return output, nil
@@ -191,15 +171,15 @@ func (front *Frontend) StreamBatch(exchange *Exchange, batch *Batch) {
 
 // appendCompletedLines waits for results and appends them, or an empty line if none arrives within
 // heartbeatInterval. After the last result it recycles the batch and returns io.EOF.
-func (front *Frontend) appendCompletedLines(output []byte, batch *Batch) ([]byte, error) {
+func (front *frontend) appendCompletedLines(output []byte, batch *batch) ([]byte, error) {
 	batch.timer.Reset(heartbeatInterval)
 	for isFirst := true; batch.pendingCount > 0; isFirst = false {
 		var requestIndex int
 		select {
-		case requestIndex = <-batch.Completed: // This is cheaper than the select with the timer.
+		case requestIndex = <-batch.completed: // This is cheaper than the select with the timer.
 		default:
 			select {
-			case requestIndex = <-batch.Completed:
+			case requestIndex = <-batch.completed:
 			case <-batch.timer.C:
 				if isFirst {
 					output = append(output, '\n')
@@ -215,6 +195,6 @@ func (front *Frontend) appendCompletedLines(output []byte, batch *Batch) ([]byte
 		output = append(batch.appendResult(output, requestIndex), '\n')
 	}
 	batch.timer.Stop()
-	batch.Recycle()
+	batch.recycle()
 	return output, io.EOF
 }

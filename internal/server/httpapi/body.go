@@ -19,8 +19,8 @@ const (
 
 var errBodyBudgetExhausted = fmt.Errorf("the bodies in progress exceed %d bytes", maxBufferedBytes)
 
-// ReadBody reads the request body into exchange.body, or rejects the request and returns false.
-func (front *Frontend) ReadBody(exchange *Exchange) bool {
+// readBody reads the request body into exchange.body, or rejects the request and returns false.
+func (front *frontend) readBody(exchange *exchange) bool {
 	exchange.body.Reset()
 	stream := exchange.http.RequestBodyStream()
 	declaredSize := exchange.http.Request.Header.ContentLength() // Negative for a chunked body.
@@ -28,7 +28,7 @@ func (front *Frontend) ReadBody(exchange *Exchange) bool {
 		return true
 	}
 	if declaredSize > maxBodySize {
-		front.Reject(exchange, problemTooLarge, fmt.Sprintf("Content-Length=%d exceeds %d bytes", declaredSize, maxBodySize))
+		front.reject(exchange, problemTooLarge, fmt.Sprintf("Content-Length=%d exceeds %d bytes", declaredSize, maxBodySize))
 		return false
 	}
 	err := exchange.readUpTo(stream, smallBodySize+1)
@@ -37,11 +37,11 @@ func (front *Frontend) ReadBody(exchange *Exchange) bool {
 	}
 	switch {
 	case errors.Is(err, errBodyBudgetExhausted):
-		front.Reject(exchange, problemOverloaded, err.Error())
+		front.reject(exchange, problemOverloaded, err.Error())
 	case err != nil:
 		front.handleReadError(exchange.http, err)
 	case exchange.body.Len() > maxBodySize:
-		front.Reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
+		front.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
 	default:
 		return true
 	}
@@ -51,7 +51,7 @@ func (front *Frontend) ReadBody(exchange *Exchange) bool {
 }
 
 // readLargeBody reserves memory as the body arrives, and at most twice what has arrived.
-func (front *Frontend) readLargeBody(exchange *Exchange, stream io.Reader, declaredSize int) (err error) {
+func (front *frontend) readLargeBody(exchange *exchange, stream io.Reader, declaredSize int) (err error) {
 	if declaredSize < 0 {
 		declaredSize = maxBodySize
 	}
@@ -74,22 +74,22 @@ func (front *Frontend) readLargeBody(exchange *Exchange, stream io.Reader, decla
 }
 
 // readUpTo extends exchange.body until the stream ends or the body has size bytes.
-func (exchange *Exchange) readUpTo(stream io.Reader, size int) error {
+func (exchange *exchange) readUpTo(stream io.Reader, size int) error {
 	exchange.bodyReader = io.LimitedReader{R: stream, N: int64(size - exchange.body.Len())}
 	_, err := exchange.body.ReadFrom(&exchange.bodyReader)
 	return err
 }
 
-func (front *Frontend) releaseBody(exchange *Exchange) {
+func (front *frontend) releaseBody(exchange *exchange) {
 	if exchange.upload != nil {
 		front.bodyBudget.releaseReservation(exchange.upload)
 		exchange.upload = nil
 	}
 }
 
-// DiscardBody reads the rest of a rejected request. Closing a connection with unread data resets
+// discardBody reads the rest of a rejected request. Closing a connection with unread data resets
 // it, and the client would see that instead of the problem document.
-func DiscardBody(request *fasthttp.RequestCtx) {
+func discardBody(request *fasthttp.RequestCtx) {
 	if stream := request.RequestBodyStream(); stream != nil {
 		if _, err := io.CopyN(io.Discard, stream, maxDiscardedBytes); !errors.Is(err, io.EOF) {
 			request.SetConnectionClose()

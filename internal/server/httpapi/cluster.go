@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	_ "embed" // For the file below.
 	"fmt"
 	"math"
 	"net/http"
@@ -14,8 +15,11 @@ import (
 	"github.com/escrowd/escrowd/internal/server/clusterstatus"
 )
 
-func (server *Server) handleGetCluster(exchange *Exchange) {
-	status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+func (server *Server) handleGetCluster(exchange *exchange) {
+	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
 	if len(exchange.http.Request.Header.Peek(linestream.SubsetHeader)) > 0 {
 		offset := computeSubsetOffset(status.Node.GetIndex(), cluster.Sites[status.Node.GetSiteIndex()].ShardCount, server.subsetCount.Add(1)-1)
 		exchange.http.Response.Header.Set(linestream.SubsetHeader, strconv.Itoa(offset))
@@ -23,19 +27,14 @@ func (server *Server) handleGetCluster(exchange *Exchange) {
 	exchange.writeDocument(server.makeClusterDocument(cluster, &status))
 }
 
-func (server *Server) handleGetClusterStatus(exchange *Exchange) {
+func (server *Server) handleGetClusterStatus(exchange *exchange) {
 	reports := server.backend.SurveyNodes()
-	if reports == nil { // A summary would describe every node as down.
-		exchange.writeProblem(problemNotReady, "the event loop of this node is blocked; check its disk and its log output, and ask another node")
-		return
-	}
-	status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
+	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
 	exchange.writeDocument(clusterstatus.Summarize(cluster, server.makeClusterDocument(cluster, &status), reports))
 }
 
-// makeClusterDocument requires that cluster was read after status, so that it lists all of its shards.
 func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *protocol.NodeStatus) *api.Cluster {
-	document := &api.Cluster{ID: cluster.ID, Node: cluster.FormatNode(status.Node), MapVersion: status.ServingMapVersion}
+	document := &api.Cluster{ID: cluster.ID, Node: cluster.FormatNode(status.Node)}
 	scheme := "http://"
 	if server.credentials != nil {
 		scheme = "https://"
@@ -54,7 +53,7 @@ func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *pro
 		document.Shards = append(document.Shards, api.Shard{
 			Name: cluster.FormatShard(shard.Shard), Site: cluster.Sites[shard.Shard.GetSiteIndex()].Name,
 			Index: shard.Shard.GetIndex(), Leader: cluster.FormatNode(shard.Leader), Term: shard.Term,
-			LeaderMissing: shard.IsLeaderMissing, MapVersion: cluster.GetShardMapVersion(shard.Shard),
+			LeaderMissing: shard.IsLeaderMissing,
 		})
 	}
 	for _, link := range status.Links {
@@ -83,28 +82,28 @@ func computeSubsetOffset(nodeIndex, shardCount int, clientIndex uint32) int {
 	return int(fraction * float64(shardCount))
 }
 
-func (server *Server) handleVouch(exchange *Exchange) {
+func (server *Server) handleVouch(exchange *exchange) {
 	cluster := server.backend.GetCluster()
 	shards := cluster.ListShards()
 	index := slices.IndexFunc(shards, func(shard topology.ShardID) bool { return cluster.FormatShard(shard) == exchange.parameter })
 	if index < 0 {
-		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("shard=%q is not in the cluster: expected SITE/INDEX", exchange.parameter))
+		server.reject(exchange, problemInvalidRequest, fmt.Sprintf("shard=%q is not in the cluster: expected SITE/INDEX", exchange.parameter))
 		return
 	}
 	if err := server.backend.Vouch(shards[index]); err != nil {
-		server.Reject(exchange, problemVouchRefused, err.Error())
+		server.reject(exchange, problemVouchRefused, err.Error())
 		return
 	}
 	exchange.writeOutput(http.StatusNoContent, nil)
 }
 
-func (*Server) handleHealth(exchange *Exchange) { exchange.writeHealth() }
+func (*Server) handleHealth(exchange *exchange) { exchange.writeHealth() }
 
-func (exchange *Exchange) writeHealth() {
+func (exchange *exchange) writeHealth() {
 	exchange.writeOutput(http.StatusOK, append(exchange.output[:0], `{"status":"ok"}`...))
 }
 
-func (server *Server) handleReadiness(exchange *Exchange) {
+func (server *Server) handleReadiness(exchange *exchange) {
 	if !server.backend.IsReady() {
 		exchange.writeProblem(problemNotReady, "the node is starting, recovering, leaderless, stalled or stopping; `escrowd cluster status` names the problem")
 		return
@@ -112,6 +111,6 @@ func (server *Server) handleReadiness(exchange *Exchange) {
 	server.handleHealth(exchange)
 }
 
-func (*Server) handleDescription(exchange *Exchange) {
-	exchange.writeFile("application/yaml", api.OpenAPIDocument)
+func (*Server) handleDescription(exchange *exchange) {
+	exchange.writeFile("application/yaml", openAPIDocument)
 }

@@ -14,36 +14,35 @@ import (
 	"github.com/escrowd/escrowd/internal/server/dashboard"
 )
 
-func (server *Server) handleAsset(exchange *Exchange) {
+func (server *Server) handleAsset(exchange *exchange) {
 	content, contentType, found := dashboard.ReadAsset(cmp.Or(exchange.parameter, "index.html"))
 	if !found {
-		server.Reject(exchange, ProblemNotFound, fmt.Sprintf("file=%q is not part of the dashboard", exchange.parameter))
+		server.reject(exchange, problemNotFound, fmt.Sprintf("file=%q is not part of the dashboard", exchange.parameter))
 		return
 	}
 	exchange.writeFile(contentType, content)
 }
 
-func (server *Server) handleOverview(exchange *Exchange) {
+func (server *Server) handleOverview(exchange *exchange) {
 	nodeName := server.backend.GetCluster().FormatNode(server.backend.GetStatus().Node)
 	exchange.writeDocument(server.dashboard.GetOverview(nodeName, string(exchange.http.Request.Header.Peek("Authorization"))))
 }
 
-func (server *Server) handleBusiestPools(exchange *Exchange) {
-	query := exchange.http.QueryArgs()
-	exchange.writeDocument(server.dashboard.GetPools(string(query.Peek("filter")), query.GetUintOrZero("page")))
+func (server *Server) handleBusiestPools(exchange *exchange) {
+	exchange.writeDocument(server.dashboard.GetPools(string(exchange.http.QueryArgs().Peek("filter"))))
 }
 
-func (server *Server) handleReport(exchange *Exchange) {
+func (server *Server) handleReport(exchange *exchange) {
 	status := server.backend.GetStatus()
 	exchange.writeDocument(dashboard.MakeReport(server.backend.GetCluster(), &status, server.backend.IsReady(), server.metrics.readCounters()))
 }
 
-func (server *Server) handleFault(exchange *Exchange) {
+func (server *Server) handleFault(exchange *exchange) {
 	switch err := server.dashboard.ApplyFault(exchange.getBody()); {
 	case errors.Is(err, dashboard.ErrNotDevCluster):
-		server.Reject(exchange, ProblemNotFound, err.Error())
+		server.reject(exchange, problemNotFound, err.Error())
 	case err != nil:
-		server.Reject(exchange, problemInvalidRequest, err.Error())
+		server.reject(exchange, problemInvalidRequest, err.Error())
 	default:
 		exchange.writeOutput(http.StatusNoContent, nil)
 	}
@@ -52,14 +51,13 @@ func (server *Server) handleFault(exchange *Exchange) {
 // readCounters reads the series that the dashboard shows, so that the hot path counts only once.
 func (metrics *metrics) readCounters() dashboard.Counters {
 	counters := dashboard.Counters{StartedAtMillis: metrics.startedAt.UnixMilli(), UptimeSeconds: time.Since(metrics.startedAt).Seconds()}
-	readResponseCount := func(code protocol.Code) float64 {
-		return readSeries(metrics.responses[protocol.OperationGrant][code]()).GetCounter().GetValue()
+	readAnswerCount := func(code protocol.Code) float64 {
+		return readSeries(metrics.answers[protocol.OperationGrant][code]()).GetCounter().GetValue()
 	}
-	counters.Responses.Granted, counters.Responses.SoldOut = readResponseCount(protocol.CodeOK), readResponseCount(protocol.CodeSoldOut)
-	counters.Responses.Closed = readResponseCount(protocol.CodePoolClosed)
+	counters.Answers.Granted, counters.Answers.SoldOut = readAnswerCount(protocol.CodeOK), readAnswerCount(protocol.CodeSoldOut)
 	for code := range protocol.Code(len(refusals)) {
 		if code.IsRetryable() {
-			counters.Responses.Unavailable += readResponseCount(code)
+			counters.Answers.Unavailable += readAnswerCount(code)
 		}
 	}
 	for _, getDuration := range metrics.saleDurations {

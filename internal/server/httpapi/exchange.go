@@ -22,13 +22,11 @@ const (
 	contentTypeProblem   = "application/problem+json"
 	contentTypeJSONLines = "application/x-ndjson"
 
-	// ReplayedHeader marks the response to a repeated call.
-	ReplayedHeader   = "Idempotent-Replayed"
-	grantStateHeader = "Escrowd-Grant-State"
+	replayedHeader = "Idempotent-Replayed"
 )
 
-// Exchange is one request, its response and their reusable buffers.
-type Exchange struct {
+// exchange is one request, its response and their reusable buffers.
+type exchange struct {
 	http *fasthttp.RequestCtx
 	// parameter is the route's decoded path parameter.
 	parameter  string
@@ -44,44 +42,21 @@ type Exchange struct {
 	output   []byte
 }
 
-var exchangePool = sync.Pool{New: func() any { return new(Exchange) }}
-
-// AcquireExchange returns a pooled Exchange for request. The handler must call ReleaseExchange before it returns.
-func AcquireExchange(request *fasthttp.RequestCtx) *Exchange {
-	exchange := exchangePool.Get().(*Exchange)
-	exchange.http = request
-	return exchange
-}
-
-// ReleaseExchange frees the body's memory reservation and returns exchange to its pool.
-func (front *Frontend) ReleaseExchange(exchange *Exchange) {
-	front.releaseBody(exchange)
-	exchange.http = nil
-	exchangePool.Put(exchange)
-}
-
-// GetRequestCtx returns the underlying request and response.
-func (exchange *Exchange) GetRequestCtx() *fasthttp.RequestCtx { return exchange.http }
-
-// GetOutputBuffer returns an empty buffer, which writing the response overwrites.
-func (exchange *Exchange) GetOutputBuffer() []byte { return exchange.output[:0] }
-
-// CloneBody returns a copy of the bytes that ReadBody has read.
-func (exchange *Exchange) CloneBody() []byte { return bytes.Clone(exchange.body.Bytes()) }
+var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
 // getBody returns the request body without the byte order mark that some editors save in a file.
-func (exchange *Exchange) getBody() []byte {
+func (exchange *exchange) getBody() []byte {
 	return bytes.TrimPrefix(exchange.body.Bytes(), []byte("\ufeff"))
 }
 
 // parseBody returns the members of the request body.
-func (exchange *Exchange) parseBody() *object {
+func (exchange *exchange) parseBody() *object {
 	exchange.decoder.parseBody(exchange.getBody(), &exchange.object)
 	return &exchange.object
 }
 
 // getIdempotencyKey returns the header's value, or nil if it is absent or empty.
-func (exchange *Exchange) getIdempotencyKey() []byte {
+func (exchange *exchange) getIdempotencyKey() []byte {
 	if key := exchange.http.Request.Header.Peek("Idempotency-Key"); len(key) > 0 {
 		return key
 	}
@@ -89,7 +64,7 @@ func (exchange *Exchange) getIdempotencyKey() []byte {
 }
 
 // writeOutput responds with a JSON document that was appended to exchange.output[:0].
-func (exchange *Exchange) writeOutput(status int, output []byte) {
+func (exchange *exchange) writeOutput(status int, output []byte) {
 	response := &exchange.http.Response
 	response.SetStatusCode(status)
 	if status == http.StatusNoContent {
@@ -109,7 +84,7 @@ func (exchange *Exchange) writeOutput(status int, output []byte) {
 	exchange.setBody(append(output, '\n'))
 }
 
-func (exchange *Exchange) setBody(output []byte) {
+func (exchange *exchange) setBody(output []byte) {
 	if cap(output) <= maxBodySize {
 		exchange.output = output
 	}
@@ -121,7 +96,7 @@ func (exchange *Exchange) setBody(output []byte) {
 }
 
 // writeDocument responds with the JSON encoding of a document off the hot path.
-func (exchange *Exchange) writeDocument(document any) {
+func (exchange *exchange) writeDocument(document any) {
 	output, err := json.Marshal(document, jsontext.AllowInvalidUTF8(true))
 	if err != nil {
 		panic(err) // Documents hold only strings, integers, finite floats and booleans.
@@ -130,7 +105,7 @@ func (exchange *Exchange) writeDocument(document any) {
 }
 
 // writeFile responds with an embedded file.
-func (exchange *Exchange) writeFile(contentType string, content []byte) {
+func (exchange *exchange) writeFile(contentType string, content []byte) {
 	header := &exchange.http.Response.Header
 	header.SetContentType(contentType)
 	header.Set("Content-Security-Policy", dashboard.ContentSecurityPolicy)
@@ -139,44 +114,37 @@ func (exchange *Exchange) writeFile(contentType string, content []byte) {
 	exchange.http.Response.SetBodyRaw(content)
 }
 
-func (exchange *Exchange) writeProblem(problem *Problem, detail string) {
+func (exchange *exchange) writeProblem(problem *problem, detail string) {
 	exchange.writeOutput(problem.status, problem.appendDocument(exchange.output[:0], detail))
 }
 
-func (exchange *Exchange) writeResponse(request *protocol.Request, response *protocol.Response) {
+func (exchange *exchange) writeAnswer(request *protocol.Request, response *protocol.Response) {
 	if response.Replayed {
-		exchange.setReplayHeaders(getGrantState(request, response))
+		exchange.http.Response.Header.Set(replayedHeader, "true")
 	}
-	exchange.writeOutput(getStatusCode(request, response), appendResponse(exchange.output[:0], request, response))
-}
-
-func (exchange *Exchange) setReplayHeaders(grantState string) {
-	exchange.http.Response.Header.Set(ReplayedHeader, "true")
-	if grantState != "" {
-		exchange.http.Response.Header.Set(grantStateHeader, grantState)
-	}
+	exchange.writeOutput(getStatusCode(request, response), appendAnswer(exchange.output[:0], request, response))
 }
 
 // writePoolRefusal responds with the problem for code, about the pool in the path.
-func (exchange *Exchange) writePoolRefusal(code protocol.Code) {
-	exchange.writeResponse(&protocol.Request{Pool: exchange.parameter}, &protocol.Response{Code: code})
+func (exchange *exchange) writePoolRefusal(code protocol.Code) {
+	exchange.writeAnswer(&protocol.Request{Pool: exchange.parameter}, &protocol.Response{Code: code})
 }
 
-func (exchange *Exchange) setLineHeaders() {
+func (exchange *exchange) setLineHeaders() {
 	exchange.http.SetContentType(contentTypeJSONLines)
 	exchange.http.Response.Header.Set("X-Accel-Buffering", "no") // nginx would otherwise delay heartbeats and results.
 }
 
-// WriteLines responds with JSON Lines, which appendLines produces after the handler has returned.
+// writeLines responds with JSON Lines, which appendLines produces after the handler has returned.
 // The stream ends after the output of the first call that returns an error. Unless that is io.EOF,
 // the connection closes without the final chunk, which HTTP clients report as a failure.
-func (exchange *Exchange) WriteLines(appendLines func(output []byte) ([]byte, error)) {
+func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, error)) {
 	exchange.setLineHeaders()
 	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), appendLines: appendLines, handleEnd: func() {}}, -1)
 }
 
-// RunAfterResponse calls action at once, unless the response is streamed after the handler has returned.
-func (exchange *Exchange) RunAfterResponse(action func()) {
+// runAfterResponse calls action at once, unless the response is streamed after the handler has returned.
+func (exchange *exchange) runAfterResponse(action func()) {
 	stream, isStreamed := exchange.http.Response.BodyStream().(*lineStream)
 	if !isStreamed {
 		action()

@@ -6,15 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
-
-	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 const (
@@ -24,16 +20,16 @@ const (
 	lingerTimeout = 500 * time.Millisecond
 	// idleTimeout exceeds the 60 to 90 seconds of common clients and proxies, so that they close first.
 	idleTimeout    = 2 * time.Minute
-	maxHeaderSize  = 16 << 10 // A query with the names of 200 pools must fit.
+	maxHeaderSize  = 8 << 10
 	maxConnections = 16384
 	// reservedDescriptors are left to the disk and the peers, since a node that cannot open a file stops.
 	reservedDescriptors = 1024
 )
 
-// Frontend reads, routes and limits requests, for both a Server and a proxy.
-type Frontend struct {
+// frontend reads, routes and limits requests, for both a Server and a Relay.
+type frontend struct {
 	http           *fasthttp.Server
-	countRejection func(*Problem)
+	countRejection func(*problem)
 	// connectionLimit is the number of connections above which a new one gets 503 overloaded.
 	connectionLimit int
 	bodyBudget      bodyBudget
@@ -42,9 +38,8 @@ type Frontend struct {
 	unusedConnections sync.Map
 }
 
-// NewFrontend returns a Frontend that is not yet listening. countRejection is called for each rejected request or batch item.
-func NewFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*Problem), logger *slog.Logger) *Frontend {
-	front := &Frontend{countRejection: countRejection, connectionLimit: getConnectionLimit(logger)}
+func newFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*problem), logger *slog.Logger) *frontend {
+	front := &frontend{countRejection: countRejection, connectionLimit: getConnectionLimit(logger)}
 	front.http = &fasthttp.Server{
 		Handler:        supportHTTP10(handleRequest),
 		ErrorHandler:   front.handleReadError,
@@ -54,7 +49,7 @@ func NewFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*Pro
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		ReadBufferSize: maxHeaderSize,
-		// The excess over connectionLimit is the room in which to respond with a problem document.
+		// The excess over connectionLimit is the room in which to answer with a problem document.
 		Concurrency: front.connectionLimit + front.connectionLimit/4,
 		// The handler reads bodies itself, after it has checked the token and reserved the memory.
 		StreamRequestBody:            true,
@@ -65,20 +60,6 @@ func NewFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*Pro
 	}
 	return front
 }
-
-// RegisterMetrics adds escrowd_shed_total to registry.
-func (front *Frontend) RegisterMetrics(registry prometheus.Registerer) {
-	front.shedCounts.registerMetrics(registry)
-}
-
-// ServePlaintext accepts connections from a TCP listener until DrainConnections, and then returns nil.
-func (front *Frontend) ServePlaintext(listener net.Listener, logger *slog.Logger) error {
-	socket := newBacklogMonitor(listener)
-	return front.serveListener(rawio.NewRetryingListener(socket, logger), socket, logger)
-}
-
-// GetConnectionLimit returns the number of connections above which a new one is refused.
-func (front *Frontend) GetConnectionLimit() int { return front.connectionLimit }
 
 // getConnectionLimit returns four fifths of the descriptors that clients may use. The last fifth is for
 // the connections that are being refused.
@@ -93,45 +74,45 @@ func getConnectionLimit(logger *slog.Logger) int {
 	return limit
 }
 
-// AdmitConnection rejects the first request of a connection beyond the limit. fasthttp does not count streams.
-func (front *Frontend) AdmitConnection(exchange *Exchange, streamCount int) bool {
+// admitConnection rejects the first request of a connection beyond the limit. fasthttp does not count streams.
+func (front *frontend) admitConnection(exchange *exchange, streamCount int) bool {
 	if exchange.http.ConnRequestNum() == 1 && int(front.http.GetOpenConnectionsCount())+streamCount > front.connectionLimit {
 		exchange.http.SetConnectionClose()
 		front.shedCounts[shedConnectionLimit].Add(1)
-		front.Reject(exchange, problemOverloaded, fmt.Sprintf("the server has more than %d connections", front.connectionLimit))
+		front.reject(exchange, problemOverloaded, fmt.Sprintf("the server has more than %d connections", front.connectionLimit))
 		return false
 	}
 	return true
 }
 
-// handleReadError responds to a request that fasthttp could not read. The error is not repeated, because
+// handleReadError answers a request that fasthttp could not read. The error is not repeated, because
 // it may quote a header.
-func (front *Frontend) handleReadError(request *fasthttp.RequestCtx, err error) {
-	exchange := &Exchange{http: request}
+func (front *frontend) handleReadError(request *fasthttp.RequestCtx, err error) {
+	exchange := &exchange{http: request}
 	timeoutError, isTimeoutError := errors.AsType[interface {
 		error
 		Timeout() bool
 	}](err)
 	recordError, _ := errors.AsType[tls.RecordHeaderError](err)
 	switch _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); {
-	case recordError.Conn != nil: // The client does not speak TLS, so the response must bypass it.
-		front.Reject(exchange, problemInvalidRequest, "the request is not encrypted: this node requires an https:// URL")
+	case recordError.Conn != nil: // The client does not speak TLS, so the answer must bypass it.
+		front.reject(exchange, problemInvalidRequest, "the request is not encrypted: this node requires an https:// URL")
 		request.SetConnectionClose()
 		_, _ = request.Response.WriteTo(recordError.Conn) // The connection closes either way.
 		_ = recordError.Conn.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.CopyN(io.Discard, recordError.Conn, maxDiscardedBytes) // See DiscardBody.
+		_, _ = io.CopyN(io.Discard, recordError.Conn, maxDiscardedBytes) // See discardBody.
 	case isTooLarge:
-		front.Reject(exchange, problemHeaderTooLarge, fmt.Sprintf("the request header exceeds %d bytes", maxHeaderSize))
+		front.reject(exchange, problemHeaderTooLarge, fmt.Sprintf("the request header exceeds %d bytes", maxHeaderSize))
 	case isTimeoutError && timeoutError.Timeout():
-		front.Reject(exchange, problemRequestTimeout, fmt.Sprintf("the request did not arrive within timeout=%s", readTimeout))
+		front.reject(exchange, problemRequestTimeout, fmt.Sprintf("the request did not arrive within timeout=%s", readTimeout))
 	default:
-		front.Reject(exchange, problemInvalidRequest, "the request is not valid HTTP/1.1")
+		front.reject(exchange, problemInvalidRequest, "the request is not valid HTTP/1.1")
 	}
 	request.SetConnectionClose()
 }
 
-// Reject responds to a request that reached no shard.
-func (front *Frontend) Reject(exchange *Exchange, problem *Problem, detail string) {
+// reject answers a request that reached no shard.
+func (front *frontend) reject(exchange *exchange, problem *problem, detail string) {
 	front.countRejection(problem)
 	exchange.writeProblem(problem, detail)
 }

@@ -1,29 +1,28 @@
 package httpapi
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
+	"strconv"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-func (server *Server) handleCreatePool(exchange *Exchange) {
+func (server *Server) handleCreatePool(exchange *exchange) {
 	request := parsePoolCreation(exchange.parseBody(), exchange.parameter, server.backend.GetCluster())
-	if server.executePoolChange(exchange, request, "pool creation", "limit", request.Quantity) == protocol.CodeOK {
-		server.view.RecordCreation(request.Pool)
+	if server.answerPoolChange(exchange, request, "pool creation", "limit", request.Quantity) == protocol.CodeOK {
+		server.view.RecordCreation()
 	}
 }
 
-func (server *Server) handleAdjustment(exchange *Exchange) {
+func (server *Server) handleAdjustment(exchange *exchange) {
 	request := parseAdjustment(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey())
-	server.executePoolChange(exchange, request, "pool adjustment", "id", request.ID, "delta", request.Quantity)
+	server.answerPoolChange(exchange, request, "pool adjustment", "id", request.ID, "delta", request.Quantity)
 }
 
-func (server *Server) handleGetPool(exchange *Exchange) {
+func (server *Server) handleGetPool(exchange *exchange) {
 	status, code := server.view.GetPool(exchange.parameter)
 	if code != protocol.CodeOK {
 		exchange.writePoolRefusal(code)
@@ -32,10 +31,23 @@ func (server *Server) handleGetPool(exchange *Exchange) {
 	exchange.writeOutput(http.StatusOK, appendPoolStatus(exchange.output[:0], &status))
 }
 
-func (server *Server) handleDeletePool(exchange *Exchange) {
+func (server *Server) handleListPools(exchange *exchange) {
+	pools, complete := server.view.ListPools()
+	output := []byte(`{"pools":[`)
+	for index := range pools {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		output = appendPoolStatus(output, &pools[index])
+	}
+	output = strconv.AppendBool(append(output, `],"complete":`...), complete)
+	exchange.writeOutput(http.StatusOK, append(output, '}'))
+}
+
+func (server *Server) handleDeletePool(exchange *exchange) {
 	force, err := exchange.parseBooleanQuery("force")
 	if err != nil {
-		server.Reject(exchange, problemInvalidRequest, err.Error())
+		server.reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: exchange.parameter, Query: &protocol.Query{Force: force}}
@@ -45,13 +57,13 @@ func (server *Server) handleDeletePool(exchange *Exchange) {
 			return
 		}
 	}
-	if server.executePoolChange(exchange, request, "pool deletion", "force", force) == protocol.CodeOK {
+	if server.answerPoolChange(exchange, request, "pool deletion", "force", force) == protocol.CodeOK {
 		server.view.RecordDeletion(request.Pool)
 	}
 }
 
 // parseBooleanQuery returns false for a query parameter that is absent.
-func (exchange *Exchange) parseBooleanQuery(name string) (bool, error) {
+func (exchange *exchange) parseBooleanQuery(name string) (bool, error) {
 	switch value := exchange.query.Get(name); {
 	case value == "true":
 		return true, nil
@@ -72,7 +84,7 @@ func (server *Server) checkDeletion(pool string) protocol.Code {
 	case audit.Totals.Deleted:
 		// The origin knows whether the deletion has finished.
 	case !audit.Complete:
-		// A partial sum proves nothing, because an unresponsive shard's Allocated may be negative.
+		// A partial sum proves nothing, because a silent shard's Allocated may be negative.
 		return protocol.CodeRightsUnreachable
 	case audit.Totals.Allocated > 0:
 		return protocol.CodePoolInUse
@@ -80,11 +92,10 @@ func (server *Server) checkDeletion(pool string) protocol.Code {
 	return protocol.CodeOK
 }
 
-func (server *Server) handleExport(exchange *Exchange) {
-	allowPartial, partialErr := exchange.parseBooleanQuery("partial")
-	state, stateErr := exchange.parseStateQuery()
-	if err := cmp.Or(partialErr, stateErr); err != nil {
-		server.Reject(exchange, problemInvalidRequest, err.Error())
+func (server *Server) handleExport(exchange *exchange) {
+	allowPartial, err := exchange.parseBooleanQuery("partial")
+	if err != nil {
+		server.reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
 	export, code := server.view.StartExport(exchange.parameter, allowPartial)
@@ -92,12 +103,10 @@ func (server *Server) handleExport(exchange *Exchange) {
 		exchange.writePoolRefusal(code)
 		return
 	}
-	exchange.WriteLines(func(output []byte) ([]byte, error) {
+	exchange.writeLines(func(output []byte) ([]byte, error) {
 		grants, err := export.ReadGrants()
 		for index := range grants {
-			if state == protocol.StateNone || grants[index].State == state {
-				output = append(appendGrantStatus(output, grants[index].ID, &grants[index]), '\n')
-			}
+			output = append(appendGrantStatus(output, grants[index].ID, &grants[index]), '\n')
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			problem := refusals[protocol.CodeHomeUnreachable].problem
@@ -105,14 +114,4 @@ func (server *Server) handleExport(exchange *Exchange) {
 		}
 		return output, err
 	})
-}
-
-// parseStateQuery returns StateNone, which no exported grant has, if the parameter is absent.
-func (exchange *Exchange) parseStateQuery() (protocol.State, error) {
-	name := exchange.query.Get("state")
-	state := protocol.State(max(slices.Index(stateNames[:], name), 0))
-	if state == protocol.StateNone && exchange.query.Has("state") {
-		return state, fmt.Errorf("state=%.*q must be held, confirmed, released or expired", maxExcerptLength, name)
-	}
-	return state, nil
 }

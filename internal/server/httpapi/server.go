@@ -1,5 +1,4 @@
-// Package httpapi serves the public HTTP API of one node. Its Frontend gives package proxy the same routes,
-// limits, parsers and problem documents.
+// Package httpapi serves the public HTTP API of one node.
 package httpapi
 
 import (
@@ -17,7 +16,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/dashboard"
-	"github.com/escrowd/escrowd/internal/server/eventfeed"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 	"github.com/escrowd/escrowd/internal/server/rawio"
 )
@@ -25,7 +23,7 @@ import (
 // Backend is the node behind the API. Its methods are called from many goroutines at once.
 type Backend interface {
 	poolview.Backend
-	// Execute blocks until responses[i] holds the result of requests[i] for every i. It may keep the requests'
+	// Execute blocks until responses[i] answers requests[i] for every i. It may keep the requests'
 	// strings and Query, but neither slice.
 	Execute(requests []protocol.Request, responses []protocol.Response)
 	// SubmitObserved returns at once. It uses submission until its last ObserveResponse.
@@ -42,10 +40,8 @@ type Backend interface {
 	GetStatus() protocol.NodeStatus
 	// Bootstrap takes one step toward creating a new cluster's shards, and returns the problems of those that remain.
 	Bootstrap() (problems map[topology.ShardID]string, err error)
-	// SurveyNodes returns the report of each node that responds, or nil if the event loop is blocked.
+	// SurveyNodes returns the report of each node that responds.
 	SurveyNodes() map[topology.NodeID]*protocol.NodeReport
-	// RaiseClusterVersion saves version, which the node's packets then spread.
-	RaiseClusterVersion(version protocol.Version)
 	// Vouch declares this node's disk current for a stalled shard.
 	Vouch(shard topology.ShardID) error
 }
@@ -62,11 +58,10 @@ type Config struct {
 
 // Server is the HTTP server of one node.
 type Server struct {
-	*Frontend
+	*frontend
 	backend     Backend
 	credentials *credentials.Store
 	view        *poolview.View
-	feed        *eventfeed.Feed
 	dashboard   *dashboard.Dashboard
 	metrics     *metrics
 	pacer       *connectionPacer
@@ -82,15 +77,13 @@ func NewServer(config Config) *Server {
 		backend:     config.Backend,
 		credentials: config.Credentials,
 		view:        poolview.New(config.Backend),
-		feed:        eventfeed.New(config.Backend, config.Backend.GetNodeID().GetSiteIndex()),
 		pacer:       newConnectionPacer(),
-		streams:     streamSet{activity: make(protocol.Wakeup, 1)},
 		logger:      config.Logger,
 	}
 	server.dashboard = dashboard.New(dashboard.Config{
 		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
 	})
-	server.Frontend = NewFrontend(server.handleRequest, func(problem *Problem) { server.metrics.countRejection(problem) }, config.Logger)
+	server.frontend = newFrontend(server.handleRequest, func(problem *problem) { server.metrics.countRejection(problem) }, config.Logger)
 	server.metrics = newMetrics(nodeCollector{config.Backend, config.Credentials}, &server.shedCounts)
 	return server
 }
@@ -118,17 +111,17 @@ func (server *Server) Serve(listener net.Listener) error {
 	return server.serveListener(listener, socket, server.logger)
 }
 
-// Shutdown closes the listener and waits until every request in progress has a response or ctx ends.
+// Shutdown closes the listener and waits until every request in progress is answered or ctx ends.
 func (server *Server) Shutdown(ctx context.Context) error {
 	server.streams.isDraining.Store(true)
-	server.streams.activity.Signal()
-	return cmp.Or(server.DrainConnections(ctx), server.streams.waitUntilDrained(ctx))
+	return cmp.Or(server.drainConnections(ctx), server.streams.waitUntilDrained(ctx))
 }
 
 func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
-	exchange := AcquireExchange(request)
-	route := server.FindRoute(exchange)
-	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.ReadBody(exchange) && server.AdmitInput(exchange, route) {
+	exchange := exchangePool.Get().(*exchange)
+	exchange.http = request
+	route := server.findRoute(exchange)
+	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) && server.admitInput(exchange, route) {
 		route.handle(server, exchange)
 		startedAt := request.Time()
 		duration := time.Since(startedAt)
@@ -137,21 +130,23 @@ func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
 		} else {
 			server.metrics.observeDuration(route, duration)
 		}
-		if route.Role == credentials.RoleSell { // Anonymous callers must not be able to start the shedding.
-			server.pacer.observeResponse(request, duration)
+		if route.role == credentials.RoleSell { // Anonymous callers must not be able to start the shedding.
+			server.pacer.observeAnswer(request, duration)
 		}
 	} else {
-		DiscardBody(request)
+		discardBody(request)
 	}
-	server.ReleaseExchange(exchange)
+	server.releaseBody(exchange)
+	exchange.http = nil
+	exchangePool.Put(exchange)
 }
 
 // admitLoad refuses a sale while the node is overloaded. It runs before the body is parsed, which
 // makes a refused batch far cheaper than a served one. Reads and administration still pass.
-func (server *Server) admitLoad(exchange *Exchange, route *Route) bool {
-	if route.Role == credentials.RoleSell && !server.backend.AdmitRequest() {
+func (server *Server) admitLoad(exchange *exchange, route *route) bool {
+	if route.role == credentials.RoleSell && !server.backend.AdmitRequest() {
 		server.shedCounts[shedRequestLimit].Add(1)
-		server.Reject(exchange, problemOverloaded, overloadedDetail)
+		server.reject(exchange, problemOverloaded, overloadedDetail)
 		return false
 	}
 	return true

@@ -72,7 +72,7 @@ func (monitor *backlogMonitor) takeOverflowCount() uint64 {
 }
 
 // serveListener serves listener, which wraps socket, and logs all shedding meanwhile.
-func (front *Frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
+func (front *frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
 	result := make(chan error)
 	go func() { result <- front.http.Serve(listener) }()
 	var rejectedCount uint32

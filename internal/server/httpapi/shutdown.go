@@ -12,7 +12,7 @@ import (
 // alone waits 5 s, and browsers and connection pools open connections that they never use.
 const firstRequestTimeout = 50 * time.Millisecond
 
-func (front *Frontend) trackConnection(conn net.Conn, state fasthttp.ConnState) {
+func (front *frontend) trackConnection(conn net.Conn, state fasthttp.ConnState) {
 	if state == fasthttp.StateNew {
 		front.unusedConnections.Store(conn, nil)
 	} else if state != fasthttp.StateIdle {
@@ -20,8 +20,8 @@ func (front *Frontend) trackConnection(conn net.Conn, state fasthttp.ConnState) 
 	}
 }
 
-// DrainConnections closes the listener and waits until every request in progress has its response or ctx ends.
-func (front *Frontend) DrainConnections(ctx context.Context) error {
+// drainConnections closes the listener and waits until every request in progress has its response or ctx ends.
+func (front *frontend) drainConnections(ctx context.Context) error {
 	defer time.AfterFunc(firstRequestTimeout, func() {
 		for conn := range front.unusedConnections.Range {
 			_ = getSocket(conn.(net.Conn)).Close()

@@ -14,7 +14,7 @@ import (
 
 func (fixture *fixture) advanceStreamTime(tickCount int) {
 	for range tickCount {
-		fixture.server.streams.tickStreams(1)
+		fixture.server.streams.tickStreams()
 	}
 }
 
@@ -32,7 +32,7 @@ func (stream *testStream) assertClosed(expected ws.StatusCode) {
 }
 
 func TestPingsKeepStreamOpen(t *testing.T) {
-	fixture := startFixture(t, respondWithSuccess)
+	fixture := startFixture(t, answerSuccess)
 	stream := fixture.openStream("")
 	for range 10 {
 		err := wsutil.WriteClientMessage(stream.socket, ws.OpPing, []byte("a"))
@@ -68,7 +68,7 @@ func TestInvalidFrameClosesStreamWithItsStatus(t *testing.T) {
 }
 
 func TestOldHandshakeGetsSupportedVersion(t *testing.T) {
-	response := startFixture(t, respondWithSuccess).sendCall("GET /v1/stream", "",
+	response := startFixture(t, answerSuccess).sendCall("GET /v1/stream", "",
 		"Connection: Upgrade", "Upgrade: websocket", "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==", "Sec-WebSocket-Version: 8")
 	if version := response.header.Get("Sec-WebSocket-Version"); response.status != http.StatusUpgradeRequired || version != "13" {
 		t.Errorf("got status=%d and version=%q, expected 426 and 13", response.status, version)
@@ -85,7 +85,7 @@ func measureLiveHeap() int {
 
 func TestIdleStreamKeepsNoBuffersOfLargeMessage(t *testing.T) {
 	const streamCount, callCount, maxGrowthPerStream = 100, 400, 8 << 10
-	fixture := startFixture(t, respondWithSuccess)
+	fixture := startFixture(t, answerSuccess)
 	var streams []*testStream
 	for range streamCount {
 		stream := fixture.openStream("")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -29,7 +28,6 @@ func (node *Node) openEngine() (err error) {
 		Send:     node.sendPacket,
 		ReadSite: node.startSiteRead,
 		Respond: func(token uint64, response *protocol.Response) {
-			response.Routing.Load = adjustLoad(response.Routing.Load, runtime.NumCPU())
 			node.completeOnLoop(node.pending.remove(token), response)
 		},
 	})
@@ -40,7 +38,7 @@ func (node *Node) closeEngine() error {
 	node.executor.isStopped = true
 	node.failPendingRequests()
 	node.executor.running.Wait()
-	return node.engine.GetReplicaManager().Close()
+	return node.engine.GetHost().Close()
 }
 
 // Run runs the event loop until ctx ends or the disk fails, and then closes the node. Corruption is
@@ -48,8 +46,7 @@ func (node *Node) closeEngine() error {
 func (node *Node) Run(ctx context.Context) error {
 	defer node.close()
 	go node.keepWatermarkFile()
-	go node.watchDiskSpace()
-	go node.releaseMemoryAfterCompactions()
+	go node.reportMachineLoad()
 	for {
 		err := errors.Join(node.runEngine(ctx), node.closeEngine())
 		if !errors.Is(err, storage.ErrCorrupt) || node.GetCluster().ReplicaCount == 1 {
@@ -65,49 +62,62 @@ func (node *Node) Run(ctx context.Context) error {
 
 // runEngine starts and returns as the owner of the loop.
 func (node *Node) runEngine(ctx context.Context) error {
-	defer node.timer.stop()
-	defer context.AfterFunc(ctx, node.requestIteration)()
-	node.iterationErr = nil
-	for ctx.Err() == nil && node.iterationErr == nil {
-		if node.runIteration() && node.inbox.release() {
-			<-node.inbox.handOff
+	defer node.timer.Stop()
+	node.turnErr, node.timerDeadline = nil, 0
+	for ctx.Err() == nil && node.turnErr == nil {
+		if node.runTurn() && node.inbox.release() {
+			node.waitForOwnership(ctx)
 		}
 	}
-	return node.iterationErr
+	return node.turnErr
 }
 
-func (node *Node) requestIteration() {
-	node.inbox.addAndWake(func(queued *events) { queued.needsIteration = true })
+// waitForOwnership returns when another goroutine passes the loop on, or when the timer or the end of
+// ctx finds it idle.
+func (node *Node) waitForOwnership(ctx context.Context) {
+	for isOwner := false; !isOwner; {
+		select {
+		case <-node.inbox.handOff:
+			return
+		case <-node.timer.C:
+		case <-ctx.Done():
+		}
+		_, isOwner = node.inbox.add(func(queued *events) { queued.needsTurn = true })
+	}
 }
 
 // addAndRun queues an event, and handles it on the calling goroutine if the loop is idle. It reports
 // false if the loop has ended.
 func (node *Node) addAndRun(enqueue func(*events)) bool {
 	isAdded, isOwner := node.inbox.add(enqueue)
-	if isOwner && (!node.runIteration() || !node.inbox.release()) {
+	if isOwner && (!node.runTurn() || !node.inbox.release()) {
 		node.inbox.passOwnership()
 	}
 	return isAdded
 }
 
-// runIteration handles the queued events, and reports false if the engine has failed.
-func (node *Node) runIteration() bool {
+// runTurn handles the queued events, and reports false if the engine has failed.
+func (node *Node) runTurn() bool {
 	defer node.signalWakeups()
-	node.inbox.swap(&node.iterationEvents)
+	node.inbox.swap(&node.turnEvents)
 	// Leases depend on this order: the clock is read after the events have arrived.
 	now, err := node.clock.readTime()
-	if node.iterationErr = err; err != nil {
+	if node.turnErr = err; err != nil {
 		return false
 	}
-	node.handleEvents(now, &node.iterationEvents)
-	node.iterationEvents.reset()
-	if node.iterationErr = node.engine.Advance(now); node.iterationErr != nil {
+	node.handleEvents(now, &node.turnEvents)
+	node.turnEvents.reset()
+	if node.turnErr = node.engine.Advance(now); node.turnErr != nil {
 		return false
 	}
 	node.admissionLimit.Store(int64(min(maxPendingRequests, node.engine.GetAdmissionLimit())))
 	node.streamLimit.Store(int64(node.engine.GetStreamLimit()))
-	node.stallNotices.sendNotices(now.Monotonic, node.engine.GetReplicaManager().ListStalledFollowers())
-	node.timer.setDeadline(now.Monotonic+node.clock.getReadingAge(), node.engine.GetNextDeadline())
+	node.stallNotices.sendNotices(now.Monotonic, node.engine.GetHost().ListStalledFollowers())
+	// A timer that is too early only causes an empty turn, so it is never moved back.
+	if next := node.engine.GetNextDeadline(); node.timerDeadline <= now.Monotonic || next < node.timerDeadline {
+		node.timerDeadline = next
+		node.timer.Reset(next - now.Monotonic - node.clock.getReadingAge())
+	}
 	return true
 }
 
@@ -117,7 +127,7 @@ func (node *Node) handleEvents(now engine.Time, group *events) {
 	}
 	for _, inbound := range group.packets {
 		if inbound.packet == nil {
-			node.engine.GetReplicaManager().ReportDisconnect(now.Monotonic, inbound.from)
+			node.engine.GetHost().ReportDisconnect(now.Monotonic, inbound.from)
 			continue
 		}
 		node.engine.Receive(now, inbound.from, inbound.packet)
@@ -125,7 +135,7 @@ func (node *Node) handleEvents(now engine.Time, group *events) {
 		packetPool.Put(inbound.packet)
 	}
 	for _, submitted := range group.submissions {
-		// The last response returns the submission to its caller, so the slice is read first.
+		// The last answer returns the submission to its caller, so the slice is read first.
 		requests := submitted.requests
 		for index := range requests {
 			if token := node.pending.add(pendingRequest{submitted, index}); submitted.observed != nil {

@@ -23,7 +23,7 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
-const leadershipPollInterval = 5 * time.Millisecond
+const handoverPollInterval = 5 * time.Millisecond
 
 var errStopped = errors.New("node has stopped")
 
@@ -54,10 +54,8 @@ type Node struct {
 	inbox      inbox
 	stopped    chan struct{}
 	refusals   refusalPacer
+	timer      *time.Timer
 	surveys    singleflight.Group
-	querySlot  chan struct{}
-	lastStatus atomic.Pointer[protocol.NodeStatus]
-	diskSpace  atomic.Pointer[protocol.DiskSpace]
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64
@@ -66,22 +64,21 @@ type Node struct {
 	stallNotices        stallNotices
 
 	// Only the owner of the loop uses these.
-	clock           engineClock
-	engine          *engine.Engine
-	executor        *executor
-	pending         pendingTable
-	wakeups         []protocol.Wakeup
-	sendBuffer      []byte
-	iterationEvents events
-	iterationErr    error
-	timer           loopTimer
+	clock         engineClock
+	engine        *engine.Engine
+	executor      *executor
+	pending       pendingTable
+	wakeups       []protocol.Wakeup
+	sendBuffer    []byte
+	turnEvents    events
+	turnErr       error
+	timerDeadline time.Duration
 }
 
 // Open locks and replays the data directory. The caller must then call Run.
 func Open(config Config) (*Node, error) {
-	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{})}
-	node.timer.expire = node.requestIteration
-	node.stallNotices, node.querySlot = newStallNotices(), make(chan struct{}, 1)
+	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), timer: time.NewTimer(0)}
+	node.stallNotices = newStallNotices()
 	node.cluster.Store(config.Cluster)
 	node.admissionLimit.Store(maxPendingRequests)
 	node.streamLimit.Store(maxPendingRequests)
@@ -91,16 +88,12 @@ func Open(config Config) (*Node, error) {
 	if node.directory, err = disk.OpenDirectory(config.DataDirectory); err != nil {
 		return nil, err
 	}
-	if err := node.directory.GetAsyncWriteError(); err != nil {
-		config.Logger.Info("io_uring is unavailable, so each log write blocks a thread, which costs more CPU", "cause", err)
-	}
 	if err := node.openWatermarks(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open watermarkDirectory=%q: %w", config.WatermarkDirectory, err), node.directory.Close())
 	}
 	if err := node.openEngine(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open dataDirectory=%q: %w", config.DataDirectory, err), node.releaseLocks())
 	}
-	node.refreshStatus()
 	listener, err := net.Listen("tcp", cmp.Or(config.PeerListenAddress, config.Cluster.GetNode(config.Node).PeerAddress))
 	if err != nil {
 		return nil, errors.Join(err, node.closeEngine(), node.releaseLocks())
@@ -108,7 +101,7 @@ func Open(config Config) (*Node, error) {
 	node.transport = transport.New(transport.Config{
 		Cluster: config.Cluster, Node: config.Node, Listener: listener,
 		Credentials: config.Credentials, Emulator: config.Emulator, Logger: config.Logger,
-		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect, GetClusterVersion: node.engine.GetClusterVersion,
+		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect,
 	})
 	return node, nil
 }
@@ -144,14 +137,14 @@ func (node *Node) runOnLoop(action func()) bool {
 	}
 }
 
-// TransferLeaderships gives the node's leaderships to other replicas. It returns when they have them, or when
+// HandOver gives the node's leaderships to other replicas. It returns when they have them, or when
 // ctx ends. The node still forwards requests afterwards.
-func (node *Node) TransferLeaderships(ctx context.Context) {
+func (node *Node) HandOver(ctx context.Context) {
 	node.isStopping.Store(true)
-	node.runOnLoop(func() { node.engine.GetReplicaManager().BeginShutdown() })
+	node.runOnLoop(func() { node.engine.GetHost().BeginShutdown() })
 	isFinished := false
-	for ctx.Err() == nil && node.runOnLoop(func() { isFinished = node.engine.GetReplicaManager().IsReadyToStop() }) && !isFinished {
-		time.Sleep(leadershipPollInterval)
+	for ctx.Err() == nil && node.runOnLoop(func() { isFinished = node.engine.GetHost().IsReadyToStop() }) && !isFinished {
+		time.Sleep(handoverPollInterval)
 	}
 }
 
@@ -168,9 +161,24 @@ func (node *Node) SetCluster(cluster *topology.Cluster) {
 	node.runOnLoop(func() { node.engine.SetCluster(cluster) })
 }
 
+// IsReady reports whether the node should be sent requests.
+func (node *Node) IsReady() (isReady bool) {
+	node.runOnLoop(func() { isReady = node.engine.IsReady() })
+	return isReady && !node.isStopping.Load()
+}
+
+// GetStatus returns the node's view of the cluster.
+func (node *Node) GetStatus() (status protocol.NodeStatus) {
+	node.runOnLoop(func() { status = node.engine.GetStatus() })
+	counters := node.transport.GetCounters()
+	status.Links = node.transport.GetLinks()
+	status.Counters.PeerMessagesSent, status.Counters.PeerBytesSent = counters.MessagesSent, counters.BytesSent
+	return status
+}
+
 // Vouch declares this node's disk current for a stalled shard.
 func (node *Node) Vouch(shard topology.ShardID) error {
 	err := errStopped
-	node.runOnLoop(func() { err = node.engine.GetReplicaManager().Vouch(shard) })
+	node.runOnLoop(func() { err = node.engine.GetHost().Vouch(shard) })
 	return err
 }

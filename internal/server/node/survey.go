@@ -17,8 +17,8 @@ const (
 	surveyTimeout = 2500 * time.Millisecond
 )
 
-// SurveyNodes returns the report of each node that responds within surveyTimeout, or nil if the event loop is
-// blocked. Concurrent calls share one result, which must not be modified.
+// SurveyNodes returns the report of each node that responds within surveyTimeout. Concurrent calls share
+// one result, which must not be modified.
 func (node *Node) SurveyNodes() map[topology.NodeID]*protocol.NodeReport {
 	reports, _, _ := node.surveys.Do("", func() (any, error) { return node.collectReports(), nil })
 	return reports.(map[topology.NodeID]*protocol.NodeReport)
@@ -27,20 +27,13 @@ func (node *Node) SurveyNodes() map[topology.NodeID]*protocol.NodeReport {
 func (node *Node) collectReports() (reports map[topology.NodeID]*protocol.NodeReport) {
 	cluster := node.GetCluster()
 	targets := slices.DeleteFunc(cluster.ListNodes(), func(id topology.NodeID) bool { return cluster.GetNode(id).IsRemoved() })
+	node.runOnLoop(node.engine.BeginSurvey)
 	for elapsed := time.Duration(0); elapsed < surveyTimeout && len(reports) < len(targets); elapsed += surveyPollInterval {
-		reports, _ = queryLoop(node, func() map[topology.NodeID]*protocol.NodeReport {
-			if elapsed == 0 {
-				node.engine.BeginSurvey()
-			}
-			if elapsed%surveyRepeatInterval == 0 {
-				node.engine.RequestReports(targets)
-			}
-			return node.engine.GetReports()
-		})
-		if reports == nil {
-			return nil
+		if elapsed%surveyRepeatInterval == 0 {
+			node.runOnLoop(func() { node.engine.RequestReports(targets) })
 		}
 		time.Sleep(surveyPollInterval)
+		node.runOnLoop(func() { reports = node.engine.GetReports() })
 	}
 	return reports
 }

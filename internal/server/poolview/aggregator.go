@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const (
@@ -23,7 +22,7 @@ const (
 // and audits grow with nodes × sites instead of nodes × shards. Every node has one, but only those that an
 // aggregatorSelector names are used. It keeps no state that matters after a failover.
 type Aggregator struct {
-	backend   *MapTracker
+	backend   Backend
 	siteIndex int
 	pools     *siteCache
 	list      listCache
@@ -33,58 +32,29 @@ type Aggregator struct {
 
 // NewAggregator returns the aggregator of the site at siteIndex. It sends nothing until it is read.
 func NewAggregator(backend Backend, siteIndex int) *Aggregator {
-	aggregator := &Aggregator{backend: NewMapTracker(backend, backend.GetCluster().Sites[siteIndex].MapVersion), siteIndex: siteIndex}
-	aggregator.pools = newSiteCache(aggregatorRefreshInterval, aggregator.sumPools)
-	aggregator.list = listCache{maxAge: maxAggregatorAge, scan: aggregator.scanShards}
-	return aggregator
+	readShards := func(pools []string) totals {
+		shards := listSiteShards(backend.GetCluster(), siteIndex)
+		return sumPages(backend, siteTimeout, makeRequests(protocol.OperationReadPools, shards, protocol.Query{Pools: pools}))
+	}
+	return &Aggregator{
+		backend: backend, siteIndex: siteIndex,
+		pools: newSiteCache(aggregatorRefreshInterval, readShards),
+		list:  listCache{maxAge: maxAggregatorAge, scan: func(bool) totals { return readShards(nil) }},
+	}
 }
 
-func (aggregator *Aggregator) sumPools(pools []string) (sum totals) {
-	isMapCurrent := aggregator.backend.ReadAllShards(func(cluster *topology.Cluster) {
-		shards := listSiteShards(cluster, aggregator.siteIndex)
-		sum = sumReports(aggregator.backend, siteTimeout, makeRequests(protocol.OperationReadPools, shards, protocol.Query{Pools: pools}))
-	})
-	sum.complete = sum.complete && isMapCurrent
-	return sum
-}
-
-// scanShards includes deleted pools, since another site may lack the tombstone.
-func (aggregator *Aggregator) scanShards(names nameRange, _ bool) (list poolList) {
-	isMapCurrent := aggregator.backend.ReadAllShards(func(cluster *topology.Cluster) {
-		query := names.makeQuery(cluster.Sites[aggregator.siteIndex].GetBrokerCount())
-		requests := makeRequests(protocol.OperationReadPools, listSiteShards(cluster, aggregator.siteIndex), query)
-		list = scanRange(newTotals(), aggregator.backend, siteTimeout, requests, names.limit, func(*protocol.PoolCounters) bool { return true })
-	})
-	list.complete = list.complete && isMapCurrent
-	return list
-}
-
-// ReadSite executes OperationReadSite. It blocks while it reads the shards.
+// ReadSite answers OperationReadSite. It blocks while it reads the shards.
 func (aggregator *Aggregator) ReadSite(query *protocol.Query) protocol.Response {
 	if query.AuditID != "" {
-		response, _, _ := aggregator.audits.Do(query.AuditID, func() (any, error) { return aggregator.auditPools(query.Pools), nil })
-		return response.(protocol.Response)
+		report, _, _ := aggregator.audits.Do(query.AuditID, func() (any, error) {
+			return &protocol.Report{Audits: sumShards(aggregator.backend, siteTimeout, aggregator.siteIndex, query.Pools)}, nil
+		})
+		return protocol.Response{Code: protocol.CodeOK, Report: report.(*protocol.Report)}
 	}
 	if len(query.Pools) == 0 {
-		return aggregator.makeResponse(aggregator.listPage(query))
+		return protocol.Response{Code: protocol.CodeOK, Report: aggregator.listPage(query)}
 	}
-	return aggregator.makeResponse(aggregator.readPools(query.Pools))
-}
-
-func (aggregator *Aggregator) makeResponse(report *protocol.Report) protocol.Response {
-	report.MapVersion = aggregator.backend.version.Load()
-	return protocol.Response{Code: protocol.CodeOK, Report: report}
-}
-
-// auditPools fails on a node with an old configuration. The View then reads the shards itself.
-func (aggregator *Aggregator) auditPools(pools []string) protocol.Response {
-	report := &protocol.Report{}
-	if !aggregator.backend.ReadAllShards(func(*topology.Cluster) {
-		report.Audits = sumShards(aggregator.backend, siteTimeout, aggregator.siteIndex, pools)
-	}) {
-		return protocol.Response{Code: protocol.CodeHomeUnreachable}
-	}
-	return aggregator.makeResponse(report)
+	return protocol.Response{Code: protocol.CodeOK, Report: aggregator.readPools(query.Pools)}
 }
 
 func (aggregator *Aggregator) readPools(pools []string) *protocol.Report {
@@ -112,14 +82,17 @@ func (aggregator *Aggregator) readPools(pools []string) *protocol.Report {
 }
 
 func (aggregator *Aggregator) listPage(query *protocol.Query) *protocol.Report {
-	if query.Force {
+	if query.Force && query.Cursor == "" {
 		aggregator.list.invalidate()
 	}
 	now := time.Now()
-	list := aggregator.list.getList(nameRange{query.Prefix, query.Cursor, min(max(query.PageSize, 1), sitePageSize), query.SelectsBusiest})
-	report := &protocol.Report{Pools: list.pools, NextCursor: list.nextCursor, Incomplete: !list.complete}
+	list := aggregator.list.getListForPage(query.Cursor == "")
+	report := &protocol.Report{Pools: list.listFrom(query.Cursor), Incomplete: !list.complete}
 	if list.complete {
 		report.AgeMillis = getAgeMillis(list.readAt, now)
+	}
+	if len(report.Pools) > sitePageSize {
+		report.Pools, report.NextCursor = report.Pools[:sitePageSize], report.Pools[sitePageSize].Pool
 	}
 	return report
 }

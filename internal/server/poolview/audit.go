@@ -2,6 +2,7 @@ package poolview
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -21,8 +22,6 @@ type Audit struct {
 	Balanced bool
 	// Shards is set only by AuditPool.
 	Shards []ShardAudit
-	// hasUnlistedShards is set if this node's configuration lacks a shard that may serve.
-	hasUnlistedShards bool
 }
 
 // ShardAudit is one shard's part of an Audit.
@@ -44,15 +43,14 @@ type AuditPage struct {
 // AuditPool reads a pool, deleted or not, from every shard. The code is CodeOK, CodePoolNotFound,
 // or CodeHomeUnreachable if the origin is unreachable and no other shard has a record of the pool.
 func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
-	sums, cluster, isMapCurrent := view.sumSites([]string{pool})
-	sum := &sums[0]
+	cluster, sum := view.backend.GetCluster(), &view.sumSites([]string{pool})[0]
 	switch {
 	case !sum.HasOrigin && !slices.Contains(sum.UnreachableShards, cluster.GetOrigin(pool)):
 		return Audit{}, protocol.CodePoolNotFound
 	case sum.Totals.Pool == "":
 		return Audit{}, protocol.CodeHomeUnreachable
 	}
-	audit, unitsByShard := makeAudit(sum, isMapCurrent), map[topology.ShardID]protocol.ShardUnits{}
+	audit, unitsByShard := makeAudit(sum), map[topology.ShardID]protocol.ShardUnits{}
 	for _, units := range sum.Shards {
 		unitsByShard[units.Shard] = units
 	}
@@ -67,28 +65,36 @@ func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
 // AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. The names are
 // those of ListPools, so a pool that another node created within maxStaleness can be missing.
 func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
-	list := view.list.getList(nameRange{prefix: prefix, cursor: cursor, limit: pageSize})
-	page := AuditPage{Complete: list.complete, NextCursor: list.nextCursor}
+	list := view.list.getListForPage(cursor == "")
+	page := AuditPage{Complete: list.complete}
 	var pools []string
-	for _, listed := range list.pools {
-		pools = append(pools, listed.Pool)
+	for _, listed := range list.listFrom(max(prefix, cursor)) {
+		if !strings.HasPrefix(listed.Pool, prefix) {
+			break
+		}
+		if len(pools) == pageSize {
+			page.NextCursor = listed.Pool
+			break
+		}
+		if !listed.Deleted {
+			pools = append(pools, listed.Pool)
+		}
 	}
-	sums, _, isMapCurrent := view.sumSites(pools)
-	for index, sum := range sums {
+	for index, sum := range view.sumSites(pools) {
 		sum.Totals.Pool = pools[index] // Every shard with a record may have failed since the list was read.
 		if !sum.Totals.Deleted {
-			page.Audits = append(page.Audits, makeAudit(&sum, isMapCurrent))
+			page.Audits = append(page.Audits, makeAudit(&sum))
 			page.UnreachableShards = append(page.UnreachableShards, sum.UnreachableShards...)
 		}
 	}
 	slices.Sort(page.UnreachableShards)
 	page.UnreachableShards = slices.Compact(page.UnreachableShards)
-	page.Complete = page.Complete && isMapCurrent && len(page.UnreachableShards) == 0
+	page.Complete = page.Complete && len(page.UnreachableShards) == 0
 	return page
 }
 
-func makeAudit(sum *protocol.AuditSum, isMapCurrent bool) Audit {
-	audit := Audit{Totals: sum.Totals, Complete: isMapCurrent && len(sum.UnreachableShards) == 0, hasUnlistedShards: !isMapCurrent}
+func makeAudit(sum *protocol.AuditSum) Audit {
+	audit := Audit{Totals: sum.Totals, Complete: len(sum.UnreachableShards) == 0}
 	for _, link := range sum.Links {
 		audit.InFlight += link.Units
 	}
@@ -102,7 +108,7 @@ func makeAudit(sum *protocol.AuditSum, isMapCurrent bool) Audit {
 // isShardValid is the audit's check of one shard's counters. A shard that accepts handoffs can have a negative
 // Allocated. spec/handoff.md bounds only its count, and only outside the origin.
 func isShardValid(counters *protocol.PoolCounters, isOrigin bool) bool {
-	isCountValid := isOrigin || counters.Allocated-counters.Limit-counters.Decreased+counters.ReportedCount >= 0
+	isCountValid := isOrigin || counters.Allocated-counters.Limit-counters.Burned+counters.ReportedCount >= 0
 	return counters.Free >= 0 && isCountValid
 }
 

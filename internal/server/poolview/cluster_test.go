@@ -3,9 +3,7 @@ package poolview
 import (
 	"maps"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,16 +24,14 @@ const (
 type testCluster struct {
 	layout      *topology.Cluster
 	aggregators []*Aggregator
-	mapVersion  atomic.Uint32
 
 	mutex        sync.Mutex
 	counters     map[topology.ShardID]map[string]protocol.PoolCounters
 	unreachable  map[topology.ShardID]bool
 	requestCount int
-	rowCount     int
 }
 
-// runOnCluster runs test against five sites, and then checks that the caches stop sending requests.
+// runOnCluster runs test against five sites, and then checks that the caches fall silent.
 func runOnCluster(t *testing.T, shardsPerSite int, test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &testCluster{
@@ -57,7 +53,7 @@ func runOnCluster(t *testing.T, shardsPerSite int, test func(*testing.T, *testCl
 }
 
 func (cluster *testCluster) makeBackend(siteIndex int) Backend {
-	return &apitest.Backend{Cluster: cluster.layout, Respond: func(request protocol.Request) protocol.Response {
+	return &apitest.Backend{Cluster: cluster.layout, Answer: func(request protocol.Request) protocol.Response {
 		shard := request.Query.Shard
 		oneWayDelay := time.Millisecond
 		if shard.GetSiteIndex() != siteIndex {
@@ -75,8 +71,6 @@ func (cluster *testCluster) makeBackend(siteIndex int) Backend {
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}
 		case request.Operation == protocol.OperationReadSite:
 			return cluster.aggregators[shard.GetSiteIndex()].ReadSite(request.Query)
-		case request.Operation == protocol.OperationListGrants:
-			return protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{}}
 		default:
 			return protocol.Response{Code: protocol.CodeOK, Report: cluster.readShard(request.Query)}
 		}
@@ -86,14 +80,13 @@ func (cluster *testCluster) makeBackend(siteIndex int) Backend {
 func (cluster *testCluster) readShard(query *protocol.Query) *protocol.Report {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	report, pools := &protocol.Report{MapVersion: cluster.mapVersion.Load()}, query.Pools
+	report, pools := &protocol.Report{}, query.Pools
 	if len(pools) == 0 {
 		pools = slices.Sorted(maps.Keys(cluster.counters[query.Shard]))
-		pools = slices.DeleteFunc(pools, func(pool string) bool { return pool < query.Cursor || !strings.HasPrefix(pool, query.Prefix) })
-		if pageSize := min(query.PageSize, testPageSize); len(pools) > pageSize {
-			pools, report.NextCursor = pools[:pageSize], pools[pageSize]
+		start, _ := slices.BinarySearch(pools, query.Cursor)
+		if pools = pools[start:]; len(pools) > testPageSize {
+			pools, report.NextCursor = pools[:testPageSize], pools[testPageSize]
 		}
-		cluster.rowCount += len(pools)
 	}
 	for _, pool := range pools {
 		if counters, found := cluster.counters[query.Shard][pool]; found {

@@ -22,7 +22,11 @@ type SiteShare struct {
 // those of which no reachable shard has a record.
 func (view *View) GetDistributions(pools []string) (distributions []Distribution) {
 	notBefore := time.Now().Add(-maxStaleness)
-	view.prefetchPools(pools, notBefore)
+	for _, pool := range pools {
+		for _, site := range view.sites {
+			site.tryRead(pool, notBefore) // New pools share one fetch.
+		}
+	}
 	for _, pool := range pools {
 		readings := view.readSites(nil, pool, notBefore)
 		status, code := sumReadings(readings, notBefore)

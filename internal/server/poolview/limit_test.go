@@ -21,8 +21,8 @@ func TestIncompleteReadHasLastKnownLimit(t *testing.T) {
 	}{
 		"never adjusted":       {[]protocol.KnownLimit{{Limit: 600}, {Limit: 600}}, 600},
 		"newer and lower":      {[]protocol.KnownLimit{{Version: 1, Limit: 700}, {Version: 2, Limit: 500}, {Limit: 600}}, 500},
-		"unreported decreases": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedDecreases: 10}, {Limit: 600, UnconfirmedDecreases: 20}}, 570},
-		"reported decrease":    {[]protocol.KnownLimit{{Limit: 600, UnconfirmedDecreases: 10}, {Version: 1, Limit: 590}}, 590},
+		"unreported decreases": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: 10}, {Limit: 600, UnconfirmedBurns: 20}}, 570},
+		"reported decrease":    {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: 10}, {Version: 1, Limit: 590}}, 590},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
@@ -52,7 +52,7 @@ func TestDeletedPoolStaysDeletedWithoutItsOrigin(t *testing.T) {
 		view := New(cluster.makeBackend(0))
 		_, statusCode := view.GetPool("show")
 		_, exportCode := view.StartExport("show", true)
-		if pools := view.ListPools(PoolFilter{}).Pools; len(pools) > 0 || statusCode != protocol.CodePoolNotFound || exportCode != protocol.CodePoolNotFound {
+		if pools, _ := view.ListPools(); len(pools) > 0 || statusCode != protocol.CodePoolNotFound || exportCode != protocol.CodePoolNotFound {
 			t.Errorf("got pools=%+v, status code=%d and export code=%d", pools, statusCode, exportCode)
 		}
 	})

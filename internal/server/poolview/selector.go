@@ -27,13 +27,13 @@ func (selector *aggregatorSelector) selectShard() (shard topology.ShardID, recor
 	return topology.MakeShardID(selector.siteIndex, selector.shardCount-1-offset), recordFailure
 }
 
-// readAggregators calls read with one request for each site of selectors, and returns its result.
-func readAggregators(query protocol.Query, selectors []*aggregatorSelector, read func([]protocol.Request) totals) totals {
+// readAggregators sums the sites of selectors.
+func readAggregators(backend Backend, query protocol.Query, selectors ...*aggregatorSelector) totals {
 	shards, failureRecorders := make([]topology.ShardID, len(selectors)), make([]func(), len(selectors))
 	for index, selector := range selectors {
 		shards[index], failureRecorders[index] = selector.selectShard()
 	}
-	sum := read(makeRequests(protocol.OperationReadSite, shards, query))
+	sum := sumPages(backend, remoteTimeout, makeRequests(protocol.OperationReadSite, shards, query))
 	for index, recordFailure := range failureRecorders {
 		if slices.Contains(sum.failedShards, shards[index]) {
 			recordFailure()

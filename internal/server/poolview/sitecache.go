@@ -24,7 +24,7 @@ const (
 
 // reading is one site's part of one pool.
 type reading struct {
-	// counters.Pool is "" if no shard that responded has a record of the pool.
+	// counters.Pool is "" if no shard that answered has a record of the pool.
 	counters protocol.PoolCounters
 	readAt   time.Time
 	complete bool
@@ -51,7 +51,7 @@ type siteCache struct {
 	mutex      sync.RWMutex
 	entries    map[string]*cacheEntry
 	addedPools []string
-	// failing is set while the site does not respond in time. Readers then do not wait for it.
+	// failing is set while the site does not answer in time. Readers then do not wait for it.
 	failing bool
 	// updated is closed and replaced after each fetch.
 	updated chan struct{}

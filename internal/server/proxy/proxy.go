@@ -3,7 +3,6 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -17,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
 
@@ -29,16 +27,13 @@ type Config struct {
 	Logger    *slog.Logger
 	// AllowedHosts are the names with dots that a Host header may hold.
 	AllowedHosts []string
-
-	// itemTimeout replaces timing.ProxyCallTimeout for grant calls in tests.
-	itemTimeout time.Duration
 }
 
 // Proxy is one running proxy.
 type Proxy struct {
 	endpoints   []string
 	logger      *slog.Logger
-	relay       *relay
+	relay       *httpapi.Relay
 	monitor     *http.ServeMux
 	connections *client.ConnectionPool
 	upstreams   *upstreamSet
@@ -55,8 +50,6 @@ type Proxy struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	background  sync.WaitGroup
-
-	itemTimeout time.Duration
 }
 
 // New returns a proxy that is not yet listening. The caller must call Shutdown.
@@ -69,11 +62,10 @@ func New(config Config) *Proxy {
 	proxy.monitor.Handle("/metrics", promhttp.HandlerFor(proxy.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}))
 	proxy.monitor.Handle("/healthz", httpapi.MakeHealthHandler(func() error { return nil }))
 	proxy.monitor.Handle("/readyz", httpapi.MakeHealthHandler(proxy.readiness.getError))
-	proxy.relay = newRelay(relayConfig{
+	proxy.relay = httpapi.NewRelay(httpapi.RelayConfig{
 		AcquireUpstream: proxy.acquireUpstream, ObserveResponse: proxy.metrics.observeResponse,
 		Monitor: proxy.monitor, Registry: proxy.metrics.registry, AllowedHosts: config.AllowedHosts, Logger: config.Logger,
 	})
-	proxy.itemTimeout = cmp.Or(config.itemTimeout, timing.ProxyCallTimeout)
 	connectionLimit := proxy.relay.GetConnectionLimit()
 	proxy.batchLimiter, proxy.callLimiter = newSiteLimiter(maxBatchItems, maxBatchItems), newSiteLimiter(connectionLimit/2, connectionLimit/4)
 	proxy.runPeriodically(readinessInterval, func() {
@@ -106,7 +98,7 @@ func (proxy *Proxy) logIDSite() {
 	}
 }
 
-func (proxy *Proxy) acquireUpstream(token []byte) (*upstream, error) {
+func (proxy *Proxy) acquireUpstream(token []byte) (httpapi.Upstream, error) {
 	acquired, err := proxy.upstreams.acquireUpstream(token)
 	if err != nil {
 		proxy.recordResult("connect", "", err)
@@ -122,9 +114,7 @@ func (proxy *Proxy) SetTLS(config *tls.Config) { proxy.connections.SetTLS(config
 func (proxy *Proxy) GetMonitorHandler() http.Handler { return proxy.monitor }
 
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil.
-func (proxy *Proxy) Serve(listener net.Listener) error {
-	return proxy.relay.ServePlaintext(listener, proxy.logger)
-}
+func (proxy *Proxy) Serve(listener net.Listener) error { return proxy.relay.Serve(listener) }
 
 // MarkStopping makes /readyz fail. Calls are served until Shutdown.
 func (proxy *Proxy) MarkStopping() { proxy.readiness.isStopping.Store(true) }

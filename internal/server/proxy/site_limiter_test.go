@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -16,8 +15,7 @@ import (
 // startCutFixture returns a fixture whose calls for nyc get no response until heal is called.
 func startCutFixture(t *testing.T) (_ *fixture, heal func()) {
 	healed := make(chan struct{})
-	// With the default timeout and little CPU, waiting calls expire, and the client sheds others after 625 ms unsent.
-	return startFixtureWithConfig(t, Config{itemTimeout: 2 * time.Minute}, func(request protocol.Request) protocol.Response {
+	return startFixture(t, func(request protocol.Request) protocol.Response {
 		if strings.HasPrefix(request.ID, "@nyc") {
 			<-healed
 		}

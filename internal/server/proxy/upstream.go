@@ -1,11 +1,10 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -14,16 +13,13 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
-	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
-const (
-	maxIDsResponseSize = 64 << 10
-)
+// callTimeout exceeds a node's own timeout, whose response names the cause better.
+const callTimeout = 5 * time.Second
 
-// upstream sends calls to the cluster with the Go client of one token. It is safe for concurrent use.
+// upstream implements httpapi.Upstream with the Go client of one token.
 type upstream struct {
 	proxy *Proxy
 	token string
@@ -58,7 +54,7 @@ func (upstream *upstream) ensureVerified() error {
 
 // verifyToken uses the proxy's shared connections, so an invalid token causes no handshake.
 func (upstream *upstream) verifyToken() error {
-	ctx, cancel := context.WithTimeout(upstream.lifetime, timing.ProxyCallTimeout)
+	ctx, cancel := context.WithTimeout(upstream.lifetime, callTimeout)
 	defer cancel()
 	connected, err := upstream.ensureClient(ctx)
 	if err != nil {
@@ -70,33 +66,16 @@ func (upstream *upstream) verifyToken() error {
 		return err
 	}
 	defer response.Body.Close()
-	err = checkIDsResponse(response)
-	if err != nil && !errors.Is(err, client.ErrForbidden) {
-		return err
+	if response.StatusCode == http.StatusUnauthorized {
+		refusal := &client.Error{}
+		return cmp.Or[error](json.UnmarshalRead(response.Body, refusal), refusal)
 	}
-	if upstream.canSell.Store(err == nil); err == nil {
+	_, _ = io.Copy(io.Discard, response.Body) // An unread body would close the connection.
+	if upstream.canSell.Store(response.StatusCode != http.StatusForbidden); upstream.canSell.Load() {
 		connected.NewIDForPool("any") // This opens the streams.
 	}
 	upstream.isVerified.Store(true)
 	return nil
-}
-
-// checkIDsResponse returns nil only if a node has made an id. A node can respond with 503 before it has read the token.
-func checkIDsResponse(response *http.Response) error {
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxIDsResponseSize))
-	if err != nil {
-		return err
-	}
-	var success struct {
-		IDs []string `json:"ids"`
-	}
-	if response.StatusCode == http.StatusOK && json.Unmarshal(body, &success) == nil && len(success.IDs) > 0 {
-		return nil
-	}
-	if problem := (&client.Error{}); json.Unmarshal(body, problem) == nil && problem.Status == response.StatusCode && problem.Code != "" {
-		return problem
-	}
-	return fmt.Errorf("POST /v1/ids returned status=%d and body=%.80q: %w", response.StatusCode, body, client.ErrUnexpectedResponse)
 }
 
 func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, error) {
@@ -106,7 +85,7 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 	proxy := upstream.proxy
 	connected, err := client.Connect(ctx, client.Config{
 		Endpoints: extendEndpoints(proxy.endpoints, proxy.upstreams.listSiteURLs(), learnedEndpointCount),
-		Token:     upstream.token, Connections: proxy.connections, DialStream: dialRawSocket, ReturnOverload: true,
+		Token:     upstream.token, Connections: proxy.connections, ReturnOverload: true,
 	})
 	if err != nil {
 		return nil, err
@@ -117,15 +96,6 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 	return connected, nil
 }
 
-func dialRawSocket(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{}).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return rawio.NewConn(socket.(*net.TCPConn)), nil
-}
-
-// CanSell reports whether the token has the role sell, or a higher one.
 func (upstream *upstream) CanSell() bool { return upstream.canSell.Load() }
 
 func (upstream *upstream) NewID(pool string) string {
@@ -137,8 +107,7 @@ func (upstream *upstream) NewID(pool string) string {
 	return id
 }
 
-// AdmitItem does not block. Unless it fails, the caller must call the sender once.
-func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
+func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, error) {
 	proxy, connected := upstream.proxy, upstream.client.Load()
 	limiter := proxy.callLimiter
 	if item.IsInBatch {
@@ -146,7 +115,7 @@ func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
 	}
 	site, err := connected.GetHomeSite(item.GrantID)
 	if err == nil {
-		err = limiter.acquireSlot(site, connected.GetPreferredSite(), connected.GetSiteCount())
+		err = limiter.acquireSlot(site, proxy.idSite.Load().(string), connected.GetSiteCount())
 	}
 	if err != nil {
 		proxy.recordResult(item.Operation, site, err)
@@ -158,11 +127,11 @@ func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
 	}, nil
 }
 
-func (upstream *upstream) sendItem(item streamItem, site string) (httpapi.Result, error) {
+func (upstream *upstream) sendItem(item httpapi.Item, site string) (httpapi.Result, error) {
 	inProgress := upstream.proxy.metrics.callsInProgress.WithLabelValues(site)
 	inProgress.Inc()
 	defer inProgress.Dec()
-	ctx, cancel := context.WithTimeout(context.Background(), upstream.proxy.itemTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	response, err := upstream.client.Load().SendItem(ctx, item.GrantID, item.Line)
 	upstream.proxy.recordResult(item.Operation, site, err)
@@ -172,10 +141,9 @@ func (upstream *upstream) sendItem(item streamItem, site string) (httpapi.Result
 	if response.Status == 0 {
 		return httpapi.Result{}, convertClientError(err)
 	}
-	return httpapi.Result{Status: response.Status, Replayed: response.Replayed, GrantState: string(response.GrantState), Body: response.Body}, nil
+	return httpapi.Result{Status: response.Status, Replayed: response.Replayed, Body: response.Body}, nil
 }
 
-// SendRequest returns a node's response of any status, or else an error. target is the path and query.
 func (upstream *upstream) SendRequest(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
 	response, err := upstream.client.Load().SendRequest(ctx, method, target, header, body)
 	failure := err
@@ -194,7 +162,7 @@ func (upstream *upstream) SendRequest(ctx context.Context, method, target string
 // convertClientError marks the errors whose problem the caller gets unchanged.
 func convertClientError(err error) error {
 	if cause, isProblem := errors.AsType[*client.Error](err); isProblem {
-		return &relayError{Code: cause.Code, Reason: cause.Reason, Detail: cause.Detail}
+		return &httpapi.RelayError{Code: cause.Code, Reason: cause.Reason, Detail: cause.Detail}
 	}
 	return err
 }

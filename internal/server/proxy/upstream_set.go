@@ -1,11 +1,8 @@
 package proxy
 
 import (
-	"errors"
 	"sync"
 	"time"
-
-	"github.com/escrowd/escrowd/client"
 )
 
 const (
@@ -38,10 +35,7 @@ func (set *upstreamSet) acquireUpstream(token []byte) (*upstream, error) {
 		return nil, makeOverloadError("the proxy has served limit=%d other tokens in the last %s", maxUpstreamCount, minEvictionIdleTime)
 	}
 	if err := found.ensureVerified(); err != nil {
-		// After any other failure, a new client would only add handshakes to the nodes' load.
-		if errors.Is(err, client.ErrUnauthorized) || found.client.Load() == nil {
-			found.removeFromSet()
-		}
+		found.removeFromSet()
 		found.ReleaseReference()
 		return nil, err
 	}
@@ -114,7 +108,6 @@ func (upstream *upstream) removeFromSet() {
 	}
 }
 
-// ReleaseReference is called once, when the response has ended or its connection has failed.
 func (upstream *upstream) ReleaseReference() {
 	set := upstream.proxy.upstreams
 	set.mutex.Lock()

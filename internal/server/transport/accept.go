@@ -49,7 +49,7 @@ func (transport *Transport) admitConnection(conn net.Conn) error {
 	defer cancel()
 	var source *peer
 	err = connection.runHandshake(ctx, func() (err error) {
-		source, err = transport.acceptHandshake(connection)
+		source, err = transport.answerHandshake(connection)
 		return err
 	})
 	if err == nil {

@@ -9,18 +9,18 @@ import (
 
 // Every frame is acknowledged by the next frame in the other direction, or by an empty one if there
 // is none within two ticks. A frame that carries an acknowledgement needs none, so a request and its
-// response cost no extra frame. If the response is lost, the requester times out.
+// response cost no extra frame. If the response is lost, the requester sees the silence.
 const (
 	tickInterval = 50 * time.Millisecond
 	// freshEchoLifetime covers a delayed acknowledgement, and ends well before a cut is detected.
 	freshEchoLifetime = 3 * tickInterval
-	// responseAllowance is added to the round trip before a peer counts as unresponsive. Traffic then
+	// silenceAllowance is added to the round trip before a peer counts as silent. Traffic then
 	// takes another path.
-	responseAllowance = 250 * time.Millisecond
+	silenceAllowance = 250 * time.Millisecond
 	// A gateway that adds slowAllowance to one round trip is avoided for slowHoldTime, unless the other is slow too.
 	slowAllowance = 75 * time.Millisecond
 	slowHoldTime  = 30 * time.Second
-	// redialDelay and disconnectDelay count from the response timeout. An unresponsive connection stays in
+	// redialDelay and disconnectDelay count from the silence timeout. A silent connection stays in
 	// use until it is replaced or disconnected, because a peer that is short of CPU looks the same.
 	redialDelay     = 250 * time.Millisecond
 	disconnectDelay = 2 * time.Second
@@ -33,11 +33,11 @@ const (
 	assumedRoundTrip = 100 * time.Millisecond
 )
 
-// liveness is the part of a peer that detects missing responses. The peer's mutex guards it.
+// liveness is the part of a peer that detects silence. The peer's mutex guards it.
 type liveness struct {
 	isAwaitingAck bool
-	// responseWait is counted in ticks, not read from the clock, so a local pause does not add to it.
-	responseWait time.Duration
+	// silence is counted in ticks, not read from the clock, so a local pause does not add to it.
+	silence time.Duration
 
 	owesAck, isAckDue bool
 	freshEchoDeadline time.Duration
@@ -70,9 +70,9 @@ func (peer *peer) stampHeader(now time.Duration, header *frameHeader) {
 func (peer *peer) beginDelivery(now time.Duration, source *connection, header frameHeader) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.requestTick()
+	peer.needsTick.Store(true)
 	peer.deliveryCount.Add(1)
-	peer.markResponsive()
+	peer.clearSilence()
 	peer.clockOffset = header.timestamp - toTimestamp(now)
 	peer.freshEchoDeadline = now + freshEchoLifetime
 	peer.owesAck = peer.owesAck || header.flags&flagAck == 0
@@ -87,20 +87,20 @@ func (peer *peer) beginDelivery(now time.Duration, source *connection, header fr
 	}
 }
 
-// recordProgress keeps both ends from mistaking the transfer of a large frame for an unresponsive peer.
+// recordProgress keeps both ends from mistaking the transfer of a large frame for silence.
 func (peer *peer) recordProgress() {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.requestTick()
-	peer.markResponsive()
+	peer.needsTick.Store(true)
+	peer.clearSilence()
 	peer.owesAck = true
 }
 
-// markResponsive requires the mutex.
-func (peer *peer) markResponsive() {
-	peer.isAwaitingAck, peer.responseWait = false, 0
-	if peer.isUnresponsive.Load() {
-		peer.isUnresponsive.Store(false)
+// clearSilence requires the mutex.
+func (peer *peer) clearSilence() {
+	peer.isAwaitingAck, peer.silence = false, 0
+	if peer.isSilent.Load() {
+		peer.isSilent.Store(false)
 		if peer.wasConnected.Load() && peer.allowAbsenceLog() {
 			peer.transport.logger.Info("peer answers again", "peer", peer.getName())
 		}
@@ -123,18 +123,18 @@ func (peer *peer) recordRoundTrip(now, sample time.Duration) {
 	peer.site.roundTrip.Store(int64(sample))
 }
 
-// getResponseTimeout requires the mutex.
-func (peer *peer) getResponseTimeout() time.Duration {
+// getSilenceTimeout requires the mutex.
+func (peer *peer) getSilenceTimeout() time.Duration {
 	roundTrip := cmp.Or(peer.roundTrip, time.Duration(peer.site.roundTrip.Load()))
 	if peer.current == nil && peer.isHandshaking {
 		roundTrip *= handshakeRoundTrips
 	}
-	return responseAllowance + roundTrip
+	return silenceAllowance + roundTrip
 }
 
-// hasConnectionFailed reports whether the current connection is still unresponsive delay after its timeout. It requires the mutex.
+// hasConnectionFailed reports whether the current connection is still silent delay after its timeout. It requires the mutex.
 func (peer *peer) hasConnectionFailed(delay time.Duration) bool {
-	excess := peer.responseWait - peer.getResponseTimeout() - delay
+	excess := peer.silence - peer.getSilenceTimeout() - delay
 	return excess > slowPeerDelay || excess > 0 && (peer.isEmulated() || !peer.current.socket.isAcknowledged())
 }
 
@@ -152,7 +152,7 @@ func (peer *peer) advanceTimers(now time.Duration) {
 		// Back-pressure stops the reader, which is not a failure of the link for either end.
 		peer.owesAck = true
 	} else if peer.isAwaitingAck {
-		peer.advanceResponseWait()
+		peer.advanceSilence()
 	}
 	if peer.current == nil {
 		peer.owesAck = false
@@ -164,29 +164,21 @@ func (peer *peer) advanceTimers(now time.Duration) {
 	peer.expirePendingFrames(now)
 	peer.startDialling(now)
 
-	isUndecided := peer.isAwaitingAck && (peer.current != nil || !peer.isUnresponsive.Load())
-	if isDelivering || isUndecided || peer.owesAck || len(peer.pending) > 0 {
-		peer.requestTick()
-	}
+	isUndecided := peer.isAwaitingAck && (peer.current != nil || !peer.isSilent.Load())
+	peer.needsTick.Store(isDelivering || isUndecided || peer.owesAck || len(peer.pending) > 0)
 }
 
-func (peer *peer) requestTick() {
-	if !peer.needsTick.Swap(true) {
-		peer.transport.tickRequests.Signal()
-	}
-}
-
-// advanceResponseWait requires the mutex.
-func (peer *peer) advanceResponseWait() {
-	peer.responseWait += tickInterval
-	timeout := peer.getResponseTimeout()
+// advanceSilence requires the mutex.
+func (peer *peer) advanceSilence() {
+	peer.silence += tickInterval
+	timeout := peer.getSilenceTimeout()
 	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay) {
 		peer.closeConnections((*connection).discardAndClose)
 	}
-	if peer.responseWait <= timeout || peer.isUnresponsive.Swap(true) {
+	if peer.silence <= timeout || peer.isSilent.Swap(true) {
 		return
 	}
-	peer.site.unresponsivePeerCount.Add(1)
+	peer.site.silentPeerCount.Add(1)
 	if peer.allowAbsenceLog() {
 		peer.transport.logger.Info("peer is silent", "peer", peer.getName(), "timeout", timeout)
 	}
@@ -198,5 +190,5 @@ func (peer *peer) getStatus(now time.Duration) (status protocol.LinkStatus, isKn
 	isDirect := peer.hasWorkingConnection()
 	isRelayed := !isDirect && (now < peer.forwardedUntil || int64(now) < peer.site.relayedUntil.Load())
 	status = protocol.LinkStatus{Peer: peer.id, Reachable: isDirect || isRelayed, Relayed: isRelayed, RoundTrip: peer.roundTrip}
-	return status, isDirect || (peer.isUnresponsive.Load() && now < peer.demandDeadline)
+	return status, isDirect || (peer.isSilent.Load() && now < peer.demandDeadline)
 }

@@ -4,36 +4,89 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// maxAsyncWriteSize is the size above which a thread hand-off is small beside the write.
-const maxAsyncWriteSize = 128 << 10
+const (
+	// maxAsyncWriteSize is the size above which a thread hand-off is small beside the write.
+	maxAsyncWriteSize = 128 << 10
+	// A submission can wait for the file system's journal, or run the sync itself. After one that took
+	// longer than slowSubmitTime, some writes run on goroutines of their own, so that a slow disk does
+	// not hold up the event loop. Those cost more CPU, so their number is proportional to the delay.
+	slowSubmitTime               = 5 * time.Millisecond
+	blockingWritesPerMillisecond = 10
+	maxBlockingWriteCount        = 1000
 
-// asyncWriter makes one write at a time to an O_DSYNC file through io_uring. The caller submits it, and a goroutine
-// waits for it in the network poller, so no thread blocks and none has to be woken to take over its processor.
-// journal/thread-wakeups.md has the gain, and journal/frozen-file-systems.md the alternatives.
-type asyncWriter struct {
-	mutex   sync.Mutex
-	ring    *ring
-	current durableWrite // Its data is nil while no write is in progress.
+	commandWrite    = 1 // IOCB_CMD_PWRITE
+	flagSignalEvent = 1 // IOCB_FLAG_RESFD
+)
+
+// controlBlock is struct iocb of linux/aio_abi.h on a little-endian machine.
+type controlBlock struct {
+	_               uint64
+	_               uint64
+	command         uint16
+	_               int16
+	descriptor      uint32
+	address         uint64
+	size            uint64
+	offset          int64
+	_               uint64
+	flags           uint32
+	eventDescriptor uint32
 }
 
-func newAsyncWriter() (*asyncWriter, error) {
-	ring, err := openRing()
-	if err != nil {
-		return nil, err
+// completion is struct io_event.
+type completion struct {
+	_, _   uint64
+	result int64
+	_      int64
+}
+
+// asyncWriter makes one write at a time to an O_DSYNC file through the kernel's asynchronous I/O. The
+// caller submits it, and a goroutine waits for it in the network poller, so no thread blocks and none
+// has to be woken to take over its processor. journal/thread-wakeups.md has the gain.
+type asyncWriter struct {
+	context         uintptr
+	event           *os.File
+	eventDescriptor int
+
+	mutex        sync.Mutex
+	current      durableWrite // Its data is nil while no write is in progress.
+	refusalCount int
+	// These are fields so that their addresses are on the heap, where they do not move.
+	block        controlBlock
+	blockPointer *controlBlock
+}
+
+// newAsyncWriter returns nil if the kernel or a sandbox does not offer asynchronous I/O.
+func newAsyncWriter() *asyncWriter {
+	writer := &asyncWriter{}
+	var err error
+	if writer.eventDescriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
+		return nil
 	}
-	writer := &asyncWriter{ring: ring}
-	poller, _ := ring.file.SyscallConn()                      // Fails only for a nil file.
+	writer.event = os.NewFile(uintptr(writer.eventDescriptor), "eventfd")
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&writer.context)), 0); errno != 0 {
+		writer.event.Close()
+		return nil
+	}
+	poller, _ := writer.event.SyscallConn() // Fails only for a nil file.
+	// The poller is edge-triggered and every completion is an edge, so the counter is never read.
 	go func() { _ = poller.Read(writer.collectCompletion) }() // Returns at close.
-	return writer, nil
+	return writer
 }
 
 func (w *asyncWriter) close() error {
 	if w == nil {
 		return nil
 	}
-	return w.ring.close()
+	err := w.event.Close()
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, w.context, 0, 0) // Fails only for an invalid context.
+	return err
 }
 
 // submit reports false if the caller has to make a blocking write, which also finds any error's cause.
@@ -43,13 +96,23 @@ func (w *asyncWriter) submit(write durableWrite) (isSubmitted bool) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.current.data != nil {
+	if w.refusalCount = max(w.refusalCount-1, 0); w.refusalCount > 0 || w.current.data != nil {
 		return false
 	}
+	startedAt := time.Now()
 	_ = write.file.runWithDescriptor("write", func(descriptor uintptr) error {
-		isSubmitted = w.ring.submitWrite(descriptor, write.data, write.offset)
+		w.blockPointer, w.block = &w.block, controlBlock{
+			command: commandWrite, descriptor: uint32(descriptor),
+			address: uint64(uintptr(unsafe.Pointer(&write.data[0]))), size: uint64(len(write.data)), offset: write.offset,
+			flags: flagSignalEvent, eventDescriptor: uint32(w.eventDescriptor),
+		}
+		_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.blockPointer)))
+		isSubmitted = errno == 0
 		return nil
 	})
+	if elapsed := time.Since(startedAt); elapsed > slowSubmitTime {
+		w.refusalCount = int(min(blockingWritesPerMillisecond*elapsed.Milliseconds(), maxBlockingWriteCount))
+	}
 	if isSubmitted {
 		w.current = write
 	}
@@ -58,18 +121,21 @@ func (w *asyncWriter) submit(write durableWrite) (isSubmitted bool) {
 
 // collectCompletion ends the write in progress, if the kernel has. It never ends the poller's wait.
 func (w *asyncWriter) collectCompletion(uintptr) (isDone bool) {
+	var event completion
+	var noWait unix.Timespec
+	count, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.context, 0, 1,
+		uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
+	if count != 1 {
+		return false
+	}
 	w.mutex.Lock()
 	write := w.current
-	result, found := w.ring.takeCompletion()
-	if found {
-		w.current = durableWrite{}
-	}
+	w.current = durableWrite{}
 	w.mutex.Unlock()
 	switch {
-	case !found:
-	case result < 0:
-		write.complete(&os.PathError{Op: "write", Path: write.file.Name(), Err: syscall.Errno(-result)})
-	case result < len(write.data):
+	case event.result < 0:
+		write.complete(&os.PathError{Op: "write", Path: write.file.Name(), Err: syscall.Errno(-event.result)})
+	case int(event.result) < len(write.data):
 		go write.runBlocking() // Reports the cause of the short write.
 	default:
 		write.complete(nil)

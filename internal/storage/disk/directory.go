@@ -15,9 +15,7 @@ var ErrLocked = errors.New("locked by another process")
 type Directory struct {
 	path   string
 	handle *os.File
-	// writer is nil if writerErr is not.
-	writer    *asyncWriter
-	writerErr error
+	writer *asyncWriter
 }
 
 // OpenDirectory creates path if missing and locks it until Close or process
@@ -36,13 +34,8 @@ func OpenDirectory(path string) (*Directory, error) {
 		handle.Close()
 		return nil, fmt.Errorf("data directory %q: %w", path, err)
 	}
-	directory := &Directory{path: path, handle: handle}
-	directory.writer, directory.writerErr = newAsyncWriter()
-	return directory, nil
+	return &Directory{path: path, handle: handle, writer: newAsyncWriter()}, nil
 }
-
-// GetAsyncWriteError returns the reason why SubmitWrite has to block a thread for each write, or nil.
-func (d *Directory) GetAsyncWriteError() error { return d.writerErr }
 
 func lockFile(file *os.File) error {
 	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
@@ -120,13 +113,6 @@ func (d *Directory) List() ([]string, error) {
 
 // SyncDirectory implements FS.
 func (d *Directory) SyncDirectory() error { return d.handle.Sync() }
-
-// MeasureSpace implements FS.
-func (d *Directory) MeasureSpace() (sizeBytes, availableBytes uint64, err error) {
-	var info syscall.Statfs_t
-	err = os.NewSyscallError("statfs", syscall.Statfs(d.path, &info))
-	return info.Blocks * uint64(info.Bsize), info.Bavail * uint64(info.Bsize), err
-}
 
 type osFile struct {
 	*os.File

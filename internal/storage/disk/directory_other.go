@@ -2,14 +2,12 @@
 
 package disk
 
-import "errors"
-
 // Other systems use the page cache and os.File.Sync.
 const directFlags = 0
 
 type asyncWriter struct{}
 
-func newAsyncWriter() (*asyncWriter, error)   { return nil, errors.ErrUnsupported }
+func newAsyncWriter() *asyncWriter            { return nil }
 func (*asyncWriter) close() error             { return nil }
 func (*asyncWriter) submit(durableWrite) bool { return false }
 

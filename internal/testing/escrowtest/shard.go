@@ -55,7 +55,7 @@ func NewShard(id topology.ShardID, createdLimit int64) *Shard {
 // AddCount grants units that it first takes from a peer, or releases units if count is negative.
 func (shard *Shard) AddCount(peer topology.ShardID, count int64) {
 	if count < 0 {
-		shard.Account.Release("", &ledger.Record{Pool: PoolName, Remaining: -count}, -count, protocol.EventReleased, "")
+		shard.Account.Release("", &ledger.Record{Remaining: -count}, -count, protocol.StateReleased)
 		return
 	}
 	link := shard.Account.OpenLink(peer)
@@ -107,9 +107,6 @@ func (shard *Shard) IsSuspected(peer topology.ShardID) bool { return shard.Suspe
 
 // GetLeaderTerm implements protocol.Peers.
 func (*Shard) GetLeaderTerm(topology.ShardID) uint64 { return 1 }
-
-// ConfirmDelivery implements protocol.Peers.
-func (*Shard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
 
 // ProbeShard implements protocol.Peers.
 func (*Shard) ProbeShard(topology.ShardID) {}

@@ -27,16 +27,12 @@ func (summarizer *Summarizer) Add(calls []Call) {
 		if !isResultAllowed(call) {
 			summarizer.reportViolation(NoUnexpectedStatus, "%v", call)
 		}
-		switch {
-		case call.isLifecycle():
+		if call.isLifecycle() {
 			pool := summarizer.summary.getPool(call.Pool)
 			pool.Lifecycle = append(pool.Lifecycle, *call)
-		case call.isClaim() && call.Result == ResultPoolNotFound:
+		} else if call.isClaim() && call.Result == ResultPoolNotFound {
 			pool := summarizer.summary.getPool(call.Pool)
 			pool.Absences = append(pool.Absences, *call)
-		case call.Result == ResultPoolClosed:
-			evidence := &summarizer.summary.getPool(call.Pool).Sale
-			evidence.Closed = append(evidence.Closed, summarizer.summary.Options.makeInterval(call.Start, call.End))
 		}
 	}
 	for idCalls := range groupByID(calls) {
@@ -60,7 +56,7 @@ func (summarizer *Summarizer) reportViolation(promise Promise, format string, ar
 type decision struct {
 	// claim is the first call of the request that decided the id.
 	claim *Call
-	// The decision lies in [start, end]. If no response revealed it, end is never.
+	// The decision lies in [start, end]. If no answer revealed it, end is never.
 	start, end time.Duration
 }
 
@@ -75,7 +71,7 @@ func (summarizer *Summarizer) checkID(calls []Call) {
 			candidates = append(candidates, claim)
 		}
 	}
-	if outcome == ResultNoResponse && len(candidates) > 0 {
+	if outcome == ResultUnanswered && len(candidates) > 0 {
 		summarizer.summary.Verdict.UndecidedIDCount++
 	}
 	if outcome == ResultCancelled {
@@ -84,7 +80,7 @@ func (summarizer *Summarizer) checkID(calls []Call) {
 		}
 		return
 	}
-	if outcome != ResultNoResponse && len(candidates) == 0 {
+	if outcome != ResultUnanswered && len(candidates) == 0 {
 		summarizer.reportViolation(OneOutcome, "id=%d has outcome=%v, but no request can have decided it", calls[0].ID, outcome)
 	}
 	if len(candidates) > 1 {
@@ -100,14 +96,14 @@ func mayTakeEffect(retries []Call) bool {
 	return slices.ContainsFunc(retries, func(call Call) bool { return !call.Result.IsFinal() })
 }
 
-// checkOutcome returns the id's outcome and the time at which a response first revealed it.
+// checkOutcome returns the id's outcome and the time at which an answer first revealed it.
 func (summarizer *Summarizer) checkOutcome(calls []Call) (outcome Result, decidedBy time.Duration) {
 	decidedBy = never
 	for index := range calls {
 		call := &calls[index]
 		switch revealed := call.getOutcome(); {
-		case revealed == ResultNoResponse:
-		case outcome != ResultNoResponse && revealed != outcome:
+		case revealed == ResultUnanswered:
+		case outcome != ResultUnanswered && revealed != outcome:
 			summarizer.reportViolation(OneOutcome, "%v reveals outcome=%v, another call outcome=%v", call, revealed, outcome)
 		default:
 			outcome, decidedBy = revealed, min(decidedBy, call.End)
@@ -120,7 +116,7 @@ func (summarizer *Summarizer) checkOutcome(calls []Call) (outcome Result, decide
 // that is known to have decided the id, or nil.
 func (summarizer *Summarizer) checkRequests(calls []Call) (winner *Call) {
 	for retries := range groupByRequest(calls) {
-		first := findFirstResponse(retries)
+		first := findFirstAnswer(retries)
 		summarizer.checkRetries(calls, retries, first)
 		switch {
 		case first == nil || !first.isClaim() || first.Result == ResultCancelled:
@@ -133,7 +129,7 @@ func (summarizer *Summarizer) checkRequests(calls []Call) (winner *Call) {
 	return winner
 }
 
-// checkRetries compares the responses to one request with first, its first saved response or nil.
+// checkRetries compares the answers to one request with first, its first saved answer or nil.
 func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call) {
 	var bodyHash uint32
 	for index := range retries {
@@ -147,10 +143,9 @@ func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call)
 			// The raise held the id only until it was rejected.
 		case isDenial:
 			summarizer.reportViolation(OneOutcome, "%v contradicts %v", call, first)
-		case !call.hasSavedResponse():
-		case call.Operation == OperationExtend && call.Result != first.Result,
-			call.Released != first.Released || call.Remaining != first.Remaining || bodyHash != 0 && call.BodyHash != 0 && call.BodyHash != bodyHash:
-			summarizer.reportViolation(OneOutcome, "%v has another body than an earlier response to the request", call)
+		case !call.hasSavedAnswer():
+		case call.Released != first.Released || call.Remaining != first.Remaining || bodyHash != 0 && call.BodyHash != 0 && call.BodyHash != bodyHash:
+			summarizer.reportViolation(OneOutcome, "%v has another body than an earlier answer to the request", call)
 		case call.Start > first.End && !call.Replayed && call.Operation != OperationAdjust && first.hasEffect():
 			summarizer.reportViolation(NothingLost, "%v was executed again after %v", call, first)
 		default:
@@ -159,9 +154,9 @@ func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call)
 	}
 }
 
-// hasEffect reports whether a saved response changed the state of its id.
+// hasEffect reports whether a saved answer changed the state of its id.
 func (call *Call) hasEffect() bool {
-	return call.Result != ResultCancelled && (call.isClaim() || call.Operation == OperationExtend || call.Released > 0)
+	return call.Result != ResultCancelled && (call.isClaim() || call.Released > 0)
 }
 
 // hasConflictingCall reports whether the id was sent with other parameters before call ended, in a
@@ -170,7 +165,7 @@ func hasConflictingCall(idCalls []Call, call *Call) bool {
 	return slices.ContainsFunc(idCalls, func(other Call) bool {
 		isRelated := other.Operation == OperationAdjust ||
 			call.isClaim() && (other.isClaim() || other.Operation == OperationCancel && call.Operation == OperationAdjust) ||
-			(call.Operation == OperationRelease || call.Operation == OperationExtend) && other.Operation == call.Operation && other.ReleaseID == call.ReleaseID
+			call.Operation == OperationRelease && other.Operation == OperationRelease && other.ReleaseID == call.ReleaseID
 		return isRelated && mayConflict(&other, call)
 	})
 }
@@ -185,7 +180,7 @@ func mayConflict(other, call *Call) bool {
 	return other.Start <= call.End && (!other.isRejected() || other.End >= call.Start) && compareRequests(other, call) != 0
 }
 
-// addAbsences records the not-found responses that only the absence of claim's pool can explain.
+// addAbsences records the not-found answers that only the absence of claim's pool can explain.
 func (summarizer *Summarizer) addAbsences(calls []Call, claim *Call, outcome Result, decidedBy time.Duration) {
 	for _, call := range calls {
 		mustExist := claim.Operation == OperationGrant && (outcome == ResultOK || call.Operation == OperationRead)
@@ -206,9 +201,6 @@ func (summarizer *Summarizer) addDecision(calls []Call, decided decision, outcom
 		return
 	}
 	isCertain := decided.end != never
-	if isCertain && claim.Operation == OperationGrant {
-		pool.Sale.Open = append(pool.Sale.Open, options.makeInterval(decided.start, decided.end))
-	}
 	switch {
 	case outcome == ResultSoldOut && claim.Operation == OperationAdjust && claim.Quantity > 0 && isCertain:
 		summarizer.reportViolation(NoUnexpectedStatus, "%v raises the limit and has outcome=sold_out", claim)

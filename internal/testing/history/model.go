@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"maps"
-	"time"
 )
 
 // Internal steps of the model.
@@ -22,10 +21,9 @@ const maxLimit = 1<<53 - 1
 // Porcupine requires: apply copies what it changes.
 type model struct {
 	// used holds, per pool, the allocated units minus the limit adjustments.
-	used       map[uint32]int64
-	ids        map[uint64]modelID
-	releases   map[releaseKey]modelRelease
-	extensions map[releaseKey]modelExtension
+	used     map[uint32]int64
+	ids      map[uint64]modelID
+	releases map[releaseKey]modelRelease
 }
 
 type modelID struct {
@@ -50,13 +48,8 @@ type releaseKey struct {
 
 type modelRelease struct{ quantity, released, remaining int64 }
 
-type modelExtension struct {
-	ttl    time.Duration
-	result Result
-}
-
 func (state model) isEqual(other model) bool {
-	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases) && maps.Equal(state.extensions, other.extensions)
+	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases)
 }
 
 func copyWithEntry[K comparable, V any](original map[K]V, key K, value V) map[K]V {
@@ -66,9 +59,9 @@ func copyWithEntry[K comparable, V any](original map[K]V, key K, value V) map[K]
 	return copied
 }
 
-// apply executes a request on pools with the given limits, and returns the call with its response.
+// apply executes a request on pools with the given limits, and returns the call with its answer.
 func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
-	call := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID, IfHeld: request.IfHeld, Result: ResultOK}
+	call := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID, Result: ResultOK}
 	id, found := state.ids[call.ID]
 	switch {
 	case call.isClaim():
@@ -86,12 +79,7 @@ func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
 		call.Result = ResultGrantNotFound
 	case call.Operation == OperationRead:
 		call.Outcome, call.State, call.Remaining = id.outcome, id.state, id.remaining
-	case call.Operation == OperationExtend:
-		return state.applyExtension(call)
-	case call.IfHeld && id.state == StateConfirmed:
-		call.Result = ResultConfirmed
 	case call.Operation == OperationCancel:
-		call.State = id.state
 		state = state.returnUnits(call.ID, id.remaining, StateReleased)
 	case id.outcome != ResultOK:
 		call.Result = id.outcome
@@ -168,20 +156,6 @@ func (state model) applyRelease(call Call) (model, Call) {
 		state.releases = copyWithEntry(state.releases, key, release)
 	}
 	call.Released, call.Remaining, call.Replayed = release.released, release.remaining, found
-	return state, call
-}
-
-func (state model) applyExtension(call Call) (model, Call) {
-	key, id := releaseKey{call.ID, call.ReleaseID}, state.ids[call.ID]
-	extension, found := state.extensions[key]
-	if !found {
-		results := [...]Result{StateNone: id.outcome, StateHeld: ResultOK, StateConfirmed: ResultConfirmed, StateReleased: ResultReleased, StateExpired: ResultExpired}
-		extension = modelExtension{call.TTL, results[id.state]}
-		state.extensions = copyWithEntry(state.extensions, key, extension)
-	}
-	if call.Result, call.Replayed = extension.result, found; extension.ttl != call.TTL {
-		call.Result = ResultIDConflict
-	}
 	return state, call
 }
 

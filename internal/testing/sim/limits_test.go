@@ -24,7 +24,7 @@ func TestMassExpiryOnSlowDisksCommits(t *testing.T) {
 				calls = append(calls, scenario.Submit(scenario.GetLeader(home), makeHold(id, 1, 10*time.Second), nil))
 			}
 		}
-		scenario.WaitForResponses(calls...)
+		scenario.WaitForAnswers(calls...)
 	}
 	scenario.expectUnits(holdCount, holdCount)
 	for _, node := range scenario.ListSiteNodes(0) {
@@ -39,25 +39,25 @@ func TestMassExpiryOnSlowDisksCommits(t *testing.T) {
 	scenario.expectUnits(0, 0)
 }
 
-// blockedPool is two sites of one node each, with a cut between them. The holds of showPool at requestShard are
+// blockedPool is two sites of one node each, with a cut between them. The holds of showPool at buyerShard are
 // overdue, but took units that were released beyond the cut, so their expiries wait until heal is called.
 type blockedPool struct {
 	*scenario
-	requestShard topology.ShardID
-	holds        []*Call
-	heal         func()
+	buyerShard topology.ShardID
+	holds      []*Call
+	heal       func()
 }
 
 func newBlockedPool(t *testing.T, holdCount int) *blockedPool {
 	scenario := newScenario(t, Config{ShardCounts: []int{1, 1}, ReplicaCount: 1, MinRoundTrip: 30 * time.Millisecond, MaxRoundTrip: 31 * time.Millisecond}, int64(holdCount))
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: healthyPool, Quantity: 30000})
 	origin := scenario.GetCluster().GetOrigin(showPool)
-	requestSite := 1 - origin.GetSiteIndex()
-	blocked := &blockedPool{scenario: scenario, requestShard: topology.MakeShardID(requestSite, 0)}
+	buyerSite := 1 - origin.GetSiteIndex()
+	blocked := &blockedPool{scenario: scenario, buyerShard: topology.MakeShardID(buyerSite, 0)}
 	submitHolds := func(groupCount int) {
 		for range groupCount {
 			for range 12 {
-				blocked.holds = append(blocked.holds, scenario.Submit(scenario.GetLeader(blocked.requestShard), makeHold(scenario.MakeID(requestSite), 1, 15*time.Second), nil))
+				blocked.holds = append(blocked.holds, scenario.Submit(scenario.GetLeader(blocked.buyerShard), makeHold(scenario.MakeID(buyerSite), 1, 15*time.Second), nil))
 			}
 			scenario.RunFor(10 * time.Millisecond)
 		}
@@ -72,7 +72,7 @@ func newBlockedPool(t *testing.T, holdCount int) *blockedPool {
 	}
 	submitHolds(100)
 	scenario.RunFor(time.Second)
-	blocked.holds, blocked.heal = selectCalls(blocked.holds, protocol.CodeOK), scenario.Partition(scenario.ListSiteNodes(requestSite))
+	blocked.holds, blocked.heal = selectCalls(blocked.holds, protocol.CodeOK), scenario.Partition(scenario.ListSiteNodes(buyerSite))
 	scenario.RunFor(20 * time.Second)
 	scenario.expectUnits(int64(holdCount), int64(holdCount))
 	return blocked
@@ -81,7 +81,7 @@ func newBlockedPool(t *testing.T, holdCount int) *blockedPool {
 // requireHealthyPool checks that a hold in another pool is granted at its first attempt, and expires on time.
 func (blocked *blockedPool) requireHealthyPool() {
 	blocked.t.Helper()
-	node, hold := blocked.GetLeader(blocked.requestShard), makeHold(blocked.MakeHomedID(blocked.requestShard), 1, time.Second)
+	node, hold := blocked.GetLeader(blocked.buyerShard), makeHold(blocked.MakeHomedID(blocked.buyerShard), 1, time.Second)
 	hold.Pool = healthyPool
 	process := blocked.nodes[node].process
 	pendingCount, limit := len(process.pendingCalls), process.engine.GetAdmissionLimit()
@@ -104,7 +104,7 @@ func TestBlockedExpiriesDoNotDelayOtherPools(t *testing.T) {
 func TestBlockedCallsDoNotShedOtherPools(t *testing.T) {
 	blocked := newBlockedPool(t, 700)
 	for _, hold := range blocked.holds {
-		blocked.Submit(blocked.GetLeader(blocked.requestShard), protocol.Request{Operation: protocol.OperationConfirm, ID: hold.Request.ID}, nil)
+		blocked.Submit(blocked.GetLeader(blocked.buyerShard), protocol.Request{Operation: protocol.OperationConfirm, ID: hold.Request.ID}, nil)
 		blocked.RunFor(5 * time.Millisecond)
 	}
 	blocked.requireHealthyPool()

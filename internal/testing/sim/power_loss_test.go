@@ -47,7 +47,7 @@ func TestRebootedSiteServesOnceItsWitnessesHaveTheirDisksBack(t *testing.T) {
 	scenario.RunFor(witnessDelay)
 	witnesses := scenario.ListSiteNodes(1)
 	restoreWitnesses := scenario.stopAndBackUp((*Simulator).Kill, witnesses)
-	for index, id := range initialVoters {
+	for index, id := range founders {
 		scenario.Crash(id)
 		scenario.WipeDisk(witnesses[index])
 	}

@@ -68,30 +68,24 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 
 // canConfirmDisks reports whether voters without proof can reach enough nodes that have been in contact with their
 // shard: half of the other sites in full, or all of their nodes but one. In a cluster of one site, it takes most of
-// the nodes that are not voters, or all of them with or without that contact. Sites that were added after the shard do not count.
+// the nodes that are not voters, or all of them with or without that contact.
 func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
-	sites := simulator.cluster.LimitToMapVersion(simulator.cluster.GetShardMapVersion(id)).Sites
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
 		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.isInformed(id, 0) }
-		if len(sites) == 1 {
+		if len(simulator.cluster.Sites) == 1 {
 			others := slices.DeleteFunc(simulator.listUndrainedNodes(0), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
 			return simulator.countNodes(others, (*node).isAvailable) < len(others) && 2*simulator.countNodes(others, canConfirm) <= len(others)
 		}
-		var fullWeight, totalWeight, confirmingCount, missingCount int
-		for siteIndex := range sites {
+		var fullSiteCount, confirmingCount, missingCount int
+		for siteIndex := range simulator.cluster.Sites {
 			if nodes := simulator.listUndrainedNodes(siteIndex); siteIndex != id.GetSiteIndex() {
 				count, nodeCount := simulator.countNodes(nodes, canConfirm), len(nodes)+simulator.countUnreplacedNodes(siteIndex, id)
 				confirmingCount, missingCount = confirmingCount+count, missingCount+nodeCount-count
-				// Of two other sites each has two witnesses, unless it has only one node.
-				weight := 1
-				if len(sites) == 3 {
-					weight = min(len(nodes), 2)
-				}
-				if totalWeight += weight; count == nodeCount {
-					fullWeight += weight
+				if count == nodeCount {
+					fullSiteCount++
 				}
 			}
 		}
-		return 2*fullWeight < totalWeight && (missingCount > 1 || confirmingCount == 0)
+		return 2*fullSiteCount < len(simulator.cluster.Sites)-1 && (missingCount > 1 || confirmingCount == 0)
 	})
 }

@@ -9,9 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/cluster/affinity"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 	workloadfile "github.com/escrowd/escrowd/internal/testing/workload"
 )
 
@@ -20,14 +18,11 @@ type replayOptions struct {
 	name string
 	// shardsPerSite, unless 0, replaces the workload's.
 	shardsPerSite int
-	// These are as in Config, but the default brokerCount is replayBrokerCount.
-	brokerCount, hostCount int
-	diskLatency            time.Duration
-	// coreCount, unless 0, is that of LimitCPU.
-	coreCount float64
+	// diskLatency is that of Config.
+	diskLatency time.Duration
 	// duration cuts the workload short.
 	duration time.Duration
-	// hasHashedIDs selects ids that name only a site. Otherwise they follow the routing hints, as the Go client's do.
+	// hasHashedIDs selects ids that name only a site. Otherwise they follow the pool's width, as the Go client's do.
 	hasHashedIDs bool
 }
 
@@ -40,7 +35,7 @@ type replayResult struct {
 
 const (
 	replayBrokerCount = 40
-	// replayClientCount is the number of clients per site, each of which learns the hints by itself.
+	// replayClientCount is the number of clients per site, each of which learns a pool's width by itself.
 	replayClientCount = 40
 	// A refusal is late if it arrived this long after its pool's first.
 	lateRefusalDelay = time.Second
@@ -51,28 +46,16 @@ type replay struct {
 	*Simulator
 	replayOptions
 	poolNames       []string
-	clients         [][replayClientCount]replayClient
+	widths          map[widthKey]int
 	firstRefusalAt  map[uint32]time.Duration
 	calls           map[string][]*Call
 	unfinishedCount int
 	responseCount   int
 }
 
-type replayClient struct {
-	spreadPools affinity.SpreadSet
-	estimator   affinity.Width
-	width       int
-}
-
-// updateWidths repeats at the Go client's tick.
-func (replay *replay) updateWidths() {
-	for siteIndex := range replay.clients {
-		for index := range replayClientCount {
-			client := &replay.clients[siteIndex][index]
-			client.width = client.estimator.Update(replay.cluster.Sites[siteIndex].ShardCount)
-		}
-	}
-	replay.Schedule(50*time.Millisecond, replay.updateWidths)
+type widthKey struct {
+	pool                   uint32
+	siteIndex, clientIndex int
 }
 
 // BenchmarkWorkloads logs the figures of journal/instant-leases.md. One row takes up to several minutes.
@@ -84,7 +67,6 @@ func BenchmarkWorkloads(b *testing.B) {
 		{name: "resale-churn", duration: 20 * time.Second}, {name: "moving-hot-spot", duration: 25 * time.Second},
 		{name: "checkout-holds", duration: 20 * time.Second}, {name: "remote-releases", duration: 20 * time.Second},
 		{name: "small-pools", duration: 20 * time.Second}, {name: "onsale-15", duration: 20 * time.Second},
-		{name: "cart-churn", duration: 14 * time.Second},
 	} {
 		for _, options.hasHashedIDs = range []bool{false, true} {
 			b.Run(fmt.Sprintf("%s/hashed=%v,shards=%d", options.name, options.hasHashedIDs, options.shardsPerSite), func(b *testing.B) {
@@ -146,10 +128,9 @@ func startReplay(loaded *workloadfile.Workload, options replayOptions) *replay {
 	replay := &replay{
 		Simulator: New(Config{
 			Seed: *firstSeed, ShardCounts: slices.Repeat([]int{cmp.Or(options.shardsPerSite, loaded.Cluster.NodesPerSite)}, siteCount),
-			BrokerCount: cmp.Or(options.brokerCount, replayBrokerCount), HostCount: options.hostCount,
-			DiskLatency: options.diskLatency, SkipsStateChecks: true,
+			BrokerCount: replayBrokerCount, DiskLatency: options.diskLatency, SkipsStateChecks: true,
 		}),
-		replayOptions: options, clients: make([][replayClientCount]replayClient, siteCount), firstRefusalAt: map[uint32]time.Duration{}, calls: map[string][]*Call{},
+		replayOptions: options, widths: map[widthKey]int{}, firstRefusalAt: map[uint32]time.Duration{}, calls: map[string][]*Call{},
 	}
 	for first := range siteCount {
 		for second := range siteCount {
@@ -168,41 +149,22 @@ func startReplay(loaded *workloadfile.Workload, options replayOptions) *replay {
 		creations = append(creations, replay.Submit(replay.cluster.GetOrigin(request.Pool).GetPreferredNode(), request, nil))
 		replay.RunFor(100 * time.Microsecond)
 	}
-	replay.WaitForResponses(creations...)
+	replay.WaitForAnswers(creations...)
 	replay.RunFor(time.Second)
-	replay.updateWidths()
-	if options.coreCount > 0 {
-		replay.LimitCPU(options.coreCount)
-	}
 	return replay
 }
 
 // sendAttempt sends a grant request, and its follow-up if that is due before endAt.
 func (replay *replay) sendAttempt(attempt workloadfile.Attempt, endAt time.Duration) {
-	siteIndex := int(attempt.Site)
-	client, request := &replay.clients[siteIndex][replay.random.IntN(replayClientCount)], makeHold(replay.MakeID(siteIndex), attempt.Quantity, attempt.TTL)
+	key := widthKey{attempt.Pool, int(attempt.Site), replay.random.IntN(replayClientCount)}
+	request := makeHold(replay.MakeID(key.siteIndex), attempt.Quantity, attempt.TTL)
 	if request.Pool = replay.poolNames[attempt.Pool]; !replay.hasHashedIDs && !attempt.HasBareID {
-		home := replay.cluster.GetBroker(request.Pool, siteIndex)
-		if client.spreadPools.HasPool(request.Pool) {
-			home = topology.MakeShardID(siteIndex, replay.random.IntN(client.width))
-		}
-		request.ID = replay.MakeShardID(home)
-	}
-	if attempt.IsCart() {
-		var pools []string
-		for index := range attempt.RangePools {
-			pools = append(pools, replay.poolNames[index])
-		}
-		request = makeCart(request.ID, attempt.TTL, attempt.Quantity, pools...)
+		request.ID = replay.MakeShardID(replay.cluster.GetPoolShard(request.Pool, key.siteIndex, replay.random.IntN(max(1, replay.widths[key]))))
 	}
 	replay.sendToLeader(request, func(call *Call) {
-		if call.Response.Code == protocol.CodeOK && attempt.HasExtension {
-			replay.Schedule(attempt.GetExtensionDelay(), func() {
-				replay.sendToLeader(makeExtension(request.ID, "1", attempt.TTL), func(call *Call) { replay.addCall("extensions", call) })
-			})
+		if call.Response.Width > 0 {
+			replay.widths[key] = int(call.Response.Width)
 		}
-		client.spreadPools.RecordResult(request.Pool, call.Response.Routing.IsSpread)
-		client.estimator.RecordLoad(call.Response.Routing.Load)
 		replay.recordAttempt(attempt, call)
 		if call.Response.Code == protocol.CodeOK && replay.now+attempt.FollowUpDelay < endAt {
 			replay.Schedule(attempt.FollowUpDelay, func() { replay.sendFollowUp(attempt, request.ID) })

@@ -22,13 +22,8 @@ type runPlan struct {
 	healthyDuration time.Duration
 	// hasOutage ends the faults with some nodes down, instead of a workload on a healthy cluster.
 	hasOutage bool
-	// hasSales opens and closes pools. Other runs keep every pool at its limit throughout.
-	hasSales bool
 	// maxLimits holds the magnitudes from which each pool's limit is drawn.
 	maxLimits []int64
-	// cartProbability is the part of the grant requests that have a list of items.
-	cartProbability float64
-	extraPoolCount  int
 
 	drawFaults       func(*faultInjector) []choice
 	startExtraFaults func(*faultInjector)
@@ -41,7 +36,6 @@ type runPlan struct {
 func (variant Variant) RunSeed(seed uint64, trace io.Writer) *Simulator {
 	random := rand.New(rand.NewPCG(seed, 2))
 	plan := drawPlan(random, drawConfig(seed))
-	plan.hasSales = seed/uint64(len(Variants))%4 == 3
 	variant.adjustPlan(random, &plan)
 	config := plan.config
 	config.Trace = trace
@@ -63,7 +57,6 @@ func drawPlan(random *rand.Rand, config Config) runPlan {
 		healthyDuration:  1500 * time.Millisecond,
 		hasOutage:        drawBool(random, 0.25),
 		maxLimits:        []int64{3, 12, 12, 60, 60, 400, 5000, protocol.MaxUnits},
-		cartProbability:  drawElement(random, []float64{0, 0, 0.3}),
 		drawFaults:       (*faultInjector).drawGeneralFaults,
 		startExtraFaults: func(*faultInjector) {},
 		runOutage:        (*faultInjector).checkOutage,
@@ -85,7 +78,6 @@ func (simulator *Simulator) runRandomized(plan *runPlan) {
 		workloadDuration = plan.faultDuration
 	}
 	startWorkload(simulator, plan, simulator.now+workloadDuration)
-	simulator.followFeeds(simulator.now + workloadDuration)
 	injector := startFaultInjector(simulator, plan)
 	simulator.RunFor(plan.faultDuration)
 	if plan.hasOutage {
@@ -109,7 +101,6 @@ func drawConfig(seed uint64) Config {
 			CheckpointBytes: drawLogUniform(random, 64<<10, 2<<20), LogCacheBytes: drawLogUniform(random, 512, 32<<10),
 			ChunkBytes: drawLogUniform(random, 512, 32<<10), ReplacementTimeout: drawLogUniform(random, 500*time.Millisecond, 3*time.Second),
 		}
-		config.Tuning.RecordSegmentBytes = int64(config.Tuning.LogCacheBytes)
 	}
 	for range drawElement(random, []int{1, 2, 2, 3, 3, 4, 5}) {
 		config.ShardCounts = append(config.ShardCounts, drawLogUniform(random, config.ReplicaCount, 7))

@@ -85,7 +85,7 @@ func (run *sequenceRun) runGrantStep(isShort bool) {
 	run.RunFor(delayBefore)
 	run.applyToSite(0, func(id topology.NodeID) {
 		if process := run.nodes[id].process; process != nil {
-			for _, leadership := range process.engine.GetReplicaManager().GetLeaderships() {
+			for _, leadership := range process.engine.GetHost().GetLeaderships() {
 				if home := leadership.GetShard(); home == 0 || !run.hasIdleShards || run.disaster != nil {
 					run.Submit(id, makeGrant(run.MakeHomedID(home), 1), nil)
 				}
@@ -252,7 +252,7 @@ func (run *sequenceRun) startAndFindHalt(ids []topology.NodeID) (hasHaltedShard 
 	}
 	run.RunFor(progressDelay)
 	return run.countNodes(ids, func(node *node) bool {
-		return node.process != nil && slices.ContainsFunc(node.process.engine.GetReplicaManager().GetStatus(), func(status shard.ReplicaStatus) bool { return status.IsHalted })
+		return node.process != nil && slices.ContainsFunc(node.process.engine.GetHost().GetStatus(), func(status shard.ReplicaStatus) bool { return status.IsHalted })
 	}) > 0
 }
 
@@ -275,7 +275,7 @@ func (run *sequenceRun) revertMove() {
 // rebootWithStaleConfig starts the first three machines, also removed ones, with the configuration of the last backup.
 func (run *sequenceRun) rebootWithStaleConfig() {
 	restartWithConfig := func(stopNode func(topology.NodeID), cluster *topology.Cluster) {
-		for _, id := range initialVoters {
+		for _, id := range founders {
 			stopNode(id)
 			run.nodes[id].staleCluster = cluster
 			run.Start(id)

@@ -19,22 +19,15 @@ type Promise string
 
 // Promises.
 const (
-	NoOversell        Promise = "no oversell"
-	Durability        Promise = "acknowledged means saved"
-	OneOutcome        Promise = "one id, one outcome"
-	Lifecycle         Promise = "a grant changes only as requested"
-	TrueSoldOut       Promise = "sold_out is true"
-	Progress          Promise = "progress"
-	Expiry            Promise = "holds expire on time"
-	Reports           Promise = "audits and exports agree"
-	KnownResponses    Promise = "responses are documented"
-	AtomicCarts       Promise = "a cart is all or nothing"
-	Extensions        Promise = "an extension keeps its hold"
-	ConditionalCancel Promise = "a conditional cancel takes only holds"
-	ReplayState       Promise = "a replay carries the current state"
-	SaleWindow        Promise = "a pool sells only while open"
-	Deletion          Promise = "a deleted pool is gone"
-	Feed              Promise = "the feed has every change once"
+	NoOversell     Promise = "no oversell"
+	Durability     Promise = "acknowledged means saved"
+	OneOutcome     Promise = "one id, one outcome"
+	Lifecycle      Promise = "a grant changes only as requested"
+	TrueSoldOut    Promise = "sold_out is true"
+	Progress       Promise = "progress"
+	Expiry         Promise = "holds expire on time"
+	Reports        Promise = "audits and exports agree"
+	KnownResponses Promise = "responses are documented"
 )
 
 // Options holds the limits of a check.
@@ -51,8 +44,6 @@ type Options struct {
 type Report struct {
 	Violations                                            map[Promise][]string
 	CallCount, UndecidedCount, GrantedCount, SoldOutCount int
-	// Coverage counts the cases that the checks have seen, by name.
-	Coverage map[string]int
 	// LongestWait and LongestExpiryDelay count only the time in which the cluster had to be available.
 	LongestWait, LongestExpiryDelay time.Duration
 	// SlowestRecovery is zero if the record has no Recovery event.
@@ -64,48 +55,32 @@ type checker struct {
 	options Options
 	report  Report
 	events  map[record.EventKind][]record.Event
-	calls   callList
+	calls   []*call
 	// writes holds the attempts of each distinct write.
 	writes map[record.Request]callList
-	// grants holds one history for each pool of an id.
-	grants map[string][]*grantHistory
-	// grantItems holds the items of one request for each id. All requests for an id must name the same pools.
-	grantItems map[string]record.Items
-	pools      map[string]*poolHistory
+	grants map[string]*grantHistory
+	pools  map[string]*poolHistory
 }
 
 // VerifyRecord runs every check. The record must hold all calls that were ever made on its pools.
 func VerifyRecord(input record.Record, options Options) Report {
-	checker := &checker{options: options, report: Report{Violations: map[Promise][]string{}, Coverage: map[string]int{}, CallCount: len(input.Calls)}}
+	checker := &checker{options: options, report: Report{Violations: map[Promise][]string{}, CallCount: len(input.Calls)}}
 	checker.indexRecord(input)
 	for _, attempts := range checker.writes {
 		checker.checkReplays(attempts)
 	}
-	for _, items := range checker.grants {
-		checker.checkCart(items)
-		for _, grant := range items {
-			checker.checkOutcome(grant)
-			checker.checkDurability(grant)
-			checker.checkLifecycle(grant)
-			checker.checkExpiry(grant)
-			checker.checkExtensions(grant)
-			checker.checkConditionalCancels(grant)
-			checker.checkReplayStates(grant)
-		}
+	for _, grant := range checker.grants {
+		checker.checkOutcome(grant)
+		checker.checkDurability(grant)
+		checker.checkLifecycle(grant)
+		checker.checkExpiry(grant)
 	}
 	for _, pool := range checker.pools {
 		checker.checkOversell(pool)
 		checker.checkSoldOut(pool)
-		checker.checkSaleWindow(pool)
-		if pool.isLive() {
-			checker.checkAudits(pool)
-			checker.checkExports(pool)
-		}
+		checker.checkAudits(pool)
+		checker.checkExports(pool)
 	}
-	checker.checkDeletions()
-	checker.checkLists()
-	checker.checkFeeds()
-	checker.countCoverage()
 	checker.checkProgress()
 	checker.findSlowestRecovery()
 	if checker.report.GrantedCount == 0 && !options.IsPartial {
@@ -127,10 +102,6 @@ func (report Report) String() string {
 		report.LongestWait.Round(time.Millisecond), report.LongestExpiryDelay.Round(time.Millisecond))
 	if report.SlowestRecovery.Kind != "" {
 		text.WriteString(" " + describeRecovery(report.SlowestRecovery))
-	}
-	text.WriteString("\n  covered:")
-	for _, name := range slices.Sorted(maps.Keys(report.Coverage)) {
-		fmt.Fprintf(&text, " %s=%d", name, report.Coverage[name])
 	}
 	for _, promise := range slices.Sorted(maps.Keys(report.Violations)) {
 		violations := slices.Sorted(slices.Values(report.Violations[promise]))

@@ -16,7 +16,7 @@ func (checker *checker) checkOutcome(grant *grantHistory) {
 		switch body := current.body; {
 		case current.getOutcome() != "" && current.getOutcome() != first.getOutcome():
 			checker.addViolation(OneOutcome, "two outcomes: %v and %v", first, current)
-		case body.Outcome == "granted" && (body.ID != grant.id || body.Pool != grant.pool || body.Quantity != grant.quantity),
+		case body.Outcome == "granted" && (body.ID != grant.id || body.Pool != grant.request.Pool || body.Quantity != grant.request.Quantity),
 			current.Operation == record.Grant && current.IsSuccess() && current.Request != grant.request:
 			checker.addViolation(OneOutcome, "granted with other parameters than request=%+v: %v", grant.request, current)
 		case body.Code == "id_conflict" && !slices.ContainsFunc(grant.calls, isOtherRequest):
@@ -36,7 +36,7 @@ func (checker *checker) checkReplays(attempts callList) {
 	marked := attempts.findFirst(checker.requiresReplayHeader)
 	for _, call := range attempts {
 		switch {
-		case !call.IsDecided(), call.isProvisional() && call.Start <= first.End:
+		case !call.IsDecided(), call.body.Code == "grant_not_found" && call.Start <= first.End:
 		case call.Status != first.Status || call.body != first.body:
 			checker.addViolation(OneOutcome, "a repeat got another response: %v and %v", first, call)
 		case !call.IsReencoded && call.Body != verbatim.Body:
@@ -52,12 +52,9 @@ func (checker *checker) checkReplays(attempts callList) {
 // requiresReplayHeader reports whether later repeats of the call must be marked as replays. The first release did not
 // store that a confirm had been refused.
 func (checker *checker) requiresReplayHeader(call *call) bool {
-	if checker.isBeforeUpgrade(call) && call.Operation == record.Confirm {
+	isBeforeUpgrade := slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return call.Start < event.End })
+	if isBeforeUpgrade && call.Operation == record.Confirm {
 		return call.IsSuccess()
 	}
 	return call.isSaved()
-}
-
-func (checker *checker) isBeforeUpgrade(call *call) bool {
-	return slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return call.Start < event.End })
 }

@@ -11,11 +11,8 @@ import (
 type poolHistory struct {
 	name         string
 	initialLimit int64
-	opensAt      record.Time
-	// The deletion takes effect between these instants, which may be never.
-	deletionStart, deletionEnd record.Time
-	grants                     []*grantHistory
-	// writes holds the attempts of each write that names the pool.
+	grants       []*grantHistory
+	// writes holds the attempts of each grant request and adjustment.
 	writes []callList
 	// reads holds the successful audits, exports and status reads.
 	reads            callList
@@ -69,11 +66,11 @@ func (checker *checker) checkSoldOut(pool *poolHistory) {
 	minUnallocated := subtractSeries(pool.limit.lower, pool.allocated.upper)
 	for _, attempts := range pool.writes {
 		refusal := attempts.findOutcome("sold_out")
-		if refusal == nil || !refusal.isRefusedBy(pool.name) {
+		if refusal == nil {
 			continue
 		}
 		checker.report.SoldOutCount++
-		requested := refusal.GetItems().FindItem(pool.name).Quantity
+		requested := refusal.Quantity
 		if refusal.Operation == record.Adjust {
 			requested = -requested
 		}

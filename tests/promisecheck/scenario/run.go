@@ -19,9 +19,7 @@ import (
 // Options configures the run of a scenario.
 type Options struct {
 	Binary, OldBinary string
-	// NextBinary is used only by RollingUpgrade.
-	NextBinary string
-	Seed       uint64
+	Seed              uint64
 	// RoundCount is the length of the random scenarios.
 	RoundCount      int
 	OrdersPerSecond int
@@ -30,32 +28,29 @@ type Options struct {
 
 // run is one execution of a scenario. As in a test, a step that fails ends the script's goroutine.
 type run struct {
-	ctx       context.Context
-	options   Options
-	directory string
-	recorder  record.Recorder
-	cluster   cluster.Cluster
+	ctx      context.Context
+	options  Options
+	recorder record.Recorder
+	cluster  cluster.Cluster
 	// One of dev and deployment is set, and equals cluster.
 	dev           *cluster.Dev
 	deployment    *cluster.Deployment
 	proxies       *cluster.Proxies
 	sites         []cluster.Site
 	isOnOldBinary bool
-	// hasDisaster is set once the script has lost or restored several disks of a shard, which may halt it.
-	hasDisaster  bool
-	nodeStates   map[string]nodeState
-	statusDriver *traffic.HTTPDriver
-	client       *traffic.Client
-	load         *traffic.Load
-	lastAction   string
-	err          error
+	nodeStates    map[string]nodeState
+	statusDriver  *traffic.HTTPDriver
+	client        *traffic.Client
+	load          *traffic.Load
+	lastAction    string
+	err           error
 }
 
 // Execute runs the scenario in an empty directory, and leaves record.jsonl and the cluster's files there.
 // The error describes a step that failed; the report is valid also then.
 func (scenario Scenario) Execute(ctx context.Context, directory string, options Options) (check.Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	run := &run{ctx: ctx, options: options, directory: directory, nodeStates: map[string]nodeState{}}
+	run := &run{ctx: ctx, options: options, nodeStates: map[string]nodeState{}}
 	var script sync.WaitGroup
 	script.Go(func() {
 		run.startCluster(scenario, filepath.Join(directory, "cluster"))
@@ -64,9 +59,6 @@ func (scenario Scenario) Execute(ctx context.Context, directory string, options 
 		run.stopLoad()
 		run.logAction("read back")
 		run.requireSuccess(run.client.ReadBack(ctx, run.recorder.GetRecord().Calls, run.getRequestTimeout()))
-		if !run.hasDisaster {
-			run.requireSuccess(checkForHalts(filepath.Join(directory, "cluster", "logs")))
-		}
 	})
 	script.Wait()
 	cancel()
@@ -103,23 +95,19 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	}
 	run.statusDriver = traffic.NewHTTPDriver(credentials)
 	run.waitUntilReady()
-	run.connectClient(credentials)
-	run.createPool(probePool, probePoolLimit)
-}
-
-func (run *run) connectClient(credentials traffic.Credentials) {
 	endpoints := run.listEndpoints(run.listNodes(running)...)
 	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
 	run.requireSuccess(err)
-	if run.isOnOldBinary { // The old binary has no stream.
+	if scenario.IsUpgrade { // The old binary has no stream.
 		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver)
 	} else {
 		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
-		run.startProxies(run.directory, endpoints, credentials)
+		run.startProxies(filepath.Dir(directory), endpoints, credentials)
 	}
+	run.createPool(probePool, probePoolLimit)
 }
 
-func (run *run) closeClient() {
+func (run *run) releaseResources() {
 	run.stopLoad()
 	if run.client != nil {
 		run.client.Close()
@@ -127,11 +115,6 @@ func (run *run) closeClient() {
 	if run.proxies != nil {
 		run.err = errors.Join(run.err, run.proxies.Close())
 	}
-	run.client, run.proxies = nil, nil
-}
-
-func (run *run) releaseResources() {
-	run.closeClient()
 	if run.cluster != nil {
 		run.err = errors.Join(run.err, run.cluster.Close())
 	}
@@ -149,7 +132,6 @@ func (run *run) startLoad() {
 	var err error
 	run.load, err = run.client.StartLoad(run.ctx, traffic.Workload{
 		PoolPrefix: "load", OrdersPerSecond: run.options.OrdersPerSecond, Seed: run.options.Seed, Timeout: run.getRequestTimeout(),
-		IsBasic: run.isOnOldBinary,
 	})
 	run.requireSuccess(err)
 	run.sleepFor(time.Second)

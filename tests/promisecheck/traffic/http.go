@@ -4,14 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"reflect"
 	"strings"
-	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
@@ -61,9 +57,6 @@ type requestBody struct {
 	TTLMillis int64            `json:"ttl_ms,omitempty"`
 	Limit     int64            `json:"limit,omitempty"`
 	Delta     int64            `json:"delta,omitempty"`
-	Items     []record.Item    `json:"items,omitempty"`
-	IfState   string           `json:"if_state,omitempty"`
-	OpensAt   time.Time        `json:"opens_at,omitzero"`
 	Requests  []requestBody    `json:"requests,omitempty"`
 }
 
@@ -72,31 +65,16 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 	grantPath := "/v1/grants/" + url.PathEscape(request.GrantID)
 	switch request.Operation {
 	case record.CreatePool:
-		body = &requestBody{Limit: request.Quantity}
-		if request.OpensAt != 0 {
-			body.OpensAt = time.Unix(0, int64(request.OpensAt))
-		}
-		return http.MethodPut, poolPath, body
-	case record.OpenPool, record.ClosePool:
-		return http.MethodPost, poolPath + "/" + string(request.Operation), &requestBody{ID: request.ID}
-	case record.DeletePool:
-		if request.IsForced {
-			poolPath += "?force=true"
-		}
-		return http.MethodDelete, poolPath, nil
+		return http.MethodPut, poolPath, &requestBody{Limit: request.Quantity}
 	case record.Adjust:
 		return http.MethodPost, poolPath + "/adjustments", &requestBody{ID: request.ID, Delta: request.Quantity}
 	case record.Grant:
 		return http.MethodPost, "/v1/grants",
-			&requestBody{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Items: ShuffleItems(request)}
-	case record.Extend:
-		return http.MethodPost, grantPath + "/extensions", &requestBody{ID: request.ID, TTLMillis: request.TTLMillis}
-	case record.CancelIfHeld:
-		return http.MethodPost, grantPath + "/cancel", &requestBody{IfState: "held"}
+			&requestBody{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis}
 	case record.Confirm:
 		return http.MethodPost, grantPath + "/confirm", &requestBody{}
 	case record.Release:
-		return http.MethodPost, grantPath + "/releases", &requestBody{ID: request.ID, Pool: request.Pool, Quantity: request.Quantity}
+		return http.MethodPost, grantPath + "/releases", &requestBody{ID: request.ID, Quantity: request.Quantity}
 	case record.Cancel:
 		return http.MethodPost, grantPath + "/cancel", &requestBody{}
 	case record.GetGrant:
@@ -106,35 +84,9 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 	case record.Audit:
 		return http.MethodGet, poolPath + "/audit", nil
 	case record.Export:
-		return http.MethodGet, poolPath + "/grants" + encodeQuery(map[string]string{"state": request.StateFilter}), nil
-	case record.ListPools:
-		return http.MethodGet, "/v1/pools" + encodeQuery(map[string]string{
-			"prefix": request.Pool, "cursor": request.Cursor, "limit": fmt.Sprint(request.Quantity),
-		}), nil
-	case record.ReadFeed:
-		return http.MethodGet, "/v1/events" + encodeQuery(map[string]string{
-			"site": request.Site, "cursor": request.Cursor, "limit": fmt.Sprint(request.Quantity), "wait_ms": fmt.Sprint(feedWaitTime.Milliseconds()),
-		}), nil
+		return http.MethodGet, poolPath + "/grants", nil
 	}
 	panic("unknown operation=" + request.Operation)
-}
-
-// encodeQuery omits empty parameters.
-func encodeQuery(parameters map[string]string) string {
-	query := url.Values{}
-	for name, value := range parameters {
-		if value != "" {
-			query.Set(name, value)
-		}
-	}
-	return strings.TrimSuffix("?"+query.Encode(), "?")
-}
-
-// ShuffleItems returns a cart's items in a new order for each attempt, which must make no difference.
-func ShuffleItems(request record.Request) []record.Item {
-	items := request.Items.ListItems()
-	rand.Shuffle(len(items), reflect.Swapper(items))
-	return items
 }
 
 func (driver *HTTPDriver) sendHTTP(ctx context.Context, method, address string, body *requestBody) record.Response {
@@ -163,6 +115,5 @@ func (driver *HTTPDriver) sendHTTP(ctx context.Context, method, address string, 
 		// A body inside a batch result has no final newline.
 		Body:       strings.TrimSuffix(string(content), "\n"),
 		IsReplayed: response.Header.Get("Idempotent-Replayed") == "true",
-		GrantState: response.Header.Get("Escrowd-Grant-State"),
 	}
 }

@@ -3,7 +3,6 @@ package traffic
 import (
 	"context"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"time"
 
@@ -23,12 +22,8 @@ var orderScripts = []func(*order){
 	(*order).adjustLimit,
 }
 
-const (
-	// longTTL outlasts every run.
-	longTTL = 30 * 24 * time.Hour
-	// raceTTL is the TTL of a hold whose expiry races a request.
-	raceTTL = 200 * time.Millisecond
-)
+// longTTL outlasts every run.
+const longTTL = 30 * 24 * time.Hour
 
 // order is the lifecycle of one grant id.
 type order struct {
@@ -36,23 +31,15 @@ type order struct {
 	load   *Load
 	random *rand.Rand
 	route  Route
-	pool   *loadPool
-	// poolName is the name that pool had at the start of the order.
-	poolName string
-	// isScarce is set if any pool of the grant can sell out.
-	isScarce bool
-	grant    record.Request
+	pool   loadPool
+	grant  record.Request
 }
 
-func (load *Load) makeOrder(ctx context.Context, pool *loadPool, random *rand.Rand) *order {
-	order := &order{ctx: ctx, load: load, random: random, pool: pool, poolName: pool.getName(), isScarce: pool.isScarce()}
+func (load *Load) runOrder(ctx context.Context, pool loadPool, random *rand.Rand) {
+	order := &order{ctx: ctx, load: load, random: random, pool: pool}
 	order.route = order.drawRoute()
-	order.grant = record.Request{Operation: record.Grant, GrantID: order.drawID(), Pool: order.poolName, Quantity: 1 + random.Int64N(6)}
-	return order
-}
-
-func (order *order) runScript(scripts []func(*order)) {
-	scripts[order.random.IntN(len(scripts))](order)
+	order.grant = record.Request{Operation: record.Grant, GrantID: order.drawID(), Pool: pool.name, Quantity: 1 + random.Int64N(6)}
+	orderScripts[random.IntN(len(orderScripts))](order)
 }
 
 func (order *order) buyAndRelease() {
@@ -82,10 +69,11 @@ func (order *order) confirmHold() {
 }
 
 func (order *order) raceConfirmWithExpiry() {
-	if order.sendGrant(raceTTL) {
-		order.sleepUpTo(3 * raceTTL / 2)
+	const ttl = 200 * time.Millisecond
+	if order.sendGrant(ttl) {
+		order.sleepUpTo(3 * ttl / 2)
 		order.sendRequest(order.makeRequest(record.Confirm))
-		order.sleepUpTo(3 * raceTTL)
+		order.sleepUpTo(3 * ttl)
 		order.finishGrant()
 	}
 }
@@ -97,12 +85,9 @@ func (order *order) raceConfirmWithRelease() {
 }
 
 func (order *order) abandonHold() {
-	if order.sendGrant(time.Duration(1+order.random.IntN(1000)) * time.Millisecond) {
-		order.waitForExpiry()
+	if !order.sendGrant(time.Duration(1+order.random.IntN(1000)) * time.Millisecond) {
+		return
 	}
-}
-
-func (order *order) waitForExpiry() {
 	for isHeld(order.sendRequest(order.makeRequest(record.GetGrant))) {
 		order.sleepUpTo(time.Second)
 	}
@@ -115,19 +100,14 @@ func (order *order) raceCancelWithGrant() {
 
 func (order *order) reuseID() {
 	conflicting := order.grant
-	if conflicting.Items.IsEmpty() {
-		conflicting.Quantity++
-	}
-	for index := range conflicting.Items.ListItems() {
-		conflicting.Items[index].Quantity++
-	}
+	conflicting.Quantity++
 	order.sendConcurrently(order.grant, order.grant, conflicting)
 	order.finishGrant()
 }
 
 func (order *order) adjustLimit() {
 	for _, delta := range []int64{-1, 1} {
-		adjustment := record.Request{Operation: record.Adjust, ID: order.drawID(), Pool: order.poolName, Quantity: delta}
+		adjustment := record.Request{Operation: record.Adjust, ID: order.drawID(), Pool: order.pool.name, Quantity: delta}
 		if !order.sendRequest(adjustment).IsSuccess() {
 			return
 		}
@@ -137,23 +117,14 @@ func (order *order) adjustLimit() {
 // finishGrant reads the grant, and returns the units of a small pool so that it keeps selling.
 func (order *order) finishGrant() {
 	order.sendRequest(order.makeRequest(record.GetGrant))
-	if order.isScarce {
+	if !order.pool.isAmple {
 		order.sendRequest(order.makeRequest([]record.Operation{record.Release, record.Cancel}[order.random.IntN(2)]))
 	}
 }
 
-// sendGrant repeats the grant once if its pool is closed. It cancels an id whose refusal is not saved.
 func (order *order) sendGrant(ttl time.Duration) (isGranted bool) {
 	order.grant.TTLMillis = ttl.Milliseconds()
-	response := order.sendRequest(order.grant)
-	if response.Status == http.StatusLocked {
-		order.sleepUpTo(salePhaseDuration)
-		response = order.sendRequest(order.grant)
-	}
-	if response.Status == http.StatusLocked || response.Status == http.StatusNotFound {
-		order.sendRequest(order.makeRequest(record.Cancel))
-	}
-	return response.IsSuccess()
+	return order.sendRequest(order.grant).IsSuccess()
 }
 
 // sendRequest waits for a decision, and sometimes repeats the request on another route.
@@ -179,11 +150,7 @@ func (order *order) makeRequest(operation record.Operation) record.Request {
 }
 
 func (order *order) makeRelease(id string, quantity int64) record.Request {
-	release := record.Request{Operation: record.Release, GrantID: order.grant.GrantID, ID: id, Quantity: quantity}
-	if quantity > 0 && !order.grant.Items.IsEmpty() {
-		release.Pool = order.poolName
-	}
-	return release
+	return record.Request{Operation: record.Release, GrantID: order.grant.GrantID, ID: id, Quantity: quantity}
 }
 
 func (order *order) drawRoute() Route { return order.load.client.GetRoute(order.random.Int()) }
@@ -198,7 +165,7 @@ func (order *order) drawID() string {
 	case 2, 3, 4, 5:
 		ctx, cancel := context.WithTimeout(order.ctx, hedgeDelay)
 		defer cancel()
-		if id, err := client.FetchID(ctx, order.route.Endpoint, order.random.IntN(2) == 0, order.poolName); err == nil {
+		if id, err := client.FetchID(ctx, order.route.Endpoint, order.random.IntN(2) == 0, order.pool.name); err == nil {
 			return id
 		}
 	}

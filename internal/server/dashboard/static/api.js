@@ -6,11 +6,8 @@
 const tokenKey = "token";
 const requestTimeoutMillis = 5000;
 
-/** The node has responded, and has not executed the request. */
-export class RefusalError extends Error {}
-
 /** The node needs a token, or another one. */
-export class UnauthorizedError extends RefusalError {}
+export class UnauthorizedError extends Error {}
 
 /** @returns {boolean} */
 export function hasToken() {
@@ -37,7 +34,7 @@ export async function sendRequest(path, options = {}) {
     signal: AbortSignal.timeout(requestTimeoutMillis),
   });
   if (response.status === 401) throw new UnauthorizedError("The token is not valid.");
-  if (!response.ok) throw new RefusalError((await response.json()).detail);
+  if (!response.ok) throw new Error((await response.json()).detail);
   return response;
 }
 

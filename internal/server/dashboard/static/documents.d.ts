@@ -1,13 +1,15 @@
-// The JSON documents of overview.go, pools.go and GET /v1/cluster/status.
+// The JSON documents of overview.go and pools.go.
 
 export interface Overview {
   node: string;
   dev_cluster: boolean;
   sites: Site[];
   measured_node_count: number;
-  rates: { granted: number; sold_out: number; unavailable: number; closed: number };
+  rates: { granted: number; sold_out: number; unavailable: number };
   p50: Wait | null;
   p99: Wait | null;
+  problems: { shard: string; node: string; text: string }[];
+  problem_count: number;
 }
 
 export interface Wait {
@@ -43,8 +45,7 @@ export interface LinkSummary {
 export interface Pools {
   pools: Pool[];
   match_count: number;
-  page: number;
-  page_count: number;
+  total_count: number;
   scan_age_s: number;
   scan_complete: boolean;
 }
@@ -54,32 +55,8 @@ export interface Pool {
   limit: number;
   allocated: number;
   held: number;
-  available: number;
-  request_rate: number;
-  closed: boolean;
-  opens_at_ms: number;
   complete: boolean;
   sites: { free: number; complete: boolean }[];
-}
-
-export interface ClusterStatus {
-  node: string;
-  shards: ShardStatus[];
-  findings: Finding[];
-}
-
-export interface ShardStatus {
-  name: string;
-  state: "serving" | "degraded" | "stopped" | "unreachable";
-  positions: { node: string; problem?: string }[];
-}
-
-export interface Finding {
-  shards?: string[];
-  nodes?: string[];
-  problem: string;
-  action: string;
-  runbook: string;
 }
 
 export interface Fault {

@@ -1,4 +1,4 @@
-// Nodes and links. In a dev cluster, each button carries its fault in data-fault.
+// Nodes, links and shard problems. In a dev cluster, each button carries its fault in data-fault.
 
 import { createElement, formatCount, formatInteger, formatMillis, getElement, getSiteClass, renderChildren } from "./dom.js";
 
@@ -26,6 +26,7 @@ export function renderHealth(overview) {
     createElement("h3", { class: `legend ${getSiteClass(index)}` }, site.name),
     createElement("ul", {}, ...site.nodes.map((node) => createNodeItem(node, overview.dev_cluster))))));
   renderLinks(overview);
+  renderProblems(overview);
 }
 
 /**
@@ -98,4 +99,13 @@ function describeLinks({ direct, relayed, unreachable, rtt_ms: roundTripMillis }
   if (isCut) return { label: "blocked", tone: "bad" };
   if (unreachable > 0) return direct > 0 ? { label: `${unreachable} down`, tone: "warning" } : { label: "down", tone: "bad" };
   return roundTripMillis > 0 ? { label: formatMillis(roundTripMillis), tone: "good" } : { label: "idle", tone: "neutral" };
+}
+
+/** @param {Overview} overview */
+function renderProblems({ sites, problems, problem_count: problemCount }) {
+  const shards = formatCount(sites.reduce((sum, site) => sum + site.shard_count, 0), "shard");
+  const omission = problemCount > problems.length ? `; the first ${problems.length} are listed` : "";
+  renderChildren("shards-scope", `${problemCount === 0 ? "No problems" : formatCount(problemCount, "problem")} in ${shards}${omission}`);
+  renderChildren("problems", ...problems.map(({ shard, node, text }) =>
+    createElement("li", {}, createElement("strong", {}, node ? `${shard} on ${node}` : shard), ` ${text}`)));
 }

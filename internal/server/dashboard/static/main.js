@@ -1,28 +1,20 @@
 // Polls the serving node, and handles the token and the fault buttons.
 
-import { RefusalError, UnauthorizedError, hasToken, sendFault, sendRequest, setToken } from "./api.js";
+import { UnauthorizedError, hasToken, sendFault, sendRequest, setToken } from "./api.js";
 import { renderCharts } from "./charts.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
-import { renderFindings, renderUnknownFindings } from "./findings.js";
 import { renderHealth } from "./health.js";
 import { renderPools } from "./pools.js";
 
 /** @import {ClusterNode, Fault, Overview} from "./documents.js" */
 
 const pollIntervalMillis = 1000;
-// A status asks every node of the cluster.
-const statusIntervalMillis = 2000;
-// A longer token could exceed the header limit of a node or a load balancer.
-const maxTokenLength = 1024;
-const faultErrorDurationMillis = 5000;
 const maxAlternativeCount = 5;
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 const filterInput = /** @type {HTMLInputElement} */ (getElement("filter"));
 
 /** @type {Overview | undefined} */
 let latestOverview;
-let pageIndex = 0;
-let faultErrorTime = 0;
 /**
  * The nodes that this page has paused. The overview shows them as ready for a second longer.
  * @type {Set<string>}
@@ -31,78 +23,41 @@ const pausedNodes = new Set();
 
 async function refreshOverview() {
   const overview = /** @type {Overview} */ (await (await sendRequest("/dashboard/overview")).json());
-  const isFirst = !latestOverview;
   latestOverview = overview;
-  if (isFirst) selectPage(0);
   renderCharts(overview);
   renderHealth(overview);
   renderChildren("connection-error");
-  if (performance.now() - faultErrorTime > faultErrorDurationMillis) renderChildren("fault-error");
-  setStale(false);
+  getElement("content").classList.remove("stale");
   getElement("content").hidden = !getElement("sign-in").hidden;
+  getElement("sign-out").hidden = !hasToken();
 }
 
 async function refreshPools() {
   if (!latestOverview) return;
-  const query = formatPoolQuery();
-  const listing = await (await sendRequest(`/dashboard/pools?${query}`)).json();
-  if (query !== formatPoolQuery()) return;
-  pageIndex = listing.page;
-  renderPools(listing, latestOverview);
-  getElement("pools").classList.remove("stale");
-}
-
-/** @returns {string} */
-function formatPoolQuery() {
-  return String(new URLSearchParams({ filter: filterInput.value, page: String(pageIndex) }));
-}
-
-/** @param {number} index */
-function selectPage(index) {
-  pageIndex = index;
-  refreshPools().catch(showPoolsError);
-}
-
-/** @param {Error} error */
-function showPoolsError(error) {
-  getElement("pools").classList.add("stale");
-  renderChildren("pools-scope", `The figures are frozen (${error.message})`);
-}
-
-async function refreshFindings() {
-  renderFindings(await (await sendRequest("/v1/cluster/status")).json());
+  const response = await sendRequest(`/dashboard/pools?${new URLSearchParams({ filter: filterInput.value })}`);
+  renderPools(await response.json(), latestOverview);
 }
 
 /**
  * Keeps at most one request in flight, and sends none from a background tab.
  * @param {() => Promise<void>} refresh
- * @param {(error: Error) => void} showError
- * @param {number} intervalMillis
  */
-async function pollForever(refresh, showError, intervalMillis) {
+async function pollForever(refresh) {
   for (;;) {
-    const interval = new Promise((resolve) => setTimeout(resolve, intervalMillis));
-    if (!document.hidden && getElement("sign-in").hidden) {
-      await refresh().catch((error) => error instanceof UnauthorizedError ? requestToken(hasToken() ? error.message : "") : showError(error));
-    }
+    const interval = new Promise((resolve) => setTimeout(resolve, pollIntervalMillis));
+    if (!document.hidden && getElement("sign-in").hidden) await refresh().catch(showPollError);
     await interval;
   }
 }
 
-/**
- * A fault that is sent to a paused node would be applied whenever it resumes.
- * @param {boolean} isStale
- */
-function setStale(isStale) {
-  getElement("content").classList.toggle("stale", isStale);
-  for (const button of document.querySelectorAll("[data-fault], #heal-all")) button.toggleAttribute("disabled", isStale);
-  getElement("sign-out").hidden = !hasToken();
-}
-
 /** @param {Error} error */
 function showPollError(error) {
+  if (error instanceof UnauthorizedError) {
+    requestToken(hasToken() ? error.message : "");
+    return;
+  }
   const links = listAlternativeNodes().slice(0, maxAlternativeCount).map((node) => createElement("a", { href: node.url }, node.name));
-  setStale(true);
+  getElement("content").classList.add("stale");
   renderChildren("connection-error", `Cannot read from ${latestOverview?.node ?? "this node"} (${error.message}). `,
     links.length > 0 ? "The figures are frozen. Try " : "", ...links);
 }
@@ -133,14 +88,7 @@ async function applyFault(fault) {
   }
   if (fault.action === "pause") pausedNodes.add(nodeName);
   if (fault.action === "resume") pausedNodes.delete(nodeName);
-  await sendFault(fault).catch((error) => showFaultError(error instanceof RefusalError ? `Cannot ${fault.action}: ${error.message}` :
-    `Outcome unknown: the ${fault.action} may still happen when ${latestOverview?.node} responds again.`));
-}
-
-/** @param {string} text It stays until a later overview shows the true state. */
-function showFaultError(text) {
-  faultErrorTime = performance.now();
-  renderChildren("fault-error", text);
+  await sendFault(fault).catch((error) => renderChildren("fault-error", `Cannot ${fault.action}: ${error.message}`));
 }
 
 /**
@@ -150,7 +98,7 @@ function showFaultError(text) {
 function pauseServingNode(fault) {
   const [successor] = listAlternativeNodes();
   if (!successor) {
-    showFaultError("Cannot pause the last node that answers: no page would be left to resume it.");
+    renderChildren("fault-error", "Cannot pause the last node that answers: no page would be left to resume it.");
     return;
   }
   sendFault(fault).catch(() => {}); // The node stops before it can answer.
@@ -159,13 +107,8 @@ function pauseServingNode(fault) {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  const token = tokenInput.value.trim();
+  setToken(tokenInput.value.trim());
   tokenInput.value = "";
-  if (token.length > maxTokenLength) {
-    renderChildren("token-error", `The token has ${token.length} characters: expected at most ${maxTokenLength}.`);
-    return;
-  }
-  setToken(token);
   getElement("sign-in").hidden = true;
 });
 getElement("sign-out").addEventListener("click", () => requestToken(""));
@@ -173,10 +116,6 @@ getElement("heal-all").addEventListener("click", () => applyFault({ action: "hea
 getElement("content").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLElement && target.dataset.fault) applyFault(JSON.parse(target.dataset.fault));
 });
-filterInput.addEventListener("input", () => selectPage(0));
-getElement("previous-page").addEventListener("click", () => selectPage(Math.max(pageIndex - 1, 0)));
-getElement("next-page").addEventListener("click", () => selectPage(pageIndex + 1));
 
-pollForever(refreshOverview, showPollError, pollIntervalMillis);
-pollForever(refreshPools, showPoolsError, pollIntervalMillis);
-pollForever(refreshFindings, renderUnknownFindings, statusIntervalMillis);
+pollForever(refreshOverview);
+pollForever(refreshPools);

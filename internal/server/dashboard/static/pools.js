@@ -1,31 +1,24 @@
 // The table of pools and their rights by site.
 
-import { createElement, formatCount, formatInteger, getElement, getSiteClass, renderChildren } from "./dom.js";
+import { createElement, formatCount, formatInteger, getSiteClass, renderChildren } from "./dom.js";
 
 /** @import {Overview, Pool, Pools} from "./documents.js" */
-
-const maxUnmentionedAgeSeconds = 10;
-const openingFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", timeZoneName: "short" });
 
 /**
  * @param {Pools} listing
  * @param {Overview} overview
  */
 export function renderPools(listing, overview) {
-  const scope = [`${formatCount(listing.match_count, "pool")}, the most requested first`];
-  if (listing.scan_age_s > maxUnmentionedAgeSeconds) scope.push(`Idle pools were listed ${formatInteger(listing.scan_age_s)} s ago`);
-  if (listing.pools.some((pool) => !pool.complete)) scope.push(`${overview.node} cannot read every shard: ~ marks old or partial figures`);
-  else if (!listing.scan_complete) scope.push("Idle pools may be missing");
+  const scope = listing.total_count === 0 ? ["No pools"] :
+    [`Busiest ${listing.pools.length} of ${formatCount(listing.match_count, "pool")}, ranked ${formatInteger(listing.scan_age_s)} s ago`];
+  if (!listing.scan_complete || listing.pools.some((pool) => !pool.complete)) {
+    scope.push(`${overview.node} cannot read every shard: ~ marks old or partial figures`);
+  }
   renderChildren("pools-scope", scope.join(". "));
-  renderChildren("page", `${formatInteger(listing.page + 1)} of ${formatInteger(listing.page_count)}`);
-  getElement("previous-page").toggleAttribute("disabled", listing.page === 0);
-  getElement("next-page").toggleAttribute("disabled", listing.page + 1 === listing.page_count);
   renderChildren("pools", createElement("tr", {},
-    ...["Pool", "State", "Requests/s", "Left"].map((title) => createElement("th", {}, title)),
-    createElement("th", { class: "legend allocated" }, "Confirmed"),
-    createElement("th", { class: "legend held" }, "Held"),
-    createElement("th", {}, "Limit"),
-    createElement("th", { class: "units" }, "Where the units are"),
+    ...["Pool", "Where the units are", "Limit"].map((title) => createElement("th", {}, title)),
+    createElement("th", { class: "legend allocated" }, "Allocated"),
+    createElement("th", { class: "legend held" }, "of which held"),
     ...overview.sites.map((site, index) => createElement("th", { class: `legend ${getSiteClass(index)}` }, site.name)),
   ), ...listing.pools.map(createRow));
 }
@@ -35,39 +28,20 @@ export function renderPools(listing, overview) {
  * @returns {Element}
  */
 function createRow(pool) {
-  const { label, tone } = describeState(pool);
   return createElement("tr", {},
-    createElement("th", { scope: "row" }, createElement("bdi", {}, pool.name)),
-    createElement("td", { class: `state ${tone}` }, label),
-    createCell("Requests/s", Math.round(pool.request_rate), pool.complete),
-    createCell("Left", pool.available, pool.complete, "≥\u00a0"),
-    createCell("Confirmed", pool.allocated - pool.held, pool.complete),
-    createCell("Held", pool.held, pool.complete),
-    createCell("Limit", pool.limit, pool.complete),
-    createElement("td", { class: "units" }, createBar(pool)),
-    ...pool.sites.map((site) => createCell(false, site.free, site.complete)));
+    createElement("th", { scope: "row", title: pool.name }, createElement("bdi", {}, pool.name)),
+    createElement("td", {}, createBar(pool)),
+    ...[pool.limit, pool.allocated, pool.held].map((value) => createCell(value, pool.complete)),
+    ...pool.sites.map((site) => createCell(site.free, site.complete)));
 }
 
 /**
- * @param {Pool} pool
- * @returns {{label: string, tone: string}}
- */
-function describeState(pool) {
-  if (pool.closed) return { label: pool.opens_at_ms > 0 ? `opens ${openingFormat.format(pool.opens_at_ms)}` : "closed", tone: "accent" };
-  if (pool.available > 0) return { label: "on sale", tone: "good" };
-  return pool.complete ? { label: "sold out", tone: "warning" } : { label: "no units reachable", tone: "bad" };
-}
-
-/**
- * @param {string | false} label A narrow screen shows only the cells that have one.
  * @param {number} value
  * @param {boolean} isComplete
- * @param {string} mark
  * @returns {Element}
  */
-function createCell(label, value, isComplete, mark = "~") {
-  const partialText = value === 0 ? "unknown" : mark + formatInteger(value);
-  return createElement("td", { class: !isComplete && "incomplete", "data-label": label }, isComplete ? formatInteger(value) : partialText);
+function createCell(value, isComplete) {
+  return createElement("td", { class: !isComplete && "incomplete" }, `${isComplete ? "" : "~"}${formatInteger(value)}`);
 }
 
 /**

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// stableTicks is the time for which the preferred node must keep up before leadership returns to it,
+	// and the time between two hand-overs.
+	stableTicks = 10
+	// handOverTimeout is the time after which a leader abandons a hand-over and proposes again. Slow commits
+	// extend it up to threefold.
+	handOverTimeout = 2 * tickInterval
+)
+
+func (s *supervisor) checkHandOver() {
+	r := s.replica
+	if s.handOverTarget != 0 && r.host.clock >= s.handOverDeadline {
+		if target := r.host.getName(s.handOverTarget.getNode()); r.host.isShuttingDown {
+			r.logger.Info("successor did not take leadership; it may be stopping too", "to", target)
+		} else {
+			r.logger.Warn("leadership hand-over timed out", "to", target)
+		}
+		s.handOverTarget = 0
+		r.raft.TransferLeader(uint64(r.id)) // Aborts the transfer.
+	}
+	successor, fasterSuccessor := s.selectSuccessor(), s.selectFasterSuccessor()
+	switch {
+	case successor == 0:
+	case fasterSuccessor != 0:
+		s.yieldLeadership(fasterSuccessor)
+	case r.leadership == nil || s.isBlockingProposals():
+	case r.host.isShuttingDown || r.host.isDrained(r.id.getNode()) || s.shouldReturnLeadership(successor):
+		s.handOver(successor)
+	}
+}
+
+func (s *supervisor) shouldReturnLeadership(successor memberID) bool {
+	r := s.replica
+	return successor.getNode() == r.shard.GetPreferredNode() && s.getFollower(successor).currentTicks >= stableTicks &&
+		s.isFitToLead(s.getFollower(successor))
+}
+
+// listSuccessors returns the voters that could lead at once, the most preferred first.
+func (s *supervisor) listSuccessors() []memberID {
+	r := s.replica
+	successors := slices.DeleteFunc(slices.Clone(r.state.membership.Voters), func(id memberID) bool {
+		// A new leader has not yet heard which followers decline.
+		return id == r.id || s.getFollower(id).currentTicks == 0 || s.getFollower(id).isDeclining || r.host.isDrained(id.getNode())
+	})
+	slices.SortFunc(successors, func(left, right memberID) int { return r.getPreference(left) - r.getPreference(right) })
+	return successors
+}
+
+// selectSuccessor returns the first of listSuccessors, or 0.
+func (s *supervisor) selectSuccessor() memberID { return cmp.Or(s.listSuccessors()...) }
+
+// handOver stops proposals. The library tells successor to campaign once it has the whole log, and the
+// acknowledgement that shows this also commits the last batch.
+func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
+	r := s.replica
+	if successor == 0 || (r.host.clock < s.nextHandOver && !r.host.isShuttingDown) {
+		return false
+	}
+	s.handOverTarget = successor
+	s.handOverDeadline = r.host.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
+	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
+	r.raft.TransferLeader(uint64(successor))
+	r.drainReady()
+	return true
+}
+
+// needsHandOver reports whether stopping now would leave the shard waiting for an election timeout that
+// this replica can still avoid: it has a successor, or its vote is in the successor's election.
+func (r *replica) needsHandOver() bool {
+	if r.supervisor != nil {
+		return r.supervisor.handOverTarget != 0 || r.supervisor.selectSuccessor() != 0
+	}
+	return r.phase == phaseActive && r.election.lastLeader == r.id
+}
+
+func (r *replica) isDecliningLeadership() bool {
+	return !r.canCampaign() || r.host.isDrained(r.id.getNode()) || r.state.records.IsBacklogged()
+}

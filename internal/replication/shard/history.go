@@ -1,0 +1,76 @@
+package shard
+
+import "github.com/escrowd/escrowd/internal/base/failpoint"
+
+// A shard that has served on restored disks has two histories, and a position does not tell them apart: both can have
+// an entry of the same term and index. The record log does. It holds every decided request, and its checksums are chained.
+
+// commitPoint is a state that a shard has committed.
+type commitPoint struct {
+	position
+	records recordPrefix
+}
+
+func (prefix recordPrefix) isKnown() bool { return prefix != recordPrefix{} }
+
+// extendTo returns the later of two points. Of two histories, that is the one with more records.
+func (point commitPoint) extendTo(other commitPoint) commitPoint {
+	isLater := other.Index > point.Index || (other.position == point.position && other.records.isKnown())
+	if point.records.isKnown() && other.records.isKnown() && point.records.Length != other.records.Length {
+		isLater = other.records.Length > point.records.Length
+	}
+	if isLater {
+		return other
+	}
+	return point
+}
+
+// historyRelation is how a commitPoint compares with a replica's applied state.
+type historyRelation int
+
+const (
+	// relationCovered: the replica has every record of the point.
+	relationCovered historyRelation = iota
+	// relationAhead: the point may follow the applied state.
+	relationAhead
+	// relationConflicting: the point is of another history, and has records that this one will never have.
+	relationConflicting
+)
+
+func (r *replica) compareHistory(point commitPoint) historyRelation {
+	isAhead, records := point.Index > r.state.applied.Index, point.records
+	if failpoint.IsEnabled("history_identified_by_index") {
+		records = recordPrefix{}
+	}
+	switch {
+	case !records.isKnown():
+	case records.Length > r.state.recordLength:
+		if !isAhead {
+			return relationConflicting
+		}
+	case records != r.readRecordPrefix(records.Length):
+		return relationConflicting
+	case records.Length < r.state.recordLength:
+		return relationCovered // At a higher index, it is of a fork that has decided nothing.
+	}
+	if isAhead {
+		return relationAhead
+	}
+	return relationCovered
+}
+
+// getAppliedPoint names the records only if their checksum is in memory, and no failure has interrupted a batch. A wrong
+// one would halt every other replica.
+func (r *replica) getAppliedPoint() commitPoint {
+	if r.state.records == nil || r.state.records.GetLength() != r.state.recordLength || r.host.err != nil {
+		return commitPoint{position: r.state.applied}
+	}
+	return commitPoint{r.state.applied, r.readRecordPrefix(r.state.recordLength)}
+}
+
+// readRecordPrefix stops the Host if the disk fails.
+func (r *replica) readRecordPrefix(length int64) recordPrefix {
+	checksum, err := r.state.records.GetChecksum(length)
+	r.host.setError(r.host.wrapShardError(r.shard, err))
+	return recordPrefix{Length: length, Checksum: checksum}
+}

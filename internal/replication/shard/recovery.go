@@ -1,0 +1,239 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// witnessTimeout is the time for which a poll waits for the witnesses that it does not require. Any of them may hold
+// the only record of the latest commits.
+const witnessTimeout = time.Second
+
+// recovery is the state of the rules by which a started replica rejoins its group. A disk may be old or empty, so the
+// replica needs positive evidence: its watermark, the other voters, or witnesses. spec/recovery.md has the rules
+// and their models, and journal/recovery-evidence.md the reasons.
+type recovery struct {
+	pollRound
+	// runID is the run that this process has continued or begun.
+	runID uint64
+
+	// witnessRecords holds the last response of each witness, in any round.
+	witnessRecords map[topology.NodeID]evidence
+
+	// target is the log position that ends phaseCatchingUp.
+	target position
+	// isLogLost means that in the last round no voter's log reached the evidence.
+	isLogLost bool
+
+	// conflict is evidence of another history that has decided requests which this one lacks. No log reaches it.
+	conflict *commitPoint
+	// forkTerm is the highest term of another history that the applied state covers, or 0. The next leader exceeds it,
+	// because routes and leases follow the highest term.
+	forkTerm uint64
+	// hasRival means that the watermark or a witness knows another incarnation that has served.
+	hasRival bool
+	// isUnwitnessed is set for a disk of format 1, whose shard has not reported to any witness.
+	isUnwitnessed bool
+
+	// lastSender is polled as well. It may be the only member that an empty or a removed replica knows of.
+	lastSender memberID
+	// foreignSender is the last sender of another incarnation, and divergence the reason for phaseDiverged.
+	foreignSender memberID
+	divergence    string
+}
+
+// beginRecovery compares the replayed disk with the watermark.
+func (r *replica) beginRecovery() {
+	if r.phase == phaseRemoved {
+		return
+	}
+	r.readIncarnation()
+	loaded := r.host.loadWatermark(r.shard)
+	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed, Records: loaded.Records})
+	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
+	r.recovery.isUnwitnessed = len(r.runs) == 0
+	if r.matchesWatermark(loaded) {
+		failpoint.Count("watermark_matched")
+		r.isProven, r.watermark, r.recovery.runID = true, loaded, loaded.RunID
+		r.beginPollRound()
+		return
+	}
+	if loaded.Member == r.id {
+		failpoint.Count("disk_behind_watermark")
+		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "committed", loaded.Committed.Index)
+	}
+	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))
+}
+
+// completePollRound acts on the answers once they suffice. A later round replaces the target, which
+// is unreachable if its only holder has lost an unacknowledged suffix since.
+func (r *replica) completePollRound() {
+	r.restartSupersededRun()
+	switch {
+	case r.phase > phaseCatchingUp || r.recovery.isComplete || !r.newest.hasMember(r.id):
+	case r.isPollComplete():
+		r.adoptAnswers(r.findLongestLog(r.hasAnswered))
+	case len(r.listSilentVoters()) == 0:
+		r.checkForLostLog(r.findLongestLog(r.hasAnswered)) // One record proves a loss, so that needs no quorum.
+	}
+}
+
+func (r *replica) isPollComplete() bool {
+	haveAllAnswered := len(r.listSilentVoters()) == 0
+	if failpoint.IsEnabled("poll_one_voter") {
+		haveAllAnswered = len(r.recovery.answers) > 0
+	}
+	// Proven voters that are a quorum hold every committed change, so the membership is not a former one.
+	if r.hasPolledQuorum(r.hasProof) {
+		// A forgotten vote or acknowledgement may be known to just one voter. A learner has given none that counts.
+		isVoter := slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool { return polled.hasVoter(r.id) })
+		// Watermarks are stale on machines that the whole quorum has left and returned to, which only a witness can tell.
+		return (haveAllAnswered || r.isProven || !isVoter) && (r.hasPolledQuorum(r.isActiveResponder) || r.awaitEvidence())
+	}
+	if failpoint.IsEnabled("recovery_without_witnesses") {
+		return haveAllAnswered
+	}
+	if failpoint.IsEnabled("shard_created_without_bootstrap") && r.canCreateShard() {
+		return true
+	}
+	// An empty disk confirms nothing. If most are empty, the others may never have received what those committed.
+	hasLogQuorum := r.hasPolledQuorum(r.hasLog)
+	if failpoint.IsEnabled("empty_voter_counted") {
+		hasLogQuorum = true
+	}
+	return haveAllAnswered && hasLogQuorum && !r.recovery.hasRival && r.hasWitnessQuorum() && r.awaitEvidence()
+}
+
+// awaitEvidence reports whether a quorum that has been down may resume. It waits until every witness has responded, or
+// witnessTimeout has passed since the round's first call.
+//
+// A node's replicas share a disk, so evidence against one applies to all. A shard that was idle since a backup could
+// serve on it, but would then lose those writes when the latest directories return for a halted one.
+func (r *replica) awaitEvidence() (mayResume bool) {
+	r.recovery.witnessDeadline = cmp.Or(r.recovery.witnessDeadline, r.host.clock+witnessTimeout)
+	if failpoint.IsEnabled("witnesses_not_awaited") {
+		return true
+	}
+	isWaiting := func(other *replica) bool {
+		if other != r && other.phase != phasePolling {
+			return false
+		}
+		mayHalt := other != r && other.lacksCommittedLog(other.findLongestLog(other.hasAnswered))
+		return mayHalt || !other.haveAllWitnessesResponded()
+	}
+	return r.findHaltedNeighbor() == nil && (r.host.clock >= r.recovery.witnessDeadline || !slices.ContainsFunc(r.host.replicas, isWaiting))
+}
+
+// findHaltedNeighbor returns a halted replica of another shard on this node, or nil. None counts for a replica
+// that supersedes a fork, since the directories that ran later are the wrong ones for it.
+func (r *replica) findHaltedNeighbor() *replica {
+	if failpoint.IsEnabled("halted_neighbor_ignored") {
+		return nil
+	}
+	for _, other := range r.host.replicas {
+		if other != r && r.phase == phasePolling && r.recovery.forkTerm == 0 && other.isHalted() {
+			return other
+		}
+	}
+	return nil
+}
+
+// haveAllWitnessesResponded ignores the voters, so that one which is down does not delay the other two.
+func (r *replica) haveAllWitnessesResponded() bool {
+	voters := listNodes(r.listPolledVoters())
+	return !slices.ContainsFunc(r.listSilentWitnesses(), func(id topology.NodeID) bool { return !slices.Contains(voters, id) })
+}
+
+// hasWitnessQuorum reports whether enough witnesses could have contradicted the voters. One without a record could
+// not: it may be new or wiped.
+func (r *replica) hasWitnessQuorum() bool {
+	isCounted := func(id topology.NodeID) bool {
+		if failpoint.IsEnabled("empty_witness_counted") {
+			return r.hasWitnessResponded(id)
+		}
+		return r.recovery.witnessHasRecord[id] || (r.recovery.isUnwitnessed && r.hasWitnessResponded(id))
+	}
+	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool {
+		return !r.selectIndependentWitnesses(polled.Voters).hasReadQuorum(isCounted, r.hasWitnessResponded)
+	})
+}
+
+// selectIndependentWitnesses omits the nodes of voters, and drained nodes, which may have been switched off.
+func (r *replica) selectIndependentWitnesses(voters []memberID) witnessSet {
+	return r.witnesses.excludeVoters(voters).excludeLocal(r.host.isDrained)
+}
+
+func (r *replica) adoptAnswers(longest position) {
+	r.recovery.target = slices.MaxFunc([]position{longest, r.newest.Position}, position.compare)
+	highestTerm := max(r.hardState.Term, r.committed.Term, r.recovery.target.Term, r.recovery.forkTerm)
+	for _, answer := range r.recovery.answers { // Computes a maximum, so the order is irrelevant.
+		highestTerm = max(highestTerm, answer.Term)
+	}
+	r.recovery.isComplete = true
+	wasPolling := r.phase == phasePolling
+	if wasPolling {
+		// The vote is spent, since this member may have cast it before the restart.
+		adopted := hardState{Term: highestTerm, Vote: uint64(r.id)}
+		if failpoint.IsEnabled("vote_not_spent") {
+			adopted.Vote = 0
+		}
+		r.phase = phaseCatchingUp
+		r.adoptTerm(adopted)
+		r.resetElectionTimer()
+	}
+	r.checkForLostLog(longest)
+	r.checkCaughtUp()
+	switch { // If there is a leader, its followers ignore the pre-vote.
+	case !wasPolling || !r.canCampaign():
+	case r.getRank() == 0:
+		r.election.deadline = r.host.clock
+	case r.host.clock >= witnessTimeout: // The preferred node has had that long to start.
+		r.setElectionTimer(0)
+	}
+}
+
+// lacksCommittedLog reports whether neither this log nor the longest of the other voters reaches the evidence.
+func (r *replica) lacksCommittedLog(longest position) bool {
+	return !r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast())
+}
+
+func (r *replica) checkForLostLog(longest position) {
+	wasHalted := r.isHalted()
+	r.recovery.isLogLost = r.leader == 0 && r.lacksCommittedLog(longest)
+	if r.isHalted() && !wasHalted {
+		failpoint.Count("committed_entries_lost")
+		r.host.saveEvidence(r.shard, r.getEvidence()) // A reboot would erase the watermark that it may have come from.
+		r.logger.Error("shard is halted because it has lost committed state", "reason", r.describeProblem())
+	}
+}
+
+// isHalted reports whether the shard cannot elect a leader before one of its nodes starts on another disk.
+func (r *replica) isHalted() bool {
+	return r.phase <= phaseCatchingUp && r.recovery.isLogLost && r.leader == 0
+}
+
+// adoptTerm sets the term and the vote of next. Until they are durable, the replica's acknowledgements
+// and votes are deferred like any others.
+func (r *replica) adoptTerm(next hardState) {
+	r.hardState.Term, r.hardState.Vote = next.Term, next.Vote
+	r.writeLogRecord(nil)
+	r.restartRaft()
+}
+
+// isElectable reports whether this replica may help to elect a log that ends at last.
+func (r *replica) isElectable(last position) bool {
+	return r.reachesEvidence(last) && (r.phase == phaseActive || !last.isBefore(r.recovery.target))
+}
+
+// checkCaughtUp may use the in-memory log, because no vote, poll answer or watermark leaves before it is durable.
+func (r *replica) checkCaughtUp() {
+	if r.phase == phaseCatchingUp && r.isElectable(r.log.getLast()) {
+		r.phase, r.isProven = phaseActive, true
+		r.deferWatermark()
+		r.logger.Debug("replica has recovered", "term", r.hardState.Term, "last", r.log.getLast().Index)
+	}
+}

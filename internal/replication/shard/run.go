@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+)
+
+// A run is the life of a member from one start without proof to the next. A node that has run on a second machine
+// can return to the first one's disk, which still matches that machine's watermark, or resume there from a pause.
+// Its peers then know a later run id than its own.
+//
+// A run id has a counter in its high 32 bits. The low bits are random, since a lost disk can repeat a counter.
+
+func (table runTable) getID(member memberID) uint64 {
+	for _, known := range table {
+		if known.Member == member {
+			return known.ID
+		}
+	}
+	return 0
+}
+
+// beginRun discards the proof, if there is one, and starts a run that is later than previousID.
+func (r *replica) beginRun(previousID uint64) {
+	r.isProven, r.watermark = false, watermark{}
+	r.recovery.runID = (previousID>>32+1)<<32 | uint64(r.host.config.Random.Uint32())
+	r.mergeRuns(run{Member: r.id, ID: r.recovery.runID})
+	r.beginPollRound()
+}
+
+// mergeRuns keeps the latest run of each member. The next log record saves the result.
+func (r *replica) mergeRuns(runs ...run) (hasChanged bool) {
+	for _, reported := range runs {
+		if reported.ID > r.runs.getID(reported.Member) && !r.newest.hasRemoved(reported.Member) {
+			isObsolete := func(known run) bool { return known.Member == reported.Member || r.newest.hasRemoved(known.Member) }
+			r.runs = append(slices.DeleteFunc(slices.Clone(r.runs), isObsolete), reported)
+			r.hasUnsavedMembers, hasChanged = true, true
+		}
+	}
+	return hasChanged
+}
+
+// learnRuns saves the runs that a peer reports, before any later poll answer leaves.
+func (r *replica) learnRuns(runs runTable) {
+	if r.phase <= phaseActive && r.mergeRuns(runs...) {
+		r.restartSupersededRun()
+		r.writeLogRecord(nil)
+	}
+}
+
+// isSuperseded reports whether the sender's member has a later run. A tombstone has no run id.
+func (r *replica) isSuperseded(received *envelope) bool {
+	return received.RunID != 0 && received.RunID < r.runs.getID(received.From) && !failpoint.IsEnabled("superseded_run_admitted")
+}
+
+// restartSupersededRun recovers again if the replica has heard of a later run of its member than its own.
+func (r *replica) restartSupersededRun() {
+	if latestID := r.runs.getID(r.id); r.phase <= phaseActive && latestID > r.recovery.runID && !failpoint.IsEnabled("later_run_ignored") {
+		failpoint.Count("run_superseded")
+		r.stopRaft()
+		r.phase, r.deferred = phasePolling, nil
+		r.beginRun(latestID)
+		r.sendPolls()
+	}
+}

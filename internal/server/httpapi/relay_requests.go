@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+const (
+	// relayTimeout bounds the wait for a response's header, and for each part of its body. It allows for one
+	// unresponsive node, followed by a call that waits for every site.
+	relayTimeout   = 10 * time.Second
+	relayChunkSize = 16 << 10
+)
+
+var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authenticate", replayedHeader}
+
+// relayRequest sends the call to a node over HTTP, and copies the response.
+func (relay *Relay) relayRequest(exchange *exchange, route *route, upstream Upstream) {
+	header := http.Header{}
+	for _, name := range []string{"Accept", "Idempotency-Key"} {
+		if value := exchange.http.Request.Header.Peek(name); len(value) > 0 {
+			header.Set(name, string(value))
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(relayTimeout, cancel)
+	// The transport may still read the request body after an early response.
+	response, err := upstream.SendRequest(ctx, route.method, exchange.formatTarget(route), header, bytes.Clone(exchange.body.Bytes()))
+	if err != nil {
+		timer.Stop()
+		exchange.writeResult(relay.convertUpstreamError(err))
+		return
+	}
+	relay.copyResponse(exchange, response, timer)
+	exchange.runAfterResponse(func() {
+		timer.Stop()
+		_ = response.Body.Close()
+	})
+}
+
+// formatTarget encodes the path again, because net/http would decode the slashes of one that has other raw bytes.
+func (exchange *exchange) formatTarget(route *route) string {
+	parameter := exchange.parameter
+	if exchange.query.Has(pathParameterAliases[route.parameterName]) {
+		parameter = protocol.NamePlaceholder
+	}
+	target := route.prefix + url.PathEscape(parameter) + route.suffix
+	if len(exchange.query) > 0 {
+		target += "?" + exchange.query.Encode()
+	}
+	return target
+}
+
+// copyResponse streams a large body, so a node's failure
+// in the middle also ends the caller's connection without the final chunk.
+func (relay *Relay) copyResponse(exchange *exchange, response *http.Response, timer *time.Timer) {
+	if response.ContentLength >= 0 && response.ContentLength <= relayChunkSize {
+		body, err := io.ReadAll(response.Body)
+		if err != nil {
+			exchange.writeResult(relay.convertUpstreamError(err))
+			return
+		}
+		exchange.http.Response.SetBodyRaw(body)
+	} else {
+		exchange.writeLines(func(output []byte) ([]byte, error) {
+			timer.Reset(relayTimeout)
+			defer timer.Stop()
+			output = slices.Grow(output, relayChunkSize)[:relayChunkSize]
+			count, err := response.Body.Read(output)
+			return output[:count], err
+		})
+	}
+	exchange.http.SetStatusCode(response.StatusCode)
+	for _, name := range relayedResponseHeaders {
+		if value := response.Header.Get(name); value != "" {
+			exchange.http.Response.Header.Set(name, value)
+		}
+	}
+}

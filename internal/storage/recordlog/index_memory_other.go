@@ -1,5 +1,0 @@
-//go:build !linux
-
-package recordlog
-
-const populateFlag = 0
