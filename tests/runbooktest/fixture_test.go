@@ -82,10 +82,23 @@ func startFixture(t *testing.T) *fixture {
 	return f
 }
 
+const networkCount = 120
+
+// formatNetwork starts above 127.127., whose host 127.127.0.1 contains the prefix that runShell replaces.
+func formatNetwork(index int) string { return fmt.Sprintf("127.%d.", 128+index) }
+
+func TestAddressesAreReplacedOnce(t *testing.T) {
+	for index := range networkCount {
+		if host := formatNetwork(index) + "0.1"; strings.Contains(host, "127.0.") {
+			t.Errorf("runShell would replace a part of host=%s", host)
+		}
+	}
+}
+
 // reserveNetwork sets f.network. No other fixture takes it while the listener is open.
 func (f *fixture) reserveNetwork() (listener net.Listener) {
 	f.waitUntil(func() (err error) {
-		f.network = fmt.Sprintf("127.%d.", 100+rand.N(150))
+		f.network = formatNetwork(rand.N(networkCount))
 		listener, err = net.Listen("tcp", f.network+"0.1:7398")
 		return err
 	})
