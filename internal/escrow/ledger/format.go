@@ -15,7 +15,7 @@ import (
 //msgp:limit arrays:1048576
 
 // formatVersion covers every key and value in this file.
-const formatVersion = 3
+const formatVersion = 4
 
 // Row keys start with one of these bytes.
 const (

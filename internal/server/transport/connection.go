@@ -16,7 +16,7 @@ import (
 )
 
 // protocolVersion covers the handshake, the frames and the payloads inside them.
-const protocolVersion = 4
+const protocolVersion = 5
 
 var protocolMagic = [4]byte{'E', 'S', 'C', 'P'}
 
