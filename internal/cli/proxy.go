@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/base/logqueue"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/server/proxy"
 )
@@ -50,7 +51,9 @@ func newProxyCommand() *cobra.Command {
 	flags.StringSliceVar(&options.allowedHosts, "allow-host", nil, "DNS `name` with dots by which callers reach the proxy; repeatable")
 	flags.DurationVar(&options.shutdownDelay, "shutdown-delay", 5*time.Second, "how long to keep serving after a signal, for an application that stops at the same time")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runProxy(command.Context(), options, slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)))
+		output := logqueue.NewWriter(command.ErrOrStderr())
+		defer output.Close()
+		return runProxy(command.Context(), options, slog.New(slog.NewJSONHandler(output, nil)))
 	}
 	return command
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/escrowd/escrowd/internal/base/logqueue"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/server/dashboard"
@@ -58,7 +59,9 @@ func newServeCommand() *cobra.Command {
 			if err := options.logLevel.UnmarshalText([]byte(logLevel)); err != nil {
 				return err
 			}
-			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: options.logLevel})
+			output := logqueue.NewWriter(command.ErrOrStderr(), "node", options.nodeName)
+			defer output.Close()
+			handler := slog.NewJSONHandler(output, &slog.HandlerOptions{Level: options.logLevel})
 			logger := slog.New(handler).With("node", options.nodeName)
 			err := runNode(command.Context(), options, logger)
 			if err != nil {
