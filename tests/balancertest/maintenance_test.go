@@ -87,3 +87,28 @@ func TestBalancersOutlastNodesIdleTimeoutOfStreams(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectedRequestsDoNotRemoveNodesFromBalancer(t *testing.T) {
+	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
+		t.Run(configName, func(t *testing.T) {
+			fixture := startNodes(t)
+			fixture.startBalancer("../../deploy/"+configName, terminationHost)
+			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
+			padding := strings.Repeat("a", 4500)
+			for index := range 20 {
+				request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, fixture.balancerURL+"/v1/batch", strings.NewReader(formatLargeBatch(index, 1<<20)))
+				requireNoError(t, err)
+				if index%2 == 0 { // The others lack only a token.
+					request.Header = http.Header{"X-First": {padding}, "X-Second": {padding}}
+				}
+				if response, err := fixture.http.Do(request); err == nil { // A balancer may reset the connection.
+					requireNoError(t, response.Body.Close())
+				}
+				status, body, err := fixture.sendRequest(http.MethodGet, fixture.balancerURL+"/v1/pools/show", "")
+				if status != http.StatusOK {
+					t.Fatalf("another caller got status=%d body=%.80q error=%v after index=%d", status, body, err, index)
+				}
+			}
+		})
+	}
+}
