@@ -31,7 +31,7 @@ func newCertIssueCommand() *cobra.Command {
 	var sharedNames []string
 	addSharedNameFlag(command, &sharedNames)
 	getAuthorityPath := addAuthorityFlag(command)
-	return bindConfigAction(command, requireSecurity(func(command *cobra.Command, file *config.File, names []string) error {
+	return bindConfigEdit(command, requireSecurity(func(command *cobra.Command, file *config.File, names []string) error {
 		if *validity <= 0 {
 			return fmt.Errorf("--validity=%s must be positive", *validity)
 		}
@@ -76,7 +76,7 @@ func issueCertificates(command *cobra.Command, file *config.File, authorityPath 
 		if err := authority.IssueCertificate(path, node, validity, file.Cluster.SharedNames...); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Copy it to host %s.\n", path, node.Host)
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Copy it to host %s.\n", path, config.GetPeerHost(node))
 	}
 	return nil
 }
@@ -94,7 +94,7 @@ func listNodeNames(file *config.File) []string {
 func newCertNewCACommand() *cobra.Command {
 	command := &cobra.Command{Use: "new-ca", Short: "Replace the CA key, and trust the new CA beside the old one", Args: cobra.NoArgs}
 	getAuthorityPath := addAuthorityFlag(command)
-	return bindConfigAction(command, requireSecurity(func(command *cobra.Command, file *config.File, _ []string) error {
+	return bindConfigEdit(command, requireSecurity(func(command *cobra.Command, file *config.File, _ []string) error {
 		authority, err := credentials.CreateAuthority(getAuthorityPath(file))
 		if err != nil {
 			return err
@@ -112,7 +112,7 @@ func newCertNewCACommand() *cobra.Command {
 func newCertRetireCACommand() *cobra.Command {
 	command := &cobra.Command{Use: "retire-ca", Short: "Stop trusting every CA but the newest", Args: cobra.NoArgs}
 	getAuthorityPath := addAuthorityFlag(command)
-	return bindConfigAction(command, requireSecurity(func(command *cobra.Command, file *config.File, _ []string) error {
+	return bindConfigEdit(command, requireSecurity(func(command *cobra.Command, file *config.File, _ []string) error {
 		authority, err := credentials.LoadAuthority(getAuthorityPath(file))
 		if err != nil {
 			return err

@@ -26,6 +26,13 @@ func bindConfigAction(command *cobra.Command, action configAction) *cobra.Comman
 	return command
 }
 
+// bindConfigEdit is bindConfigAction for an action that writes the configuration or the credentials.
+func bindConfigEdit(command *cobra.Command, action configAction) *cobra.Command {
+	return bindConfigAction(command, func(command *cobra.Command, file *config.File, arguments []string) error {
+		return config.Edit(file.Path, func(file *config.File) error { return action(command, file, arguments) })
+	})
+}
+
 // requireSecurity restricts action to clusters that have credentials.
 func requireSecurity(action configAction) configAction {
 	return func(command *cobra.Command, file *config.File, arguments []string) error {

@@ -60,16 +60,10 @@ func (options *initOptions) initializeCluster(output io.Writer, siteArguments []
 	if err := file.Validate(); err != nil {
 		return err
 	}
-	if entries, _ := os.ReadDir(options.directory); len(entries) > 0 {
-		return fmt.Errorf("--dir=%s is not empty; init never overwrites a cluster's identity", options.directory)
-	}
 	if err := os.MkdirAll(options.directory, 0o755); err != nil {
 		return err
 	}
-	if err := credentials.CreateAll(file); err != nil {
-		return err
-	}
-	if err := file.Save(); err != nil {
+	if err := config.RunLocked(file.Path, func() error { return options.writeFiles(file) }); err != nil {
 		return err
 	}
 	if err := printLayout(output, cluster); err != nil {
@@ -83,6 +77,16 @@ Then create the shards, once: escrowd cluster bootstrap --url NODE_URL --ca-file
 `, file.Path, file.ResolvePath(file.Security.CAFile), file.ResolvePath(file.Security.TokensFile),
 		file.ResolvePath(file.Security.CertificateDirectory), file.ResolvePath(credentials.PrivateDirectory))
 	return nil
+}
+
+func (options *initOptions) writeFiles(file *config.File) error {
+	if entries, _ := os.ReadDir(options.directory); len(entries) > 0 {
+		return fmt.Errorf("--dir=%s is not empty; init never overwrites a cluster's identity", options.directory)
+	}
+	if err := credentials.CreateAll(file); err != nil {
+		return err
+	}
+	return file.Save()
 }
 
 func (options *initOptions) buildCluster(siteArguments []string) (*topology.Cluster, error) {

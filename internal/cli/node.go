@@ -60,7 +60,7 @@ func newNodePlacementCommand(use, short, risk string, placeNode nodePlacer) *cob
 	command := &cobra.Command{Use: use, Short: short, Long: risk, Args: cobra.ExactArgs(2)}
 	basePort := command.Flags().Int("base-port", 0, "the node takes the host's first two unused ports from here (default: the cluster's lowest port)")
 	getAuthorityPath := addAuthorityFlag(command)
-	return bindConfigAction(command, func(command *cobra.Command, file *config.File, arguments []string) error {
+	return bindConfigEdit(command, func(command *cobra.Command, file *config.File, arguments []string) error {
 		if !command.Flags().Changed("base-port") {
 			*basePort = config.FindBasePort(file.Cluster)
 		}
@@ -76,14 +76,15 @@ func newNodePlacementCommand(use, short, risk string, placeNode nodePlacer) *cob
 				return err
 			}
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes.\n", node.Name, node.ClientAddress, node.PeerAddress)
+		fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes. Its host label is %s.\n",
+			node.Name, node.ClientAddress, node.PeerAddress, node.Host)
 		return saveNodeChange(command, file, node.Name)
 	})
 }
 
 func newNodeEditCommand(verb, short, risk string, edit func(*topology.Node) error) *cobra.Command {
 	command := &cobra.Command{Use: verb + " NODE", Short: short, Long: risk, Args: cobra.ExactArgs(1)}
-	return bindConfigAction(command, func(command *cobra.Command, file *config.File, arguments []string) error {
+	return bindConfigEdit(command, func(command *cobra.Command, file *config.File, arguments []string) error {
 		id, err := file.FindNode(arguments[0])
 		if err != nil {
 			return err

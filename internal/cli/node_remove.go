@@ -42,13 +42,12 @@ func newNodeRemoveCommand() *cobra.Command {
 			return fmt.Errorf("node=%s was not removed: %w", arguments[0], err)
 		}
 		// Another command may have edited the file during the wait.
-		if file, err = config.Load(file.Path); err != nil {
-			return err
-		}
-		if err := markRemoved(file, arguments[0]); err != nil {
-			return err
-		}
-		return saveNodeChange(command, file, arguments[0])
+		return config.Edit(file.Path, func(file *config.File) error {
+			if err := markRemoved(file, arguments[0]); err != nil {
+				return err
+			}
+			return saveNodeChange(command, file, arguments[0])
+		})
 	})
 }
 

@@ -77,3 +77,25 @@ func TestRemovalIsRefusedWhileAShardMayNeedTheNode(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairedMachineIsAFailureDomainOfItsOwn(t *testing.T) {
+	for _, hosts := range [][2]string{{"c", "d"}, {"127.0.1.3", "127.0.1.4"}} {
+		t.Chdir(t.TempDir())
+		checkCommandLine(t, "init --dir . fra=a,b,"+hosts[0], false, "")
+		checkCommandLine(t, "node replace fra-2 "+hosts[1], false, "Copy it to host "+hosts[1]+".")
+		checkCommandLine(t, "node add fra "+hosts[0], false, "Copy it to host "+hosts[0]+".")
+		checkCommandLine(t, "node drain fra-1", false, "")
+		checkCommandLine(t, "node add fra "+hosts[0], false, "")
+		checkCommandLine(t, "node drain fra-0", true, "are on 2")
+	}
+}
+
+func TestLabelThatMayNameItsNodesMachineIsShared(t *testing.T) {
+	for _, address := range []string{"127.0.1.3", "c.example.com"} {
+		t.Chdir(t.TempDir())
+		checkCommandLine(t, "init --dir . fra=a,b,c", false, "")
+		checkCommandLine(t, "node replace fra-2 "+address, false, "")
+		checkCommandLine(t, "node add fra c", false, "Its host label is c.")
+		checkCommandLine(t, "node drain fra-1", true, "are on 2")
+	}
+}

@@ -17,7 +17,7 @@ func newTokenCommand() *cobra.Command {
 func newTokenIssueCommand() *cobra.Command {
 	command := &cobra.Command{Use: "issue NAME", Short: "Add a token and print it; only its hash is stored", Args: cobra.ExactArgs(1)}
 	roleName := command.Flags().String("role", credentials.RoleRead.String(), "read, sell or admin")
-	return bindConfigAction(command, requireSecurity(func(command *cobra.Command, file *config.File, arguments []string) error {
+	return bindConfigEdit(command, requireSecurity(func(command *cobra.Command, file *config.File, arguments []string) error {
 		var role credentials.Role
 		if err := role.UnmarshalText([]byte(*roleName)); err != nil {
 			return err
@@ -36,7 +36,7 @@ func newTokenIssueCommand() *cobra.Command {
 
 func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Delete a token", Args: cobra.ExactArgs(1)}
-	return bindConfigAction(command, requireSecurity(func(command *cobra.Command, file *config.File, arguments []string) error {
+	return bindConfigEdit(command, requireSecurity(func(command *cobra.Command, file *config.File, arguments []string) error {
 		return editTokens(command, file, func(tokens *credentials.TokenList) error { return tokens.RevokeToken(arguments[0]) })
 	}))
 }

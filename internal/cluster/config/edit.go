@@ -1,12 +1,13 @@
 package config
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -26,7 +27,7 @@ func AppendNode(cluster *topology.Cluster, siteIndex int, host string, basePort 
 	site := &cluster.Sites[siteIndex]
 	site.Nodes = append(site.Nodes, topology.Node{
 		Name:          fmt.Sprintf("%s-%d", site.Name, len(site.Nodes)),
-		Host:          cmp.Or(findHostLabel(site, host), host),
+		Host:          selectHostLabel(site, host),
 		ClientAddress: addresses[0],
 		PeerAddress:   addresses[1],
 	})
@@ -63,11 +64,46 @@ func FindBasePort(cluster *topology.Cluster) int {
 // findHostLabel returns the Host of the site's nodes that have an address on host, or "". After MoveNode the two differ.
 func findHostLabel(site *topology.Site, host string) string {
 	for _, node := range site.Nodes {
-		if nodeHost, _, err := net.SplitHostPort(node.PeerAddress); err == nil && nodeHost == host {
+		if slices.Contains(listAddressHosts(&node), host) {
 			return node.Host
 		}
 	}
 	return ""
+}
+
+// GetPeerHost returns the machine of a node that is not removed. After MoveNode, the Host label names the former one.
+func GetPeerHost(node *topology.Node) string {
+	return listAddressHosts(node)[0]
+}
+
+// listAddressHosts returns the hosts of the node's peer and client addresses. A removed node has none.
+func listAddressHosts(node *topology.Node) (hosts []string) {
+	for _, address := range []string{node.PeerAddress, node.ClientAddress} {
+		if host, _, err := net.SplitHostPort(address); err == nil {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// selectHostLabel returns the label of a new node on host. It avoids one that a moved node has taken to another machine.
+func selectHostLabel(site *topology.Site, host string) string {
+	if label := findHostLabel(site, host); label != "" {
+		return label
+	}
+	label := host
+	for suffix := 2; slices.ContainsFunc(site.Nodes, func(node topology.Node) bool {
+		return node.Host == label && !node.IsRemoved() && (label != host || !mayBeAlias(host, GetPeerHost(&node)))
+	}); suffix++ {
+		label = fmt.Sprintf("%s#%d", host, suffix)
+	}
+	return label
+}
+
+// mayBeAlias reports whether name may be the DNS name or the short name of addressHost, as in a file that an operator wrote.
+// Two labels for one machine would let it hold two replicas of a shard.
+func mayBeAlias(name, addressHost string) bool {
+	return net.ParseIP(name) == nil && (net.ParseIP(addressHost) != nil || strings.HasPrefix(addressHost, name+"."))
 }
 
 func allocateAddresses(cluster *topology.Cluster, host string, basePort int) ([]string, error) {
