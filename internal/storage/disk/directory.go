@@ -81,7 +81,9 @@ func (d *Directory) OpenDirectFile(name string) (File, error) {
 }
 
 func (d *Directory) openWithFlags(name string, flags int) (File, error) {
-	file, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR|os.O_CREATE|flags, 0o600)
+	file, err := waitForDescriptor(func() (*os.File, error) {
+		return os.OpenFile(filepath.Join(d.path, name), os.O_RDWR|os.O_CREATE|flags, 0o600)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +103,7 @@ func (d *Directory) Rename(oldName, newName string) error {
 
 // List implements FS. It omits subdirectories, such as a mount's lost+found.
 func (d *Directory) List() ([]string, error) {
-	entries, err := os.ReadDir(d.path)
+	entries, err := waitForDescriptor(func() ([]os.DirEntry, error) { return os.ReadDir(d.path) })
 	var names []string
 	for _, entry := range entries {
 		if !entry.IsDir() {
