@@ -22,6 +22,9 @@ func (engine *Engine) BeginSurvey() {
 
 // RequestReports asks nodes for a report, which replaces any earlier one of the current survey.
 func (engine *Engine) RequestReports(nodes []topology.NodeID) {
+	if engine.survey.reports == nil { // The survey began on the engine that this one replaced.
+		engine.BeginSurvey()
+	}
 	for _, node := range nodes {
 		if node == engine.config.Node {
 			engine.survey.reports[node] = engine.makeReport()

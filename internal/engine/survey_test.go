@@ -35,3 +35,17 @@ func TestSurveySendsOneQueryPerNodeAndIgnoresEarlierSurveys(t *testing.T) {
 		engine.BeginSurvey()
 	}
 }
+
+func TestSurveyContinuesOnAReopenedEngine(t *testing.T) {
+	cluster := apitest.NewCluster(3, "a")
+	engine, err := New(Config{
+		Cluster: cluster, FS: disk.NewMemoryFS(), Executor: &disk.QueueExecutor{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	engine.RequestReports(cluster.ListNodes())
+	if reportCount := len(engine.GetReports()); reportCount != 1 {
+		t.Errorf("report_count=%d: expected the node's own report", reportCount)
+	}
+}

@@ -15,6 +15,8 @@ type NodeStatus struct {
 	// Links lists the peers that this node has exchanged traffic with.
 	Links    []LinkStatus
 	Counters Counters
+	// IsStale is set if the node's event loop did not respond, so that Shards and Replicas are of unknown age.
+	IsStale bool
 }
 
 // ShardStatus names the last known leader of a shard.

@@ -20,6 +20,10 @@ var openAPIDocument []byte
 
 func (server *Server) handleGetCluster(exchange *exchange) {
 	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
+	if status.IsStale {
+		exchange.writeUnresponsiveLoop()
+		return
+	}
 	if len(exchange.http.Request.Header.Peek(linestream.SubsetHeader)) > 0 {
 		offset := computeSubsetOffset(status.Node.GetIndex(), cluster.Sites[status.Node.GetSiteIndex()].ShardCount, server.subsetCount.Add(1)-1)
 		exchange.http.Response.Header.Set(linestream.SubsetHeader, strconv.Itoa(offset))
@@ -30,7 +34,15 @@ func (server *Server) handleGetCluster(exchange *exchange) {
 func (server *Server) handleGetClusterStatus(exchange *exchange) {
 	reports := server.backend.SurveyNodes()
 	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
+	if status.IsStale || len(reports) == 0 {
+		exchange.writeUnresponsiveLoop()
+		return
+	}
 	exchange.writeDocument(clusterstatus.Summarize(cluster, server.makeClusterDocument(cluster, &status), reports))
+}
+
+func (exchange *exchange) writeUnresponsiveLoop() {
+	exchange.writeProblem(refusals[protocol.CodeTimeout].problem, "the node is stopping, reopening its data directory or blocked on its disk; ask another node")
 }
 
 func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *protocol.NodeStatus) *api.Cluster {

@@ -6,10 +6,10 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// SelectShards returns the result of engine.Engine.SelectShards, or the pool's broker if the node has stopped.
+// SelectShards returns the result of engine.Engine.SelectShards, or the pool's broker if the loop does not respond.
 func (node *Node) SelectShards(pool string, count int) []topology.ShardID {
-	var shards []topology.ShardID
-	if !node.runOnLoop(func() { shards = node.engine.SelectShards(pool, count) }) {
+	shards, hasResult := queryLoop(node, func() []topology.ShardID { return node.engine.SelectShards(pool, count) })
+	if !hasResult {
 		return slices.Repeat([]topology.ShardID{node.GetCluster().GetBroker(pool, node.config.Node.GetSiteIndex())}, count)
 	}
 	return shards

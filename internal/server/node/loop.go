@@ -31,6 +31,9 @@ func (node *Node) openEngine() (err error) {
 			node.completeOnLoop(node.pending.remove(token), response)
 		},
 	})
+	if err == nil && node.isStopping.Load() { // The hand-over began on the previous engine.
+		node.engine.GetHost().BeginShutdown()
+	}
 	return err
 }
 

@@ -56,6 +56,8 @@ type Node struct {
 	refusals   refusalPacer
 	timer      *time.Timer
 	surveys    singleflight.Group
+	querySlots chan struct{}
+	lastStatus atomic.Pointer[protocol.NodeStatus]
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64
@@ -78,7 +80,7 @@ type Node struct {
 // Open locks and replays the data directory. The caller must then call Run.
 func Open(config Config) (*Node, error) {
 	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), timer: time.NewTimer(0)}
-	node.stallNotices = newStallNotices()
+	node.stallNotices, node.querySlots = newStallNotices(), make(chan struct{}, maxQueuedQueries)
 	node.cluster.Store(config.Cluster)
 	node.admissionLimit.Store(maxPendingRequests)
 	node.streamLimit.Store(maxPendingRequests)
@@ -94,6 +96,7 @@ func Open(config Config) (*Node, error) {
 	if err := node.openEngine(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open dataDirectory=%q: %w", config.DataDirectory, err), node.releaseLocks())
 	}
+	node.refreshStatus()
 	listener, err := net.Listen("tcp", cmp.Or(config.PeerListenAddress, config.Cluster.GetNode(config.Node).PeerAddress))
 	if err != nil {
 		return nil, errors.Join(err, node.closeEngine(), node.releaseLocks())
@@ -141,10 +144,16 @@ func (node *Node) runOnLoop(action func()) bool {
 // ctx ends. The node still forwards requests afterwards.
 func (node *Node) HandOver(ctx context.Context) {
 	node.isStopping.Store(true)
-	node.runOnLoop(func() { node.engine.GetHost().BeginShutdown() })
-	isFinished := false
-	for ctx.Err() == nil && node.runOnLoop(func() { isFinished = node.engine.GetHost().IsReadyToStop() }) && !isFinished {
-		time.Sleep(handoverPollInterval)
+	node.inbox.addCallback(func() { node.engine.GetHost().BeginShutdown() })
+	for ctx.Err() == nil {
+		if isFinished, _ := queryLoop(node, func() bool { return node.engine.GetHost().IsReadyToStop() }); isFinished {
+			return
+		}
+		select {
+		case <-node.stopped:
+			return
+		case <-time.After(handoverPollInterval):
+		}
 	}
 }
 
@@ -159,21 +168,6 @@ func (node *Node) SetCluster(cluster *topology.Cluster) {
 	node.cluster.Store(cluster)
 	node.transport.SetCluster(cluster)
 	node.runOnLoop(func() { node.engine.SetCluster(cluster) })
-}
-
-// IsReady reports whether the node should be sent requests.
-func (node *Node) IsReady() (isReady bool) {
-	node.runOnLoop(func() { isReady = node.engine.IsReady() })
-	return isReady && !node.isStopping.Load()
-}
-
-// GetStatus returns the node's view of the cluster.
-func (node *Node) GetStatus() (status protocol.NodeStatus) {
-	node.runOnLoop(func() { status = node.engine.GetStatus() })
-	counters := node.transport.GetCounters()
-	status.Links = node.transport.GetLinks()
-	status.Counters.PeerMessagesSent, status.Counters.PeerBytesSent = counters.MessagesSent, counters.BytesSent
-	return status
 }
 
 // Vouch declares this node's disk current for a stalled shard.

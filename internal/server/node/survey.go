@@ -17,25 +17,31 @@ const (
 	surveyTimeout = 2500 * time.Millisecond
 )
 
-// SurveyNodes returns the report of each node that responds within surveyTimeout. Concurrent calls share
-// one result, which must not be modified.
+// SurveyNodes returns the report of each node that responds within surveyTimeout, or none if the loop is
+// blocked, has ended or has just been reopened. Concurrent calls share one result, which must not be modified.
 func (node *Node) SurveyNodes() map[topology.NodeID]*protocol.NodeReport {
 	reports, _, _ := node.surveys.Do("", func() (any, error) { return node.collectReports(), nil })
 	return reports.(map[topology.NodeID]*protocol.NodeReport)
 }
 
-func (node *Node) collectReports() (reports map[topology.NodeID]*protocol.NodeReport) {
+func (node *Node) collectReports() map[topology.NodeID]*protocol.NodeReport {
 	cluster := node.GetCluster()
 	targets := slices.DeleteFunc(cluster.ListNodes(), func(id topology.NodeID) bool { return cluster.GetNode(id).IsRemoved() })
-	node.runOnLoop(node.engine.BeginSurvey)
-	for elapsed := time.Duration(0); elapsed < surveyTimeout && len(reports) < len(targets); elapsed += surveyPollInterval {
-		if elapsed%surveyRepeatInterval == 0 {
-			node.runOnLoop(func() { node.engine.RequestReports(targets) })
+	for elapsed := time.Duration(0); ; elapsed += surveyPollInterval {
+		reports, hasResult := queryLoop(node, func() map[topology.NodeID]*protocol.NodeReport {
+			if elapsed == 0 {
+				node.engine.BeginSurvey()
+			}
+			if elapsed%surveyRepeatInterval == 0 && elapsed < surveyTimeout {
+				node.engine.RequestReports(targets)
+			}
+			return node.engine.GetReports()
+		})
+		if !hasResult || len(reports) >= len(targets) || elapsed >= surveyTimeout {
+			return reports
 		}
 		time.Sleep(surveyPollInterval)
-		node.runOnLoop(func() { reports = node.engine.GetReports() })
 	}
-	return reports
 }
 
 // findLastWriteTime returns the latest modification time of the files in directory, or zero if it has none.

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
+)
+
+// startTestNode runs the node b-0, whose peers are all down, and its HTTP server.
+func startTestNode(t *testing.T) (node *Node, baseURL string, stopLoop func()) {
+	cluster, logger := apitest.NewCluster(3, "a", "b"), slog.New(slog.DiscardHandler)
+	listener := apitest.Listen(t, &cluster.Sites[1].Nodes[0])
+	node, err := Open(Config{
+		Cluster: cluster, Node: topology.MakeNodeID(1, 0), DataDirectory: t.TempDir(), WatermarkDirectory: t.TempDir(),
+		PeerListenAddress: "127.0.0.1:0", Logger: logger,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := node.Run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(running.Wait)
+	apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: node, Logger: logger}), listener)
+	return node, "http://" + listener.Addr().String(), func() { cancel(); running.Wait() }
+}
+
+func TestNodeWithoutItsLoopRespondsTruthfully(t *testing.T) {
+	for _, isBlocked := range []bool{true, false} {
+		t.Run(fmt.Sprint("isBlocked=", isBlocked), func(t *testing.T) {
+			node, baseURL, stopLoop := startTestNode(t)
+			if isBlocked {
+				node.inbox.addCallback(func() { <-t.Context().Done() })
+			} else {
+				stopLoop()
+			}
+			client := &http.Client{Timeout: 20 * loopQueryTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+			for call, expected := range map[string]apitest.Response{
+				"GET /v1/cluster":        {Status: 503, Body: "unavailable"},
+				"GET /v1/cluster/status": {Status: 503, Body: "unavailable"},
+				"GET /readyz":            {Status: 503, Body: "not_ready"},
+				"GET /metrics":           {Status: 200, Body: "escrowd_ready 0"},
+				"GET /dashboard/report":  {Status: 200, Body: `"b-0"`},
+				"POST /v1/ids":           {Status: 200, Body: `"@b/`},
+			} {
+				t.Run(call, func(t *testing.T) {
+					apitest.SendRequest(t, client, apitest.MakeRequest(t, baseURL, call, nil)).AssertContains(t, expected.Status, expected.Body)
+				})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			node.HandOver(ctx)
+		})
+	}
+}
+
+func TestReopenContinuesAHandOver(t *testing.T) {
+	node, _, _ := startTestNode(t)
+	node.HandOver(t.Context())
+	node.runOnLoop(func() {
+		if err := errors.Join(node.closeEngine(), node.openEngine()); err != nil || !node.engine.GetHost().IsReadyToStop() {
+			t.Errorf("err=%v: the reopened engine would accept leaderships", err)
+		}
+	})
+}
