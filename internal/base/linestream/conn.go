@@ -92,7 +92,7 @@ func (conn *Conn) rejectInput(err error) {
 	case errors.Is(err, errInvalidUTF8):
 		conn.StartClose(ws.StatusInvalidFramePayloadData, err.Error())
 		conn.discardFrames()
-	case isProtocolError:
+	case isProtocolError, errors.Is(err, ws.ErrHeaderLengthMSB):
 		conn.StartClose(ws.StatusProtocolError, err.Error())
 		_, _ = io.Copy(io.Discard, conn.messages.Source) // The frame boundaries are unknown, so this ends at closeTimeout.
 	}

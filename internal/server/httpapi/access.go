@@ -11,9 +11,6 @@ import (
 
 // admitCaller reports whether the caller may use the route. If not, it rejects the request.
 func (server *Server) admitCaller(exchange *exchange, route *route) bool {
-	if !server.admitConnection(exchange, int(server.streams.count.Load())) {
-		return false
-	}
 	if route.role == rolePublic {
 		return true
 	}

@@ -160,7 +160,7 @@ func (front *frontend) streamBatch(exchange *exchange, batch *batch) {
 		return
 	}
 	firstLines := bytes.Clone(output)
-	exchange.writeLines(func(output []byte) ([]byte, error) {
+	exchange.writeLinesWithin(writeTimeout, func(output []byte) ([]byte, error) {
 		if firstLines != nil {
 			output, firstLines = firstLines, nil
 			return output, nil

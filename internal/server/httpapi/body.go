@@ -15,6 +15,8 @@ const (
 	smallBodySize = 8 << 10
 	// maxDiscardedBytes bounds what is read of a rejected request.
 	maxDiscardedBytes = 16 << 20
+	// chunkedContentLength is what fasthttp reports for a chunked body.
+	chunkedContentLength = -1
 )
 
 var errBodyBudgetExhausted = fmt.Errorf("the bodies in progress exceed %d bytes", maxBufferedBytes)
@@ -42,6 +44,8 @@ func (front *frontend) readBody(exchange *exchange) bool {
 		front.handleReadError(exchange.http, err)
 	case exchange.body.Len() > maxBodySize:
 		front.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
+	case exchange.body.Len() < declaredSize: // fasthttp reports the end of the connection as the end of a large body.
+		front.handleReadError(exchange.http, io.ErrUnexpectedEOF)
 	default:
 		return true
 	}
@@ -92,7 +96,7 @@ func (front *frontend) releaseBody(exchange *exchange) {
 func discardBody(request *fasthttp.RequestCtx) {
 	if stream := request.RequestBodyStream(); stream != nil {
 		if _, err := io.CopyN(io.Discard, stream, maxDiscardedBytes); !errors.Is(err, io.EOF) {
-			request.SetConnectionClose()
+			closeAfterResponse(request)
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	contentTypeJSONLines = "application/x-ndjson"
 
 	replayedHeader = "Idempotent-Replayed"
+
+	maxUnsentBytes = 32 << 10
 )
 
 // exchange is one request, its response and their reusable buffers.
@@ -138,9 +140,18 @@ func (exchange *exchange) setLineHeaders() {
 // writeLines responds with JSON Lines, which appendLines produces after the handler has returned.
 // The stream ends after the output of the first call that returns an error. Unless that is io.EOF,
 // the connection closes without the final chunk, which HTTP clients report as a failure.
+//
+// The response may be long, and its reader may do slow work for each line. TCP shows a reader's progress only in steps
+// of 64 KiB or more, so only idleTimeout without any ends the response.
 func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, error)) {
+	getSocket(exchange.http.Conn()).SetUnsentLimit(maxUnsentBytes)
+	exchange.writeLinesWithin(idleTimeout, appendLines)
+}
+
+// writeLinesWithin is writeLines with a timeout for each chunk.
+func (exchange *exchange) writeLinesWithin(timeout time.Duration, appendLines func(output []byte) ([]byte, error)) {
 	exchange.setLineHeaders()
-	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), appendLines: appendLines, handleEnd: func() {}}, -1)
+	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), timeout: timeout, appendLines: appendLines, handleEnd: func() {}}, -1)
 }
 
 // runAfterResponse calls action at once, unless the response is streamed after the handler has returned.
@@ -156,6 +167,7 @@ func (exchange *exchange) runAfterResponse(action func()) {
 
 type lineStream struct {
 	connection  net.Conn
+	timeout     time.Duration
 	appendLines func(output []byte) ([]byte, error)
 	buffer      []byte
 	unread      []byte
@@ -178,7 +190,7 @@ func (stream *lineStream) Read(destination []byte) (int, error) {
 		stream.unread = stream.buffer
 	}
 	// The timeout applies to each chunk, because a long export is not a slow reader.
-	if err := stream.connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	if err := stream.connection.SetWriteDeadline(time.Now().Add(stream.timeout)); err != nil {
 		return 0, err
 	}
 	count := copy(destination, stream.unread)

@@ -1,13 +1,13 @@
 package httpapi
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -16,14 +16,12 @@ import (
 const (
 	readTimeout  = 10 * time.Second
 	writeTimeout = 10 * time.Second
-	// lingerTimeout bounds the wait for the rest of a plaintext request, whose client may be reading until EOF.
+	// lingerTimeout bounds the wait for the rest of a request that could not be read.
 	lingerTimeout = 500 * time.Millisecond
 	// idleTimeout exceeds the 60 to 90 seconds of common clients and proxies, so that they close first.
 	idleTimeout    = 2 * time.Minute
 	maxHeaderSize  = 8 << 10
 	maxConnections = 16384
-	// reservedDescriptors are left to the disk and the peers, since a node that cannot open a file stops.
-	reservedDescriptors = 1024
 )
 
 // frontend reads, routes and limits requests, for both a Server and a Relay.
@@ -32,16 +30,22 @@ type frontend struct {
 	countRejection func(*problem)
 	// connectionLimit is the number of connections above which a new one gets 503 overloaded.
 	connectionLimit int
-	bodyBudget      bodyBudget
-	shedCounts      shedCounts
+	// socketCount counts each accepted socket until it is closed, also after fasthttp has passed it to a stream.
+	socketCount atomic.Int64
+	bodyBudget  bodyBudget
+	shedCounts  shedCounts
 	// unusedConnections is the set of net.Conn that have not begun a request.
 	unusedConnections sync.Map
+	// lifetime ends with the first drainConnections.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 func newFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*problem), logger *slog.Logger) *frontend {
 	front := &frontend{countRejection: countRejection, connectionLimit: getConnectionLimit(logger)}
+	front.lifetime, front.endLifetime = context.WithCancel(context.Background())
 	front.http = &fasthttp.Server{
-		Handler:        supportHTTP10(handleRequest),
+		Handler:        supportHTTP10(front.limitConnections(handleRequest)),
 		ErrorHandler:   front.handleReadError,
 		ConnState:      front.trackConnection,
 		Logger:         redactingLogger{logger},
@@ -49,8 +53,6 @@ func newFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*pro
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		ReadBufferSize: maxHeaderSize,
-		// The excess over connectionLimit is the room in which to answer with a problem document.
-		Concurrency: front.connectionLimit + front.connectionLimit/4,
 		// The handler reads bodies itself, after it has checked the token and reserved the memory.
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
@@ -59,30 +61,6 @@ func newFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*pro
 		CloseOnShutdown:              true,
 	}
 	return front
-}
-
-// getConnectionLimit returns four fifths of the descriptors that clients may use. The last fifth is for
-// the connections that are being refused.
-func getConnectionLimit(logger *slog.Logger) int {
-	var descriptors syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // Fails only for an invalid argument.
-	usableCount := descriptors.Cur - min(descriptors.Cur/4, reservedDescriptors)
-	limit := int(min(maxConnections, usableCount/5*4))
-	if limit < maxConnections {
-		logger.Warn("the limit on open files reduces the connection limit", "open_files", descriptors.Cur, "connections", limit)
-	}
-	return limit
-}
-
-// admitConnection rejects the first request of a connection beyond the limit. fasthttp does not count streams.
-func (front *frontend) admitConnection(exchange *exchange, streamCount int) bool {
-	if exchange.http.ConnRequestNum() == 1 && int(front.http.GetOpenConnectionsCount())+streamCount > front.connectionLimit {
-		exchange.http.SetConnectionClose()
-		front.shedCounts[shedConnectionLimit].Add(1)
-		front.reject(exchange, problemOverloaded, fmt.Sprintf("the server has more than %d connections", front.connectionLimit))
-		return false
-	}
-	return true
 }
 
 // handleReadError answers a request that fasthttp could not read. The error is not repeated, because
@@ -99,8 +77,6 @@ func (front *frontend) handleReadError(request *fasthttp.RequestCtx, err error) 
 		front.reject(exchange, problemInvalidRequest, "the request is not encrypted: this node requires an https:// URL")
 		request.SetConnectionClose()
 		_, _ = request.Response.WriteTo(recordError.Conn) // The connection closes either way.
-		_ = recordError.Conn.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.CopyN(io.Discard, recordError.Conn, maxDiscardedBytes) // See discardBody.
 	case isTooLarge:
 		front.reject(exchange, problemHeaderTooLarge, fmt.Sprintf("the request header exceeds %d bytes", maxHeaderSize))
 	case isTimeoutError && timeoutError.Timeout():
@@ -108,7 +84,13 @@ func (front *frontend) handleReadError(request *fasthttp.RequestCtx, err error) 
 	default:
 		front.reject(exchange, problemInvalidRequest, "the request is not valid HTTP/1.1")
 	}
+	closeAfterResponse(request)
+}
+
+// closeAfterResponse ends a connection that may have unread input, in a way that lets the response arrive.
+func closeAfterResponse(request *fasthttp.RequestCtx) {
 	request.SetConnectionClose()
+	getSocket(request.Conn()).SetDrainOnClose(lingerTimeout)
 }
 
 // reject answers a request that reached no shard.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -20,7 +21,10 @@ func (front *frontend) admitInput(exchange *exchange, route *route) bool {
 	if !route.isAPI {
 		return true
 	}
-	err := exchange.parseQuery(route)
+	err := exchange.checkFraming(route)
+	if err == nil {
+		err = exchange.parseQuery(route)
+	}
 	if err == nil {
 		err = exchange.checkIdempotencyKeys()
 	}
@@ -31,6 +35,33 @@ func (front *frontend) admitInput(exchange *exchange, route *route) bool {
 		front.reject(exchange, problemInvalidRequest, err.Error())
 	}
 	return err == nil
+}
+
+// checkFraming rejects a request that may have a body of undeclared length, which fasthttp treats as empty.
+func (exchange *exchange) checkFraming(route *route) (err error) {
+	header := &exchange.http.Request.Header
+	if exchange.body.Len() > 0 || header.ContentLength() == chunkedContentLength {
+		return nil
+	}
+	if encoding, found := exchange.findRawHeader("Transfer-Encoding"); found {
+		err = fmt.Errorf("header Transfer-Encoding=%q is not supported: expected chunked, or only Content-Length", formatExcerpt(encoding))
+	} else if _, found := exchange.findRawHeader("Content-Length"); !found && route.hasBody && !header.IsHTTP11() {
+		err = errors.New("header Content-Length is required in HTTP/1.0")
+	}
+	if err != nil {
+		closeAfterResponse(exchange.http) // The body must not be read as the next request.
+	}
+	return err
+}
+
+// findRawHeader finds a header that fasthttp removes or adds while it parses a request.
+func (exchange *exchange) findRawHeader(name string) (value []byte, found bool) {
+	for line := range bytes.Lines(exchange.http.Request.Header.RawHeaders()) {
+		if key, value, _ := bytes.Cut(line, []byte(":")); bytes.EqualFold(key, []byte(name)) {
+			return bytes.TrimSpace(value), true
+		}
+	}
+	return nil, false
 }
 
 // parseQuery sets exchange.query, and exchange.parameter if the query holds it.
@@ -52,6 +83,8 @@ func (exchange *exchange) parseQuery(route *route) (err error) {
 			return fmt.Errorf("unknown query parameter %.*s=%.*q", maxExcerptLength, name, maxExcerptLength, values[0])
 		case len(values) > 1:
 			return fmt.Errorf("duplicate query parameter %s=%.*q", name, maxExcerptLength, values[1])
+		case values[0] == "":
+			return fmt.Errorf("query parameter %s=\"\" has 0 bytes: give it a value or omit it", name)
 		}
 	}
 	alias := pathParameterAliases[route.parameterName]

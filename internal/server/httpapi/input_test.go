@@ -95,3 +95,50 @@ func TestDescriptionListsExactlyTheQueryParameters(t *testing.T) {
 		}
 	}
 }
+
+// Each of these bodies used to be ignored or truncated, and the release then returned every unit.
+func TestBodyOfUnknownLengthIsRejected(t *testing.T) {
+	const body = `{"id":"refund","quantity":1}`
+	fixture := startFixture(t, answerSuccess)
+	for request, expectedStatus := range map[string]string{
+		"HTTP/1.1\r\nTransfer-Encoding: identity\r\n\r\n" + body:                         "400",
+		"HTTP/1.1\r\ntransfer-encoding:IDENTITY\r\nContent-Length: 0\r\n\r\n" + body:     "400",
+		"HTTP/1.1\r\nTransfer-Encoding: identity\r\nExpect: 100-continue\r\n\r\n" + body: "400",
+		"HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n" + body:                             "400",
+		"HTTP/1.0\r\n\r\n" + body: "400",
+		"HTTP/1.1\r\nContent-Length: 20000\r\n\r\n{}" + strings.Repeat(" ", 10000): "400",
+		"HTTP/1.0\r\nContent-Length: 0\r\n\r\n":                                    "200",
+		"HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n":                  "200",
+		"HTTP/1.1\r\n\r\n": "200",
+	} {
+		connection := dialAndSend(t, fixture.address, "POST /v1/grants/a/releases "+strings.Replace(request, "\r\n", "\r\nHost: localhost\r\n", 1))
+		_ = connection.(*net.TCPConn).CloseWrite()
+		response, _ := io.ReadAll(connection)
+		requestCount := len(fixture.takeRequests())
+		if !strings.Contains(string(response), "HTTP/1.1 "+expectedStatus) || (requestCount == 1) != (expectedStatus == "200") {
+			t.Errorf("request=%.90q: got response=%.40q and requestCount=%d, expected status=%s", request, response, requestCount, expectedStatus)
+		}
+	}
+}
+
+func TestEmptyQueryParameterIsRejected(t *testing.T) {
+	fixture := startFixture(t, answerSuccess)
+	for _, query := range []string{"prefix=", "cursor=", "limit=", "prefix=a&cursor"} {
+		fixture.sendCall("GET /v1/audits?"+query, "").assertContains(t, 400, "0 bytes")
+	}
+}
+
+// An intermediary that gets a reset while it still writes the request reports its own error instead of the response.
+func TestUnreadableRequestGetsItsResponseWithoutAReset(t *testing.T) {
+	fixture := startFixture(t, answerSuccess)
+	for header, expectedStatus := range map[string]string{
+		"Cookie: " + strings.Repeat("a", 2*maxHeaderSize): "431",
+		"Content-Length: many":                            "400",
+		"Transfer-Encoding: identity":                     "400",
+	} {
+		connection := dialAndSend(t, fixture.address, "POST /v1/grants HTTP/1.1\r\nHost: localhost\r\n"+header+"\r\n\r\n"+strings.Repeat(" ", 4*maxHeaderSize))
+		if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 "+expectedStatus) {
+			t.Errorf("header=%.30q: got response=%.40q err=%v, expected status=%s", header, response, err, expectedStatus)
+		}
+	}
+}

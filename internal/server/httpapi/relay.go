@@ -15,7 +15,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 // RelayConfig holds the parameters of a Relay.
@@ -102,7 +101,7 @@ func (relay *Relay) GetConnectionLimit() int { return relay.connectionLimit }
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil.
 func (relay *Relay) Serve(listener net.Listener) error {
 	socket, logger := newBacklogMonitor(listener), relay.config.Logger
-	return relay.serveListener(rawio.NewRetryingListener(socket, logger), socket, logger)
+	return relay.serveListener(relay.wrapListener(socket, logger), socket, logger)
 }
 
 // Shutdown closes the listener and waits until every request in progress has its response or ctx ends.
@@ -133,9 +132,6 @@ func (relay *Relay) observeResponse(exchange *exchange, route *route) {
 
 // admitCaller responds to the requests that must not reach a node, and reports false for them.
 func (relay *Relay) admitCaller(exchange *exchange, route *route) bool {
-	if !relay.admitConnection(exchange, 0) {
-		return false
-	}
 	// The nodes cannot make this check, because they do not get the browser's headers.
 	switch originErr := exchange.checkOrigin(relay.isTrustedHost); {
 	case originErr != nil && !route.isHealthCheck():

@@ -17,7 +17,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/dashboard"
 	"github.com/escrowd/escrowd/internal/server/poolview"
-	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 // Backend is the node behind the API. Its methods are called from many goroutines at once.
@@ -92,7 +91,7 @@ func NewServer(config Config) *Server {
 // server has credentials.
 func (server *Server) Serve(listener net.Listener) error {
 	socket := newBacklogMonitor(listener)
-	listener = rawio.NewRetryingListener(socket, server.logger)
+	listener = server.wrapListener(socket, server.logger)
 	if server.credentials != nil {
 		if err := socket.SetBacklog(server.pacer.coreCount * backlogPerCore); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -73,9 +74,10 @@ func (monitor *backlogMonitor) takeOverflowCount() uint64 {
 
 // serveListener serves listener, which wraps socket, and logs all shedding meanwhile.
 func (front *frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
+	// fasthttp forgets a shutdown that precedes its Serve.
+	defer context.AfterFunc(front.lifetime, func() { _ = listener.Close() })()
 	result := make(chan error)
 	go func() { result <- front.http.Serve(listener) }()
-	var rejectedCount uint32
 	var loggedCounts [shedReasonCount]uint64
 	for ticks := time.Tick(sheddingLogInterval); ; {
 		select {
@@ -84,7 +86,6 @@ func (front *frontend) serveListener(listener net.Listener, socket *backlogMonit
 		case <-ticks:
 		}
 		front.shedCounts[shedBacklogFull].Add(socket.takeOverflowCount())
-		front.shedCounts[shedConnectionLimit].Add(takeIncrease(&rejectedCount, front.http.GetRejectedConnectionsCount()))
 		for reason, name := range shedReasonNames {
 			if count := takeIncrease(&loggedCounts[reason], front.shedCounts[reason].Load()); count > 0 {
 				logger.Warn("shedding load", "reason", name, "count", count)

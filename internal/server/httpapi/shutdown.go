@@ -22,6 +22,7 @@ func (front *frontend) trackConnection(conn net.Conn, state fasthttp.ConnState) 
 
 // drainConnections closes the listener and waits until every request in progress has its response or ctx ends.
 func (front *frontend) drainConnections(ctx context.Context) error {
+	defer front.endLifetime()
 	defer time.AfterFunc(firstRequestTimeout, func() {
 		for conn := range front.unusedConnections.Range {
 			_ = getSocket(conn.(net.Conn)).Close()

@@ -67,6 +67,14 @@ func TestInvalidFrameClosesStreamWithItsStatus(t *testing.T) {
 	}
 }
 
+func TestFrameLengthWithItsTopBitSetClosesStreamWithItsStatus(t *testing.T) {
+	stream := startFixture(t, answerSuccess).openStream("")
+	if _, err := stream.socket.Write([]byte("\x81\xff\x80\x00\x00\x00\x00\x00\x00\x01mask")); err != nil {
+		t.Fatal(err)
+	}
+	stream.assertClosed(ws.StatusProtocolError)
+}
+
 func TestOldHandshakeGetsSupportedVersion(t *testing.T) {
 	response := startFixture(t, answerSuccess).sendCall("GET /v1/stream", "",
 		"Connection: Upgrade", "Upgrade: websocket", "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==", "Sec-WebSocket-Version: 8")

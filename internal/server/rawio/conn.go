@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,6 +26,10 @@ type Conn struct {
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer transfer
+	// HandleClose, unless it is nil, is called by the Close that frees the descriptor.
+	HandleClose func()
+	// drainTimeout is the time.Duration of SetDrainOnClose, or 0.
+	drainTimeout atomic.Int64
 }
 
 // transfer holds the arguments and results of one direction, so that a call allocates nothing.
@@ -42,6 +47,31 @@ func NewConn(conn *net.TCPConn) *Conn {
 	wrapped := &Conn{Conn: conn, raw: raw}
 	wrapped.reader.attempt, wrapped.writer.attempt = wrapped.reader.attemptRead, wrapped.writer.attemptWrite
 	return wrapped
+}
+
+// SetDrainOnClose makes Close end the output, and then discard input until the other end closes, or for timeout.
+// Closing with unread input resets the connection, and the other end would see that instead of the last output.
+func (conn *Conn) SetDrainOnClose(timeout time.Duration) { conn.drainTimeout.Store(int64(timeout)) }
+
+// SetUnsentLimit bounds the output that the kernel buffers beyond what it has sent. A write that waits then continues
+// as soon as the other end reads, and not only once a third of a buffer of megabytes is free.
+func (conn *Conn) SetUnsentLimit(byteCount int) {
+	_ = conn.raw.Control(func(descriptor uintptr) { // Both fail only if the connection has ended.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+	})
+}
+
+// Close implements net.Conn.
+func (conn *Conn) Close() error {
+	if timeout := time.Duration(conn.drainTimeout.Swap(0)); timeout > 0 && conn.Conn.(*net.TCPConn).CloseWrite() == nil {
+		_ = conn.SetReadDeadline(time.Now().Add(timeout)) // A failure shows in the read.
+		_, _ = io.Copy(io.Discard, conn.Conn)
+	}
+	err := conn.Conn.Close()
+	if conn.HandleClose != nil && !errors.Is(err, net.ErrClosed) {
+		conn.HandleClose()
+	}
+	return err
 }
 
 func (conn *Conn) Read(buffer []byte) (int, error) {

@@ -20,7 +20,8 @@ const (
 )
 
 func (transport *Transport) acceptConnections() {
-	permits := make(chan struct{}, maxConcurrentHandshakes)
+	// Clients may use three quarters of the descriptors, and the disk and the authenticated peers need most of the rest.
+	permits := make(chan struct{}, min(maxConcurrentHandshakes, rawio.GetDescriptorLimit()/16))
 	logLimiter := rate.Sometimes{Interval: time.Second}
 	listener := rawio.NewRetryingListener(transport.listener, transport.logger)
 	for {

@@ -1,0 +1,63 @@
+package httpapi
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/escrowd/escrowd/internal/server/rawio"
+)
+
+// getConnectionLimit leaves a quarter of the descriptors to the disk and the peers, and a fifth of the rest to the
+// connections that are being refused.
+func getConnectionLimit(logger *slog.Logger) int {
+	descriptorLimit := rawio.GetDescriptorLimit()
+	limit := min(maxConnections, (descriptorLimit-descriptorLimit/4)/5*4)
+	if limit < maxConnections {
+		logger.Warn("the limit on open files reduces the connection limit", "open_files", descriptorLimit, "connections", limit)
+	}
+	return limit
+}
+
+// countingListener maintains front.socketCount, and closes each socket for which not even a refusal has room.
+type countingListener struct {
+	*backlogMonitor
+	front *frontend
+}
+
+func (listener countingListener) Accept() (net.Conn, error) {
+	front := listener.front
+	for {
+		conn, err := listener.backlogMonitor.Accept()
+		if err != nil {
+			return nil, err
+		}
+		getSocket(conn).HandleClose = func() { front.socketCount.Add(-1) }
+		if int(front.socketCount.Add(1)) <= front.connectionLimit+front.connectionLimit/4 {
+			return conn, nil
+		}
+		front.shedCounts[shedConnectionLimit].Add(1)
+		_ = conn.Close()
+	}
+}
+
+// wrapListener returns the listener that serveListener expects, before any TLS.
+func (front *frontend) wrapListener(socket *backlogMonitor, logger *slog.Logger) net.Listener {
+	return rawio.NewRetryingListener(countingListener{socket, front}, logger)
+}
+
+// limitConnections rejects the first request of a connection beyond the limit, whatever its route.
+func (front *frontend) limitConnections(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandler {
+	return func(request *fasthttp.RequestCtx) {
+		if request.ConnRequestNum() > 1 || int(front.socketCount.Load()) <= front.connectionLimit {
+			handleRequest(request)
+			return
+		}
+		request.SetConnectionClose()
+		front.shedCounts[shedConnectionLimit].Add(1)
+		front.reject(&exchange{http: request}, problemOverloaded, fmt.Sprintf("the server has more than %d connections", front.connectionLimit))
+		discardBody(request)
+	}
+}
