@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -42,13 +40,7 @@ func newPoolCommand() *cobra.Command {
 		return auditAllPools(ctx, remote, prefix)
 	}).Flags().StringVar(&prefix, "prefix", "", "audit only the pools whose names begin with this")
 
-	var allowPartial bool
-	flags.addCommand(group, "export POOL", "Print every granted id of a pool; --json prints JSON Lines", func(ctx context.Context, remote *remote, arguments []string) error {
-		if allowPartial {
-			return printExport(remote, remote.ExportReachableGrants(ctx, arguments[0]))
-		}
-		return printExport(remote, remote.ExportGrants(ctx, arguments[0]))
-	}).Flags().BoolVar(&allowPartial, "partial", false, "print the grants of the shards that answer, then name the others and exit with 4")
+	addExportCommand(group, flags)
 	return group
 }
 
@@ -112,24 +104,4 @@ func printPoolList(ctx context.Context, remote *remote, _ []string) error {
 		return err
 	}
 	return errors.Join(remote.printResult(list, makePoolTable(list.Pools...)), requireComplete(list.Complete))
-}
-
-// printExport prints the grants that precede an error too.
-func printExport(remote *remote, export iter.Seq2[client.Grant, error]) error {
-	output := bufio.NewWriter(remote.command.OutOrStdout())
-	var grants []client.Grant // A table needs every row to align its columns.
-	var exportErr error
-	for grant, err := range export {
-		if err != nil {
-			exportErr = err
-		} else if !remote.isJSON {
-			grants = append(grants, grant)
-		} else if err := printJSONLine(output, grant); err != nil {
-			return err
-		}
-	}
-	if remote.isJSON || exportErr != nil && len(grants) == 0 {
-		return errors.Join(exportErr, output.Flush())
-	}
-	return errors.Join(exportErr, remote.printResult(nil, makeGrantTable(grants...)))
 }

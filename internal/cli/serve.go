@@ -63,7 +63,7 @@ func newServeCommand() *cobra.Command {
 			defer output.Close()
 			handler := slog.NewJSONHandler(output, &slog.HandlerOptions{Level: options.logLevel})
 			logger := slog.New(handler).With("node", options.nodeName)
-			err := runNode(command.Context(), options, logger)
+			err := runWithStopTimeout(command.Context(), func() error { return runNode(command.Context(), options, logger) })
 			if err != nil {
 				logger.Error("node failed", "error", err)
 				command.SilenceErrors = true // Every line of the log stays JSON.
