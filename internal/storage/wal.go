@@ -27,6 +27,9 @@ type WALOptions struct {
 	KeepValidPrefix bool
 	// MustExist makes a directory without segments ErrCorrupt.
 	MustExist bool
+	// BeforeDroppingDamage, if it is set, runs before KeepValidPrefix changes any
+	// file. Its error fails OpenWAL.
+	BeforeDroppingDamage func() error
 }
 
 // WAL is a segmented write-ahead log with group commit. The records of one
@@ -95,6 +98,11 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 	}
 	if scanner.recovery.Corruption != nil && !options.KeepValidPrefix {
 		return nil, WALRecovery{}, scanner.recovery.Corruption
+	}
+	if scanner.recovery.Corruption != nil && options.BeforeDroppingDamage != nil {
+		if err := options.BeforeDroppingDamage(); err != nil {
+			return nil, WALRecovery{}, err
+		}
 	}
 	// Creating the new segment before removing any keeps numbers from being reused.
 	current := &segment{number: w.appendSegment, size: min(w.segmentSize, initialSegmentSize)}

@@ -68,9 +68,10 @@ func (h *Host) createShards() (states []creationState) {
 	return states
 }
 
-// canCreateShard reports whether every voter and witness has responded, and none knows of a commit.
+// canCreateShard reports whether every voter and witness has responded, and none knows of a commit. A damaged disk
+// may have known of one.
 func (r *replica) canCreateShard() bool {
-	return !r.knowsOfCommit() && r.newest.hasMember(r.id) && len(r.listNodesMissingForCreation()) == 0 && r.awaitEvidence()
+	return !r.knowsOfCommit() && !r.getMark().isKnownLoss() && r.newest.hasMember(r.id) && len(r.listNodesMissingForCreation()) == 0 && r.awaitEvidence()
 }
 
 func (r *replica) knowsOfCommit() bool { return r.getEvidence().Committed.Index > 0 }

@@ -79,6 +79,9 @@ func (h *Host) loadDirectory() error {
 	case !errors.Is(identityErr, os.ErrNotExist):
 		return identityErr
 	}
+	if err := h.loadMarks(); err != nil {
+		return err
+	}
 	names, err := h.config.FS.List()
 	if err != nil {
 		return err
@@ -137,7 +140,9 @@ func (h *Host) startLoadingReplica(shard topology.ShardID) (finish func() error)
 		if h.isRepairable(err) {
 			h.config.Logger.Error("replica is damaged; rebuilding it from its peers", "shard", h.config.Cluster.FormatShard(shard), "error", err)
 			h.counters.Rebuilds++
-			err = h.config.FS.Remove(getCheckpointName(shard))
+			if err = h.markDamaged(shard); err == nil {
+				err = h.config.FS.Remove(getCheckpointName(shard))
+			}
 		} else if err == nil {
 			h.insertReplica(r)
 		}
@@ -220,6 +225,8 @@ func (h *Host) replayLog() error {
 	options := storage.WALOptions{
 		SegmentSize: h.config.Tuning.CheckpointBytes / segmentsPerCheckpoint, KeepValidPrefix: h.isReplicated(),
 		MustExist: !h.isReplicated() && len(h.replicas) > 0, // The WAL is created before the first checkpoint.
+
+		BeforeDroppingDamage: func() error { return h.markDamaged(h.listReplicaShards()...) },
 	}
 	wal, report, err := storage.OpenWAL(h.config.FS, h.config.Executor, options, func(_ uint64, data []byte) error {
 		h.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.

@@ -35,6 +35,7 @@ type Host struct {
 	log         sharedLog
 	outbox      outbox
 	witness     witness
+	marks       diskMarks
 	replicas    []*replica // Ordered by shard. Includes the tombstones of removed replicas.
 	leaderships []*Leadership
 	counters    Counters
@@ -77,6 +78,9 @@ func NewHost(config Config) (*Host, error) {
 	}
 	for _, r := range h.replicas {
 		r.beginRecovery()
+	}
+	if err := h.saveMarks(); err != nil {
+		return nil, errors.Join(err, h.Close())
 	}
 	if len(h.replicas) > 0 && !slices.ContainsFunc(h.replicas, (*replica).knowsOfCommit) {
 		config.Logger.Info("the data directory is empty, so this node waits to join its shards; a new cluster needs `escrowd cluster bootstrap`")
@@ -167,6 +171,7 @@ func (h *Host) Advance(now time.Duration) error {
 		r.applyCommittedEntries()
 		r.storeCommittedPosition()
 	}
+	h.advanceMarks()
 	h.advanceCheckpoints()
 	h.flushUnpacedWrites()
 	if h.err == nil {

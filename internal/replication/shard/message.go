@@ -17,6 +17,7 @@ import (
 //msgp:vartuple membership evidence
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
+//msgp:replace diskMark with:uint8
 //msgp:replace raftpb.MessageType with:int32
 //msgp:limit arrays:4096
 
@@ -180,6 +181,8 @@ type pollAnswer struct {
 	IsVoter bool
 	// IsProven is as of Last and Pending, unlike the envelope's.
 	IsProven bool
+	// Mark is 0 unless the sender's disk may lack synced writes.
+	Mark diskMark
 	// IsActive is set once the sender's process has finished its own recovery.
 	IsActive bool
 	Evidence evidence

@@ -1287,8 +1287,8 @@ func (z *nodeHealth) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
@@ -1297,6 +1297,7 @@ func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Last.Index)
 	o = msgp.AppendBool(o, z.IsVoter)
 	o = msgp.AppendBool(o, z.IsProven)
+	o = msgp.AppendUint8(o, uint8(z.Mark))
 	o = msgp.AppendBool(o, z.IsActive)
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
@@ -1322,8 +1323,8 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1366,6 +1367,15 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsProven")
 		return
 	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+		z.Mark = diskMark(zb0003)
+	}
 	z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsActive")
@@ -1376,20 +1386,20 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Evidence")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Pending")
 		return
 	}
-	if zb0003 > zdc5d9100limitArrays {
+	if zb0004 > zdc5d9100limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Pending) >= int(zb0003) {
-		z.Pending = (z.Pending)[:zb0003]
+	if cap(z.Pending) >= int(zb0004) {
+		z.Pending = (z.Pending)[:zb0004]
 	} else {
-		z.Pending = make([]membership, zb0003)
+		z.Pending = make([]membership, zb0004)
 	}
 	for za0001 := range z.Pending {
 		bts, err = z.Pending[za0001].UnmarshalMsg(bts)
@@ -1404,7 +1414,7 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pollAnswer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}

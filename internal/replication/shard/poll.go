@@ -17,6 +17,8 @@ type pollRound struct {
 	// witnessDeadline is a Host.clock value, or 0 until the round has the responses that it requires.
 	witnessDeadline time.Duration
 	isComplete      bool
+	// priorCommit is the evidence when the round began. Only that is certain to be older than the answers.
+	priorCommit position
 }
 
 // pollResult is a member's answer in the current round.
@@ -30,6 +32,7 @@ type pollResult struct {
 func (r *replica) beginPollRound() {
 	r.recovery.pollRound = pollRound{
 		nonce: r.host.config.Random.Uint64(), answers: map[memberID]pollResult{}, witnessHasRecord: map[topology.NodeID]bool{},
+		priorCommit: r.committed.position,
 	}
 }
 
@@ -93,6 +96,7 @@ func (r *replica) answerPoll(from memberID, request *pollRequest) {
 		Last:     r.log.getLast(),
 		IsVoter:  r.state.membership.hasVoter(r.id),
 		IsProven: r.isProven,
+		Mark:     r.getMark(),
 		IsActive: r.phase == phaseActive,
 		Evidence: r.getEvidence(),
 		Pending:  r.listPendingMemberships(),
@@ -181,9 +185,21 @@ func (r *replica) hasProof(id memberID) bool {
 	return (id == r.id && r.isProven) || (runID != 0 && runID == r.runs.getID(id))
 }
 
-// hasLog reports whether id is this replica or has answered, with a log that is not empty.
+// hasLog reports whether id is this replica or has answered, with a log that is neither empty nor marked.
 func (r *replica) hasLog(id memberID) bool {
-	return (id == r.id && r.log.getLast().Index > 0) || (r.hasAnswered(id) && r.recovery.answers[id].Last.Index > 0)
+	isEmpty := (id != r.id || r.log.getLast().Index == 0) && (!r.hasAnswered(id) || r.recovery.answers[id].Last.Index == 0)
+	return !isEmpty && r.getMemberMark(id) == 0
+}
+
+// getMemberMark returns 0 for another member that has not answered.
+func (r *replica) getMemberMark(id memberID) diskMark {
+	switch {
+	case id == r.id:
+		return r.getMark()
+	case r.hasAnswered(id):
+		return r.recovery.answers[id].Mark
+	}
+	return 0
 }
 
 func (r *replica) isActiveResponder(id memberID) bool {

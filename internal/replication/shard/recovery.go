@@ -56,15 +56,19 @@ func (r *replica) beginRecovery() {
 	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed, Records: loaded.Records})
 	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
 	r.recovery.isUnwitnessed = len(r.runs) == 0
-	if r.matchesWatermark(loaded) {
+	if r.matchesWatermark(loaded) && !r.getMark().isProofVoid() {
 		failpoint.Count("watermark_matched")
+		r.clearMark()
 		r.isProven, r.watermark, r.recovery.runID = true, loaded, loaded.RunID
 		r.beginPollRound()
 		return
 	}
-	if loaded.Member == r.id {
+	if r.isBehindWatermark(loaded) {
 		failpoint.Count("disk_behind_watermark")
 		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "committed", loaded.Committed.Index)
+		if r.log.getLast().Index > 0 {
+			r.host.addMark(r.shard, markOld)
+		}
 	}
 	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))
 }
@@ -119,11 +123,8 @@ func (r *replica) awaitEvidence() (mayResume bool) {
 		return true
 	}
 	isWaiting := func(other *replica) bool {
-		if other != r && other.phase != phasePolling {
-			return false
-		}
-		mayHalt := other != r && other.lacksCommittedLog(other.findLongestLog(other.hasAnswered))
-		return mayHalt || !other.haveAllWitnessesResponded()
+		mayHalt := other != r && other.phase <= phaseCatchingUp && other.leader == 0 && other.lacksCommittedLog(other.findLongestLog(other.hasAnswered))
+		return mayHalt || ((other == r || other.phase == phasePolling) && !other.haveAllWitnessesResponded())
 	}
 	return r.findHaltedNeighbor() == nil && (r.host.clock >= r.recovery.witnessDeadline || !slices.ContainsFunc(r.host.replicas, isWaiting))
 }
@@ -176,6 +177,9 @@ func (r *replica) adoptAnswers(longest position) {
 	r.recovery.isComplete = true
 	wasPolling := r.phase == phasePolling
 	if wasPolling {
+		if r.log.getLast().Index == 0 && r.recovery.target.Index > 0 && r.newest.hasVoter(r.id) {
+			r.host.addMark(r.shard, markRefilling) // A part of the log must not count as a log after a restart.
+		}
 		// The vote is spent, since this member may have cast it before the restart.
 		adopted := hardState{Term: highestTerm, Vote: uint64(r.id)}
 		if failpoint.IsEnabled("vote_not_spent") {
@@ -201,17 +205,30 @@ func (r *replica) lacksCommittedLog(longest position) bool {
 	return !r.reachesEvidence(longest) && !r.reachesEvidence(r.log.getLast())
 }
 
+// checkForLostLog halts the shard if the voters lack a commit that preceded their answers. A later commit is not in
+// the answers of a healthy shard either, so it only begins another round.
 func (r *replica) checkForLostLog(longest position) {
-	wasHalted := r.isHalted()
-	r.recovery.isLogLost = r.leader == 0 && r.lacksCommittedLog(longest)
+	wasHalted, isLacking, prior := r.isHalted(), r.leader == 0 && r.lacksCommittedLog(longest), r.recovery.priorCommit
+	isCertain := r.recovery.conflict != nil || (!longest.reaches(prior) && !r.log.getLast().reaches(prior) && r.committed.reaches(prior))
+	r.recovery.isLogLost = isLacking && (isCertain || failpoint.IsEnabled("halt_on_later_evidence"))
+	if isLacking && !r.recovery.isLogLost {
+		r.beginPollRound()
+		r.sendPolls()
+	}
 	if r.isHalted() && !wasHalted {
 		failpoint.Count("committed_entries_lost")
+		r.markHaltedDirectory()
 		r.host.saveEvidence(r.shard, r.getEvidence()) // A reboot would erase the watermark that it may have come from.
 		r.logger.Error("shard is halted because it has lost committed state", "reason", r.describeProblem())
 	}
 }
 
-// isHalted reports whether the shard cannot elect a leader before one of its nodes starts on another disk.
+// needsAnotherDisk reports whether the shard cannot elect a leader before one of its nodes starts on another disk.
+func (r *replica) needsAnotherDisk() bool {
+	return r.isHalted() || (r.phase == phasePolling && !r.newest.hasQuorum(func(id memberID) bool { return !r.getMemberMark(id).isKnownLoss() }))
+}
+
+// isHalted reports whether no voter's log reaches the evidence.
 func (r *replica) isHalted() bool {
 	return r.phase <= phaseCatchingUp && r.recovery.isLogLost && r.leader == 0
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -14,7 +15,7 @@ func (r *replica) describeHalt() string {
 	}
 	last := r.log.getLast()
 	return fmt.Sprintf("halted: term=%d index=%d was committed, but no voter holds it, and this log ends at term=%d index=%d; "+
-		"stop the shard's nodes, and start them all on their latest data directories", r.committed.Term, r.committed.Index, last.Term, last.Index)
+		"start the shard's nodes on their latest data directories", r.committed.Term, r.committed.Index, last.Term, last.Index)
 }
 
 // describeWait says what a recovering replica lacks, and what the operator can do.
@@ -24,7 +25,9 @@ func (r *replica) describeWait() string {
 	switch foreign := r.recovery.foreignSender; {
 	case slices.Contains(silent, foreign):
 		return fmt.Sprintf("voter=%s holds another incarnation of this shard; one of the two nodes has the wrong data directory", h.getName(foreign.getNode()))
-	case r.phase == phasePolling && !r.knowsOfCommit():
+	case r.needsAnotherDisk():
+		return fmt.Sprintf("halted: most voters have lost writes (%s); start them on their latest data directories", r.describeMarks())
+	case r.phase == phasePolling && !r.knowsOfCommit() && !r.getMark().isKnownLoss():
 		return r.describeMissingShard()
 	case len(silent) > 0:
 		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
@@ -32,12 +35,11 @@ func (r *replica) describeWait() string {
 		description = "another incarnation of this shard has served; start the nodes on the right data directories"
 	case r.phase != phasePolling:
 		description = fmt.Sprintf("waiting for a voter whose log reaches index=%d; start the nodes on their latest data directories", r.recovery.target.Index)
-	case !r.newest.hasQuorum(r.hasLog):
-		description = fmt.Sprintf("voters=%v have empty disks, so nothing confirms that another disk is current; start them on their data directories",
-			h.listNames(listNodes(slices.DeleteFunc(slices.Clone(r.newest.listVoters()), r.hasLog))))
 	case r.findHaltedNeighbor() != nil:
 		description = fmt.Sprintf("halted shard=%s shows that this data directory is old; start the nodes on their latest ones",
 			h.config.Cluster.FormatShard(r.findHaltedNeighbor().shard))
+	case !r.newest.hasQuorum(r.hasLog):
+		description = r.describeMissingLogs()
 	default:
 		description = r.describeWitnessWait()
 	}
@@ -46,6 +48,26 @@ func (r *replica) describeWait() string {
 			h.config.Cluster.Sites[r.shard.GetSiteIndex()].Name)
 	}
 	return description
+}
+
+func (r *replica) describeMissingLogs() string {
+	voters := slices.DeleteFunc(slices.Clone(r.newest.listVoters()), r.hasLog)
+	names := r.host.listNames(listNodes(voters))
+	if slices.ContainsFunc(voters, func(id memberID) bool { return r.getMemberMark(id)&^markRefilling != 0 }) {
+		return fmt.Sprintf("voters=%v may have lost writes (%s), so nothing confirms that another disk is current; start them on their latest data directories",
+			names, r.describeMarks())
+	}
+	return fmt.Sprintf("voters=%v have empty disks, so nothing confirms that another disk is current; start them on their data directories", names)
+}
+
+func (r *replica) describeMarks() string {
+	var descriptions []string
+	for _, voter := range r.newest.listVoters() {
+		if mark := r.getMemberMark(voter); mark != 0 {
+			descriptions = append(descriptions, fmt.Sprintf("the disk of %s %s", r.host.getName(voter.getNode()), mark.describeDisk()))
+		}
+	}
+	return strings.Join(descriptions, ", ")
 }
 
 func (r *replica) describeWitnessWait() string {

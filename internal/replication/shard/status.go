@@ -41,8 +41,8 @@ type ReplicaStatus struct {
 	PendingVoters []topology.NodeID
 	// Problem says why the replica cannot take the place of another voter, or is "".
 	Problem string
-	// CanVouch means that Vouch would succeed. IsHalted means that no voter holds all committed entries. IsStalled
-	// means that the replica leads but commits nothing, or that its disk completes no write.
+	// CanVouch means that Vouch would succeed. IsHalted means that no voter holds all committed entries, or that most
+	// have lost writes. IsStalled means that the replica leads but commits nothing, or that its disk completes no write.
 	CanVouch, IsHalted, IsStalled bool
 	// IsProven means that the disk matches the watermark, or that the replica has caught up.
 	IsProven                                       bool
@@ -81,7 +81,7 @@ func (h *Host) GetLeader(shard topology.ShardID) (leader topology.NodeID, term u
 // IsHalted reports ReplicaStatus.IsHalted of this node's replica of shard, if it has one.
 func (h *Host) IsHalted(shard topology.ShardID) bool {
 	r := h.findReplica(shard)
-	return r != nil && r.isHalted()
+	return r != nil && r.needsAnotherDisk()
 }
 
 // GetStatus describes every replica, ordered by shard.
@@ -99,7 +99,7 @@ func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 			OutgoingVoters: listNodes(r.newest.Outgoing),
 			Problem:        r.describeProblem(),
 			CanVouch:       r.checkVouch() == nil,
-			IsHalted:       r.isHalted(),
+			IsHalted:       r.needsAnotherDisk(),
 			IsStalled:      h.isDiskStalled() || r.isCommitStalled(),
 			IsProven:       r.isProven,
 			LastTerm:       r.log.getLast().Term,
@@ -209,7 +209,7 @@ func (r *replica) describeProblem() string {
 		target := commitPoint{position: r.recovery.target}.extendTo(r.committed)
 		return fmt.Sprintf("waiting for a leader to extend this log from term=%d index=%d to term=%d index=%d",
 			last.Term, last.Index, target.Term, target.Index)
-	case r.watermark.Member == 0:
+	case r.watermark.Member == 0 || r.hasSavedMark():
 		return "syncing the recovered log"
 	case !r.state.membership.hasVoter(r.id):
 		return "waiting to be promoted to a voter"

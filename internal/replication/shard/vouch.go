@@ -39,8 +39,6 @@ func (r *replica) checkVouch() error {
 	switch {
 	case r.phase > phaseCatchingUp || r.leader != 0:
 		return errors.New("the replica is not waiting for a vouch")
-	case r.host.counters.Rebuilds > 0 && !r.isProven:
-		return errors.New("this node dropped damaged data when it started")
 	case r.host.isDiskStalled():
 		return fmt.Errorf("the disk has completed no write for timeout=%v", stallTimeout)
 	case !r.newest.hasMember(r.id) || slices.ContainsFunc(r.listMembershipsKnownTo(r.isResponding), lacksQuorum):
@@ -52,10 +50,18 @@ func (r *replica) checkVouch() error {
 		return errors.New("every responding voter has an empty disk")
 	case !longest.reaches(r.getEvidence().Committed):
 		return fmt.Errorf("the longest log of the responding voters ends at index=%d, but index=%d was committed", longest.Index, r.getEvidence().Committed.Index)
+	case r.getMark().isKnownLoss():
+		return fmt.Errorf("this node's disk %s, and has not caught up since", r.getMark().describeDisk())
+	case slices.ContainsFunc(r.listMembershipsKnownTo(r.isResponding), func(known membership) bool { return !known.hasQuorum(r.mayBeVouchedFor) }):
+		return fmt.Errorf("the other responding voters refuse a vouch: %s", r.describeMarks())
 	}
 	return nil
 }
 
 func (r *replica) isResponding(id memberID) bool {
 	return id == r.id || (r.hasAnswered(id) && r.host.clock-r.recovery.answers[id].receivedAt < maxAnswerAge)
+}
+
+func (r *replica) mayBeVouchedFor(id memberID) bool {
+	return r.isResponding(id) && !r.getMemberMark(id).isKnownLoss()
 }

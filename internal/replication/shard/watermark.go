@@ -45,6 +45,18 @@ func (r *replica) matchesWatermark(loaded watermark) bool {
 		(r.sequence >= loaded.Sequence || failpoint.IsEnabled("watermark_matches_old_disk"))
 }
 
+// isBehindWatermark reports whether the disk is older than the one that loaded describes. A disk with a later run has
+// been on another machine since, and one with more records supersedes a fork that has decided nothing.
+func (r *replica) isBehindWatermark(loaded watermark) bool {
+	switch runID := r.runs.getID(r.id); {
+	case loaded.Member != r.id || areDifferentIncarnations(loaded.Incarnation, r.incarnation) || loaded.RunID < runID:
+		return false
+	case loaded.RunID == runID:
+		return r.sequence < loaded.Sequence
+	}
+	return !loaded.Records.isKnown() || loaded.Records.Length >= r.state.recordLength
+}
+
 // deferWatermark stores a watermark of the writes so far once they are durable, and before any later output leaves.
 func (r *replica) deferWatermark() {
 	if r.isProven || failpoint.IsEnabled("watermark_before_catch_up") {

@@ -132,22 +132,49 @@ func TestRemedyForAHaltedShardKeepsTheOtherShards(t *testing.T) {
 	})
 }
 
-// In a larger site, the shards that share no node with the halted one serve on the copies. The remedy halts them
-// in turn, until one node has the directory on which they served.
+// In a larger site, the shards that share no node with the halted one serve on the copies. For them, each latest
+// directory is one old disk.
 func TestShardThatServedOnTheCopiesKeepsItsGrants(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutReboots(t, "three sites", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
 		scenario, restoreLatest := startSiteWithOneOldShard(t, 6, stopNode)
-		grant := scenario.grantAtShard(3, 1)
-		scenario.RunFor(witnessDelay)
-		restoreReplaced := scenario.stopAndBackUp((*Simulator).Kill, []topology.NodeID{4})
-		for _, restore := range restoreLatest {
-			restore()
+		var grant *Call
+		for _, index := range scenario.random.Perm(len(restoreLatest)) {
+			grant = scenario.grantAtShard(3, 1)
+			restoreLatest[index]()
+			scenario.Start(topology.MakeNodeID(0, index))
+			scenario.RunFor(progressDelay)
 		}
-		scenario.startNodes(scenario.ListSiteNodes(0))
+		scenario.expectReplay(grant)
+		scenario.finish()
+	})
+}
+
+// Returning all directories at once halts those shards instead, until two of their voters have the replaced ones.
+func TestReplacedDirectoriesReturnAfterAllLatestOnes(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutReboots(t, "three sites", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
+		scenario, restoreLatest := startSiteWithOneOldShard(t, 6, stopNode)
+		grant, nodes := scenario.grantAtShard(3, 1), scenario.ListSiteNodes(0)
+		scenario.RunFor(witnessDelay)
+		var restoreReplaced []func()
+		for index, id := range nodes {
+			restoreReplaced = append(restoreReplaced, scenario.stopAndBackUp((*Simulator).Kill, []topology.NodeID{id}))
+			restoreLatest[index]()
+		}
+		scenario.startNodes(nodes)
 		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetHost().IsHalted(3) })
-		restoreReplaced()
-		scenario.Start(4)
+		scenario.RunFor(time.Second)
+		for _, id := range nodes {
+			for _, shard := range scenario.listSiteShards(0) {
+				_ = scenario.Vouch(id, shard) // Only the shards that the halted ones hold back accept it.
+			}
+		}
+		for index, id := range nodes {
+			scenario.RunFor(progressDelay)
+			restoreReplaced[index]()
+			scenario.Start(id)
+		}
 		scenario.expectReplay(grant)
 		scenario.finish()
 	})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/shard"
 )
 
 const (
@@ -223,37 +222,18 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	run.disaster.applyRemedy = func() { run.returnLatestDisks(ids, latestRestores) }
 }
 
-// returnLatestDisks is the runbook's remedy for a halted shard. All nodes get their latest directories at once, since
-// one that lags could otherwise be elected by the old ones. A shard that has served on the old directories then halts,
-// and needs one of those.
+// returnLatestDisks is the runbook's remedy for a halted shard. The nodes get their latest directories one at a time, in
+// any order, so that a shard which has served on the old ones keeps its quorum.
 func (run *sequenceRun) returnLatestDisks(ids []topology.NodeID, latestRestores []func()) {
 	if len(run.listServingShards()) == len(run.cluster.ListShards()) {
 		return
 	}
 	run.statistics[remedyStatistic]++
-	var replacedRestores []func()
-	for index, id := range ids {
-		run.Kill(id)
-		replacedRestores = append(replacedRestores, run.BackUpDisk(id))
+	for _, index := range run.random.Perm(len(ids)) {
 		latestRestores[index]()
+		run.Start(ids[index])
+		run.runGrantStep(false)
 	}
-	for index := 0; index < len(ids) && run.startAndFindHalt(ids); index++ {
-		run.Kill(ids[index])
-		restoreLatest := run.keepLatestDisk(run.nodes[ids[index]])
-		if replacedRestores[index](); run.startAndFindHalt(ids) {
-			restoreLatest()
-		}
-	}
-}
-
-func (run *sequenceRun) startAndFindHalt(ids []topology.NodeID) (hasHaltedShard bool) {
-	for _, id := range ids {
-		run.Start(id)
-	}
-	run.RunFor(progressDelay)
-	return run.countNodes(ids, func(node *node) bool {
-		return node.process != nil && slices.ContainsFunc(node.process.engine.GetHost().GetStatus(), func(status shard.ReplicaStatus) bool { return status.IsHalted })
-	}) > 0
 }
 
 // keepLatestDisk is BackUpDisk for a directory that is set aside, so that it is as intact afterwards as it is now.

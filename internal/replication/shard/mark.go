@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+// marksName is the file that holds one diskMark for each shard of the site. It exists only while a replica has one.
+const marksName = "marks"
+
+// diskMark is the set of reasons why a replica's disk may lack synced writes. Like an empty disk, a marked one confirms
+// no other. The mark lasts until the replica has caught up, so neither a restart nor another voter's return ends it.
+// Two unmarked disks share one with every commit's quorum, so the latest directories can return in any order.
+type diskMark uint8
+
+const (
+	// markDamaged: the node has dropped damaged data, or a file is missing.
+	markDamaged diskMark = 1 << iota
+	// markOld: the disk is behind its watermark, or the shard has halted on it.
+	markOld
+	// markHaltedNeighbor: another shard has halted on this data directory.
+	markHaltedNeighbor
+	// markCopied: the files are copies, so the originals may have had later writes.
+	markCopied
+	// markRefilling: the voter began to catch up from an empty log.
+	markRefilling
+)
+
+// isKnownLoss reports whether the mark contradicts a vouch, which states that no disk was restored or damaged.
+func (mark diskMark) isKnownLoss() bool { return mark&(markDamaged|markOld) != 0 }
+
+// isProofVoid reports whether the mark outranks a matching watermark, which is stale on a machine that the node had left.
+func (mark diskMark) isProofVoid() bool { return mark&(markOld|markHaltedNeighbor) != 0 }
+
+// describeDisk completes "the disk ...".
+func (mark diskMark) describeDisk() string {
+	switch {
+	case mark&markDamaged != 0:
+		return "is damaged"
+	case mark&(markOld|markHaltedNeighbor) != 0:
+		return "is old"
+	case mark&markCopied != 0:
+		return "is a copy"
+	}
+	return "was empty"
+}
+
+// diskMarks is the state of the file marksName, which has one writer at a time. Its slices are indexed by shard.
+type diskMarks struct {
+	current, saved []byte
+	isWriting      bool
+}
+
+func (h *Host) loadMarks() error {
+	shardCount := h.config.Cluster.Sites[h.config.Node.GetSiteIndex()].ShardCount
+	h.marks = diskMarks{current: make([]byte, shardCount), saved: make([]byte, shardCount)}
+	stored, err := storage.ReadAtomicFile(h.config.FS, marksName)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	case h.isRepairable(err):
+		h.config.Logger.Error("the marks file is damaged; every replica counts as damaged", "error", err)
+		return h.markDamaged(listSiteShards(h.config.Cluster, h.config.Node)...)
+	}
+	copy(h.marks.current, stored)
+	copy(h.marks.saved, stored)
+	return err
+}
+
+// markDamaged durably marks the replicas of shards, which need not exist. It blocks, so only NewHost may call it. Call
+// it before the step that erases the damage.
+func (h *Host) markDamaged(shards ...topology.ShardID) error {
+	for _, shard := range shards {
+		h.addMark(shard, markDamaged)
+	}
+	return h.saveMarks()
+}
+
+func (h *Host) listReplicaShards() (shards []topology.ShardID) {
+	for _, r := range h.replicas {
+		shards = append(shards, r.shard)
+	}
+	return shards
+}
+
+func (h *Host) addMark(shard topology.ShardID, mark diskMark) {
+	if !failpoint.IsEnabled("disk_not_marked") {
+		h.marks.current[shard.GetIndex()] |= byte(mark)
+	}
+}
+
+// saveMarks blocks.
+func (h *Host) saveMarks() error {
+	if slices.Equal(h.marks.current, h.marks.saved) {
+		return nil
+	}
+	h.marks.saved = slices.Clone(h.marks.current)
+	return writeMarks(h.config.FS, h.marks.saved)
+}
+
+func writeMarks(fs disk.FS, marks []byte) error {
+	if slices.Max(marks) != 0 {
+		return storage.WriteAtomicFile(fs, marksName, marks)
+	}
+	if err := fs.Remove(marksName); err != nil {
+		return err
+	}
+	return fs.SyncDirectory()
+}
+
+// advanceMarks ends the marks of the replicas whose recovered logs are durable, and saves any change.
+func (h *Host) advanceMarks() {
+	for _, r := range h.replicas {
+		if r.watermark.Member != 0 || r.phase == phaseRemoved {
+			r.clearMark()
+		}
+	}
+	if h.err != nil || h.marks.isWriting || slices.Equal(h.marks.current, h.marks.saved) {
+		return
+	}
+	fs, marks := h.config.FS, slices.Clone(h.marks.current)
+	h.marks.isWriting = true
+	h.config.Executor.Submit(func() error { return writeMarks(fs, marks) }, func(err error) {
+		if err != nil {
+			h.setError(fmt.Errorf("write file=%q: %w", marksName, err))
+			return
+		}
+		h.marks.saved, h.marks.isWriting = marks, false
+	})
+}
+
+// getMark returns 0 for a proven replica, also while its file still has a mark.
+func (r *replica) getMark() diskMark {
+	if r.isProven {
+		return 0
+	}
+	return diskMark(r.host.marks.current[r.shard.GetIndex()])
+}
+
+func (r *replica) clearMark() { r.host.marks.current[r.shard.GetIndex()] = 0 }
+
+func (r *replica) hasSavedMark() bool { return r.host.marks.saved[r.shard.GetIndex()] != 0 }
+
+// markHaltedDirectory marks this replica, and those that its halt holds back. A conflict does not show which of the
+// two histories has the old directory, so it marks no other replica.
+func (r *replica) markHaltedDirectory() {
+	if r.log.getLast().Index == 0 {
+		r.distrustDisk(markRefilling) // An empty directory is the operator's way to give a disk up, so a vouch stays possible.
+	} else {
+		r.distrustDisk(markOld)
+	}
+	for _, other := range r.host.replicas {
+		if r.recovery.conflict == nil && other.findHaltedNeighbor() != nil {
+			other.distrustDisk(markHaltedNeighbor)
+		}
+	}
+}
+
+// distrustDisk marks a running replica, which gives up its proof and the result of its poll.
+func (r *replica) distrustDisk(mark diskMark) {
+	previous := r.getMark()
+	r.host.addMark(r.shard, mark)
+	if failpoint.IsEnabled("disk_not_marked") || previous&mark != 0 {
+		return
+	}
+	r.isProven, r.watermark, r.deferred = false, watermark{}, nil
+	if r.phase != phasePolling {
+		r.stopRaft()
+		r.phase = phasePolling
+		r.beginPollRound()
+	}
+}

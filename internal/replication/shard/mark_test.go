@@ -1,0 +1,184 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+// startSiteWithLaggingNode returns a site without power, in which only nodes 0 and 1 hold the last batches of shard 0.
+func startSiteWithLaggingNode(t *testing.T) *testSite {
+	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
+	s.tuning = Tuning{} // Every batch stays in the WAL.
+	s.startAll()
+	s.runFor(2 * time.Second)
+	s.nodes[2].crash()
+	for _, node := range s.nodes[:2] {
+		node.kill()
+		node.start() // Begins the segment that corruptLastSegment damages.
+	}
+	s.waitForCommit(2*time.Second, 0)
+	s.runFor(time.Second)
+	s.nodes[0].crash()
+	s.nodes[1].crash()
+	return s
+}
+
+func (n *testNode) corruptLastSegment() {
+	names, _ := n.fs.List()
+	segments := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "wal-") })
+	for _, name := range segments[1:] {
+		n.fs.FlipBit(name, disk.BlockSize+30, 0)
+	}
+}
+
+func TestTwoDamagedDisksElectNoLaggingVoter(t *testing.T) {
+	s := startSiteWithLaggingNode(t)
+	intactDisk := s.nodes[0].fs.Clone()
+	s.nodes[0].corruptLastSegment()
+	s.nodes[1].corruptLastSegment()
+	for range 2 { // The second start finds no damage.
+		s.startAll()
+		s.requireNoLeader(2 * time.Second)
+		for _, node := range s.nodes {
+			node.requireVouchError("is damaged")
+			if status := node.host.GetStatus()[0]; !status.IsHalted {
+				t.Errorf("node=%d has status=%+v, expected a halted shard", node.id, status)
+			}
+		}
+		for _, node := range s.nodes {
+			node.crash()
+		}
+	}
+	s.nodes[0].fs = intactDisk
+	s.startAll()
+	s.requireSteadyState(5 * time.Second)
+	if names, _ := s.nodes[1].fs.List(); slices.Contains(names, marksName) {
+		t.Errorf("names=%q, expected no marks after the replicas have caught up", names)
+	}
+}
+
+func TestDamagedDiskRefusesAVouchAfterARestart(t *testing.T) {
+	s := startSiteWithLaggingNode(t)
+	s.nodes[1].corruptLastSegment()
+	s.nodes[2].start()
+	for _, damagesMarks := range []bool{false, false, true} {
+		if damagesMarks {
+			s.nodes[1].fs.FlipBit(marksName, 2, 0)
+		}
+		s.nodes[1].restartWith(s.nodes[1].fs)
+		s.runFor(time.Second)
+		s.nodes[1].requireVouchError("is damaged")
+	}
+	s.startAll()
+	s.requireSteadyState(5 * time.Second)
+}
+
+// Node 1 never learns that its last batch has committed, so only its watermark's sequence number shows the loss.
+func TestDiskBehindItsWatermarkRefusesAVouchAfterAReboot(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	s.runFor(time.Second)
+	node, oldDisk := s.nodes[1], s.nodes[1].fs.Clone()
+	s.isDropped = isolateNode(2)
+	s.nodes[0].runOnLoop(s.nodes[0].host, func() { s.nodes[0].writers[0].write(s.random) })
+	s.waitUntil(time.Second, "the batch commits", func() bool { return len(s.nodes[0].writers[0].pending) == 0 })
+	s.nodes[0].kill()
+	node.kill()
+	s.isDropped, node.fs = nil, oldDisk
+	node.start()
+	node.restartWith(node.fs)
+	s.runFor(time.Second)
+	node.requireVouchError("is old")
+	s.writeInterval = 10 * time.Millisecond
+	s.startAll()
+	s.requireSteadyState(5 * time.Second)
+}
+
+// The watermark of node 2 halts the shard. It knows of no batch that its own latest directory lacks.
+func TestLatestDirectoriesReturnInAnyOrder(t *testing.T) {
+	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			s := startTestSite(t, 3, 0)
+			var otherDisks []*disk.MemoryFS
+			for _, node := range s.nodes {
+				otherDisks = append(otherDisks, node.fs.Clone())
+			}
+			s.runFor(time.Second)
+			s.commitWithoutNode2()
+			s.nodes[0].crash()
+			s.nodes[1].crash()
+			for index, node := range s.nodes {
+				node.kill()
+				node.fs, otherDisks[index] = otherDisks[index], node.fs
+			}
+			s.startAll()
+			s.requireNoLeader(time.Second)
+			for _, node := range s.nodes {
+				node.restartWith(node.fs)
+			}
+			s.nodes[order[0]].restartWith(otherDisks[order[0]])
+			s.requireNoLeader(2 * time.Second)
+			s.nodes[order[0]].requireVouchError("is old")
+			s.nodes[order[1]].restartWith(otherDisks[order[1]])
+			s.requireSteadyState(5 * time.Second)
+			s.nodes[order[2]].restartWith(otherDisks[order[2]])
+			s.requireSteadyState(5 * time.Second)
+		})
+	}
+}
+
+func TestPartlyRefilledDiskConfirmsNoOther(t *testing.T) {
+	s := startSiteWithLaggingNode(t)
+	node := s.nodes[1]
+	node.fs = disk.NewMemoryFS()
+	s.isDropped = func(_, to topology.NodeID, sent *envelope) bool { return to != 0 && sent.Raft != nil }
+	s.startAll()
+	s.waitUntil(2*time.Second, "node 1 has ended its poll", func() bool { return node.host.findReplica(0).phase == phaseCatchingUp })
+	r, first := node.host.findReplica(0), s.nodes[0].host.findReplica(0).log.getEntriesAfter(0)[:1]
+	node.deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: r.id, Raft: &raftMessage{Type: raftpb.MsgApp, Term: r.hardState.Term + 1, Entries: encodeEntries(first)}})
+	s.runFor(tickInterval)
+	if r.log.getLast().Index != 1 {
+		t.Fatalf("last=%v, expected index 1", r.log.getLast())
+	}
+	for _, stopped := range s.nodes {
+		stopped.crash()
+	}
+	s.nodes[0].fs, s.isDropped = disk.NewMemoryFS(), nil
+	s.startAll()
+	s.requireNoLeader(3 * time.Second)
+}
+
+func TestCommitAfterTheAnswersHaltsNoShard(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	node := s.nodes[2]
+	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == node.id }
+	node.restartWith(node.fs)
+	r := node.host.findReplica(0)
+	var answers []*envelope
+	for _, voter := range s.nodes[:2] {
+		other := voter.host.findReplica(0)
+		answers = append(answers, &envelope{From: other.id, To: r.id, RunID: other.recovery.runID, Runs: other.runs, PollAnswer: &pollAnswer{
+			Nonce: r.recovery.nonce, Term: other.hardState.Term, Last: other.log.getLast(), IsVoter: true, IsProven: true, IsActive: true, Evidence: other.getEvidence(),
+		}})
+	}
+	s.waitForCommit(time.Second, 0)
+	node.runOnLoop(node.host, func() {
+		r.receiveWitnessResponse(0, &witnessMessage{IsResponse: true, Nonce: r.recovery.nonce, Evidence: s.nodes[0].host.findReplica(0).getEvidence()})
+	})
+	for _, answer := range answers {
+		node.deliverEnvelope(answer)
+	}
+	if status := node.host.GetStatus()[0]; status.IsHalted || r.getMark() != 0 {
+		t.Fatalf("status=%+v and mark=%d, expected no halt and no mark", status, r.getMark())
+	}
+	s.isDropped = nil
+	s.requireSteadyState(3 * time.Second)
+}
