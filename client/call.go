@@ -15,7 +15,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
@@ -57,27 +56,31 @@ type callResult struct {
 }
 
 // retryHTTP retries attempt at baseURL, or at one node after another if that is "".
-func (client *Client) retryHTTP(ctx context.Context, method, baseURL string, attempt func(baseURL string, attemptCount int) error) error {
-	return client.retry(ctx, method == http.MethodGet, client.httpRetries, func(attemptCount int) error {
+// attempt must send its request with requestContext.
+func (client *Client) retryHTTP(ctx context.Context, isRead bool, baseURL string,
+	attempt func(requestContext context.Context, baseURL string, attemptCount int) error,
+) error {
+	return client.retry(ctx, isRead, client.httpRetries, func(attemptCount int) (sendCount int, err error) {
+		requestContext := countSends(ctx, &sendCount)
 		if baseURL != "" {
-			return attempt(baseURL, attemptCount)
+			err = attempt(requestContext, baseURL, attemptCount)
+			return sendCount, err
 		}
 		selectedURL, index := client.selectHTTPNode()
-		err := attempt(selectedURL, attemptCount)
-		if ctx.Err() == nil {
+		if err = attempt(requestContext, selectedURL, attemptCount); ctx.Err() == nil {
 			client.recordHTTPResult(index, err)
 		}
-		return err
+		return sendCount, err
 	})
 }
 
 func (client *Client) executeCall(ctx context.Context, call call) (result callResult, err error) {
-	err = client.retryHTTP(ctx, call.method, call.baseURL, func(baseURL string, attemptCount int) (err error) {
-		attemptContext, cancel := context.WithTimeout(ctx, doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
+	err = client.retryHTTP(ctx, call.method == http.MethodGet, call.baseURL, func(requestContext context.Context, baseURL string, attemptCount int) (err error) {
+		attemptContext, cancel := context.WithTimeout(requestContext, doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
 		defer cancel()
 		defer context.AfterFunc(client.lifetime, cancel)()
 		if call.minTimeout > 0 {
-			defer client.startProbes(attemptContext, baseURL, attemptCount, cancel)()
+			defer client.startProbes(ctx, baseURL, attemptCount, cancel)()
 		}
 		result, err = client.exchangeJSON(attemptContext, baseURL, call)
 		return err
@@ -112,12 +115,16 @@ func (client *Client) exchangeJSON(ctx context.Context, baseURL string, call cal
 
 // SendRequest sends any call of the HTTP API to a node, with the client's token. target is the path and query.
 // It is for relays: it moves to another node while none responds, and once after a 503, since the first node may be
-// isolated. It returns a response of any status. The caller closes its body.
+// isolated. It returns a response of any status, except a refusal that an earlier attempt of a write could
+// contradict, which is ErrUnavailable. The caller closes its body.
 func (client *Client) SendRequest(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
 	if !strings.HasPrefix(target, "/") {
 		return nil, makeInvalidRequestError("target=%.80q must begin with a slash", target)
 	}
-	return client.openResponse(ctx, method, clusterWideTimeout+minCallTimeout, func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
+	isRead := method == http.MethodGet || target == "/v1/ids"
+	var refusal *http.Response
+	var refusalErr error
+	response, err := client.openResponse(ctx, isRead, clusterWideTimeout+minCallTimeout, func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
 		request, err := client.makeRequest(ctx, method, baseURL+target, header, body)
 		if err != nil {
 			return nil, err
@@ -129,25 +136,44 @@ func (client *Client) SendRequest(ctx context.Context, method, target string, he
 		if response.StatusCode == http.StatusServiceUnavailable && attemptCount == 0 {
 			return nil, errors.Join(fmt.Errorf("escrowd: url=%s responded with status=%d", baseURL, response.StatusCode), response.Body.Close())
 		}
-		// A load balancer's error page is no response, and the refusal of a retry says nothing about the earlier attempts.
-		if response.StatusCode >= http.StatusInternalServerError && !hasContentType(response, contentTypeProblem) ||
-			api.IsTokenRefusal(response.StatusCode) && attemptCount > 0 && method != http.MethodGet {
+		// A load balancer's error page is no response.
+		if response.StatusCode >= http.StatusInternalServerError && !hasContentType(response, contentTypeProblem) {
 			return nil, errors.Join(checkResponse(response, ""), response.Body.Close())
+		}
+		if !isRead && response.StatusCode/100 == 4 { // Only retry knows whether the refusal covers the earlier attempts.
+			refusal, refusalErr = bufferRefusal(response)
+			return nil, refusalErr
 		}
 		return response, nil
 	})
+	if refusal != nil && errors.Is(err, refusalErr) {
+		return refusal, nil
+	}
+	return response, err
+}
+
+// bufferRefusal returns the error that a response stands for, and the response with its body in memory.
+func bufferRefusal(response *http.Response) (*http.Response, error) {
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxProblemSize))
+	if err != nil {
+		return nil, err
+	}
+	buffered, decoded := *response, *response
+	buffered.Body, decoded.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
+	return &buffered, checkResponse(&decoded, "")
 }
 
 // openResponse retries send, and times out only the wait for the header, because a body may take minutes.
-func (client *Client) openResponse(ctx context.Context, method string, minTimeout time.Duration,
+func (client *Client) openResponse(ctx context.Context, isRead bool, minTimeout time.Duration,
 	send func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error),
 ) (response *http.Response, err error) {
-	err = client.retryHTTP(ctx, method, "", func(baseURL string, attemptCount int) (err error) {
-		attemptContext, cancel := context.WithCancel(ctx)
+	err = client.retryHTTP(ctx, isRead, "", func(requestContext context.Context, baseURL string, attemptCount int) (err error) {
+		attemptContext, cancel := context.WithCancel(requestContext)
 		stopWatching := context.AfterFunc(client.lifetime, cancel)
 		release := func() { stopWatching(); cancel() }
 		defer time.AfterFunc(doubleUpTo(minTimeout, maxCallTimeout, attemptCount), cancel).Stop()
-		defer client.startProbes(attemptContext, baseURL, attemptCount, cancel)()
+		defer client.startProbes(ctx, baseURL, attemptCount, cancel)()
 		if response, err = send(attemptContext, baseURL, attemptCount); err != nil { //nolint:bodyclose // The caller closes it.
 			release()
 			return err

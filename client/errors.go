@@ -17,6 +17,8 @@ type Error struct {
 	Replayed bool `json:"-"`
 	// document is the body of an HTTP response.
 	document string
+	// maskedRefusal is the response that maskRefusal has replaced with this error.
+	maskedRefusal *Error
 }
 
 // Final answers.
@@ -54,9 +56,8 @@ var (
 // Errors that leave the outcome unknown.
 var (
 	// ErrUnavailable matches every 503. Except for ErrRightsUnreachable the client retries them,
-	// and returns the last one together with the context's error. It also replaces ErrUnauthorized and
-	// ErrForbidden on the retry of a write, and ErrPoolNotFound and ErrGrantNotFound if an earlier
-	// attempt of a write on a grant got no response.
+	// and returns the last one together with the context's error. After an undecided attempt of a write, it
+	// also replaces every error that would mean that nothing changed, unless that attempt must get it too.
 	ErrUnavailable = &Error{Code: "unavailable"}
 	// ErrRightsUnreachable means that the reachable shards have too few units, and the others may
 	// have more. That lasts as long as a split does, so the caller decides whether to wait.
@@ -87,7 +88,7 @@ func (err *Error) Is(target error) bool {
 	return ok && err.Code == other.Code && (other.Reason == "" || err.Reason == other.Reason)
 }
 
-func makeUnavailableError(reason, format string, arguments ...any) error {
+func makeUnavailableError(reason, format string, arguments ...any) *Error {
 	return &Error{Status: http.StatusServiceUnavailable, Code: ErrUnavailable.Code, Reason: reason, Detail: fmt.Sprintf(format, arguments...)}
 }
 

@@ -93,31 +93,26 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 		return makeInvalidRequestError("%v", err)
 	}
 	call.ctx, call.shard = ctx, shard
-	isAbandoned, hasLostAttempt := false, false
-	err = client.retry(ctx, call.isRead, shard.retries, func(attemptCount int) error {
+	isAbandoned := false
+	err = client.retry(ctx, call.isRead, shard.retries, func(attemptCount int) (sendCount int, err error) {
 		startedAt := readClock()
 		call.attemptCount, call.isParked, call.ticket = attemptCount, false, latencyTicket{startedAt: startedAt}
 		client.router.selectLink(call).addCall(call)
 		if !client.contexts.waitForSignal(ctx, call.done, startedAt) {
 			isAbandoned = true
-			return ctx.Err()
+			return 1, ctx.Err()
 		}
 		if call.err != nil {
-			hasLostAttempt = hasLostAttempt || !call.isRead && call.ticket.sequence != 0
-			return call.err
+			return int(min(call.ticket.sequence, 1)), call.err
 		}
 		if err := handleResponse(call.response); err != nil || call.response.Status < http.StatusMultipleChoices {
-			return err
+			return 1, err
 		}
-		return decodeProblem(call.response)
+		return 1, decodeProblem(call.response)
 	})
 	if !isAbandoned {
 		call.ctx, call.shard, call.avoidedLink = nil, nil, nil
 		itemCallPool.Put(call)
-	}
-	// These two refusals are not saved, so a paused node can still submit the write once its pool or grant exists.
-	if hasLostAttempt && (errors.Is(err, ErrPoolNotFound) || errors.Is(err, ErrGrantNotFound)) {
-		return makeUnavailableError("", "an earlier attempt may still take effect, and its retry failed: %v", err)
 	}
 	if errors.Is(err, errNoStream) {
 		return client.readGrantOverHTTP(ctx, id, handleResponse)

@@ -91,12 +91,16 @@ func (client *Client) AdjustPool(ctx context.Context, adjustment Adjustment) (re
 }
 
 // DeletePool deletes a pool and retires its name. Without force it returns ErrPoolInUse while units
-// are allocated. It returns ErrPoolNotFound if an earlier attempt succeeded and its answer was lost.
+// are allocated. It returns ErrPoolNotFound if the pool was never created, or was deleted before the call.
 func (client *Client) DeletePool(ctx context.Context, name string, force bool) error {
-	if _, err := client.executeCall(ctx, makePoolCall(http.MethodDelete, name, "", nil, nil, fmt.Sprintf("force=%t", force))); err != nil {
-		return err
+	_, err := client.executeCall(ctx, makePoolCall(http.MethodDelete, name, "", nil, nil, fmt.Sprintf("force=%t", force)))
+	switch problem, _ := errors.AsType[*Error](err); {
+	case err == nil:
+		return client.verifyDeletion(ctx, name)
+	case problem != nil && problem.maskedRefusal != nil && problem.maskedRefusal.Is(ErrPoolNotFound) && problem.maskedRefusal.Replayed:
+		return nil // The retry found a finished deletion, which may be that of the earlier attempt.
 	}
-	return client.verifyDeletion(ctx, name)
+	return err
 }
 
 // verifyDeletion is needed because a 204 has no body that shows who sent it. The status is quick also
@@ -135,7 +139,7 @@ func (client *Client) ExportReachableGrants(ctx context.Context, name string) it
 func (client *Client) exportGrants(ctx context.Context, name string, allowPartial bool) iter.Seq2[Grant, error] {
 	path := formatPoolTarget(name, "/grants", fmt.Sprintf("partial=%t", allowPartial))
 	return func(yield func(Grant, error) bool) {
-		response, err := client.openResponse(ctx, http.MethodGet, maxCallTimeout, func(ctx context.Context, baseURL string, _ int) (*http.Response, error) {
+		response, err := client.openResponse(ctx, true, maxCallTimeout, func(ctx context.Context, baseURL string, _ int) (*http.Response, error) {
 			return client.sendChecked(ctx, http.MethodGet, baseURL+path, contentTypeJSONLines, nil, nil)
 		})
 		if err == nil {

@@ -19,10 +19,10 @@ const (
 )
 
 // retry calls attempt, with the number of earlier attempts, until it gives a result for the caller. Nothing
-// else in the client repeats a call.
-func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue, attempt func(attemptCount int) error) error {
+// else in the client repeats a call. sendCount is the number of the attempt's copies that may have reached a node.
+func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue, attempt func(attemptCount int) (sendCount int, err error)) error {
 	var lastErr error
-	hasSlot, isDecided := false, false
+	hasSlot, isDecided, hasUndecidedCopy := false, false, false
 	defer func() {
 		if hasSlot {
 			queue.releaseSlot(isDecided)
@@ -40,21 +40,21 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 			}
 			return &retryError{err, lastErr}
 		}
-		err := attempt(attemptCount)
+		sendCount, err := attempt(attemptCount)
 		problem, isProblem := errors.AsType[*Error](err)
 		isRefused, isOverloaded := isProblem && api.IsTokenRefusal(problem.Status), isProblem && problem.Is(ErrOverloaded)
-		if isRefused && attemptCount > 0 && !isRead {
-			return makeUnavailableError("", "an earlier attempt may have taken effect, and its retry got code=%s: %s", problem.Code, problem.Detail)
-		}
 		if isOverloaded && client.returnsOverload {
 			return err
 		}
 		// Another node may work, but a misconfigured proxy must not block the caller until its deadline.
 		shouldFailOver := errors.Is(err, ErrUnexpectedResponse) && !isRefused && attemptCount < len(client.endpoints)+siteCandidateCount
 		if !isRetryable(err) && !shouldFailOver {
-			isDecided = true
+			if isDecided = true; !isRead && (hasUndecidedCopy || sendCount > 1) {
+				return maskRefusal(err)
+			}
 			return err
 		}
+		hasUndecidedCopy = hasUndecidedCopy || sendCount > 0
 		if ctx.Err() == nil {
 			lastErr = err
 		}

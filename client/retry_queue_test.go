@@ -38,12 +38,12 @@ func newBacklog(t *testing.T) *backlog {
 func (backlog *backlog) startCalls(ctx context.Context, callCount int, canSucceed bool) {
 	for range callCount {
 		go func() {
-			err := backlog.client.retry(observedContext{ctx, &backlog.wakeupCount}, false, backlog.client.httpRetries, func(int) error {
+			err := backlog.client.retry(observedContext{ctx, &backlog.wakeupCount}, false, backlog.client.httpRetries, func(int) (int, error) {
 				if backlog.attemptCount.Add(1); !backlog.isHealed.Load() || !canSucceed {
-					return errHomeUnreachable
+					return 1, errHomeUnreachable
 				}
 				time.Sleep(80 * time.Millisecond)
-				return nil
+				return 1, nil
 			})
 			if backlog.endedCount.Add(1); errors.Is(err, ErrClosed) {
 				backlog.closedCount.Add(1)

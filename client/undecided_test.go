@@ -1,0 +1,91 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// connectAfterTimeouts returns a client whose first timeoutCount attempts get 503 timeout, and all others response.
+func connectAfterTimeouts(t *testing.T, timeoutCount int64, response protocol.Response) *client.Client {
+	var attemptCount atomic.Int64
+	return startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response {
+		if attemptCount.Add(1) <= timeoutCount {
+			return protocol.Response{Code: protocol.CodeTimeout}
+		}
+		return response
+	}).client
+}
+
+func callDeletePool(ctx context.Context, connection *client.Client) error {
+	return connection.DeletePool(ctx, "show", true)
+}
+
+func callRelease(ctx context.Context, connection *client.Client) error {
+	_, err := connection.Release(ctx, client.ReleaseRequest{GrantID: "a"})
+	return err
+}
+
+func TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent(t *testing.T) {
+	for name, test := range map[string]struct {
+		call                callFunc
+		code                protocol.Code
+		first, afterTimeout error
+	}{
+		"Grant without a pool":      {callGrant, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
+		"Grant with a conflict":     {callGrant, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
+		"Grant sold out":            {callGrant, protocol.CodeSoldOut, client.ErrSoldOut, client.ErrSoldOut},
+		"Release without a grant":   {callRelease, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable},
+		"Release of too much":       {callRelease, protocol.CodeReleaseExceedsGrant, client.ErrReleaseExceedsGrant, client.ErrReleaseExceedsGrant},
+		"GetGrant":                  {callGetGrant, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrGrantNotFound},
+		"AdjustPool without a pool": {callAdjustPool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
+		"AdjustPool too large":      {callAdjustPool, protocol.CodeLimitTooLarge, client.ErrInvalidRequest, client.ErrUnavailable},
+		"DeletePool in use":         {callDeletePool, protocol.CodePoolInUse, client.ErrPoolInUse, client.ErrUnavailable},
+		"DeletePool without a pool": {callDeletePool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for timeoutCount, expected := range []error{test.first, test.afterTimeout} {
+				err := test.call(makeContext(t), connectAfterTimeouts(t, int64(timeoutCount), protocol.Response{Code: test.code}))
+				if !errors.Is(err, expected) || !errors.Is(expected, test.first) && errors.Is(err, test.first) {
+					t.Errorf("timeoutCount=%d: got err=%v, expected only %v", timeoutCount, err, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestDeletePoolSucceedsIfItsRetryFindsThePoolDeleted(t *testing.T) {
+	for timeoutCount, expected := range []error{client.ErrPoolNotFound, nil} {
+		connected := connectAfterTimeouts(t, int64(timeoutCount), protocol.Response{Code: protocol.CodePoolNotFound, Replayed: true})
+		if err := callDeletePool(makeContext(t), connected); !errors.Is(err, expected) {
+			t.Errorf("timeoutCount=%d: got err=%v, expected %v", timeoutCount, err, expected)
+		}
+	}
+}
+
+func TestSendRequestRelaysARefusalOnlyWithoutAnUndecidedAttempt(t *testing.T) {
+	sendDeletion := func(timeoutCount int64) (*http.Response, error) {
+		connected := connectAfterTimeouts(t, timeoutCount, protocol.Response{Code: protocol.CodePoolInUse})
+		return connected.SendRequest(makeContext(t), http.MethodDelete, "/v1/pools/show?force=true", nil, nil)
+	}
+	response, err := sendDeletion(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusConflict || !strings.Contains(string(body), "pool_in_use") {
+		t.Errorf("got status=%d and body=%s, expected 409 pool_in_use", response.StatusCode, body)
+	}
+	if _, err := sendDeletion(1); !errors.Is(err, client.ErrUnavailable) { //nolint:bodyclose // There is no response.
+		t.Errorf("got err=%v, expected ErrUnavailable", err)
+	}
+}
