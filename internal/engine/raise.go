@@ -23,6 +23,7 @@ func (router *router) advanceRaise(current *call, response *protocol.Response) {
 		router.respond(current, &protocol.Response{Code: protocol.CodePoolNotFound})
 	case operation == protocol.OperationMint && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
 		current.rejection = code
+		request.Query = &protocol.Query{Claim: request.Query.Claim, ClaimCallID: request.Query.ClaimCallID, Rejection: code}
 		router.startStep(current, protocol.OperationUnclaim)
 	case operation == protocol.OperationUnclaim && code == protocol.CodeOK && current.rejection == protocol.CodeCancelled:
 		// The claim was rejected in another call, for a reason that no longer holds.

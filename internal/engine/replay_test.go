@@ -39,7 +39,7 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 				t.Fatalf("request=%+v got response=%+v, expected %+v", request, response, expected)
 			case !isRepeat && response.Replayed && request.Operation != protocol.OperationGrant: // A grant replays a cancel's outcome.
 				t.Fatalf("the first request=%+v got a replay", request)
-			case response.Code <= protocol.CodeReleased:
+			default:
 				originals[request] = response
 			}
 		}

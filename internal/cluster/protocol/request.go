@@ -31,7 +31,7 @@ const (
 	OperationMint       Operation = 12 // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
 	OperationHandoff    Operation = 13 // Internal to a shard: another shard's release.
 	OperationExpire     Operation = 14 // Internal to a shard: ID.
-	OperationUnclaim    Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID.
+	OperationUnclaim    Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID, Query.Rejection.
 )
 
 // Request is one validated operation. Executing it again is always safe.
@@ -57,6 +57,8 @@ type Query struct {
 	// Claim is the Response.Claim of a raise's first step, and ClaimCallID the call id of that step.
 	Claim       uint32
 	ClaimCallID uint64
+	// Rejection is the code with which the origin rejected Claim.
+	Rejection Code
 	// SiteWeights holds one relative share per site, by site index.
 	SiteWeights []int64
 	// AuditID makes OperationReadSite audit Pools without a cache. Copies of one request have the same id.

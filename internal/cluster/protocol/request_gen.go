@@ -670,8 +670,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -682,6 +682,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Force)
 	o = msgp.AppendUint32(o, z.Claim)
 	o = msgp.AppendUint64(o, z.ClaimCallID)
+	o = msgp.AppendUint8(o, uint8(z.Rejection))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SiteWeights)))
 	for za0002 := range z.SiteWeights {
 		o = msgp.AppendInt64(o, z.SiteWeights[za0002])
@@ -698,8 +699,8 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	{
@@ -758,20 +759,29 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ClaimCallID")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rejection")
+			return
+		}
+		z.Rejection = Code(zb0004)
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "SiteWeights")
 		return
 	}
-	if zb0004 > za023cff4limitArrays {
+	if zb0005 > za023cff4limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.SiteWeights) >= int(zb0004) {
-		z.SiteWeights = (z.SiteWeights)[:zb0004]
+	if cap(z.SiteWeights) >= int(zb0005) {
+		z.SiteWeights = (z.SiteWeights)[:zb0005]
 	} else {
-		z.SiteWeights = make([]int64, zb0004)
+		z.SiteWeights = make([]int64, zb0005)
 	}
 	for za0002 := range z.SiteWeights {
 		z.SiteWeights[za0002], bts, err = msgp.ReadInt64Bytes(bts)
@@ -795,7 +805,7 @@ func (z *Query) Msgsize() (s int) {
 	for za0001 := range z.Pools {
 		s += msgp.StringPrefixSize + len(z.Pools[za0001])
 	}
-	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID)
+	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID)
 	return
 }
 

@@ -25,6 +25,8 @@ type call struct {
 	isOnDemand bool
 	// isRejected is set if the call had to wait, and found no slot.
 	isRejected bool
+	// isClosed is set if the call's id must never be granted: see ledger.SaveRefusal.
+	isClosed bool
 	// slotOwner is the pool whose slot the call holds while it is parked or blocked.
 	slotOwner *pool
 	// deletedAccount is set for a deletion that needs all the units of that pool.
@@ -51,6 +53,9 @@ func (allocator *Allocator) dispatch(current *call) {
 	if code := allocator.ledger.GetAnswer(current.caller); isRevocable(code) && !failpoint.IsEnabled("late_duplicate_takes_effect") {
 		failpoint.Count("late_duplicate_of_rejected_call")
 		allocator.completeWithCode(current, code)
+		return
+	}
+	if allocator.replayRefusal(current) {
 		return
 	}
 	switch current.request.Operation {
@@ -83,9 +88,7 @@ func isRevocable(code protocol.Code) bool {
 
 func (allocator *Allocator) completeCall(current *call, response *protocol.Response) {
 	if !current.isInternal {
-		if isRevocable(response.Code) && current.request.Operation != protocol.OperationGetGrant {
-			allocator.ledger.SaveAnswer(current.caller, response.Code)
-		}
+		allocator.saveRefusal(current, response)
 		allocator.outbox.addAnswer(current.caller, response)
 	}
 	if current.isParked {

@@ -21,6 +21,12 @@ func (allocator *Allocator) executeDecision(current *call) {
 		allocator.completeWithCode(current, protocol.CodeUnsafeName)
 		return
 	}
+	if current.isClosed && request.Operation == protocol.OperationGrant {
+		record.Outcome = protocol.OutcomeCancelled
+		allocator.ledger.PutRecord(request.ID, &record)
+		allocator.finishDecision(current, &record, false)
+		return
+	}
 	pool := allocator.touchPool(request.Pool)
 	switch account := pool.rights.Account; {
 	case account.IsDeleted() || (account == nil && allocator.isOrigin(pool)):

@@ -87,7 +87,7 @@ func (allocator *Allocator) executeRelease(current *call, record *ledger.Record)
 	case found:
 		allocator.finishRelease(current, saved, true)
 	case request.Quantity > record.Remaining:
-		allocator.completeCall(current, &protocol.Response{Code: protocol.CodeReleaseExceedsGrant, Grant: record.Describe(request.ID)})
+		allocator.completeWithCode(current, protocol.CodeReleaseExceedsGrant)
 	case record.Remaining == 0:
 		allocator.saveRelease(current, 0, record)
 	default:

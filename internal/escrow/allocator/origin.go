@@ -71,7 +71,8 @@ func (allocator *Allocator) executeDelete(current *call) {
 		// An earlier copy of this call is waiting, and its answer serves both.
 	case account == nil || (account.IsDeleted() && !account.GetRow().IsDeleting):
 		// An earlier copy of this call may be what deleted the pool.
-		allocator.completeWithCode(current, cmp.Or(allocator.ledger.GetAnswer(current.caller), protocol.CodePoolNotFound))
+		code := cmp.Or(allocator.ledger.GetAnswer(current.caller), protocol.CodePoolNotFound)
+		allocator.completeCall(current, &protocol.Response{Code: code, Replayed: account != nil && code == protocol.CodePoolNotFound})
 	case account.IsDeleted() || current.request.Query.Force:
 		allocator.startDeletion(pool, current)
 	default:

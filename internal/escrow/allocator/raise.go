@@ -32,6 +32,11 @@ func (allocator *Allocator) executeUnclaim(current *call) {
 	if claim == query.Claim {
 		allocator.ledger.Unclaim(id, claim)
 	}
+	if isRevocable(query.Rejection) {
+		allocator.ledger.SaveRefusal(&protocol.Request{
+			Operation: protocol.OperationAdjust, ID: id, Pool: current.request.Pool, Quantity: current.request.Quantity,
+		}, query.Rejection)
+	}
 	// A late copy of the first step must not claim the id again.
 	allocator.ledger.SaveAnswer(Caller{Node: current.caller.Node, CallID: query.ClaimCallID}, protocol.CodeIDConflict)
 	allocator.completeWithCode(current, protocol.CodeOK)
@@ -50,14 +55,14 @@ func (allocator *Allocator) executeMint(current *call) {
 		allocator.completeWithCode(current, protocol.CodePoolDeleted)
 	case isMinted:
 		allocator.finishMint(current, true)
+	case isDecided: // An earlier disk format rejected the claim without saving the refusal.
+		allocator.completeWithCode(current, protocol.CodeCancelled)
 	case account == nil || account.IsDeleted():
 		allocator.rejectMint(current, protocol.CodePoolNotFound)
 	case pool.getMinLimit(current)+request.Quantity > protocol.MaxUnits:
 		allocator.rejectMint(current, protocol.CodeLimitTooLarge)
 	case account.GetKnownLimit()+request.Quantity > protocol.MaxUnits:
 		allocator.awaitBurnPoll(pool, current)
-	case isDecided:
-		allocator.completeWithCode(current, protocol.CodeCancelled)
 	default:
 		allocator.reserveMint(pool, current)
 	}

@@ -37,6 +37,7 @@ const (
 	answerRecordPrefix  = "\x11" // + big-endian node and call id: the code of an overwritten AnswerRow
 	rangeRecordPrefix   = "\x12" // + big-endian node and index of a callRange that has such records: no value
 	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
+	refusalRecordPrefix = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code
 )
 
 // Identity tells a shard apart from one that was created again after losing every copy.

@@ -35,6 +35,18 @@ func (call *Call) isRejected() bool {
 	return call.Result == ResultPoolNotFound || call.Result == ResultLimitTooLarge
 }
 
+// isRefusal reports whether the call's response says that no attempt of its request takes effect, earlier or later.
+// ResultPoolNotFound says so only if the pool was not deleted.
+func (call *Call) isRefusal() bool {
+	return call.Operation != OperationRead &&
+		slices.Contains([]Result{ResultIDConflict, ResultReleaseExceedsGrant, ResultLimitTooLarge, ResultGrantNotFound}, call.Result)
+}
+
+// mayCloseID reports whether the call can have found no grant, after which the id is never granted.
+func (call *Call) mayCloseID() bool {
+	return (call.Operation == OperationConfirm || call.Operation == OperationRelease) && (call.Result == ResultGrantNotFound || !call.Result.IsFinal())
+}
+
 // compareRequests orders calls so that the retries of one request compare equal.
 func compareRequests(a, b *Call) int {
 	if a.ID != b.ID {

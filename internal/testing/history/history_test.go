@@ -38,6 +38,8 @@ func TestCheck(t *testing.T) {
 	hold, hashed, otherBody := granted, granted, makeGrant(1, 8, 30, 40, ResultOK)
 	hold.TTL, hashed.BodyHash, otherBody.BodyHash, otherBody.Replayed = 100, 1, 2, true
 	rejectedRaise := makeCall(OperationAdjust, 1, maxLimit, 5, ResultLimitTooLarge)
+	replayedAbsence := makeGrant(1, 8, 30, 40, ResultPoolNotFound)
+	replayedAbsence.Replayed = true
 	testCases := []struct {
 		name     string
 		calls    []Call
@@ -95,7 +97,18 @@ func TestCheck(t *testing.T) {
 		{name: "unexpected status", calls: []Call{makeGrant(1, 1, 10, 20, ResultUnexpected)}, expected: NoUnexpectedStatus},
 		{name: "conflict without other parameters", calls: []Call{makeGrant(1, 1, 10, 20, ResultIDConflict)}, expected: NoUnexpectedStatus},
 		{name: "conflict after a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 7, 8, ResultIDConflict)}, expected: NoUnexpectedStatus},
-		{name: "conflict during a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultIDConflict), granted}},
+		{name: "conflict during a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 7, 5, 6, ResultIDConflict), granted}},
+		{name: "replay of a conflict with a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultIDConflict), makeGrant(1, 8, 30, 40, ResultIDConflict)}},
+
+		{name: "granted after its conflict", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultIDConflict), granted}, expected: OneOutcome},
+		{name: "granted after pool_not_found", calls: []Call{makeGrant(1, 8, -9, 0, ResultUnanswered), makeGrant(1, 8, -5, -4, ResultPoolNotFound), makeRead(StateConfirmed, 8, 50)}, expected: NothingLost},
+		{name: "replay of pool_not_found", calls: []Call{makeGrant(1, 8, -5, -4, ResultPoolNotFound), replayedAbsence}},
+		{name: "replay of pool_not_found without an original", calls: []Call{replayedAbsence}, expected: NothingLost},
+		{name: "other parameters after pool_not_found", calls: []Call{makeGrant(1, 7, -5, -4, ResultPoolNotFound), granted}},
+		{name: "granted after a release found no grant", calls: []Call{makeCall(OperationRelease, 1, 0, 5, ResultGrantNotFound), granted}, expected: OneOutcome},
+		{name: "cancelled after a confirm found no grant", calls: []Call{makeCall(OperationConfirm, 1, 0, 5, ResultGrantNotFound), makeGrant(1, 8, 10, 20, ResultCancelled)}},
+		{name: "cancelled after a read found no grant", calls: []Call{makeCall(OperationRead, 1, 0, 5, ResultGrantNotFound), makeGrant(1, 8, 10, 20, ResultCancelled)}, expected: OneOutcome},
+		{name: "raise after its refusal", calls: []Call{makeCall(OperationAdjust, 1, 5, 5, ResultLimitTooLarge), makeCall(OperationAdjust, 1, 5, 30, ResultOK)}, expected: OneOutcome},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -30,9 +30,6 @@ func (summarizer *Summarizer) Add(calls []Call) {
 		if call.isLifecycle() {
 			pool := summarizer.summary.getPool(call.Pool)
 			pool.Lifecycle = append(pool.Lifecycle, *call)
-		} else if call.isClaim() && call.Result == ResultPoolNotFound {
-			pool := summarizer.summary.getPool(call.Pool)
-			pool.Absences = append(pool.Absences, *call)
 		}
 	}
 	for idCalls := range groupByID(calls) {
@@ -66,8 +63,11 @@ func (summarizer *Summarizer) checkID(calls []Call) {
 	winner := summarizer.checkRequests(calls)
 	// The candidates are the requests that may have decided the id.
 	candidates := make([]*Call, 0, 1)
+	isClosed := slices.ContainsFunc(calls, func(call Call) bool { return call.mayCloseID() && call.Result.IsFinal() })
 	for retries := range groupByRequest(calls) {
-		if claim := &retries[0]; claim == winner || winner == nil && claim.isClaim() && mayTakeEffect(retries) {
+		if claim := &retries[0]; isClosed && claim.Operation == OperationGrant {
+			continue
+		} else if claim == winner || winner == nil && claim.isClaim() && mayTakeEffect(retries) {
 			candidates = append(candidates, claim)
 		}
 	}
@@ -75,8 +75,10 @@ func (summarizer *Summarizer) checkID(calls []Call) {
 		summarizer.summary.Verdict.UndecidedIDCount++
 	}
 	if outcome == ResultCancelled {
-		if !slices.ContainsFunc(calls, func(call Call) bool { return call.Operation == OperationCancel && call.Start <= decidedBy }) {
-			summarizer.reportViolation(OneOutcome, "id=%d has outcome=cancelled at %v without a cancel call", calls[0].ID, decidedBy)
+		if !slices.ContainsFunc(calls, func(call Call) bool {
+			return (call.Operation == OperationCancel || call.mayCloseID()) && call.Start <= decidedBy
+		}) {
+			summarizer.reportViolation(OneOutcome, "id=%d has outcome=cancelled at %v without a cancel call or a write that found no grant", calls[0].ID, decidedBy)
 		}
 		return
 	}
@@ -93,7 +95,8 @@ func (summarizer *Summarizer) checkID(calls []Call) {
 }
 
 func mayTakeEffect(retries []Call) bool {
-	return slices.ContainsFunc(retries, func(call Call) bool { return !call.Result.IsFinal() })
+	return slices.ContainsFunc(retries, func(call Call) bool { return !call.Result.IsFinal() }) &&
+		!slices.ContainsFunc(retries, func(call Call) bool { return call.isRefusal() })
 }
 
 // checkOutcome returns the id's outcome and the time at which an answer first revealed it.
@@ -118,6 +121,7 @@ func (summarizer *Summarizer) checkRequests(calls []Call) (winner *Call) {
 	for retries := range groupByRequest(calls) {
 		first := findFirstAnswer(retries)
 		summarizer.checkRetries(calls, retries, first)
+		summarizer.addPoolAbsences(retries)
 		switch {
 		case first == nil || !first.isClaim() || first.Result == ResultCancelled:
 		case winner != nil:
@@ -134,14 +138,11 @@ func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call)
 	var bodyHash uint32
 	for index := range retries {
 		call := &retries[index]
-		isDenial := call.Result == ResultIDConflict || call.Result == ResultReleaseExceedsGrant
 		switch {
-		case call.Result == ResultIDConflict && !hasConflictingCall(idCalls, call):
+		case call.Result == ResultIDConflict && !hasConflictingCall(idCalls, call, retries[0].Start):
 			summarizer.reportViolation(NoUnexpectedStatus, "%v, but the id has no other parameters", call)
 		case first == nil:
-		case call.Result == ResultIDConflict && call.isClaim() && call.Start <= first.End && hasConflictingRaise(idCalls, call):
-			// The raise held the id only until it was rejected.
-		case isDenial:
+		case call.isRefusal():
 			summarizer.reportViolation(OneOutcome, "%v contradicts %v", call, first)
 		case !call.hasSavedAnswer():
 		case call.Released != first.Released || call.Remaining != first.Remaining || bodyHash != 0 && call.BodyHash != 0 && call.BodyHash != bodyHash:
@@ -154,30 +155,34 @@ func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call)
 	}
 }
 
+// addPoolAbsences records the times at which a claim's pool was reported as absent. A replay repeats what an earlier
+// attempt found. So can a raise without being marked, because its origin saves the refusal before its home does.
+func (summarizer *Summarizer) addPoolAbsences(retries []Call) {
+	for _, call := range retries {
+		if call.isClaim() && call.Result == ResultPoolNotFound {
+			if call.Replayed || call.Operation == OperationAdjust && call.Quantity > 0 {
+				call.Start = retries[0].Start
+			}
+			pool := summarizer.summary.getPool(call.Pool)
+			pool.Absences = append(pool.Absences, call)
+		}
+	}
+}
+
 // hasEffect reports whether a saved answer changed the state of its id.
 func (call *Call) hasEffect() bool {
 	return call.Result != ResultCancelled && (call.isClaim() || call.Released > 0)
 }
 
 // hasConflictingCall reports whether the id was sent with other parameters before call ended, in a
-// call that was not rejected before call started.
-func hasConflictingCall(idCalls []Call, call *Call) bool {
+// call that was not rejected before firstStart, when the first attempt of call's request started.
+func hasConflictingCall(idCalls []Call, call *Call, firstStart time.Duration) bool {
 	return slices.ContainsFunc(idCalls, func(other Call) bool {
 		isRelated := other.Operation == OperationAdjust ||
 			call.isClaim() && (other.isClaim() || other.Operation == OperationCancel && call.Operation == OperationAdjust) ||
 			call.Operation == OperationRelease && other.Operation == OperationRelease && other.ReleaseID == call.ReleaseID
-		return isRelated && mayConflict(&other, call)
+		return isRelated && other.Start <= call.End && (!other.isRejected() || other.End >= firstStart) && compareRequests(&other, call) != 0
 	})
-}
-
-func hasConflictingRaise(idCalls []Call, call *Call) bool {
-	return slices.ContainsFunc(idCalls, func(other Call) bool {
-		return other.Operation == OperationAdjust && other.Quantity > 0 && mayConflict(&other, call)
-	})
-}
-
-func mayConflict(other, call *Call) bool {
-	return other.Start <= call.End && (!other.isRejected() || other.End >= call.Start) && compareRequests(other, call) != 0
 }
 
 // addAbsences records the not-found answers that only the absence of claim's pool can explain.
@@ -185,7 +190,12 @@ func (summarizer *Summarizer) addAbsences(calls []Call, claim *Call, outcome Res
 	for _, call := range calls {
 		mustExist := claim.Operation == OperationGrant && (outcome == ResultOK || call.Operation == OperationRead)
 		isNotFound := call.Result == ResultGrantNotFound || call.Result == ResultPoolNotFound && !call.isClaim()
-		if mustExist && isNotFound && call.Start > decidedBy {
+		// A request that was decided has never been refused, so not even a pool that was created later explains that.
+		isContradicted := call.Result == ResultPoolNotFound && decidedBy != never && compareRequests(&call, claim) == 0
+		if isContradicted {
+			call.Start = never
+		}
+		if isContradicted || mustExist && isNotFound && call.Start > decidedBy {
 			pool := summarizer.summary.getPool(claim.Pool)
 			pool.Absences = append(pool.Absences, call)
 		}

@@ -24,6 +24,10 @@ type model struct {
 	used     map[uint32]int64
 	ids      map[uint64]modelID
 	releases map[releaseKey]modelRelease
+	// refusals is keyed by a call that has only the fields of a request.
+	refusals map[Call]Result
+	// closedIDs holds the ids for which a confirm or a release has found no grant.
+	closedIDs map[uint64]bool
 }
 
 type modelID struct {
@@ -49,7 +53,8 @@ type releaseKey struct {
 type modelRelease struct{ quantity, released, remaining int64 }
 
 func (state model) isEqual(other model) bool {
-	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases)
+	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases) &&
+		maps.Equal(state.refusals, other.refusals) && maps.Equal(state.closedIDs, other.closedIDs)
 }
 
 func copyWithEntry[K comparable, V any](original map[K]V, key K, value V) map[K]V {
@@ -61,7 +66,22 @@ func copyWithEntry[K comparable, V any](original map[K]V, key K, value V) map[K]
 
 // apply executes a request on pools with the given limits, and returns the call with its answer.
 func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
-	call := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID, Result: ResultOK}
+	key := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID}
+	call := key
+	if refusal, found := state.refusals[key]; found {
+		call.Result, call.Replayed = refusal, true
+		return state, call
+	}
+	call.Result = ResultOK
+	if state, call = state.applyUnrefused(limits, call); call.Operation <= OperationAdjust && call.isRefusal() {
+		if state.refusals = copyWithEntry(state.refusals, key, call.Result); call.mayCloseID() {
+			state.closedIDs = copyWithEntry(state.closedIDs, call.ID, true)
+		}
+	}
+	return state, call
+}
+
+func (state model) applyUnrefused(limits map[uint32]int64, call Call) (model, Call) {
 	id, found := state.ids[call.ID]
 	switch {
 	case call.isClaim():
@@ -106,6 +126,10 @@ func (state model) applyClaim(limit int64, call Call) (model, Call) {
 		if id.claim != claim && (id.outcome != ResultCancelled || call.Operation == OperationAdjust) {
 			call.Result = ResultIDConflict
 		}
+		return state, call
+	}
+	if call.Operation == OperationGrant && state.closedIDs[call.ID] {
+		state.ids, call.Result = copyWithEntry(state.ids, call.ID, modelID{outcome: ResultCancelled}), ResultCancelled
 		return state, call
 	}
 	id, units := modelID{claim: claim, outcome: ResultOK}, call.Quantity

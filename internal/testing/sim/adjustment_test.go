@@ -30,7 +30,7 @@ func (scenario *scenario) expectLimit(expected int64) {
 	scenario.require(limit == expected, "limit=%d, expected %d", limit, expected)
 }
 
-func TestRejectedAdjustmentLeavesItsIDUnused(t *testing.T) {
+func TestRejectedAdjustmentLeavesItsIDToOtherParameters(t *testing.T) {
 	scenario := newCheckout(t, 100)
 	const deletedPool = "deleted"
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: deletedPool})
@@ -53,7 +53,7 @@ func TestRejectedAdjustmentLeavesItsIDUnused(t *testing.T) {
 				raise := scenario.expectCode(protocol.CodeOK, 2, makeAdjustment(id, 5))
 				scenario.require(raise.Response.Replayed == isReplay, "%v, expected replayed=%t", raise, isReplay)
 			}
-			scenario.expectCode(protocol.CodeIDConflict, 0, rejected)
+			scenario.require(scenario.expectCode(rejection.code, 0, rejected).Response.Replayed, "the refusal of %+v is no replay", rejected)
 			limit += 5
 			scenario.expectLimit(limit)
 		}

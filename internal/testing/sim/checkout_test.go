@@ -168,8 +168,8 @@ func TestLateCopyOfRejectedCallHasNoEffect(t *testing.T) {
 	scenario.AddLinkFault(LinkFault{From: entry, To: scenario.ListSiteNodes(0), DuplicateProbability: 1, MaxDelay: 5 * time.Second})
 	release := scenario.submitOnce(entry[0], makeRelease(id, "", 0))
 	scenario.require(release.Response.Code == protocol.CodeGrantNotFound, "%v, expected grant_not_found", release)
-	scenario.expectCode(protocol.CodeOK, 0, makeGrant(id, 2))
+	scenario.expectCode(protocol.CodeCancelled, 0, makeGrant(id, 2))
 	scenario.RunFor(6 * time.Second)
-	scenario.expectUnits(2, 0)
+	scenario.expectUnits(0, 0)
 	scenario.finish()
 }

@@ -17,6 +17,8 @@ type call struct {
 	body record.Body
 	// exportLines holds the body of a successful export.
 	exportLines []record.Body
+	// isBeforeUpgrade is set if an earlier release may have responded. Those saved no 404 and no 422.
+	isBeforeUpgrade bool
 }
 
 // getOutcome returns the outcome that the response shows for the call's id, or "".
@@ -47,7 +49,15 @@ func (call *call) showsRemaining() bool {
 func (call *call) showsCurrentState() bool { return call.showsRemaining() && !call.IsReplayed }
 
 // isSaved reports whether every repeat of this write must get the same response.
-func (call *call) isSaved() bool { return call.IsSuccess() || call.Status == http.StatusConflict }
+func (call *call) isSaved() bool {
+	return call.IsSuccess() || call.Status == http.StatusConflict ||
+		!call.isBeforeUpgrade && (call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
+}
+
+// closesID reports whether the call is a write that found no grant, after which its id is never granted.
+func (call *call) closesID() bool {
+	return call.body.Code == "grant_not_found" && !call.Operation.IsRead() && call.isSaved()
+}
 
 func (call *call) getMidpoint() record.Time { return call.Start + (call.End-call.Start)/2 }
 
@@ -84,6 +94,6 @@ func (calls callList) getFirstStart(operation record.Operation) record.Time {
 // isRejected reports whether the attempts of one write are known to have no effect.
 func (calls callList) isRejected() bool {
 	return calls.findFirst((*call).IsSuccess) == nil && slices.ContainsFunc(calls, func(call *call) bool {
-		return call.Status == http.StatusConflict || call.Status == http.StatusUnprocessableEntity
+		return call.isSaved() || call.Status == http.StatusUnprocessableEntity
 	})
 }

@@ -146,6 +146,8 @@ func TestEachPlantedDefectIsReported(t *testing.T) {
 		{Durability, "pool is missing", insertCall(60, makeGrant("extra", 1, 0), 404, `{"code":"pool_not_found"}`)},
 		{OneOutcome, "two outcomes", replaceInBody("read sale", "granted", "cancelled")},
 		{OneOutcome, "other parameters", insertCall(60, makeGrant("sale", 1, 0), 201, formatGrant("sale", 6, ""))},
+		{OneOutcome, "a write found no grant", insertCall(1, makeRequest(record.Confirm, "hold"), 404, `{"code":"grant_not_found"}`)},
+		{OneOutcome, "a repeat got another response", insertCall(2, makeGrant("sale", 6, 0), 422, `{"code":"id_conflict"}`)},
 		{OneOutcome, "phantom", replaceInBody("export", "sale", "phantom")},
 		{OneOutcome, "without a conflicting request", insertCall(60, makeGrant("extra", 1, 0), 422, `{"code":"id_conflict"}`)},
 		{OneOutcome, "another response", insertCall(60, makeGrant("sale", 6, 0), 409, soldOutBody)},

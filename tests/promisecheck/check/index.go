@@ -21,6 +21,7 @@ func (checker *checker) indexRecord(input record.Record) {
 		recorded.Start = recorded.Start.Add(-checker.options.ClockTolerance)
 		recorded.End = recorded.End.Add(checker.options.ClockTolerance)
 		parsed := checker.parseCall(recorded)
+		parsed.isBeforeUpgrade = slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return parsed.Start < event.End })
 		checker.calls = append(append(checker.calls, parsed), convertExportToReads(parsed)...)
 		if parsed.Operation == record.CreatePool && parsed.IsSuccess() {
 			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity}

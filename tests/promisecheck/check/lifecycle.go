@@ -9,6 +9,7 @@ func (checker *checker) checkDurability(grant *grantHistory) {
 	for _, call := range grant.calls {
 		switch {
 		case decided == nil || call.Start <= decided.End:
+		case call.closesID() && call.IsReplayed && decided.getOutcome() == "cancelled":
 		case call.body.Code == "grant_not_found":
 			checker.addViolation(Durability, "an outcome is lost: %v, then %v", decided, call)
 		case !call.showsCurrentState():

@@ -9,6 +9,9 @@ import (
 // checkOutcome checks that all responses for an id agree on its outcome and parameters.
 func (checker *checker) checkOutcome(grant *grantHistory) {
 	first := grant.calls.findFirst(func(call *call) bool { return call.getOutcome() != "" })
+	if closing := grant.calls.findFirst((*call).closesID); closing != nil && first != nil && first.getOutcome() != "cancelled" {
+		checker.addViolation(OneOutcome, "an id was decided although a write found no grant: %v and %v", closing, first)
+	}
 	for _, current := range grant.calls {
 		isOtherRequest := func(other *call) bool {
 			return other.Operation == record.Grant && other.Request != current.Request && other.Start <= current.End
@@ -33,10 +36,10 @@ func (checker *checker) checkReplays(attempts callList) {
 	}
 	verbatim := attempts.findFirst(func(call *call) bool { return call.isSaved() && !call.IsReencoded })
 	executed := attempts.findFirst(func(call *call) bool { return call.IsSuccess() && !call.IsReplayed })
-	marked := attempts.findFirst(checker.requiresReplayHeader)
+	marked := attempts.findFirst((*call).requiresReplayHeader)
 	for _, call := range attempts {
 		switch {
-		case !call.IsDecided(), call.body.Code == "grant_not_found" && call.Start <= first.End:
+		case !call.IsDecided(), call.isBeforeUpgrade && call.body.Code == "grant_not_found" && call.Start <= first.End:
 		case call.Status != first.Status || call.body != first.body:
 			checker.addViolation(OneOutcome, "a repeat got another response: %v and %v", first, call)
 		case !call.IsReencoded && call.Body != verbatim.Body:
@@ -51,9 +54,8 @@ func (checker *checker) checkReplays(attempts callList) {
 
 // requiresReplayHeader reports whether later repeats of the call must be marked as replays. The first release did not
 // store that a confirm had been refused.
-func (checker *checker) requiresReplayHeader(call *call) bool {
-	isBeforeUpgrade := slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return call.Start < event.End })
-	if isBeforeUpgrade && call.Operation == record.Confirm {
+func (call *call) requiresReplayHeader() bool {
+	if call.isBeforeUpgrade && call.Operation == record.Confirm {
 		return call.IsSuccess()
 	}
 	return call.isSaved()

@@ -18,6 +18,7 @@ var orderScripts = []func(*order){
 	(*order).raceConfirmWithRelease,
 	(*order).abandonHold,
 	(*order).raceCancelWithGrant,
+	(*order).raceWriteWithGrant,
 	(*order).reuseID,
 	(*order).adjustLimit,
 }
@@ -96,6 +97,13 @@ func (order *order) abandonHold() {
 func (order *order) raceCancelWithGrant() {
 	order.sendConcurrently(order.grant, order.makeRequest(record.Cancel))
 	order.sendRequest(order.makeRequest(record.GetGrant))
+}
+
+func (order *order) raceWriteWithGrant() {
+	write := order.makeRequest([]record.Operation{record.Confirm, record.Release}[order.random.IntN(2)])
+	order.sendConcurrently(order.grant, write)
+	order.sendRequest(write)
+	order.finishGrant()
 }
 
 func (order *order) reuseID() {

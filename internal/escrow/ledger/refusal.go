@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// GetRefusal returns the code that SaveRefusal has saved for a request with these parameters, or 0, and whether the
+// request's id is closed. An id without refusals costs one lookup.
+func (ledger *Ledger) GetRefusal(request *protocol.Request) (code protocol.Code, isClosed bool, err error) {
+	value, found, err := ledger.store.GetRecord(refusalRecordPrefix + request.ID)
+	if !found {
+		return 0, false, err
+	}
+	if isClosed, _, err = msgp.ReadBoolBytes(value); err != nil {
+		return 0, false, err
+	}
+	if value, found, err = ledger.store.GetRecord(getRefusalKey(request)); found {
+		code = protocol.Code(value[0])
+	}
+	return code, isClosed, err
+}
+
+// SaveRefusal saves the code of a request that has none yet. CodeGrantNotFound also closes the id: it must never be granted,
+// because the refused confirm or release could not follow. A read error saves nothing, and the store commits nothing after one.
+func (ledger *Ledger) SaveRefusal(request *protocol.Request, code protocol.Code) {
+	saved, isClosed, err := ledger.GetRefusal(request)
+	if err != nil || saved != 0 {
+		return
+	}
+	ledger.store.PutRecord(refusalRecordPrefix+request.ID, msgp.AppendBool(nil, isClosed || code == protocol.CodeGrantNotFound))
+	ledger.store.PutRecord(getRefusalKey(request), []byte{byte(code)})
+}
+
+func getRefusalKey(request *protocol.Request) string {
+	return fmt.Sprintf("%s%s\x00%d\x00%s\x00%s\x00%d\x00%d",
+		refusalRecordPrefix, request.ID, uint8(request.Operation), request.Pool, request.ReleaseID, request.Quantity, request.TTLMillis)
+}
