@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -file packet.go -io=false -tests=false
 //msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand
-//msgp:tuple PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
+//msgp:tuple Priority PriorityNeed PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:limit arrays:1048576
@@ -174,6 +174,20 @@ type Demand struct {
 	Received uint64
 	// RequestsCount asks a member for a CountReport.
 	RequestsCount bool
+	// Priority is the part of Waiting that the receiver must serve before its newer requests.
+	Priority PriorityNeed
+}
+
+// Priority is a waiting request's position in an order that all shards share. The lower one is served first.
+type Priority struct {
+	Sequence int64
+	Home     topology.ShardID
+}
+
+// PriorityNeed is the number of units that requests with priority lack, and the position of the first one.
+type PriorityNeed struct {
+	First Priority
+	Units int64
 }
 
 // PoolNoticeKind selects what a PoolNotice says.
@@ -246,6 +260,8 @@ type Shortage struct {
 	RequestsCounts bool
 	// RequestsPause asks the receiver to postpone invalidations, which keep a request waiting.
 	RequestsPause bool
+	// RequestsEstimate asks the site's broker for its Availability, even if its bound refuses nothing.
+	RequestsEstimate bool
 }
 
 // Floor is a lower bound on the summed counts of some shards.

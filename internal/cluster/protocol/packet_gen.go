@@ -117,8 +117,8 @@ func (z CountReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Direction))
 	o = msgp.AppendInt64(o, z.Waiting)
@@ -128,6 +128,11 @@ func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.Rate)
 	o = msgp.AppendUint64(o, z.Received)
 	o = msgp.AppendBool(o, z.RequestsCount)
+	o, err = z.Priority.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
+	}
 	return
 }
 
@@ -139,8 +144,8 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -192,13 +197,18 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RequestsCount")
 		return
 	}
+	bts, err = z.Priority.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Demand) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize + z.Priority.Msgsize()
 	return
 }
 
@@ -1574,10 +1584,120 @@ func (z PoolNoticeKind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Priority) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Sequence)
+	o = msgp.AppendUint32(o, uint32(z.Home))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Priority) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Sequence, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sequence")
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Home")
+			return
+		}
+		z.Home = topology.ShardID(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Priority) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PriorityNeed) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.First.Sequence)
+	o = msgp.AppendUint32(o, uint32(z.First.Home))
+	o = msgp.AppendInt64(o, z.Units)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PriorityNeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.First.Sequence, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First", "Sequence")
+		return
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First", "Home")
+			return
+		}
+		z.First.Home = topology.ShardID(zb0003)
+	}
+	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Units")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PriorityNeed) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendUint64(o, z.Sums)
 	o = msgp.AppendFloat64(o, z.Rate)
@@ -1585,6 +1705,7 @@ func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.RoundTrip)
 	o = msgp.AppendBool(o, z.RequestsCounts)
 	o = msgp.AppendBool(o, z.RequestsPause)
+	o = msgp.AppendBool(o, z.RequestsEstimate)
 	return
 }
 
@@ -1596,8 +1717,8 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1635,13 +1756,18 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RequestsPause")
 		return
 	}
+	z.RequestsEstimate, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsEstimate")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shortage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

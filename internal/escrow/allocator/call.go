@@ -15,6 +15,9 @@ type call struct {
 	arrivedAt time.Duration
 	// shortageSince is the time from which the bound has shown too few reachable units, or 0.
 	shortageSince time.Duration
+	// priority is a waiter's position among all shards' waiters. It takes effect while hasPriority is set.
+	priority    protocol.Priority
+	hasPriority bool
 	// isReserved is set while a request that could be refused waits for a decrement's units, and expectsRelease
 	// while it waits for one from another shard.
 	isReserved, expectsRelease bool

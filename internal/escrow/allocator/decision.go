@@ -77,7 +77,7 @@ func (current *call) newRecord() ledger.Record {
 // acquireUnits decides a call that consumes free units, or makes it wait.
 func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
 	now, units := allocator.now.Monotonic, current.getUnits()
-	if units <= pool.rights.Account.GetFree() {
+	if units <= pool.getSpareUnits() {
 		allocator.consumeUnits(pool, current)
 		return
 	}
@@ -88,6 +88,7 @@ func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
 		failpoint.Count("refusal_from_held_lease")
 		allocator.refuse(current)
 	} else if waiter := allocator.parkCall(pool, current); waiter != nil {
+		waiter.priority = pool.rights.TakePriority(allocator.now.WallMillis)
 		pool.waiters = append(pool.waiters, waiter)
 	}
 }

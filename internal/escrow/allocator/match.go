@@ -79,7 +79,7 @@ func (allocator *Allocator) applyGroup(pool *pool, group []*decrement, requests 
 		}
 		// Minted units are spread over the sites, so no request can be their match.
 		if len(requests.requests) > 0 && !group[0].isMint() {
-			matched = requests.TakeMatch(minUnits, units+pool.rights.Account.GetFree())
+			matched = requests.TakeMatch(minUnits, units+pool.getSpareUnits())
 		}
 		if len(matched) == 0 {
 			return false

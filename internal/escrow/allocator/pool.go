@@ -20,7 +20,12 @@ type pool struct {
 	// proof is nil unless the pool is near its limit.
 	proof *proof.Pool
 
-	waiters    []*call
+	// waiters is in order of priority. isGathering is set while one with priority keeps the others from the free units.
+	waiters     []*call
+	isGathering bool
+	// priority is the position that the waiters with priority share. It is the first one's, but outlasts its timeout:
+	// if all sites' positions kept moving, each would yield to the outdated position of another.
+	priority   protocol.Priority
 	decrements []*decrement
 	// neededSlack is the uncovered units of the decrements that are invalidating leases.
 	neededSlack int64
@@ -130,7 +135,12 @@ func (allocator *Allocator) advancePool(pool *pool) {
 	}
 	wakeAt = min(wakeAt, allocator.advanceDecrements(pool))
 	allocator.reserveWaiters(pool)
+	wasGathering := pool.isGathering
 	unitNeed, proofNeed, waiterWakeAt := allocator.resolveWaiters(pool)
+	// A waiter that has gained or lost priority changes who may take the free units.
+	for (wasGathering || pool.isGathering) && allocator.grantWaiters(pool) {
+		unitNeed, proofNeed, waiterWakeAt = allocator.resolveWaiters(pool)
+	}
 	wakeAt = min(wakeAt, waiterWakeAt, pool.rights.Advance(now, unitNeed, pool.proof.GetRebalancingHints(now)),
 		allocator.advanceCreation(pool), allocator.advanceBurnPoll(pool), allocator.advanceProof(pool, proofNeed))
 

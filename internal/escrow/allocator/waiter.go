@@ -18,30 +18,60 @@ const (
 	callTimeout = 3 * time.Second
 	// gatherTimeout covers a recall from another site and the reports that follow it.
 	gatherTimeout = 400 * time.Millisecond
-	// starvationTime is how long a request waits before it asks for a pause in invalidations.
+	// starvationTime is how long a request waits before it gets priority, and asks for a pause in invalidations.
 	starvationTime = 450 * time.Millisecond
 	// queryDelay gives the broker time to send rights, which also proves that the pool exists.
 	queryDelay = 20 * time.Millisecond
 )
 
-// grantWaiters serves, oldest first, every waiter that the free units cover. It reports whether
-// there was one.
+// getSpareUnits returns the free units that a request without priority may take.
+func (pool *pool) getSpareUnits() int64 {
+	if pool.isGathering {
+		return 0
+	}
+	return pool.rights.GetUnprioritizedUnits()
+}
+
+// grantWaiters serves the waiters with priority in strict order and then, oldest first, every other one that the free
+// units cover. It reports whether there was one.
 func (allocator *Allocator) grantWaiters(pool *pool) bool {
-	waiterCount := len(pool.waiters)
+	if pool.isGathering {
+		allocator.grantPriorityWaiters(pool)
+	}
+	waiterCount, spareUnits := len(pool.waiters), pool.getSpareUnits()
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
-		isCovered := waiter.getUnits() <= pool.rights.Account.GetFree()
-		if isCovered {
+		if units := waiter.getUnits(); waiter.isParked && units <= spareUnits {
 			allocator.consumeUnits(pool, waiter)
+			spareUnits -= units
 		}
-		return isCovered
+		return !waiter.isParked
 	})
 	return len(pool.waiters) < waiterCount
+}
+
+func (allocator *Allocator) grantPriorityWaiters(pool *pool) {
+	usableUnits, hasGranted := pool.rights.GetUsableUnits(pool.priority), false
+	for _, waiter := range pool.waiters {
+		if !waiter.hasPriority {
+			continue
+		}
+		if usableUnits -= waiter.getUnits(); usableUnits < 0 {
+			if hasGranted {
+				pool.priority = waiter.priority
+			}
+			return
+		}
+		allocator.consumeUnits(pool, waiter)
+		hasGranted = true
+	}
+	pool.isGathering = false
 }
 
 // resolveWaiters responds to the waiters that cannot be served. It returns what the others need, and the next deadline.
 func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, proofNeed proof.Need, wakeAt time.Duration) {
 	now := allocator.now.Monotonic
 	var estimate proof.Estimate
+	keepsPosition := pool.isGathering
 	if len(pool.waiters) > 0 {
 		estimate = pool.proof.GetEstimate(now)
 	}
@@ -51,6 +81,7 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 			failpoint.Count("grant_waits_for_pending_release")
 		case pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units):
 			allocator.refuse(waiter)
+			keepsPosition = keepsPosition && (!waiter.hasPriority || unitNeed.Priority.Units > 0)
 		case exceedsReachableUnits(now, estimate, waiter):
 			allocator.completeWithCode(waiter, protocol.CodeRightsUnreachable)
 		case age >= callTimeout:
@@ -60,13 +91,24 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 			if !isOversized || estimate.HasCounts || age >= gatherTimeout {
 				unitNeed.Add(units, units)
 			}
+			// A request that the reachable units cannot cover would only block the others.
+			if age >= starvationTime && estimate.IsComplete {
+				waiter.hasPriority = !estimate.HasUnreachable || estimate.HasFallback || estimate.FreeUnits >= units
+			}
+			if waiter.hasPriority {
+				if !keepsPosition {
+					pool.priority, keepsPosition = waiter.priority, true
+				}
+				unitNeed.Priority = protocol.PriorityNeed{First: pool.priority, Units: min(unitNeed.Priority.Units+units, protocol.MaxUnits)}
+			}
+			proofNeed.RequestsEstimate = proofNeed.RequestsEstimate || age >= gatherTimeout
 			proofNeed.AddRequest(units, waiter.arrivedAt)
 			proofNeed.RequestsCounts = proofNeed.RequestsCounts || isOversized
 			proofNeed.RequestsPause = proofNeed.RequestsPause || (age >= starvationTime && estimate.IsComplete && !estimate.HasUnreachable)
 		}
 		return !waiter.isParked
 	})
-	if len(pool.waiters) == 0 {
+	if pool.isGathering = unitNeed.Priority.Units > 0; len(pool.waiters) == 0 {
 		pool.queryTimer.Reset()
 		return unitNeed, proofNeed, deadline.Never
 	}

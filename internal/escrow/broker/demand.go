@@ -43,6 +43,7 @@ func isEmpty(demand *protocol.Demand) bool {
 // HandleDemand replaces a peer's standing request.
 func (pool *Pool) HandleDemand(now time.Duration, from topology.ShardID, demand *protocol.Demand) {
 	updated := inboundDemand{Demand: *demand, peer: from, expiresAt: now + demandLifetime}
+	pool.lastSequence = max(pool.lastSequence, demand.Priority.First.Sequence)
 	if isEmpty(demand) {
 		updated.expiresAt = now
 	} else if demand.Waiting > 0 && demand.Direction != protocol.DirectionDown {
@@ -142,8 +143,8 @@ func (pool *Pool) sendDemands(now time.Duration) time.Duration {
 	return earliest
 }
 
-// isRecall reports whether the peer holds a demand that went to a whole site. Those are never
-// withdrawn, and repeated early only to a shard that has just given something.
+// isRecall reports whether the peer holds a demand that went to a whole site. Those are withdrawn
+// only if they have priority, and repeated early only to a shard that has just given something.
 func (demand *outboundDemand) isRecall() bool { return demand.sent.Direction == protocol.DirectionDown }
 
 // getSendTime returns when the peer should hear of the current demand. A peer that has sent nothing
@@ -154,6 +155,8 @@ func (demand *outboundDemand) getSendTime(peerTerm uint64) time.Duration {
 	delivered := int64(current.Received - sent.Received)
 	knownWaiting, knownPrefetch := sent.Waiting-delivered, sent.Prefetch-delivered
 	switch {
+	case demand.isPriorityOutdated(delivered):
+		return demand.sentAt + prefetchUpdateDelay
 	case demand.isRecall() && isEmpty(current):
 		return deadline.Never
 	case current.RequestsCount && !sent.RequestsCount:

@@ -99,7 +99,7 @@ func (pool *Pool) getSiteRate(now time.Duration, outflow *rate.Estimator) float6
 	return max(rateSum, outflow.GetRate(now))
 }
 
-func (pool *Pool) rebalanceAsMember(now time.Duration, need Need, broker topology.ShardID) {
+func (pool *Pool) rebalanceAsMember(now time.Duration, need Need, unmet []unmetPriority, broker topology.ShardID) {
 	ownRate := pool.attempts.GetRate(now)
 	for index := range pool.inbound {
 		pool.serveWaiting(now, &pool.inbound[index], false)
@@ -110,10 +110,11 @@ func (pool *Pool) rebalanceAsMember(now time.Duration, need Need, broker topolog
 	pool.setDemand(broker, protocol.Demand{
 		Direction: protocol.DirectionUp, Waiting: need.Units, Minimum: need.Minimum,
 		Prefetch: pool.getMemberPrefetch(now, need.Units > 0), FreeUnits: pool.Account.GetFree(), Rate: ownRate,
+		Priority: sumPriorities(unmet, func(*inboundDemand) bool { return false }),
 	})
 }
 
-func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, hints Hints) {
+func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, unmet []unmetPriority, hints Hints) {
 	for index := range pool.inbound {
 		if demand := &pool.inbound[index]; demand.Direction == protocol.DirectionUp {
 			if lacking := pool.serveWaiting(now, demand, true); lacking > 0 {
@@ -143,6 +144,7 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, hints Hint
 		Direction: protocol.DirectionAcross, Minimum: siteNeed.Minimum, FreeUnits: free, Rate: pool.getSiteRate(now, &pool.netOutflow),
 		// Equal parts drain the other sites evenly, so each has free units left if the demand moves there.
 		Prefetch: (sitePrefetch + donorCount - 1) / donorCount,
+		Priority: sumPriorities(unmet, (*inboundDemand).isFromMember),
 	}
 	if siteNeed.Units > 0 {
 		request.Waiting = max(1, siteNeed.Units-free)
@@ -157,6 +159,9 @@ func (pool *Pool) rebalanceAsBroker(now time.Duration, siteNeed Need, hints Hint
 	}
 	if !isEmpty(&recall) {
 		for _, member := range pool.listNonEmptyMembers() {
+			recall.Priority = sumPriorities(unmet, func(demand *inboundDemand) bool {
+				return demand.Direction != protocol.DirectionDown && demand.peer != member
+			})
 			pool.setDemand(member, recall)
 		}
 	}
@@ -205,7 +210,7 @@ func (pool *Pool) serveWaiting(now time.Duration, demand *inboundDemand, keepsPa
 	}
 	inFlight := pool.getInFlight(demand)
 	lacking = max(0, demand.Waiting-inFlight)
-	free := pool.Account.GetFree()
+	free := pool.getSpareUnits()
 	units := min(free, lacking)
 	if keepsPartial && lacking > 0 {
 		// The units in flight may have completed the smallest request, and the peer would return more.
@@ -259,10 +264,11 @@ func (pool *Pool) serveByRate(now time.Duration, demand *inboundDemand, ownRate 
 	inFlight, free := pool.getInFlight(demand), pool.Account.GetFree()
 	peerUnits := demand.FreeUnits + inFlight
 	surplus := roundUnits((float64(free)*peerRate - float64(peerUnits)*ownRate) / (peerRate + ownRate))
-	// A smaller surplus is noise in the rates or in the arrivals, and would soon be sent back.
+	// A smaller surplus is noise in the rates or in the arrivals, and would soon be sent back. A peer whose
+	// requests wait has nothing to send back, however low its rate is.
 	noise := max(free/8, int64(math.Sqrt(float64(free+peerUnits))))
-	if surplus > noise || surplus >= free {
-		pool.serveDemand(now, demand, min(surplus, free, demand.Prefetch-inFlight))
+	if surplus > noise || surplus >= free || demand.Waiting > 0 {
+		pool.serveDemand(now, demand, min(surplus, demand.Prefetch-inFlight))
 	}
 }
 

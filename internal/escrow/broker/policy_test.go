@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -64,5 +65,20 @@ func TestRefillFollowsTheMembersShareOfTheRate(t *testing.T) {
 	idleUnits, busyUnits := pool.Account.GetTotals(escrowtest.GetShardID(1, 1)).Sent, pool.Account.GetTotals(escrowtest.GetShardID(1, 2)).Sent
 	if idleUnits != 100 || busyUnits != 350 {
 		t.Errorf("idleUnits=%d busyUnits=%d, expected an eighth of 800, and half of the rest", idleUnits, busyUnits)
+	}
+}
+
+// Above 2^51 units, a member's share of the rate can round to more than the free units.
+func TestRefillNeverExceedsTheFreeUnits(t *testing.T) {
+	random, member := rand.New(rand.NewPCG(1, 1)), escrowtest.GetShardID(1, 1)
+	for range 1000 {
+		freeUnits := protocol.MaxUnits - random.Int64N(protocol.MaxUnits/2)
+		_, pool := newTestPool(escrowtest.GetShardID(1, 0))
+		receiveTransfer(t, pool, 0, escrowtest.GetShardID(2, 0), uint64(freeUnits))
+		pool.HandleDemand(0, member, &protocol.Demand{Direction: protocol.DirectionUp, Prefetch: protocol.MaxUnits, Rate: 1 + random.Float64()*1e15})
+		pool.Advance(0, Need{}, noHints)
+		if sentUnits := int64(pool.Account.GetTotals(member).Sent); sentUnits > freeUnits || sentUnits < freeUnits/2 {
+			t.Fatalf("sentUnits=%d, expected most of freeUnits=%d", sentUnits, freeUnits)
+		}
 	}
 }

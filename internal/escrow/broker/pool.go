@@ -16,6 +16,8 @@ type Need struct {
 	// Units is their total quantity, and Minimum the smallest single quantity.
 	Units   int64
 	Minimum int64
+	// Priority is the part of Units that has priority over newer requests.
+	Priority protocol.PriorityNeed
 }
 
 // Add includes more waiting units, of which at least minimum are needed at once.
@@ -58,6 +60,10 @@ type Pool struct {
 	announcer   transfer.Announcer
 	isExhausted bool
 	isScarce    bool
+	// isGathering is set while the shard keeps its free units for one of its own requests.
+	isGathering bool
+	// lastSequence is the highest Priority.Sequence that the shard has seen.
+	lastSequence int64
 }
 
 // NewPool returns the state of a pool. Its first Advance announces any unsettled links.
@@ -124,10 +130,11 @@ func (pool *Pool) rebalance(now time.Duration, need Need, hints Hints) time.Dura
 	for index := range pool.outbound {
 		pool.outbound[index].current = protocol.Demand{}
 	}
+	unmet := pool.servePriorities(now, need.Priority)
 	if broker := pool.tree.SelectBroker(pool.name, pool.tree.GetSiteIndex()); broker == pool.tree.Shard || pool.isAddressedAsBroker() {
-		pool.rebalanceAsBroker(now, need, hints)
+		pool.rebalanceAsBroker(now, need, unmet, hints)
 	} else {
-		pool.rebalanceAsMember(now, need, broker)
+		pool.rebalanceAsMember(now, need, unmet, broker)
 	}
 	if now >= pool.restoreAt {
 		pool.restoreAt = deadline.Never

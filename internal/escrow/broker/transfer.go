@@ -32,7 +32,7 @@ func (pool *Pool) HandleTransfer(now time.Duration, from topology.ShardID, annou
 	}
 	if owed := link.GetRow().Owed; owed > 0 {
 		link.SetOwed(0)
-		pool.transferUnits(from, min(owed, pool.Account.GetFree()))
+		pool.transferUnits(from, owed)
 	}
 	if pool.IsPrimary() && isFirstCredit && from == pool.tree.Cluster.GetOrigin(pool.name) {
 		pool.spreadInSite(credited)
@@ -100,9 +100,10 @@ func (pool *Pool) spreadInSite(units int64) {
 	}
 }
 
-// transferUnits debits units for a peer. The announcement leaves when the debit has committed.
+// transferUnits debits up to units for a peer: a policy's floating-point result can exceed the free units. The
+// announcement leaves when the debit has committed.
 func (pool *Pool) transferUnits(peer topology.ShardID, units int64) {
-	if units <= 0 {
+	if units = min(units, pool.Account.GetFree()); units <= 0 {
 		return
 	}
 	link := pool.Account.OpenLink(peer)

@@ -176,7 +176,8 @@ func (subscriber *subscriber) needsHints(next plannedGrant) bool {
 	if !subscriber.isUnproven {
 		return subscriber.needsResponse // It ends the lease that the member asked to renew.
 	}
-	return subscriber.shortage.RequestsCounts || next.Availability.HasUnreachable || subscriber.sent.Availability.HasUnreachable
+	return subscriber.shortage.RequestsCounts || subscriber.shortage.RequestsEstimate ||
+		next.Availability.HasUnreachable || subscriber.sent.Availability.HasUnreachable
 }
 
 // isWorthPushing reports whether a change could decide a request. Other changes wait for a renewal.

@@ -19,8 +19,8 @@ type Need struct {
 	MaxQuantity               int64
 	FirstArrival, LastArrival time.Duration
 	sums                      uint64
-	// RequestsCounts and RequestsPause are as in protocol.Shortage.
-	RequestsCounts, RequestsPause bool
+	// RequestsCounts, RequestsPause and RequestsEstimate are as in protocol.Shortage.
+	RequestsCounts, RequestsPause, RequestsEstimate bool
 	// Slack is how far the shard's count should be able to fall.
 	Slack int64
 }

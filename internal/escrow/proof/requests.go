@@ -131,7 +131,8 @@ func (pool *Pool) getRequestTime(now time.Duration, source *source, shortage pro
 		return deadline.Never, false
 	case !source.isOpen || (isOwnSite && pool.need.MaxQuantity > 0 && !pool.isCoveredByRequest(now, source)):
 		return now, false
-	case shortage.RequestsPause != sent.RequestsPause || (shortage.RequestsCounts && !sent.RequestsCounts):
+	case shortage.RequestsPause != sent.RequestsPause || (shortage.RequestsCounts && !sent.RequestsCounts),
+		shortage.RequestsEstimate && !sent.RequestsEstimate:
 		return now, false
 	case shortage.Rate > 2*sent.Rate+minReportedRateChange:
 		return retry.GetNextTick(source.requestedAt), false

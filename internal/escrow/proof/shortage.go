@@ -25,13 +25,14 @@ func (subscriber *subscriber) hasRecentHints(now time.Duration) bool {
 func (pool *Pool) getOwnShortage(now time.Duration) protocol.Shortage {
 	return protocol.Shortage{
 		Quantity: pool.need.MaxQuantity, Sums: pool.need.sums, Rate: pool.shortages.GetEventRate(now),
-		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause,
+		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause, RequestsEstimate: pool.need.RequestsEstimate,
 	}
 }
 
 // getSiteShortage adds the members' hints to the shard's own.
 func (pool *Pool) getSiteShortage(now time.Duration) protocol.Shortage {
 	shortage := pool.getOwnShortage(now)
+	shortage.RequestsEstimate = false
 	shortage.IsRateAtMembers = shortage.Rate < min(release.FrequentRequestRate, pool.getVisibleRate(now)/2)
 	shortage.Rate = max(0, pool.getMatchRate(now)-pool.releases.GetEventRate(now))
 	for _, current := range pool.subscribers {

@@ -22,6 +22,14 @@ type scenario struct {
 
 func newScenario(t *testing.T, config Config, limit int64) *scenario {
 	t.Helper()
+	scenario := newEmptyScenario(t, config)
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: limit})
+	return scenario
+}
+
+// newEmptyScenario leaves it to the caller to create the pool.
+func newEmptyScenario(t *testing.T, config Config) *scenario {
+	t.Helper()
 	config.Trace = openTrace(t)
 	scenario := &scenario{New(config), t}
 	// A violation stops the simulated time, after which a test's own assertions may hold vacuously.
@@ -31,7 +39,6 @@ func newScenario(t *testing.T, config Config, limit int64) *scenario {
 		}
 	})
 	scenario.WaitUntilReady()
-	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: limit})
 	return scenario
 }
 

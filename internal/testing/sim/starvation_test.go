@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// newRandomScenario draws a layout, round trips and site weights. The last site's weight is positive.
+func newRandomScenario(t *testing.T, seed uint64, minSiteCount int, limits ...int64) *scenario {
+	t.Helper()
+	random := rand.New(rand.NewPCG(seed, 1))
+	roundTrip := drawElement(random, []time.Duration{30, 80, 150, 150, 300}) * time.Millisecond
+	config := Config{
+		Seed: seed, ShardCounts: slices.Repeat([]int{drawElement(random, []int{3, 3, 4, 8})}, minSiteCount+drawElement(random, []int{0, 0, 0, 1, 2})),
+		BrokerCount: drawUniform(random, 1, 3), MinRoundTrip: roundTrip / 2, MaxRoundTrip: roundTrip,
+	}
+	scenario := newEmptyScenario(t, config)
+	// Several donors each send the whole shortfall, and that surplus hides starvation.
+	weights, hasOneDonor := make([]int64, len(config.ShardCounts)), drawBool(random, 0.7)
+	for siteIndex := range weights {
+		if !hasOneDonor {
+			weights[siteIndex] = drawElement(random, []int64{0, 1, 10})
+		}
+	}
+	weights[len(weights)-1]++
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{
+		Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: drawElement(random, limits), Query: &protocol.Query{SiteWeights: weights},
+	})
+	scenario.randomizeTimerPhases()
+	scenario.RunFor(time.Second)
+	return scenario
+}
+
+// drawIDSource returns a function that makes ids at the pool's broker in a site, at one random shard, or at all its shards.
+func (scenario *scenario) drawIDSource(siteIndex int) func() string {
+	home := scenario.GetCluster().GetBroker(showPool, siteIndex)
+	switch scenario.GetRandom().IntN(4) {
+	case 0:
+		return func() string { return scenario.MakeID(siteIndex) }
+	case 1:
+		home = drawElement(scenario.GetRandom(), scenario.listSiteShards(siteIndex))
+	}
+	return func() string { return scenario.MakeShardID(home) }
+}
+
+// scheduleArrivals calls send at Poisson times during the next duration.
+func (scenario *scenario) scheduleArrivals(meanInterval, duration time.Duration, send func()) {
+	random := scenario.GetRandom()
+	for delay := drawExponential(random, meanInterval); delay < duration; delay += drawExponential(random, meanInterval) {
+		scenario.Schedule(delay, send)
+	}
+}
+
+// submitAtHome sends a request once, to the leader of its id's shard.
+func (scenario *scenario) submitAtHome(request protocol.Request, onDone func(*Call)) *Call {
+	return scenario.Submit(scenario.GetLeader(scenario.getHome(request.ID)), request, onDone)
+}
+
+// Without a fault, every request is decided at its first attempt, whatever its size, its shard and the other traffic.
+// -seed and -seeds select other runs.
+func TestNoRequestStarves(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, index uint64) {
+		const duration = 5 * time.Second
+		scenario := newRandomScenario(t, *firstSeed+index, 2, 40, 60, 600, 6000, 60_000, 60_000, 60_000, protocol.MaxUnits)
+		random, limit := scenario.GetRandom(), scenario.GetTotals(showPool).GetUnallocated()
+		scenario.Heal() // From progressDelay on, the simulator reports every retryable response.
+		if drawBool(random, 0.3) {
+			for _, node := range scenario.ListSiteNodes(scenario.drawSite()) {
+				scenario.SetWallOffset(node, time.Hour)
+			}
+		}
+		scenario.RunFor(progressDelay)
+
+		var calls []*Call
+		submit := func(request protocol.Request, releaseProbability float64) {
+			calls = append(calls, scenario.submitAtHome(request, func(call *Call) {
+				if call.Response.Code == protocol.CodeOK && request.Operation == protocol.OperationGrant && drawBool(random, releaseProbability) {
+					scenario.submitAtHome(makeRelease(request.ID, "", 0), nil)
+				}
+			}))
+		}
+		for siteIndex := range scenario.GetCluster().Sites {
+			makeID, maxQuantity := scenario.drawIDSource(siteIndex), drawElement(random, []int64{1, 2, 8})
+			if rate := drawElement(random, []time.Duration{0, 20, 50, 100, 200}); rate > 0 {
+				scenario.scheduleArrivals(time.Second/rate, duration, func() {
+					// The releases keep a small pool from selling out.
+					submit(makeGrant(makeID(), drawUniform(random, 1, maxQuantity)), 600/float64(limit))
+				})
+			}
+		}
+		submitLarge := func(siteIndex int) {
+			unallocated := scenario.GetTotals(showPool).GetUnallocated()
+			quantity := max(1, drawElement(random, []int64{4, unallocated / 10, unallocated / 5, unallocated / 3, drawUniform(random, 0, unallocated), unallocated * 9 / 10, unallocated}))
+			request := makeGrant(scenario.drawIDSource(siteIndex)(), quantity)
+			if drawBool(random, 0.2) {
+				request = makeAdjustment(request.ID, -max(1, quantity/2))
+			}
+			submit(request, 0.7)
+		}
+		scenario.Schedule(time.Second, func() { submitLarge(0) })
+		scenario.scheduleArrivals(drawElement(random, []time.Duration{200, 1000, 5000, 5000})*time.Millisecond, duration-time.Second, func() {
+			submitLarge(scenario.drawSite())
+		})
+		scenario.RunFor(duration)
+		scenario.WaitForAnswers(calls...)
+		maxWait := 600*time.Millisecond + 2*scenario.config.MaxRoundTrip
+		for _, call := range calls {
+			scenario.require(call.GetWait() <= maxWait, "%v, expected a response within maxWait=%v", call, maxWait)
+		}
+		scenario.finish()
+	})
+}
+
+// During a cut, a request for more than the reachable units must not delay the others, however often it is repeated,
+// and one that they cover must be granted.
+func TestNoRequestStarvesDuringCut(t *testing.T) {
+	runSeeds(t, *seedCount/2, func(t *testing.T, index uint64) {
+		const duration, limit, maxSmallWait = 6 * time.Second, 60_000, 2 * time.Second
+		scenario := newRandomScenario(t, *firstSeed+index, 3, limit)
+		random, siteCount := scenario.GetRandom(), len(scenario.GetCluster().Sites)
+		drawConnectedSite := func() int { return drawUniform(random, 1, siteCount-1) }
+		countReachableUnits := func() (units int64) {
+			for _, shard := range scenario.GetCluster().ListShards() {
+				if shard.GetSiteIndex() != 0 {
+					units += scenario.GetFreeUnits(shard, showPool)
+				}
+			}
+			return units
+		}
+		scenario.Partition(scenario.ListSiteNodes(0))
+		reachableUnits := countReachableUnits()
+
+		var smallCalls []*Call
+		for siteIndex := 1; siteIndex < siteCount; siteIndex++ {
+			makeID := scenario.drawIDSource(siteIndex)
+			scenario.scheduleArrivals(time.Second/drawElement(random, []time.Duration{10, 40, 80}), duration, func() {
+				smallCalls = append(smallCalls, scenario.submitAtHome(makeGrant(makeID(), 1), nil))
+			})
+		}
+		excessive := makeGrant(scenario.drawIDSource(drawConnectedSite())(), reachableUnits+1)
+		isFinished := false
+		var repeatExcessive func(*Call)
+		repeatExcessive = func(previous *Call) {
+			if !isFinished && !previous.IsFinal() {
+				scenario.Schedule(minRetryDelay, func() { scenario.submitAtHome(excessive, repeatExcessive) })
+			}
+		}
+		repeatExcessive(&Call{})
+
+		scenario.RunFor(duration / 2)
+		covered := scenario.submitAtHome(makeGrant(scenario.drawIDSource(drawConnectedSite())(), reachableUnits*drawUniform[int64](random, 1, 6)/10), nil)
+		scenario.RunFor(duration / 2)
+		isFinished = true
+		scenario.WaitForAnswers(append(smallCalls, covered)...)
+		scenario.require(covered.Response.Code == protocol.CodeOK, "%v, although reachableUnits=%d", covered, countReachableUnits())
+		for _, call := range smallCalls {
+			scenario.require(call.Response.Code == protocol.CodeOK && call.GetWait() < maxSmallWait, "%v, expected a grant within %v", call, maxSmallWait)
+		}
+		scenario.finish()
+	})
+}
+
+// The broker's own newer requests must not take every delivery that was fetched for a member.
+func TestMemberOfQuietSiteIsServed(t *testing.T) {
+	t.Parallel()
+	const roundTrip, duration = 150 * time.Millisecond, 4 * time.Second
+	scenario := newEmptyScenario(t, Config{ShardCounts: []int{3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip})
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{
+		Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 60_000, Query: &protocol.Query{SiteWeights: []int64{0, 1}},
+	})
+	submit := func(home topology.ShardID, quantity int64) *Call {
+		return scenario.submitAtHome(makeGrant(scenario.MakeShardID(home), quantity), nil)
+	}
+	cluster := scenario.GetCluster()
+	scenario.scheduleArrivals(2*time.Millisecond, duration, func() { submit(cluster.GetBroker(showPool, 1), 8) })
+	scenario.RunFor(time.Second / 2)
+	scenario.scheduleArrivals(22*time.Millisecond, duration, func() { submit(cluster.GetBroker(showPool, 0), 2) })
+	scenario.RunFor(time.Second)
+	call := submit(cluster.GetPoolShard(showPool, 0, 1), 4)
+	scenario.RunFor(duration)
+	scenario.require(call.Response.Code == protocol.CodeOK && call.GetWait() < 2*roundTrip, "%v, expected a grant within two round trips", call)
+	scenario.finish()
+}
