@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,6 +83,9 @@ func (front *frontend) handleReadError(request *fasthttp.RequestCtx, err error) 
 		front.reject(exchange, problemHeaderTooLarge, fmt.Sprintf("the request header exceeds %d bytes", maxHeaderSize))
 	case isTimeoutError && timeoutError.Timeout():
 		front.reject(exchange, problemRequestTimeout, fmt.Sprintf("the request did not arrive within timeout=%s", readTimeout))
+	case errors.Is(err, io.EOF), strings.HasSuffix(err.Error(), io.EOF.Error()): // fasthttp does not wrap the EOF of a chunk.
+		// An intermediary may have truncated a valid request, whose other attempts can take effect.
+		front.reject(exchange, problemRequestTimeout, "the connection ended before the request did")
 	default:
 		front.reject(exchange, problemInvalidRequest, "the request is not valid HTTP/1.1")
 	}

@@ -106,7 +106,7 @@ func TestBodyOfUnknownLengthIsRejected(t *testing.T) {
 		"HTTP/1.1\r\nTransfer-Encoding: identity\r\nExpect: 100-continue\r\n\r\n" + body: "400",
 		"HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n" + body:                             "400",
 		"HTTP/1.0\r\n\r\n" + body: "400",
-		"HTTP/1.1\r\nContent-Length: 20000\r\n\r\n{}" + strings.Repeat(" ", 10000): "400",
+		"HTTP/1.1\r\nContent-Length: 20000\r\n\r\n{}" + strings.Repeat(" ", 10000): "408",
 		"HTTP/1.0\r\nContent-Length: 0\r\n\r\n":                                    "200",
 		"HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n":                  "200",
 		"HTTP/1.1\r\n\r\n": "200",
@@ -141,4 +141,23 @@ func TestUnreadableRequestGetsItsResponseWithoutAReset(t *testing.T) {
 			t.Errorf("header=%.30q: got response=%.40q err=%v, expected status=%s", header, response, err, expectedStatus)
 		}
 	}
+}
+
+// A client takes 400 as proof that no attempt of its call took effect, and retries 408.
+func TestTruncatedRequestIsNeverInvalid(t *testing.T) {
+	fixture := startFixture(t, answerSuccess)
+	const header = "POST /v1/grants HTTP/1.1\r\nHost: localhost\r\n"
+	for _, request := range []string{
+		fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", header, len(validGrant), validGrant),
+		fmt.Sprintf("%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", header, len(validGrant), validGrant),
+	} {
+		for size := 1; size < len(request); size++ {
+			connection := dialAndSend(t, fixture.address, request[:size])
+			_ = connection.(*net.TCPConn).CloseWrite()
+			if response, _ := io.ReadAll(connection); len(response) > 0 && !strings.HasPrefix(string(response), "HTTP/1.1 408") {
+				t.Errorf("request=%q got response=%.40q, expected status=408 or none", request[:size], response)
+			}
+		}
+	}
+	fixture.assertNothingExecuted()
 }
