@@ -18,7 +18,7 @@ func (server *Server) handleAudit(exchange *exchange) {
 		code = protocol.CodePoolNotFound
 	}
 	if code != protocol.CodeOK {
-		exchange.writePoolRefusal(code)
+		server.refusePoolRead(exchange, code)
 		return
 	}
 	exchange.writeDocument(makeAuditDocument(server.backend.GetCluster(), &audit))
@@ -47,6 +47,10 @@ func (server *Server) handleAuditPage(exchange *exchange) {
 		return
 	}
 	cluster, page := server.backend.GetCluster(), server.view.AuditPools(exchange.query.Get("prefix"), cursor, pageSize)
+	if page.IsOverloaded {
+		server.rejectExcessRead(exchange)
+		return
+	}
 	document := api.AuditList{Complete: page.Complete, NextCursor: base64.RawURLEncoding.EncodeToString([]byte(page.NextCursor))}
 	for index := range page.Audits {
 		document.Audits = append(document.Audits, makeAuditDocument(cluster, &page.Audits[index]))

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
 func (server *Server) handleCreatePool(exchange *exchange) {
@@ -32,7 +33,11 @@ func (server *Server) handleGetPool(exchange *exchange) {
 }
 
 func (server *Server) handleListPools(exchange *exchange) {
-	pools, complete := server.view.ListPools()
+	exchange.http.SetContentType(contentTypeJSON)
+	exchange.http.Response.SetBodyRaw(server.view.EncodePools(encodePoolList))
+}
+
+func encodePoolList(pools []poolview.PoolStatus, complete bool) []byte {
 	output := []byte(`{"pools":[`)
 	for index := range pools {
 		if index > 0 {
@@ -41,7 +46,7 @@ func (server *Server) handleListPools(exchange *exchange) {
 		output = appendPoolStatus(output, &pools[index])
 	}
 	output = strconv.AppendBool(append(output, `],"complete":`...), complete)
-	exchange.writeOutput(http.StatusOK, append(output, '}'))
+	return append(output, "}\n"...)
 }
 
 func (server *Server) handleDeletePool(exchange *exchange) {
@@ -53,7 +58,7 @@ func (server *Server) handleDeletePool(exchange *exchange) {
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: exchange.parameter, Query: &protocol.Query{Force: force}}
 	if !force {
 		if code := server.checkDeletion(request.Pool); code != protocol.CodeOK {
-			exchange.writePoolRefusal(code)
+			server.refusePoolRead(exchange, code)
 			return
 		}
 	}
@@ -83,7 +88,7 @@ func (server *Server) checkDeletion(pool string) protocol.Code {
 		return code
 	case audit.Totals.Deleted:
 		// The origin knows whether the deletion has finished.
-	case !audit.Complete:
+	case audit.HasUnreachableShard():
 		// A partial sum proves nothing, because a silent shard's Allocated may be negative.
 		return protocol.CodeRightsUnreachable
 	case audit.Totals.Allocated > 0:
@@ -100,7 +105,7 @@ func (server *Server) handleExport(exchange *exchange) {
 	}
 	export, code := server.view.StartExport(exchange.parameter, allowPartial)
 	if code != protocol.CodeOK {
-		exchange.writePoolRefusal(code)
+		server.refusePoolRead(exchange, code)
 		return
 	}
 	exchange.writeLines(func(output []byte) ([]byte, error) {

@@ -25,6 +25,8 @@ type route struct {
 	// queryNames and hasBody describe the input that handle reads. API routes reject any other.
 	queryNames []string
 	hasBody    bool
+	// isLargeRead marks a route that reads every node or shard, and holds memory in proportion.
+	isLargeRead bool
 
 	index int
 	isAPI bool
@@ -49,11 +51,11 @@ var routes = compileRoutes([]route{
 	{method: http.MethodPost, pattern: "/v1/pools/{pool}/adjustments", role: credentials.RoleAdmin, handle: (*Server).handleAdjustment, hasBody: true},
 	{method: http.MethodGet, pattern: "/v1/pools/{pool}/audit", role: credentials.RoleRead, handle: (*Server).handleAudit},
 	{method: http.MethodGet, pattern: "/v1/audits", role: credentials.RoleRead, handle: (*Server).handleAuditPage, queryNames: []string{"prefix", "cursor", "limit"}},
-	{method: http.MethodGet, pattern: "/v1/pools/{pool}/grants", role: credentials.RoleRead, handle: (*Server).handleExport, queryNames: []string{"partial"}},
+	{method: http.MethodGet, pattern: "/v1/pools/{pool}/grants", role: credentials.RoleRead, handle: (*Server).handleExport, queryNames: []string{"partial"}, isLargeRead: true},
 	{method: http.MethodGet, pattern: linestream.Path, role: credentials.RoleRead, handle: (*Server).handleStream},
 	{method: http.MethodGet, pattern: "/v1/cluster", role: credentials.RoleRead, handle: (*Server).handleGetCluster},
 	{method: http.MethodPost, pattern: "/v1/cluster/bootstrap", role: credentials.RoleAdmin, handle: (*Server).handleBootstrap},
-	{method: http.MethodGet, pattern: "/v1/cluster/status", role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus},
+	{method: http.MethodGet, pattern: "/v1/cluster/status", role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus, isLargeRead: true},
 	{method: http.MethodPost, pattern: "/v1/shards/{shard}/vouch", role: credentials.RoleAdmin, handle: (*Server).handleVouch},
 	{method: http.MethodGet, pattern: "/metrics", role: credentials.RoleRead, handle: (*Server).handleMetrics},
 	{method: http.MethodGet, pattern: "/healthz", role: rolePublic, handle: (*Server).handleHealth},
@@ -61,8 +63,8 @@ var routes = compileRoutes([]route{
 	{method: http.MethodGet, pattern: "/openapi.yaml", role: rolePublic, handle: (*Server).handleDescription},
 	{method: http.MethodGet, pattern: "/", role: rolePublic, handle: (*Server).handleAsset},
 	{method: http.MethodGet, pattern: "/assets/{file}", role: rolePublic, handle: (*Server).handleAsset},
-	{method: http.MethodGet, pattern: "/dashboard/overview", role: credentials.RoleRead, handle: (*Server).handleOverview},
-	{method: http.MethodGet, pattern: "/dashboard/pools", role: credentials.RoleRead, handle: (*Server).handleBusiestPools},
+	{method: http.MethodGet, pattern: "/dashboard/overview", role: credentials.RoleRead, handle: (*Server).handleOverview, isLargeRead: true},
+	{method: http.MethodGet, pattern: "/dashboard/pools", role: credentials.RoleRead, handle: (*Server).handleBusiestPools, isLargeRead: true},
 	{method: http.MethodGet, pattern: dashboard.ReportPath, role: credentials.RoleRead, handle: (*Server).handleReport},
 	{method: http.MethodPost, pattern: "/dashboard/faults", role: credentials.RoleAdmin, handle: (*Server).handleFault},
 })

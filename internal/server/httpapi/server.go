@@ -68,6 +68,8 @@ type Server struct {
 	streams     streamSet
 	// subsetCount is the number of clients that have asked for a subset offset.
 	subsetCount atomic.Uint32
+	// largeReadCounts is indexed like routes.
+	largeReadCounts []atomic.Int32
 }
 
 // NewServer returns a server that is not yet listening.
@@ -78,6 +80,8 @@ func NewServer(config Config) *Server {
 		view:        poolview.New(config.Backend),
 		pacer:       newConnectionPacer(),
 		logger:      config.Logger,
+
+		largeReadCounts: make([]atomic.Int32, len(routes)),
 	}
 	server.dashboard = dashboard.New(dashboard.Config{
 		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
@@ -121,11 +125,11 @@ func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
 	exchange.http = request
 	route := server.findRoute(exchange)
 	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) && server.admitInput(exchange, route) {
-		route.handle(server, exchange)
+		server.runRoute(exchange, route)
 		startedAt := request.Time()
 		duration := time.Since(startedAt)
-		if stream, isStreamed := request.Response.BodyStream().(*lineStream); isStreamed {
-			stream.handleEnd = func() { server.metrics.observeDuration(route, time.Since(startedAt)) }
+		if _, isStreamed := request.Response.BodyStream().(*lineStream); isStreamed {
+			exchange.runAfterResponse(func() { server.metrics.observeDuration(route, time.Since(startedAt)) })
 		} else {
 			server.metrics.observeDuration(route, duration)
 		}

@@ -1,6 +1,11 @@
 package poolview
 
 import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -16,6 +21,8 @@ const (
 	// siteTimeout bounds a request inside a site.
 	siteTimeout  = time.Second
 	sitePageSize = 4000
+	// scanWaitTimeout is below remoteTimeout by a long round trip. A list request then gets an empty page, whose cursor continues the wait.
+	scanWaitTimeout = siteTimeout * 5 / 4
 )
 
 // Aggregator sums the shards of one site for the Views of all nodes, so that the messages of status reads
@@ -27,34 +34,50 @@ type Aggregator struct {
 	pools     *siteCache
 	list      listCache
 	// audits joins the copies of a request that is resent while it runs, so that a slow audit starts no more work.
-	audits singleflight.Group
+	audits     singleflight.Group
+	auditLimit auditLimit
+	// id and startedAt give the times in this aggregator's cursors a meaning.
+	id        string
+	startedAt time.Time
 }
 
 // NewAggregator returns the aggregator of the site at siteIndex. It sends nothing until it is read.
 func NewAggregator(backend Backend, siteIndex int) *Aggregator {
 	readShards := func(pools []string) totals {
-		shards := listSiteShards(backend.GetCluster(), siteIndex)
-		return sumPages(backend, siteTimeout, makeRequests(protocol.OperationReadPools, shards, protocol.Query{Pools: pools}))
+		cluster := backend.GetCluster()
+		sum := sumPages(backend, siteTimeout, makeRequests(protocol.OperationReadPools, listSiteShards(cluster, siteIndex), protocol.Query{Pools: pools}))
+		sum.dropPoolsWithoutOrigin(func(pool string) bool {
+			return sum.originPools[pool] || cluster.GetOrigin(pool).GetSiteIndex() != siteIndex
+		})
+		return sum
 	}
 	return &Aggregator{
-		backend: backend, siteIndex: siteIndex,
-		pools: newSiteCache(aggregatorRefreshInterval, readShards),
-		list:  listCache{maxAge: maxAggregatorAge, scan: func(bool) totals { return readShards(nil) }},
+		backend: backend, siteIndex: siteIndex, id: rand.Text(), startedAt: time.Now(),
+		auditLimit: newAuditLimit(aggregatorPageCount, aggregatorQueueTimeout),
+		pools:      newSiteCache(aggregatorRefreshInterval, readShards),
+		list:       listCache{maxAge: maxAggregatorAge, scan: func(bool) totals { return readShards(nil) }},
 	}
 }
 
 // ReadSite answers OperationReadSite. It blocks while it reads the shards.
 func (aggregator *Aggregator) ReadSite(query *protocol.Query) protocol.Response {
 	if query.AuditID != "" {
-		report, _, _ := aggregator.audits.Do(query.AuditID, func() (any, error) {
-			return &protocol.Report{Audits: sumShards(aggregator.backend, siteTimeout, aggregator.siteIndex, query.Pools)}, nil
-		})
-		return protocol.Response{Code: protocol.CodeOK, Report: report.(*protocol.Report)}
+		response, _, _ := aggregator.audits.Do(query.AuditID, func() (any, error) { return aggregator.auditSite(query), nil })
+		return response.(protocol.Response)
 	}
 	if len(query.Pools) == 0 {
 		return protocol.Response{Code: protocol.CodeOK, Report: aggregator.listPage(query)}
 	}
 	return protocol.Response{Code: protocol.CodeOK, Report: aggregator.readPools(query.Pools)}
+}
+
+func (aggregator *Aggregator) auditSite(query *protocol.Query) protocol.Response {
+	poolCount := cmp.Or(len(query.Pools), MaxAuditPageSize)
+	if !aggregator.auditLimit.admitAudit(poolCount) {
+		return protocol.Response{Code: protocol.CodeOverloaded}
+	}
+	defer aggregator.auditLimit.finishAudit(poolCount)
+	return protocol.Response{Code: protocol.CodeOK, Report: auditShards(aggregator.backend, siteTimeout, aggregator.siteIndex, query)}
 }
 
 func (aggregator *Aggregator) readPools(pools []string) *protocol.Report {
@@ -81,20 +104,40 @@ func (aggregator *Aggregator) readPools(pools []string) *protocol.Report {
 	return report
 }
 
+// listPage keeps no state for a reader. Each cursor holds the time of the first page's request, and any scan that was
+// recent enough then can serve the page.
 func (aggregator *Aggregator) listPage(query *protocol.Query) *protocol.Report {
-	if query.Force && query.Cursor == "" {
-		aggregator.list.invalidate()
+	calledAt, firstName := aggregator.parseCursor(query.Cursor)
+	var invalidatedAt time.Time
+	if query.Force {
+		invalidatedAt = calledAt
 	}
-	now := time.Now()
-	list := aggregator.list.getListForPage(query.Cursor == "")
-	report := &protocol.Report{Pools: list.listFrom(query.Cursor), Incomplete: !list.complete}
+	list := aggregator.list.waitForList(calledAt, invalidatedAt, time.After(scanWaitTimeout))
+	if list == nil {
+		return &protocol.Report{NextCursor: aggregator.formatCursor(calledAt, firstName)}
+	}
+	report := &protocol.Report{Pools: list.listFrom(firstName), Incomplete: !list.complete}
 	if list.complete {
-		report.AgeMillis = getAgeMillis(list.readAt, now)
+		report.AgeMillis = getAgeMillis(list.readAt, calledAt)
 	}
 	if len(report.Pools) > sitePageSize {
-		report.Pools, report.NextCursor = report.Pools[:sitePageSize], report.Pools[sitePageSize].Pool
+		report.Pools, report.NextCursor = report.Pools[:sitePageSize], aggregator.formatCursor(calledAt, report.Pools[sitePageSize].Pool)
 	}
 	return report
+}
+
+func (aggregator *Aggregator) formatCursor(calledAt time.Time, firstName string) string {
+	return fmt.Sprintf("%s %d %s", aggregator.id, calledAt.Sub(aggregator.startedAt), firstName)
+}
+
+// parseCursor returns the current time for a first page, and for the cursor of another aggregator, as after a failover.
+func (aggregator *Aggregator) parseCursor(cursor string) (calledAt time.Time, firstName string) {
+	id, rest, _ := strings.Cut(cursor, " ")
+	encodedTime, firstName, _ := strings.Cut(rest, " ")
+	if elapsed, err := strconv.ParseInt(encodedTime, 10, 64); err == nil && id == aggregator.id {
+		return aggregator.startedAt.Add(time.Duration(elapsed)), firstName
+	}
+	return time.Now(), firstName
 }
 
 // getAgeMillis returns the age of a reading when its request arrived, rounded up. The requester

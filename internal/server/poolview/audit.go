@@ -2,7 +2,6 @@ package poolview
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -11,17 +10,26 @@ import (
 // MaxAuditPageSize bounds the pools of an AuditPage. A page costs one read of every shard, whatever its size.
 const MaxAuditPageSize = 1000
 
+// auditRepeatCount is how often an audit with a negative term is repeated before the term counts as real.
+const auditRepeatCount = 2
+
 // Audit is the conservation equation of one pool, read from every shard without a cache.
 type Audit struct {
-	// Totals sums the shards that responded. Unless Complete is set, Totals.Limit is the last known limit.
+	// Totals sums the shards that responded. If one did not, Totals.Limit is the last known limit.
 	Totals   protocol.PoolCounters
 	InFlight int64
+	// Complete is set if every shard responded, unless the pool changed too fast for a consistent reading.
 	Complete bool
 	// Balanced is set if the audit is complete, free + in flight + allocated = limit with no negative
 	// term, each shard's counters are valid, and no shard has received more than its peer sent.
 	Balanced bool
 	// Shards is set only by AuditPool.
 	Shards []ShardAudit
+}
+
+// HasUnreachableShard requires an audit from AuditPool.
+func (audit *Audit) HasUnreachableShard() bool {
+	return slices.ContainsFunc(audit.Shards, func(part ShardAudit) bool { return !part.Reachable })
 }
 
 // ShardAudit is one shard's part of an Audit.
@@ -38,12 +46,22 @@ type AuditPage struct {
 	UnreachableShards []topology.ShardID
 	// NextCursor is "" on the last page.
 	NextCursor string
+	// IsOverloaded is set, alone, if too many audits were in progress.
+	IsOverloaded bool
 }
 
-// AuditPool reads a pool, deleted or not, from every shard. The code is CodeOK, CodePoolNotFound,
+// AuditPool reads a pool, deleted or not, from every shard. The code is CodeOK, CodePoolNotFound, CodeOverloaded,
 // or CodeHomeUnreachable if the origin is unreachable and no other shard has a record of the pool.
 func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
-	cluster, sum := view.backend.GetCluster(), &view.sumSites([]string{pool})[0]
+	if !view.auditLimit.admitAudit(1) {
+		return Audit{}, protocol.CodeOverloaded
+	}
+	defer view.auditLimit.finishAudit(1)
+	sums, isOverloaded := view.sumPools([]string{pool})
+	if isOverloaded {
+		return Audit{}, protocol.CodeOverloaded
+	}
+	cluster, sum := view.backend.GetCluster(), &sums[0]
 	switch {
 	case !sum.HasOrigin && !slices.Contains(sum.UnreachableShards, cluster.GetOrigin(pool)):
 		return Audit{}, protocol.CodePoolNotFound
@@ -62,25 +80,19 @@ func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
 	return audit, protocol.CodeOK
 }
 
-// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. The names are
-// those of ListPools, so a pool that another node created within maxStaleness can be missing.
-func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
-	list := view.list.getListForPage(cursor == "")
-	page := AuditPage{Complete: list.complete}
-	var pools []string
-	for _, listed := range list.listFrom(max(prefix, cursor)) {
-		if !strings.HasPrefix(listed.Pool, prefix) {
-			break
-		}
-		if len(pools) == pageSize {
-			page.NextCursor = listed.Pool
-			break
-		}
-		if !listed.Deleted {
-			pools = append(pools, listed.Pool)
-		}
+// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. A pool that another
+// node created within maxStaleness can be missing.
+func (view *View) AuditPools(prefix, cursor string, pageSize int) (page AuditPage) {
+	if !view.auditLimit.admitAudit(MaxAuditPageSize) { // Even a short page reads that many names.
+		return AuditPage{IsOverloaded: true}
 	}
-	for index, sum := range view.sumSites(pools) {
+	defer view.auditLimit.finishAudit(MaxAuditPageSize)
+	pools, areNamesRefused := view.selectPagePools(&page, prefix, cursor, pageSize)
+	sums, areSumsRefused := view.sumPools(pools)
+	if areNamesRefused || areSumsRefused {
+		return AuditPage{IsOverloaded: true}
+	}
+	for index, sum := range sums {
 		sum.Totals.Pool = pools[index] // Every shard with a record may have failed since the list was read.
 		if !sum.Totals.Deleted {
 			page.Audits = append(page.Audits, makeAudit(&sum))
@@ -89,19 +101,60 @@ func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
 	}
 	slices.Sort(page.UnreachableShards)
 	page.UnreachableShards = slices.Compact(page.UnreachableShards)
-	page.Complete = page.Complete && len(page.UnreachableShards) == 0
+	page.Complete = page.Complete && !slices.ContainsFunc(page.Audits, func(audit Audit) bool { return !audit.Complete })
 	return page
 }
 
-func makeAudit(sum *protocol.AuditSum) Audit {
+// poolSum is one pool's sum over all sites.
+type poolSum struct {
+	protocol.AuditSum
+	// hasChanged is set if a repeat of the audit had other figures.
+	hasChanged bool
+}
+
+// sumPools repeats the audits that have a negative term. Shards are read at different instants, so a transfer or a
+// handoff between two reads causes such a term too, but not the same one each time.
+func (view *View) sumPools(pools []string) (sums []poolSum, isOverloaded bool) {
+	sums = make([]poolSum, len(pools))
+	for round := range 1 + auditRepeatCount {
+		var indexes []int
+		for index := range sums {
+			if round == 0 || len(sums[index].UnreachableShards) == 0 && sums[index].hasNegativeTerm() {
+				indexes = append(indexes, index)
+			}
+		}
+		parts, isOverloaded := view.sumSites(selectPools(pools, indexes))
+		if isOverloaded {
+			return nil, true
+		}
+		for position, part := range parts {
+			sum := &sums[indexes[position]]
+			previous := sum.Totals
+			sum.AuditSum = part
+			sum.hasChanged = sum.hasChanged || round > 0 && (part.Totals.Free != previous.Free || part.Totals.Allocated != previous.Allocated)
+		}
+	}
+	return sums, false
+}
+
+func (sum *poolSum) hasNegativeTerm() bool {
+	return sum.Totals.Allocated < 0 || slices.ContainsFunc(sum.Links, isOvercredited)
+}
+
+func makeAudit(sum *poolSum) Audit {
 	audit := Audit{Totals: sum.Totals, Complete: len(sum.UnreachableShards) == 0}
 	for _, link := range sum.Links {
 		audit.InFlight += link.Units
 	}
 	totals := &audit.Totals
 	totals.Limit = getLimit(totals, audit.Complete)
-	audit.Balanced = audit.Complete && !sum.HasInvalidShard && !slices.ContainsFunc(sum.Links, isOvercredited) &&
-		totals.Allocated >= 0 && totals.Free+audit.InFlight+totals.Allocated == totals.Limit
+	totals.Held = min(totals.Held, max(totals.Allocated, 0)) // A hold's home counts it until it learns that another shard has freed its units.
+	// These conditions hold at whichever instant each shard is read.
+	isConserved := !sum.HasInvalidShard && totals.Free+audit.InFlight+totals.Allocated == totals.Limit
+	audit.Balanced = audit.Complete && isConserved && !sum.hasNegativeTerm()
+	if isConserved && sum.hasNegativeTerm() && sum.hasChanged {
+		audit.Complete = false
+	}
 	return audit
 }
 

@@ -31,6 +31,15 @@ type shardPart struct {
 	isReachable bool
 }
 
+// auditShards executes a query with an AuditID on the shards of one site. Without Pools it reads the names from Cursor on.
+func auditShards(backend Backend, timeout time.Duration, siteIndex int, query *protocol.Query) *protocol.Report {
+	if len(query.Pools) > 0 {
+		return &protocol.Report{Audits: sumShards(backend, timeout, siteIndex, query.Pools)}
+	}
+	requests := makeRequests(protocol.OperationReadPools, listSiteShards(backend.GetCluster(), siteIndex), protocol.Query{Cursor: query.Cursor})
+	return mergeNamePages(query.Cursor, executePaced(backend, timeout, requests))
+}
+
 // sumShards audits pools on the shards of one site. The timeout applies to each round.
 func sumShards(backend Backend, timeout time.Duration, siteIndex int, pools []string) []protocol.AuditSum {
 	shardCount := backend.GetCluster().Sites[siteIndex].ShardCount

@@ -3,6 +3,7 @@ package poolview
 import (
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -17,23 +18,31 @@ type siteSources struct {
 	pools []string
 	// parts is indexed by pool, then by site.
 	parts [][]protocol.AuditSum
+	// isOverloaded is set once an aggregator has refused its part.
+	isOverloaded atomic.Bool
 }
 
 // sumSites audits pools on every shard, with one request per site.
-func (view *View) sumSites(pools []string) []protocol.AuditSum {
+func (view *View) sumSites(pools []string) (sums []protocol.AuditSum, isOverloaded bool) {
 	sources := &siteSources{view: view, pools: pools}
 	for range pools {
 		sources.parts = append(sources.parts, make([]protocol.AuditSum, len(view.selectors)))
 	}
-	return sumConsistentCut(sources, len(view.selectors), len(pools))
+	sums = sumConsistentCut(sources, len(view.selectors), len(pools))
+	return sums, sources.isOverloaded.Load()
 }
 
 func (sources *siteSources) readParts(poolIndexes [][]int) {
 	var group sync.WaitGroup
 	for siteIndex, indexes := range poolIndexes {
-		if len(indexes) > 0 {
+		if len(indexes) > 0 && !sources.isOverloaded.Load() {
 			group.Go(func() {
-				for position, sum := range sources.view.auditSite(siteIndex, selectPools(sources.pools, indexes)) {
+				response := sources.view.auditSite(siteIndex, protocol.Query{Pools: selectPools(sources.pools, indexes)})
+				if response.Code == protocol.CodeOverloaded {
+					sources.isOverloaded.Store(true)
+					return
+				}
+				for position, sum := range response.Report.Audits {
 					sources.parts[indexes[position]][siteIndex] = sum
 				}
 			})
@@ -42,15 +51,17 @@ func (sources *siteSources) readParts(poolIndexes [][]int) {
 	group.Wait()
 }
 
-// auditSite reads the site's shards directly if its aggregator fails, so that a failed shard hides no other.
-func (view *View) auditSite(siteIndex int, pools []string) []protocol.AuditSum {
+// auditSite responds with CodeOK or CodeOverloaded. It reads the site's shards directly if its aggregator fails, so that
+// a failed shard hides no other, but not after a refusal, which would only add to the load.
+func (view *View) auditSite(siteIndex int, query protocol.Query) protocol.Response {
 	shard, recordFailure := view.selectors[siteIndex].selectShard()
-	request := protocol.Request{Operation: protocol.OperationReadSite, Query: &protocol.Query{Shard: shard, Pools: pools, AuditID: rand.Text()}}
-	if response := executeWithin(view.backend, siteAuditTimeout, request)[0]; response.Code == protocol.CodeOK && len(response.Report.Audits) == len(pools) {
-		return response.Report.Audits
+	query.Shard, query.AuditID = shard, rand.Text()
+	response := executeWithin(view.backend, siteAuditTimeout, protocol.Request{Operation: protocol.OperationReadSite, Query: &query})[0]
+	if response.Code == protocol.CodeOverloaded || response.Code == protocol.CodeOK && len(response.Report.Audits) == len(query.Pools) {
+		return response
 	}
 	recordFailure()
-	return sumShards(view.backend, remoteTimeout, siteIndex, pools)
+	return protocol.Response{Code: protocol.CodeOK, Report: auditShards(view.backend, remoteTimeout, siteIndex, &query)}
 }
 
 func (sources *siteSources) addParts(builder *sumBuilder, poolIndex int) {

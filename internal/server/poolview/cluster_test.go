@@ -29,6 +29,8 @@ type testCluster struct {
 	counters     map[topology.ShardID]map[string]protocol.PoolCounters
 	unreachable  map[topology.ShardID]bool
 	requestCount int
+	// beforeShardRead, unless it is nil, runs at the shard before each read. Set it before the first read.
+	beforeShardRead func(query *protocol.Query)
 }
 
 // runOnCluster runs test against five sites, and then checks that the caches fall silent.
@@ -72,6 +74,9 @@ func (cluster *testCluster) makeBackend(siteIndex int) Backend {
 		case request.Operation == protocol.OperationReadSite:
 			return cluster.aggregators[shard.GetSiteIndex()].ReadSite(request.Query)
 		default:
+			if cluster.beforeShardRead != nil {
+				cluster.beforeShardRead(request.Query)
+			}
 			return protocol.Response{Code: protocol.CodeOK, Report: cluster.readShard(request.Query)}
 		}
 	}}

@@ -29,6 +29,9 @@ func (view *View) GetDistributions(pools []string) (distributions []Distribution
 	}
 	for _, pool := range pools {
 		readings := view.readSites(nil, pool, notBefore)
+		if origin := &readings[view.backend.GetCluster().GetOrigin(pool).GetSiteIndex()]; origin.counters.Pool == "" {
+			origin.complete = false // The pool is newer than this reading, which lacks its limit.
+		}
 		status, code := sumReadings(readings, notBefore)
 		if code != protocol.CodeOK {
 			continue

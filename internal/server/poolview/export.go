@@ -32,7 +32,7 @@ func (view *View) StartExport(pool string, allowPartial bool) (*Export, protocol
 		return nil, code
 	case audit.Totals.Deleted:
 		return nil, protocol.CodePoolNotFound
-	case !audit.Complete && !allowPartial:
+	case audit.HasUnreachableShard() && !allowPartial:
 		return nil, protocol.CodeHomeUnreachable
 	}
 	export := &Export{backend: view.backend, allowPartial: allowPartial}

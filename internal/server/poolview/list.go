@@ -13,15 +13,14 @@ import (
 // It exceeds remoteTimeout, so that a polled list stays fast while a site is unreachable.
 const maxIncompleteAge = remoteTimeout + maxStaleness/2
 
-// poolList is the result of one scan. Except for startedAt, its fields are valid once done is closed.
+// poolList is the result of one scan.
 type poolList struct {
-	startedAt time.Time
-	done      chan struct{}
+	pools                      []protocol.PoolCounters // Sorted by name.
+	startedAt, readAt, endedAt time.Time
+	complete                   bool
 
-	pools    []protocol.PoolCounters // Sorted by name.
-	readAt   time.Time
-	endedAt  time.Time
-	complete bool
+	encodeOnce sync.Once
+	encoded    []byte
 }
 
 // listFrom returns the pools whose names are not below firstName.
@@ -32,78 +31,94 @@ func (list *poolList) listFrom(firstName string) []protocol.PoolCounters {
 	return list.pools[start:]
 }
 
-// listCache shares scans of all pools between callers. Unlike a siteCache it scans only when it is
-// read, because a scan's cost grows with the number of pools.
+// listCache shares scans of all pools between callers. Unlike a siteCache it scans only when it is read, because a
+// scan's cost grows with the number of pools. It runs one at a time, so that a slow scan creates no more work.
 type listCache struct {
 	// scan reads every pool. If force is set it bypasses the caches below it; otherwise those must
 	// be at most maxAge/2 stale.
 	scan   func(force bool) totals
 	maxAge time.Duration
 
-	mutex         sync.Mutex
-	lastStarted   *poolList
+	mutex sync.Mutex
+	// scanDone is nil unless a scan runs, and is closed at its end.
+	scanDone      chan struct{}
 	lastFinished  *poolList
 	invalidatedAt time.Time
-	// paged is the newest list of which a page was served, most recently at pagedAt.
-	paged   *poolList
-	pagedAt time.Time
 }
 
 // getList returns a list that is at most maxAge stale, or a recent incomplete one.
 func (cache *listCache) getList() *poolList {
 	cache.mutex.Lock()
-	now := time.Now()
-	if cache.lastStarted == nil || now.Sub(cache.lastStarted.startedAt) > cache.maxAge/2 {
-		cache.lastStarted = &poolList{startedAt: now, done: make(chan struct{})}
-		go cache.runScan(cache.lastStarted, now.Sub(cache.invalidatedAt) <= cache.maxAge)
-	}
-	started, finished := cache.lastStarted, cache.lastFinished
+	invalidatedAt := cache.invalidatedAt
 	cache.mutex.Unlock()
-	if finished != nil && (now.Sub(finished.readAt) <= cache.maxAge || !finished.complete && now.Sub(finished.endedAt) <= maxIncompleteAge) {
-		return finished
-	}
-	<-started.done
-	return started
+	return cache.waitForList(time.Now(), invalidatedAt, nil)
 }
 
-// getListForPage is getList, except that later pages continue a list that is being read. A scan that takes
-// longer than maxAge would otherwise be repeated for each page.
-func (cache *listCache) getListForPage(isFirstPage bool) *poolList {
-	cache.mutex.Lock()
-	list, isContinued := cache.paged, !isFirstPage && time.Since(cache.pagedAt) <= remoteTimeout
-	cache.mutex.Unlock()
-	if !isContinued {
-		list = cache.getList()
+// waitForList is getList for a call that began at calledAt, and that needs a scan which started after invalidatedAt.
+// It returns nil at timeout.
+func (cache *listCache) waitForList(calledAt, invalidatedAt time.Time, timeout <-chan time.Time) *poolList {
+	for {
+		cache.mutex.Lock()
+		list := cache.lastFinished
+		isUsable := list != nil && list.startedAt.After(invalidatedAt) &&
+			(!list.startedAt.Before(calledAt) || calledAt.Sub(list.readAt) <= cache.maxAge || !list.complete && calledAt.Sub(list.endedAt) <= maxIncompleteAge)
+		if cache.scanDone == nil && (!isUsable || calledAt.Sub(list.startedAt) > cache.maxAge/2) {
+			cache.scanDone = make(chan struct{})
+			go cache.runScan(time.Now(), time.Since(cache.invalidatedAt) <= cache.maxAge)
+		}
+		scanDone := cache.scanDone
+		cache.mutex.Unlock()
+		if isUsable {
+			return list
+		}
+		select {
+		case <-scanDone:
+		case <-timeout:
+			return nil
+		}
 	}
+}
+
+// findCompleteList returns a complete list that is at most maxAge stale, or nil. It starts no scan.
+func (cache *listCache) findCompleteList() *poolList {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.paged == nil || !list.startedAt.Before(cache.paged.startedAt) {
-		cache.paged, cache.pagedAt = list, time.Now()
+	if list := cache.lastFinished; list != nil && list.complete && list.startedAt.After(cache.invalidatedAt) && time.Since(list.readAt) <= cache.maxAge {
+		return list
 	}
-	return list
+	return nil
 }
 
-func (cache *listCache) runScan(list *poolList, force bool) {
-	defer close(list.done)
+func (cache *listCache) runScan(startedAt time.Time, force bool) {
 	sum := cache.scan(force)
-	list.pools, list.readAt, list.endedAt, list.complete = sum.listSorted(), sum.readAt, time.Now(), sum.complete
+	list := &poolList{pools: sum.listSorted(), startedAt: startedAt, readAt: sum.readAt, endedAt: time.Now(), complete: sum.complete}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if list.startedAt.After(cache.invalidatedAt) && (cache.lastFinished == nil || list.startedAt.After(cache.lastFinished.startedAt)) {
-		cache.lastFinished = list
-	}
+	close(cache.scanDone)
+	cache.scanDone, cache.lastFinished = nil, list
 }
 
 // invalidate makes the next getList wait for a new scan.
 func (cache *listCache) invalidate() {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.lastStarted, cache.lastFinished, cache.invalidatedAt = nil, nil, time.Now()
+	cache.invalidatedAt = time.Now()
 }
 
 // ListPools returns the status of every pool, sorted by name, and whether every shard answered.
 func (view *View) ListPools() (pools []PoolStatus, complete bool) {
+	return view.list.getList().makeStatuses()
+}
+
+// EncodePools returns encode's result for ListPools. Callers of one scan share it, so that their number does not multiply
+// the memory. Each must therefore pass the same function, and none may modify the result.
+func (view *View) EncodePools(encode func(pools []PoolStatus, complete bool) []byte) []byte {
 	list := view.list.getList()
+	list.encodeOnce.Do(func() { list.encoded = encode(list.makeStatuses()) })
+	return list.encoded
+}
+
+func (list *poolList) makeStatuses() (pools []PoolStatus, complete bool) {
 	pools = make([]PoolStatus, 0, len(list.pools))
 	for _, sum := range list.pools {
 		if !sum.Deleted {

@@ -58,21 +58,23 @@ type totals struct {
 	readAt time.Time
 	// complete is set if every shard answered.
 	complete bool
-	// failedShards lists the shards whose request failed.
-	failedShards []topology.ShardID
+	// hasFailedRequest is set if a request got no report. An aggregator's report can be incomplete without that.
+	hasFailedRequest bool
+	// originPools is the set of pools that their origins reported directly.
+	originPools map[string]bool
 }
 
 // sumPages executes the requests, follows their cursors to the end, and sums the reports by pool.
 // The timeout applies to each page.
 func sumPages(backend Backend, timeout time.Duration, requests []protocol.Request) totals {
-	startedAt := time.Now()
-	sum := totals{pools: map[string]protocol.PoolCounters{}, complete: true}
+	startedAt, cluster := time.Now(), backend.GetCluster()
+	sum := totals{pools: map[string]protocol.PoolCounters{}, complete: true, originPools: map[string]bool{}}
 	var ageMillis int64
 	for len(requests) > 0 {
 		var nextRequests []protocol.Request
 		for index, response := range executeWithin(backend, timeout, requests...) {
 			if response.Code != protocol.CodeOK {
-				sum.complete, sum.failedShards = false, append(sum.failedShards, requests[index].Query.Shard)
+				sum.complete, sum.hasFailedRequest = false, true
 				continue
 			}
 			request := requests[index]
@@ -80,6 +82,9 @@ func sumPages(backend Backend, timeout time.Duration, requests []protocol.Reques
 			sum.complete = sum.complete && !response.Report.Incomplete
 			for _, counters := range response.Report.Pools {
 				sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
+				if request.Operation == protocol.OperationReadPools && request.Query.Shard == cluster.GetOrigin(counters.Pool) {
+					sum.originPools[counters.Pool] = true
+				}
 			}
 			if cursor := response.Report.NextCursor; cursor != "" {
 				nextRequests = append(nextRequests, makeNextPageRequest(request, cursor))
@@ -89,6 +94,14 @@ func sumPages(backend Backend, timeout time.Duration, requests []protocol.Reques
 	}
 	sum.readAt = startedAt.Add(-time.Duration(ageMillis) * time.Millisecond)
 	return sum
+}
+
+// dropPoolsWithoutOrigin omits from a complete sum the pools that were created after their origin was read. Only the
+// origin's part holds a pool's limit.
+func (sum totals) dropPoolsWithoutOrigin(hasOrigin func(pool string) bool) {
+	if sum.complete {
+		maps.DeleteFunc(sum.pools, func(pool string, _ protocol.PoolCounters) bool { return !hasOrigin(pool) })
+	}
 }
 
 func makeNextPageRequest(request protocol.Request, cursor string) protocol.Request {

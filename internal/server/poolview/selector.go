@@ -1,8 +1,9 @@
 package poolview
 
 import (
-	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -27,17 +28,39 @@ func (selector *aggregatorSelector) selectShard() (shard topology.ShardID, recor
 	return topology.MakeShardID(selector.siteIndex, selector.shardCount-1-offset), recordFailure
 }
 
-// readAggregators sums the sites of selectors.
-func readAggregators(backend Backend, query protocol.Query, selectors ...*aggregatorSelector) totals {
-	shards, failureRecorders := make([]topology.ShardID, len(selectors)), make([]func(), len(selectors))
-	for index, selector := range selectors {
-		shards[index], failureRecorders[index] = selector.selectShard()
-	}
-	sum := sumPages(backend, remoteTimeout, makeRequests(protocol.OperationReadSite, shards, query))
-	for index, recordFailure := range failureRecorders {
-		if slices.Contains(sum.failedShards, shards[index]) {
-			recordFailure()
+// readAggregator sums one site. If a candidate fails before remoteTimeout it asks the next, so that a failed shard hides no other.
+func readAggregator(backend Backend, query protocol.Query, selector *aggregatorSelector) (sum totals) {
+	startedAt := time.Now()
+	for range aggregatorCandidateCount {
+		shard, recordFailure := selector.selectShard()
+		if sum = sumPages(backend, remoteTimeout, makeRequests(protocol.OperationReadSite, []topology.ShardID{shard}, query)); !sum.hasFailedRequest {
+			break
+		}
+		if recordFailure(); time.Since(startedAt) >= remoteTimeout {
+			break
 		}
 	}
+	return sum
+}
+
+// scanSites sums every pool over every site.
+func (view *View) scanSites(force bool) totals {
+	sum := totals{pools: map[string]protocol.PoolCounters{}, readAt: time.Now(), complete: true}
+	parts := make([]totals, len(view.selectors))
+	var group sync.WaitGroup
+	for siteIndex, selector := range view.selectors {
+		group.Go(func() { parts[siteIndex] = readAggregator(view.backend, protocol.Query{Force: force}, selector) })
+	}
+	group.Wait()
+	for _, part := range parts {
+		if sum.complete = sum.complete && part.complete; part.readAt.Before(sum.readAt) {
+			sum.readAt = part.readAt
+		}
+		for pool, counters := range part.pools {
+			sum.pools[pool] = addCounters(sum.pools[pool], counters)
+		}
+	}
+	cluster := view.backend.GetCluster()
+	sum.dropPoolsWithoutOrigin(func(pool string) bool { return parts[cluster.GetOrigin(pool).GetSiteIndex()].pools[pool].Pool != "" })
 	return sum
 }

@@ -20,6 +20,8 @@ const (
 	minFetchInterval = 2 * time.Millisecond
 	// maxPoolsPerFetch bounds the time that one request occupies a shard's event loop.
 	maxPoolsPerFetch = 500
+	// While fetches of maxFetchedPools are in progress, no periodic refresh starts, so that a slow site gets no more work.
+	maxFetchedPools = 8 * maxPoolsPerFetch
 )
 
 // reading is one site's part of one pool.
@@ -47,11 +49,13 @@ type siteCache struct {
 	fetch           func(pools []string) totals
 	refreshInterval time.Duration
 	poolAdded       chan struct{}
+	// fetchedPoolCount sums the pools of the fetches in progress.
+	fetchedPoolCount atomic.Int64
 
 	mutex      sync.RWMutex
 	entries    map[string]*cacheEntry
 	addedPools []string
-	// failing is set while the site does not answer in time. Readers then do not wait for it.
+	// failing is set while the site does not answer in time. Readers then wait only for a pool's first fetch.
 	failing bool
 	// updated is closed and replaced after each fetch.
 	updated chan struct{}
@@ -85,23 +89,28 @@ func (cache *siteCache) tryRead(pool string, notBefore time.Time) (result readin
 	result = entry.reading
 	if result.readAt.Before(notBefore) {
 		result.complete = false
-		if !cache.failing {
+		if !cache.failing || result.readAt.IsZero() {
 			return result, cache.updated
 		}
 	}
 	return result, nil
 }
 
-// read is like tryRead, but waits until deadline for a reading taken after notBefore.
+// read is like tryRead, but waits until deadline for a reading taken after notBefore. It waits siteTimeout longer for
+// a pool's first fetch, which has the figures of the responding shards only once the others have timed out.
 func (cache *siteCache) read(pool string, notBefore, deadline time.Time) reading {
 	for {
 		result, updated := cache.tryRead(pool, notBefore)
 		if updated == nil {
 			return result
 		}
+		timeout := time.Until(deadline)
+		if result.readAt.IsZero() {
+			timeout += siteTimeout
+		}
 		select {
 		case <-updated:
-		case <-time.After(time.Until(deadline)):
+		case <-time.After(timeout):
 			cache.mutex.Lock()
 			cache.failing = true
 			cache.mutex.Unlock()
@@ -148,8 +157,12 @@ func (cache *siteCache) runRefreshLoop() {
 			if pools = cache.evictIdlePools(); len(pools) == 0 {
 				return
 			}
+			if cache.fetchedPoolCount.Load() >= maxFetchedPools {
+				continue
+			}
 		}
 		// Fetches overlap, so that one that awaits its timeout does not delay recovery.
+		cache.fetchedPoolCount.Add(int64(len(pools)))
 		for chunk := range slices.Chunk(pools, maxPoolsPerFetch) {
 			go cache.refreshPools(chunk)
 		}
@@ -189,6 +202,7 @@ func (cache *siteCache) evictIdlePools() []string {
 
 func (cache *siteCache) refreshPools(pools []string) {
 	sum := cache.fetch(pools)
+	cache.fetchedPoolCount.Add(-int64(len(pools)))
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	cache.failing = !sum.complete

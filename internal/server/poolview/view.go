@@ -32,10 +32,11 @@ type PoolStatus struct {
 
 // View is one node's view of all pools. It is safe for concurrent use.
 type View struct {
-	backend   Backend
-	selectors []*aggregatorSelector
-	sites     []*siteCache
-	list      listCache
+	backend    Backend
+	selectors  []*aggregatorSelector
+	sites      []*siteCache
+	list       listCache
+	auditLimit auditLimit
 	// deletedPools is the set of pools deleted through this node in the last idleTimeout. After
 	// that the site caches have seen the tombstone, or have evicted the pool.
 	deletedPools sync.Map
@@ -43,17 +44,15 @@ type View struct {
 
 // New returns a view that reads through backend. It sends nothing until it is read.
 func New(backend Backend) *View {
-	view := &View{backend: backend}
+	view := &View{backend: backend, auditLimit: newAuditLimit(viewPageCount, viewQueueTimeout)}
 	for siteIndex, site := range backend.GetCluster().Sites {
 		selector := &aggregatorSelector{siteIndex: siteIndex, shardCount: site.ShardCount}
 		view.selectors = append(view.selectors, selector)
 		view.sites = append(view.sites, newSiteCache(viewRefreshInterval, func(pools []string) totals {
-			return readAggregators(backend, protocol.Query{Pools: pools}, selector)
+			return readAggregator(backend, protocol.Query{Pools: pools}, selector)
 		}))
 	}
-	view.list = listCache{maxAge: maxStaleness, scan: func(force bool) totals {
-		return readAggregators(backend, protocol.Query{Force: force}, view.selectors...)
-	}}
+	view.list = listCache{maxAge: maxStaleness, scan: view.scanSites}
 	return view
 }
 
@@ -137,7 +136,9 @@ func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool)
 	allocated = min(allocated, limit)
 	available := limit - allocated
 	if !complete {
-		available = min(available, currentFree) // The silent shards may have sold all their rights.
+		// The silent shards may have sold all their rights, or have freed units that the others count as allocated.
+		available = min(currentFree, limit)
+		allocated = min(allocated, limit-available)
 	}
 	return PoolStatus{Name: sum.Pool, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete}
 }
