@@ -112,3 +112,23 @@ func TestRejectedRequestsDoNotRemoveNodesFromBalancer(t *testing.T) {
 		})
 	}
 }
+
+func TestBalancerServesDuringQuickRollingRestart(t *testing.T) {
+	for _, host := range []string{terminationHost, passthroughHost} {
+		t.Run(host, func(t *testing.T) {
+			fixture := startNodes(t)
+			fixture.startBalancer("../../deploy/nginx.conf", host)
+			for _, node := range fixture.deployment.ListNodes() {
+				requireNoError(t, fixture.deployment.KillNode(node))
+				for range 6 {
+					fixture.http.CloseIdleConnections()
+					if status, body, err := fixture.sendRequest(http.MethodGet, fixture.balancerURL+"/healthz", ""); status != http.StatusOK {
+						t.Fatalf("without node=%s: status=%d body=%.80q error=%v", node.Name, status, body, err)
+					}
+				}
+				requireNoError(t, fixture.deployment.StartNode(node))
+				fixture.waitUntilReady(node.URL)
+			}
+		})
+	}
+}
