@@ -67,6 +67,9 @@ func issueCertificates(command *cobra.Command, file *config.File, authorityPath 
 	if err != nil {
 		return err
 	}
+	if err := authority.RequireTrust(file.ResolvePath(file.Security.CAFile)); err != nil {
+		return fmt.Errorf("%s: %w", authorityPath, err)
+	}
 	for _, name := range names {
 		id, err := file.FindNode(name)
 		if err != nil {
@@ -95,12 +98,8 @@ func newCertNewCACommand() *cobra.Command {
 	command := &cobra.Command{Use: "new-ca", Short: "Replace the CA key, and trust the new CA beside the old one", Args: cobra.NoArgs}
 	getAuthorityPath := addAuthorityFlag(command)
 	return bindConfigEdit(command, requireSecurity(func(command *cobra.Command, file *config.File, _ []string) error {
-		authority, err := credentials.CreateAuthority(getAuthorityPath(file))
-		if err != nil {
-			return err
-		}
 		bundlePath := file.ResolvePath(file.Security.CAFile)
-		if err := authority.AddToBundle(bundlePath); err != nil {
+		if err := credentials.ReplaceAuthority(getAuthorityPath(file), bundlePath); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Updated %s. Copy it to every host and client before you run \"escrowd cert issue\":\n"+

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"io"
 	"os"
@@ -17,6 +16,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
 )
 
 const (
@@ -110,22 +111,22 @@ func readToken(tokenFile string) (string, error) {
 	if tokenFile == "" {
 		return os.Getenv("ESCROWD_TOKEN"), nil
 	}
-	token, err := os.ReadFile(tokenFile)
+	content, err := config.ReadText(tokenFile)
 	if err != nil {
 		return "", fmt.Errorf("--token-file: %w", err)
 	}
-	return strings.TrimSpace(string(token)), nil
+	words := strings.Fields(string(content))
+	if len(words) > 1 {
+		return "", fmt.Errorf("--token-file=%q must hold one token, but has word_count=%d", tokenFile, len(words))
+	}
+	return strings.Join(words, ""), nil
 }
 
 // readTLSConfig returns a configuration that trusts the CA file at path, which the setting name gave.
 func readTLSConfig(name, path string) (*tls.Config, error) {
-	certificates, err := os.ReadFile(path)
+	authorities, err := credentials.LoadClientAuthorities(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("%s=%q holds no PEM certificate", name, path)
 	}
 	return &tls.Config{RootCAs: authorities}, nil
 }

@@ -10,7 +10,7 @@ import (
 // RunLocked runs edit while no other command edits the configuration file at path, or the credentials that it names.
 // The lock is on the directory, because each edit replaces a file.
 func RunLocked(path string, edit func() error) error {
-	directory, err := os.Open(filepath.Dir(path))
+	directory, err := os.Open(filepath.Dir(resolveLinks(path)))
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -10,10 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // ReadTOML decodes the file at path into target. An unknown key is an error.
@@ -31,7 +28,7 @@ func WriteTOML(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return renameio.WriteFile(path, content, 0o644)
+	return ReplaceFile(path, content, 0o644)
 }
 
 func decodeTOML(path string, content []byte, target any) error {
@@ -49,7 +46,7 @@ func decodeTOML(path string, content []byte, target any) error {
 }
 
 func decodeStrictly(content []byte, target any) error {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	text, err := decodeText(content)
 	if err != nil {
 		return err
 	}

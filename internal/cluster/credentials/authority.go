@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -15,8 +16,6 @@ import (
 	"regexp"
 	"slices"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -42,6 +41,26 @@ type Authority struct {
 
 // CreateAuthority writes a new self-signed certificate and its private key to path.
 func CreateAuthority(path string) (*Authority, error) {
+	authority, content, err := generateAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return authority, writePEM(path, 0o600, content)
+}
+
+// ReplaceAuthority replaces the key at path only after the CA file at bundlePath trusts the new one, so a failure loses nothing.
+func ReplaceAuthority(path, bundlePath string) error {
+	authority, content, err := generateAuthority()
+	if err != nil {
+		return err
+	}
+	if err := authority.AddToBundle(bundlePath); err != nil {
+		return err
+	}
+	return writePEM(path, 0o600, content)
+}
+
+func generateAuthority() (authority *Authority, content []byte, err error) {
 	template := &x509.Certificate{
 		// Some TLS clients pick an issuer by name alone, so successive authorities need distinct names.
 		Subject:               pkix.Name{CommonName: "escrowd CA " + rand.Text()[:8]},
@@ -50,15 +69,16 @@ func CreateAuthority(path string) (*Authority, error) {
 		MaxPathLenZero:        true,
 		KeyUsage:              x509.KeyUsageCertSign,
 	}
-	if err := writeKeyPair(path, template, authorityValidity, nil); err != nil {
-		return nil, err
+	if content, err = generateKeyPair(template, authorityValidity, nil); err != nil {
+		return nil, nil, err
 	}
-	return LoadAuthority(path)
+	keyPair, err := tls.X509KeyPair(content, content)
+	return &Authority{keyPair: keyPair}, content, err
 }
 
 // LoadAuthority reads the file that CreateAuthority wrote.
 func LoadAuthority(path string) (*Authority, error) {
-	keyPair, err := tls.LoadX509KeyPair(path, path)
+	keyPair, err := loadKeyPair(path)
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority from %s: %w", path, err)
 	}
@@ -94,6 +114,21 @@ func (authority *Authority) AddToBundle(path string) error {
 	return writeCertificates(path, append(trusted, authority.keyPair.Leaf))
 }
 
+// RequireTrust returns an error unless a node with the CA file at path would accept the authority's certificates.
+func (authority *Authority) RequireTrust(path string) error {
+	trusted, err := readCertificates(path)
+	if err != nil {
+		return err
+	}
+	own := authority.keyPair.Leaf
+	if !slices.ContainsFunc(trusted, func(other *x509.Certificate) bool {
+		return bytes.Equal(other.RawSubject, own.RawSubject) && bytes.Equal(other.RawSubjectPublicKeyInfo, own.RawSubjectPublicKeyInfo) && time.Now().Before(other.NotAfter)
+	}) {
+		return fmt.Errorf("authority=%q is not in %s, or has expired, so nodes would refuse its certificates", own.Subject.CommonName, path)
+	}
+	return nil
+}
+
 // ReplaceBundle makes the CA file at path trust only the authority.
 func (authority *Authority) ReplaceBundle(path string) error {
 	return writeCertificates(path, []*x509.Certificate{authority.keyPair.Leaf})
@@ -101,7 +136,7 @@ func (authority *Authority) ReplaceBundle(path string) error {
 
 // VerifyCertificate checks that the authority signed the unexpired certificate at path for nodeName.
 func (authority *Authority) VerifyCertificate(path, nodeName string) error {
-	certificate, err := tls.LoadX509KeyPair(path, path)
+	certificate, err := loadKeyPair(path)
 	if err != nil {
 		return err
 	}
@@ -109,11 +144,27 @@ func (authority *Authority) VerifyCertificate(path, nodeName string) error {
 	return err
 }
 
-// writeKeyPair generates a key and its certificate, which is self-signed if issuer is nil.
+func loadKeyPair(path string) (tls.Certificate, error) {
+	content, err := config.ReadText(path)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(content, content)
+}
+
 func writeKeyPair(path string, template *x509.Certificate, validity time.Duration, issuer *Authority) error {
+	content, err := generateKeyPair(template, validity, issuer)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return writePEM(path, 0o600, content)
+}
+
+// generateKeyPair returns a new key and its certificate in PEM. It is self-signed if issuer is nil.
+func generateKeyPair(template *x509.Certificate, validity time.Duration, issuer *Authority) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	template.NotBefore, template.NotAfter = time.Now().Add(-clockSkewAllowance), time.Now().Add(validity)
 	signer := tls.Certificate{Leaf: template, PrivateKey: key}
@@ -122,13 +173,13 @@ func writeKeyPair(path string, template *x509.Certificate, validity time.Duratio
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
-		return fmt.Errorf("create the certificate for %s: %w", path, err)
+		return nil, fmt.Errorf("create the certificate: %w", err)
 	}
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return writePEM(path, 0o600, &pem.Block{Type: certificateBlockType, Bytes: certificate}, &pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})
+	return encodePEM(&pem.Block{Type: certificateBlockType, Bytes: certificate}, &pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), nil
 }
 
 func writeCertificates(path string, certificates []*x509.Certificate) error {
@@ -136,41 +187,65 @@ func writeCertificates(path string, certificates []*x509.Certificate) error {
 	for _, certificate := range certificates {
 		blocks = append(blocks, &pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})
 	}
-	return writePEM(path, 0o644, blocks...)
+	return writePEM(path, 0o644, encodePEM(blocks...))
 }
 
-func writePEM(path string, mode os.FileMode, blocks ...*pem.Block) error {
-	var content []byte
+func encodePEM(blocks ...*pem.Block) (content []byte) {
 	for _, block := range blocks {
 		content = append(content, pem.EncodeToMemory(block)...)
 	}
+	return content
+}
+
+func writePEM(path string, mode os.FileMode, content []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content, mode)
+	return config.ReplaceFile(path, content, mode)
 }
 
-func readCertificates(path string) ([]*x509.Certificate, error) {
-	content, err := os.ReadFile(path)
+// LoadClientAuthorities reads a client's CA file, and refuses a truncated one. It may be a system's bundle, so unlike a
+// node's it may hold certificates that Go cannot parse.
+func LoadClientAuthorities(path string) (*x509.CertPool, error) {
+	blocks, err := readPEMBlocks(path)
 	if err != nil {
 		return nil, err
 	}
-	var certificates []*x509.Certificate
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(encodePEM(blocks...)) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return pool, nil
+}
+
+func readPEMBlocks(path string) (blocks []*pem.Block, err error) {
+	content, err := config.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block)
+	}
+	// pem.Decode skips a malformed block without an error.
+	if blockCount := len(pemBlockStart.FindAllIndex(content, -1)); blockCount > len(blocks) {
+		return nil, fmt.Errorf("%s is truncated or malformed: %d of its %d PEM blocks are complete", path, len(blocks), blockCount)
+	}
+	if len(blocks) == 0 {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return blocks, nil
+}
+
+func readCertificates(path string) (certificates []*x509.Certificate, err error) {
+	blocks, err := readPEMBlocks(path)
+	for _, block := range blocks {
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return nil, fmt.Errorf("%s: PEM block of type=%q: %w", path, block.Type, err)
 		}
 		certificates = append(certificates, certificate)
 	}
-	// pem.Decode skips a malformed block without an error.
-	if blockCount := len(pemBlockStart.FindAllIndex(content, -1)); blockCount > len(certificates) {
-		return nil, fmt.Errorf("%s is truncated or malformed: %d of its %d PEM blocks are complete", path, len(certificates), blockCount)
-	}
-	if len(certificates) == 0 {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return certificates, nil
+	return certificates, err
 }
 
 func buildPool(certificates []*x509.Certificate) *x509.CertPool {

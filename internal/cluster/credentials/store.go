@@ -95,7 +95,7 @@ func (store *Store) reloadIdentity() error {
 		return fmt.Errorf("security.ca_file: %w", err)
 	}
 	pool := buildPool(authorities)
-	certificate, err := tls.LoadX509KeyPair(store.certificatePath, store.certificatePath)
+	certificate, err := loadKeyPair(store.certificatePath)
 	var expiresAt time.Time
 	if err == nil {
 		expiresAt, err = verifyNodeCertificate(&certificate, store.nodeName, pool)
@@ -145,9 +145,6 @@ func (store *Store) reloadTokens() error {
 	tokens, err := LoadTokens(store.tokensPath)
 	if err != nil {
 		return fmt.Errorf("security.tokens_file: %w", err)
-	}
-	if tokens.Tokens == nil {
-		return fmt.Errorf("security.tokens_file: %s has no key=\"tokens\" and may be truncated; to refuse every token, write tokens = []", store.tokensPath)
 	}
 	tokensByDigest := map[Digest]Token{}
 	for _, token := range tokens.Tokens {

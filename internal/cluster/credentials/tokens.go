@@ -75,6 +75,9 @@ func LoadTokens(path string) (*TokenList, error) {
 	if err := config.ReadTOML(path, &parsed); err != nil {
 		return nil, err
 	}
+	if parsed.Tokens == nil {
+		return nil, fmt.Errorf("%s has no key=\"tokens\" and may be truncated; to refuse every token, write tokens = []", path)
+	}
 	list := TokenList{Tokens: parsed.Tokens[:0:0]}
 	for index, token := range parsed.Tokens {
 		if err := list.addToken(token); err != nil {
