@@ -24,8 +24,8 @@ const (
 	// use until it is replaced or disconnected, because a peer that is short of CPU looks the same.
 	redialDelay     = 250 * time.Millisecond
 	disconnectDelay = 2 * time.Second
-	// slowPeerDelay is added to both while the peer's kernel acknowledges the data: a handshake would only slow that
-	// peer further. It is finite, because a TCP proxy on the path acknowledges too.
+	// slowPeerDelay is added to both while a local peer's kernel acknowledges the data: a handshake with every node of
+	// the site would only slow that peer further. It is finite, because a TCP proxy on the path acknowledges too.
 	slowPeerDelay = 8 * time.Second
 	// handshakeRoundTrips covers the TCP, TLS and hello exchanges.
 	handshakeRoundTrips = 3
@@ -135,13 +135,13 @@ func (peer *peer) getSilenceTimeout() time.Duration {
 // hasConnectionFailed reports whether the current connection is still silent delay after its timeout. It requires the mutex.
 func (peer *peer) hasConnectionFailed(delay time.Duration) bool {
 	excess := peer.silence - peer.getSilenceTimeout() - delay
-	return excess > slowPeerDelay || excess > 0 && (peer.isEmulated() || !peer.current.socket.isAcknowledged())
+	return excess > slowPeerDelay || excess > 0 && (peer.site != peer.transport.ownSite || peer.isCutByEmulator() || !peer.current.socket.isAcknowledged())
 }
 
-// isEmulated reports whether the link can be cut above TCP, where the kernel does not see it.
-func (peer *peer) isEmulated() bool {
+// isCutByEmulator reports whether a local peer's link is cut above TCP, where the kernel does not see it.
+func (peer *peer) isCutByEmulator() bool {
 	emulator, siteIndex := peer.transport.emulator, peer.id.GetSiteIndex()
-	return emulator != nil && (peer.site != peer.transport.ownSite || emulator.IsCut(siteIndex, siteIndex))
+	return emulator != nil && emulator.IsCut(siteIndex, siteIndex)
 }
 
 func (peer *peer) advanceTimers(now time.Duration) {

@@ -48,6 +48,9 @@ type peer struct {
 	deliveryCount atomic.Int32
 	// returnHop is the node of the local site that last forwarded a frame from this peer.
 	returnHop learnedHop
+	// nextSearchTime and searchCount pace and rotate the search for a relay to a silent local peer.
+	nextSearchTime atomic.Int64
+	searchCount    atomic.Uint32
 
 	mutex sync.Mutex
 	// Simultaneous dials leave two connections. Both are read; current is the one that is written.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 //
 // If a site's link is in doubt, a second copy goes through a relay: a gateway in a third site. A wrong
 // suspicion thus costs duplicates and never a loss, and the switch back after a heal needs no protocol.
-// journal/gateways.md has the measurements.
+// Inside a site, the relay is a third node. journal/gateways.md has the measurements.
 const (
 	// gatewaysPerSite leaves a connection ready when the first gateway fails.
 	gatewaysPerSite = 2
@@ -49,6 +50,10 @@ func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header
 	}
 	switch sender.site {
 	case source.site:
+		// A copy that follows its original shows only that this node or the source was slow.
+		if sender.site == transport.ownSite && sender != source && !source.isUsable() {
+			source.returnHop.recordArrival(now, sender)
+		}
 	case transport.ownSite:
 		source.returnHop.recordArrival(now, sender)
 	default:
@@ -70,6 +75,9 @@ func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header
 func (transport *Transport) routeFrame(now time.Duration, destination *peer, header frameHeader, payload []byte) {
 	if destination.site == transport.ownSite {
 		destination.sendFrame(now, header, payload)
+		if header.source == transport.node && destination.isSilent.Load() {
+			transport.sendThroughLocalRelay(now, destination, header, payload)
+		}
 		return
 	}
 	if !transport.hasDialledGateways.Swap(true) {
@@ -126,6 +134,27 @@ func (transport *Transport) sendThroughRelays(now time.Duration, site *siteLink,
 		if relay := transport.selectGateway(now, third); relay != nil {
 			relay.sendFrame(now, header, payload)
 			copyCount++
+		}
+	}
+}
+
+// sendThroughLocalRelay sends a copy of a frame for a silent node of this site through a third one.
+// Until a frame has come back that way, the copies are rare, because the destination has usually stopped.
+func (transport *Transport) sendThroughLocalRelay(now time.Duration, destination *peer, header frameHeader, payload []byte) {
+	if relay := destination.returnHop.getNeighbour(now); relay != nil {
+		relay.sendFrame(now, header, payload)
+		return
+	}
+	site, nextSearch := transport.ownSite, destination.nextSearchTime.Load()
+	if int64(now) < nextSearch || !destination.nextSearchTime.CompareAndSwap(nextSearch, int64(now+holdCopyInterval)) || !site.searchLimiter.Allow() {
+		return
+	}
+	candidates := transport.layout.Load().gatewayOrders[site.index]
+	firstIndex := int(destination.searchCount.Add(1) % math.MaxInt32)
+	for offset := range candidates {
+		if relay := candidates[(firstIndex+offset)%len(candidates)]; relay != destination && !relay.isSilent.Load() {
+			relay.sendFrame(now, header, payload)
+			return
 		}
 	}
 }

@@ -2,10 +2,15 @@ package emulation
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"net"
+	"os"
 	"time"
 )
 
@@ -15,6 +20,8 @@ const (
 	initialRetransmitTimeout = 200 * time.Millisecond
 	maxRetransmitTimeout     = 120 * time.Second
 	synRetransmitTimeout     = time.Second
+	// backlogTimeout is how long the data that a cut has held is read, in search of a close.
+	backlogTimeout = 20 * time.Millisecond
 
 	// A segment header is the send time (8 bytes), the data length (4) and the sender's site (2).
 	segmentHeaderSize = 14
@@ -41,7 +48,7 @@ func (table *Table) WaitForConnect(ctx context.Context, localSite, remoteSite in
 
 // delayedConn stamps each write with its send time, and holds it on the receiving side until it is
 // due. The kernel's socket buffer is the delay queue, so there is no extra goroutine, and data in
-// flight still arrives after its sender is paused or killed.
+// flight still arrives after its sender is paused or killed, unless a cut holds it.
 type delayedConn struct {
 	net.Conn
 	table     *Table
@@ -100,7 +107,7 @@ func (conn *delayedConn) beginSegment() error {
 	if err != nil {
 		if conn.remoteSite != unknownSite {
 			// A close or reset cannot cross a cut either.
-			_ = conn.waitForArrival(time.Now())
+			_, _ = conn.waitForArrival(time.Now())
 		}
 		return err
 	}
@@ -109,19 +116,41 @@ func (conn *delayedConn) beginSegment() error {
 	if site >= conn.table.siteCount {
 		return fmt.Errorf("segment names site=%d in a table of siteCount=%d", site, conn.table.siteCount)
 	}
-	conn.remoteSite, conn.segmentRemaining = site, int(binary.LittleEndian.Uint32(header[8:]))
+	size := int(binary.LittleEndian.Uint32(header[8:]))
 	_, _ = conn.reader.Discard(segmentHeaderSize)
-	return conn.waitForArrival(sentAt)
-}
-
-func (conn *delayedConn) waitForArrival(sentAt time.Time) error {
-	delay := conn.table.getDelay(conn.remoteSite, conn.localSite)
-	// The clamp keeps a backward step of the wall clock from lengthening the delay.
-	err := conn.sleepFor(delay - max(time.Since(sentAt), 0))
-	for backoff := initialRetransmitTimeout; err == nil && conn.table.IsCut(conn.remoteSite, conn.localSite); backoff = min(2*backoff, maxRetransmitTimeout) {
-		err = conn.sleepFor(backoff)
+	conn.remoteSite = site
+	wasCut, err := conn.waitForArrival(sentAt)
+	if err == nil && wasCut {
+		err = conn.requireLiveSender()
+	}
+	if err == nil {
+		conn.segmentRemaining = size
 	}
 	return err
+}
+
+// requireLiveSender drops the data that a cut has held if the sender has closed since, as a machine that lost power
+// retransmits nothing. The close is behind that data, so all of it is read first.
+func (conn *delayedConn) requireLiveSender() error {
+	if err := conn.SetReadDeadline(time.Now().Add(backlogTimeout)); err != nil {
+		return err
+	}
+	backlog, err := io.ReadAll(conn.reader)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return cmp.Or(err, io.EOF)
+	}
+	conn.reader = bufio.NewReader(io.MultiReader(bytes.NewReader(backlog), conn.Conn))
+	return conn.SetReadDeadline(time.Time{})
+}
+
+func (conn *delayedConn) waitForArrival(sentAt time.Time) (wasCut bool, err error) {
+	delay := conn.table.getDelay(conn.remoteSite, conn.localSite)
+	// The clamp keeps a backward step of the wall clock from lengthening the delay.
+	err = conn.sleepFor(delay - max(time.Since(sentAt), 0))
+	for backoff := initialRetransmitTimeout; err == nil && conn.table.IsCut(conn.remoteSite, conn.localSite); backoff = min(2*backoff, maxRetransmitTimeout) {
+		wasCut, err = true, conn.sleepFor(backoff)
+	}
+	return wasCut, err
 }
 
 func (conn *delayedConn) sleepFor(duration time.Duration) error {
