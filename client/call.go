@@ -66,9 +66,9 @@ func (client *Client) retryHTTP(ctx context.Context, isRead bool, baseURL string
 			err = attempt(requestContext, baseURL, attemptCount)
 			return sendCount, err
 		}
-		selectedURL, index := client.selectHTTPNode()
-		if err = attempt(requestContext, selectedURL, attemptCount); ctx.Err() == nil {
-			client.recordHTTPResult(index, err)
+		target := client.httpTarget.Load()
+		if err = attempt(requestContext, target.url, attemptCount); ctx.Err() == nil {
+			client.recordHTTPResult(target, err)
 		}
 		return sendCount, err
 	})
@@ -129,7 +129,7 @@ func (client *Client) SendRequest(ctx context.Context, method, target string, he
 		if err != nil {
 			return nil, err
 		}
-		response, err := client.connections.current.Load().calls.Do(request)
+		response, err := client.connections.sendRequest(request)
 		if err != nil {
 			return nil, err
 		}
@@ -217,7 +217,7 @@ func (client *Client) sendChecked(ctx context.Context, method, url, contentType 
 		return nil, err
 	}
 	request.Header.Set("Accept", cmp.Or(contentType, contentTypeJSON))
-	response, err := client.connections.current.Load().calls.Do(request)
+	response, err := client.connections.sendRequest(request)
 	if err != nil {
 		return nil, err
 	}

@@ -9,16 +9,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/escrowd/escrowd/internal/base/linestream"
 )
@@ -60,7 +61,7 @@ type Client struct {
 
 	connections     *ConnectionPool
 	ownsConnections bool
-	httpNodeIndex   atomic.Uint32
+	httpTarget      atomic.Pointer[httpTarget]
 	httpRetries     *retryQueue
 
 	// lifetime ends at Close.
@@ -74,6 +75,9 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	endpoints, err := parseEndpoints(config.Endpoints)
 	if err != nil {
 		return nil, err
+	}
+	if strings.ContainsFunc(strings.TrimSpace(config.Token), unicode.IsControl) {
+		return nil, makeInvalidRequestError("Config.Token has a control character, such as a line break: expected one token")
 	}
 	client := newClient(config, endpoints)
 	if err := client.readFirstLayout(ctx); err != nil {
@@ -96,23 +100,24 @@ func newClient(config Config, endpoints []string) *Client {
 }
 
 func (client *Client) readFirstLayout(ctx context.Context) error {
-	var cluster Cluster
-	result, err := client.executeCall(ctx, call{method: http.MethodGet, path: "/v1/cluster", header: http.Header{linestream.SubsetHeader: {"new"}}, output: &cluster})
+	var result layoutResponse
+	err := client.retry(ctx, true, client.httpRetries, func(attemptCount int) (int, error) {
+		result = client.findFirstLayout(ctx, doubleUpTo(minCallTimeout, maxCallTimeout, attemptCount))
+		return 1, result.err
+	})
 	if err != nil {
 		return err
 	}
-	for _, node := range cluster.Nodes {
-		if client.site == "" && node.Name == cluster.Node {
-			client.site = node.Site
-		}
-	}
+	cluster, endpointIndex := result.cluster, slices.Index(client.endpoints, result.baseURL)
+	client.site = cmp.Or(client.site, result.site)
+	client.httpTarget.Store(&httpTarget{result.baseURL, endpointIndex})
 	subsetOffset, err := strconv.ParseUint(result.header.Get(linestream.SubsetHeader), 10, 16)
 	if err != nil { // A proxy has removed the header.
 		subsetOffset = rand.Uint64N(1 << 16)
 	}
 	client.router, err = newRouter(client, cluster, !hasNodeEndpoint(ctx, client.endpoints, result.baseURL, cluster), int(subsetOffset))
 	if err == nil {
-		usedLink := client.router.table.Load().endpointLinks[slices.Index(client.endpoints, result.baseURL)]
+		usedLink := client.router.table.Load().endpointLinks[endpointIndex]
 		usedLink.node.Store(client.router.findNode(cluster.Node))
 	}
 	return err
@@ -132,19 +137,14 @@ func (client *Client) runTicker(canChangeSite bool) {
 	}
 }
 
-// refreshLayout also returns the HTTP calls to the first endpoint once that is ready again.
 func (client *Client) refreshLayout() {
 	for client.sleepUnlessEnded(client.lifetime, drawBackoff(layoutInterval, layoutInterval, 0)) {
 		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
 		if cluster, err := client.GetCluster(ctx); err == nil {
 			client.router.updateNodes(cluster)
 		}
-		if client.httpNodeIndex.Load() != 0 {
-			if _, err := client.exchangeJSON(ctx, client.endpoints[0], call{method: http.MethodGet, path: "/readyz", output: &struct{}{}}); err == nil {
-				client.httpNodeIndex.Store(0)
-			}
-		}
 		cancel()
+		client.restoreHTTPTarget(client.lifetime)
 	}
 }
 

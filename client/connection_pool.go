@@ -25,7 +25,8 @@ type ConnectionPool struct {
 // transportSet is immutable.
 type transportSet struct {
 	tlsConfig *tls.Config
-	calls     *http.Client
+	// exports has its own connections, because their readers may keep them for minutes.
+	calls, exports *http.Transport
 	// probes has its own connections, so that a probe never waits for a call to free one.
 	probes *http.Transport
 }
@@ -43,11 +44,17 @@ func newTransportSet(config *tls.Config) *transportSet {
 		DialContext: (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext, TLSClientConfig: config, TLSHandshakeTimeout: nodeConnectionTimeout,
 		MaxConnsPerHost: maxHTTPConnections, MaxIdleConnsPerHost: maxHTTPConnections, IdleConnTimeout: httpIdleTimeout, DisableCompression: true,
 	}
-	return &transportSet{tlsConfig: config, probes: transport.Clone(), calls: &http.Client{
-		Transport: transport,
-		// Following a redirect would turn a write into a GET, whose success says nothing about the write.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	return &transportSet{tlsConfig: config, calls: transport, exports: transport.Clone(), probes: transport.Clone()}
+}
+
+func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, error) {
+	transports := pool.current.Load()
+	// Following a redirect would turn a write into a GET, whose success says nothing about the write.
+	sender := http.Client{Transport: transports.calls, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	if request.Method == http.MethodGet && strings.HasSuffix(request.URL.EscapedPath(), exportSuffix) {
+		sender.Transport = transports.exports
+	}
+	return sender.Do(request)
 }
 
 // SetTLS applies config to every later connection, streams included. Open streams and calls in progress continue.
@@ -60,6 +67,7 @@ func (pool *ConnectionPool) CloseIdleConnections() { pool.current.Load().closeId
 
 func (transports *transportSet) closeIdleConnections() {
 	transports.calls.CloseIdleConnections()
+	transports.exports.CloseIdleConnections()
 	transports.probes.CloseIdleConnections()
 }
 

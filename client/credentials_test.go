@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"net"
 	"strings"
 	"testing"
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
@@ -55,7 +57,8 @@ func TestCredentials(t *testing.T) {
 	for token, expected := range map[string]error{
 		created.ReadToken(t, credentials.RoleSell): nil,
 		created.ReadToken(t, credentials.RoleRead): client.ErrForbidden,
-		"wrong": client.ErrUnauthorized,
+		"wrong":         client.ErrUnauthorized,
+		"first\nsecond": client.ErrInvalidRequest,
 	} {
 		if err := connectAndCall(t, client.Config{Endpoints: endpoints, Token: token, TLS: created.TLS}, callGrant); !errors.Is(err, expected) {
 			t.Errorf("got err=%v: expected %v", err, expected)
@@ -64,6 +67,24 @@ func TestCredentials(t *testing.T) {
 	err := connectAndCall(t, client.Config{Endpoints: endpoints}, callGrant)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); !isUntrusted || errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got err=%v: expected an immediate certificate error", err)
+	}
+}
+
+func TestCallsPassANodeWithAnUntrustedCertificate(t *testing.T) {
+	trusted, cluster := apitest.CreateCredentials(t), apitest.NewCluster(2, "fra")
+	listeners := []net.Listener{apitest.Listen(t, cluster.GetNode(0)), apitest.Listen(t, cluster.GetNode(1))}
+	config := client.Config{Token: trusted.ReadToken(t, credentials.RoleAdmin), TLS: trusted.TLS}
+	for index, created := range []apitest.Credentials{apitest.CreateCredentials(t), trusted} {
+		backend := &apitest.Backend{Cluster: cluster, Node: topology.MakeNodeID(0, index), Answer: apitest.RespondWithSuccess}
+		apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler), Credentials: created.Store}), listeners[index])
+		config.Endpoints = append(config.Endpoints, "https://"+listeners[index].Addr().String())
+	}
+	err := connectAndCall(t, config, func(ctx context.Context, connection *client.Client) error {
+		_, err := connection.Grant(ctx, client.GrantRequest{ID: "@fra/0:a", Pool: "show", Quantity: 1}) // The untrusted node leads that shard.
+		return errors.Join(err, callAdjustPool(ctx, connection))
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 

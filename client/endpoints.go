@@ -63,26 +63,3 @@ func haveSameAddress(ctx context.Context, firstURL, secondURL string) bool {
 func getPort(parsed *url.URL) string {
 	return cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
 }
-
-// selectHTTPNode returns the base URL for calls that do not use a stream, and its index among the endpoints
-// and some nodes of the client's site. It stays the same until recordHTTPResult gets a failure.
-func (client *Client) selectHTTPNode() (baseURL string, index uint32) {
-	urls := slices.Clip(client.endpoints)
-	if router := client.router; router != nil {
-		for _, link := range listRingLinks(router.table.Load().siteLinks[router.siteIndex], 0) {
-			if !slices.Contains(urls, link.url) {
-				urls = append(urls, link.url)
-			}
-		}
-	}
-	index = client.httpNodeIndex.Load()
-	return urls[index%uint32(len(urls))], index
-}
-
-// recordHTTPResult leaves the node at index if it gave no response, or may be cut off from its peers.
-func (client *Client) recordHTTPResult(index uint32, err error) {
-	problem, isProblem := errors.AsType[*Error](err)
-	if err != nil && (!isProblem || problem.Is(ErrUnexpectedResponse) || problem.Is(ErrUnavailable) && !problem.Is(ErrOverloaded)) {
-		client.httpNodeIndex.CompareAndSwap(index, index+1)
-	}
-}

@@ -38,14 +38,20 @@ func (router *router) selectShard(pool string) (first *shardRoute) {
 	return first
 }
 
-// updateIDSites orders the sites like their endpoints. A site is added once a stream to one of its endpoints has opened.
+// updateIDSites orders the sites like their endpoints. A site is added once a stream to one of its nodes has opened.
 func (router *router) updateIDSites() {
 	var selectors []*shardSelector
-	previous := *router.idSelectors.Load()
-	for _, link := range router.table.Load().endpointLinks {
+	table, previous := router.table.Load(), *router.idSelectors.Load()
+	isOpen := func(link *link) bool { return link.isOpen.Load() }
+	for _, link := range table.endpointLinks {
 		switch node := link.node.Load(); {
-		case node == nil || !link.isOpen.Load() && !slices.Contains(previous, router.selectors[node.siteIndex]):
+		case node == nil:
 			link.ensureDialled()
+		case !slices.Contains(previous, router.selectors[node.siteIndex]) && !isOpen(link) && !slices.ContainsFunc(table.siteLinks[node.siteIndex], isOpen):
+			link.ensureDialled()
+			if siteLinks := table.siteLinks[node.siteIndex]; link.isFailing.Load() && len(siteLinks) > 0 {
+				siteLinks[router.rotation.Add(1)%uint32(len(siteLinks))].ensureDialled()
+			}
 		case !slices.Contains(selectors, router.selectors[node.siteIndex]):
 			selectors = append(selectors, router.selectors[node.siteIndex])
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -31,8 +32,8 @@ type Response struct {
 // bytes. A Response whose Status is not 0 is the last one from a node, also if there is an error.
 func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Response, error) {
 	line := jsontext.Value(item).Clone()
-	if err := line.Compact(); err != nil || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
-		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes", item, maxItemSize)
+	if err := line.Compact(); err != nil || !utf8.Valid(line) || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
+		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes of UTF-8", item, maxItemSize)
 	}
 	var header struct {
 		Operation string `json:"op"`

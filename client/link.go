@@ -1,8 +1,11 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,6 +169,8 @@ func (link *link) runConnection(dialTimeout time.Duration) {
 	if err == nil {
 		link.node.Store(link.client.router.findNode(nodeName))
 		err = link.runStream(conn)
+	} else if errors.Is(err, errNoStream) {
+		err = cmp.Or(link.identifyNode(dialTimeout), err)
 	}
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
@@ -182,6 +187,18 @@ func (link *link) runConnection(dialTimeout time.Duration) {
 	}
 	link.redialAt = readClock() + drawBackoff(minRedialBackoff, maxBackoff, link.failureCount)
 	link.failureCount++
+}
+
+// identifyNode replaces the handshake of an endpoint that did not upgrade. It fails if that was because no node is behind it.
+func (link *link) identifyNode(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(link.client.lifetime, timeout)
+	defer cancel()
+	var cluster Cluster
+	_, err := link.client.exchangeJSON(ctx, link.url, call{method: http.MethodGet, path: "/v1/cluster", output: &cluster})
+	if err == nil {
+		link.node.Store(link.client.router.findNode(cluster.Node))
+	}
+	return err
 }
 
 // failCalls requires the mutex.

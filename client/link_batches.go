@@ -106,6 +106,8 @@ func (batch *sentBatch) exchangeBody(body []byte) error {
 		batch.failCalls(link.makeTimeoutError(responseTimeout))
 	})
 	defer responseTimer.Stop()
+	// Heartbeats continue while the node's event loop is blocked: see closeIfStalled.
+	defer time.AfterFunc(serverTimeout+2*responseTimeout, cancel).Stop()
 	response, err := link.client.sendChecked(ctx, http.MethodPost, link.url+"/v1/batch", contentTypeJSONLines, nil, body)
 	if err != nil {
 		return err

@@ -16,6 +16,8 @@ import (
 // clusterWideTimeout is the first timeout of a call for which the server may wait for an unreachable site.
 const clusterWideTimeout = 4 * time.Second
 
+const exportSuffix = "/grants"
+
 // Pool is a pool's status. It is at most one second stale if Complete is set.
 type Pool struct {
 	Name      string `json:"name"`
@@ -125,7 +127,7 @@ func (client *Client) verifyDeletion(ctx context.Context, name string) error {
 }
 
 // ExportGrants iterates over every granted id of a pool, released ones too, in no order. An export
-// that is incomplete ends with an error. It is retried only until its first line arrives.
+// that is incomplete ends with ErrUnavailable or ErrClosed. It is retried only until its first line arrives.
 func (client *Client) ExportGrants(ctx context.Context, name string) iter.Seq2[Grant, error] {
 	return client.exportGrants(ctx, name, false)
 }
@@ -137,14 +139,16 @@ func (client *Client) ExportReachableGrants(ctx context.Context, name string) it
 }
 
 func (client *Client) exportGrants(ctx context.Context, name string, allowPartial bool) iter.Seq2[Grant, error] {
-	path := formatPoolTarget(name, "/grants", fmt.Sprintf("partial=%t", allowPartial))
+	path := formatPoolTarget(name, exportSuffix, fmt.Sprintf("partial=%t", allowPartial))
 	return func(yield func(Grant, error) bool) {
 		response, err := client.openResponse(ctx, true, maxCallTimeout, func(ctx context.Context, baseURL string, _ int) (*http.Response, error) {
 			return client.sendChecked(ctx, http.MethodGet, baseURL+path, contentTypeJSONLines, nil, nil)
 		})
 		if err == nil {
 			defer response.Body.Close()
-			err = readExport(response.Body, yield)
+			if err = readExport(response.Body, yield); err != nil && client.lifetime.Err() != nil {
+				err = ErrClosed
+			}
 		}
 		if err != nil {
 			yield(Grant{}, err)
@@ -162,7 +166,7 @@ func readExport(body io.Reader, yield func(Grant, error) bool) error {
 			Detail string `json:"detail"`
 		}
 		if err := json.Unmarshal(scanner.Bytes(), &line); err != nil {
-			return fmt.Errorf("escrowd: the export is incomplete: %w", errors.Join(scanner.Err(), err))
+			return fmt.Errorf("%w: the export is incomplete: %w", ErrUnavailable, errors.Join(scanner.Err(), err))
 		}
 		if line.Code != "" {
 			return &Error{Status: http.StatusServiceUnavailable, Code: line.Code, Reason: line.Reason, Detail: line.Detail}
@@ -172,7 +176,7 @@ func readExport(body io.Reader, yield func(Grant, error) bool) error {
 		}
 	}
 	if err := scanner.Err(); err != nil {
-		return fmt.Errorf("escrowd: the export is incomplete: %w", err)
+		return fmt.Errorf("%w: the export is incomplete: %w", ErrUnavailable, err)
 	}
 	return nil
 }

@@ -22,6 +22,7 @@ const (
 // else in the client repeats a call. sendCount is the number of the attempt's copies that may have reached a node.
 func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue, attempt func(attemptCount int) (sendCount int, err error)) error {
 	var lastErr error
+	misconfiguredCount := 0 // Of consecutive attempts.
 	hasSlot, isDecided, hasUndecidedCopy := false, false, false
 	defer func() {
 		if hasSlot {
@@ -41,14 +42,15 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 			return &retryError{err, lastErr}
 		}
 		sendCount, err := attempt(attemptCount)
-		problem, isProblem := errors.AsType[*Error](err)
-		isRefused, isOverloaded := isProblem && api.IsTokenRefusal(problem.Status), isProblem && problem.Is(ErrOverloaded)
+		isOverloaded := errors.Is(err, ErrOverloaded)
 		if isOverloaded && client.returnsOverload {
 			return err
 		}
-		// Another node may work, but a misconfigured proxy must not block the caller until its deadline.
-		shouldFailOver := errors.Is(err, ErrUnexpectedResponse) && !isRefused && attemptCount < len(client.endpoints)+siteCandidateCount
-		if !isRetryable(err) && !shouldFailOver {
+		// Another node may work, but a misconfigured proxy or CA file must not block the caller until its deadline.
+		if misconfiguredCount++; !isEndpointMisconfigured(err) {
+			misconfiguredCount = 0
+		}
+		if shouldFailOver := misconfiguredCount > 0 && misconfiguredCount <= len(client.endpoints)+siteCandidateCount; !isRetryable(err) && !shouldFailOver {
 			if isDecided = true; !isRead && (hasUndecidedCopy || sendCount > 1) {
 				return maskRefusal(err)
 			}
@@ -114,6 +116,14 @@ func isRetryable(err error) bool {
 		return problem.Status == http.StatusRequestTimeout ||
 			problem.Status >= http.StatusInternalServerError && !problem.Is(ErrRightsUnreachable)
 	}
+	return !isEndpointMisconfigured(err)
+}
+
+// isEndpointMisconfigured reports whether err says that the URL does not lead to a trusted node.
+func isEndpointMisconfigured(err error) bool {
+	if problem, isProblem := errors.AsType[*Error](err); isProblem {
+		return problem.Is(ErrUnexpectedResponse) && !api.IsTokenRefusal(problem.Status)
+	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch)
+	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch)
 }

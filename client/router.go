@@ -213,7 +213,7 @@ func (call *itemCall) canUseLink(link *link) bool { return link != call.avoidedL
 // selectForwarder opens a connection only if no open one is usable.
 func (router *router) selectForwarder(table *nodeTable, call *itemCall) *link {
 	shard := call.shard
-	local, home := table.siteLinks[router.siteIndex], table.siteLinks[shard.siteIndex]
+	local, home := table.siteLinks[router.idSiteIndex.Load()], table.siteLinks[shard.siteIndex]
 	for _, links := range [][]*link{local, router.balancerLinks} {
 		for offset := range links {
 			if link := links[(shard.index+call.attemptCount+offset)%len(links)]; link.isOpen.Load() && call.canUseLink(link) {
@@ -221,7 +221,9 @@ func (router *router) selectForwarder(table *nodeTable, call *itemCall) *link {
 			}
 		}
 	}
-	candidates := slices.Concat(listRingLinks(local, shard.index), listRingLinks(home, shard.index), table.endpointLinks)
+	// Later attempts go further along the ring, since the shard's replicas may have moved.
+	ringIndex := shard.index + call.attemptCount/siteCandidateCount*siteCandidateCount
+	candidates := slices.Concat(listRingLinks(local, ringIndex), listRingLinks(home, ringIndex), table.endpointLinks)
 	if index := slices.IndexFunc(candidates, call.canUseLink); index >= 0 {
 		return candidates[index]
 	}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"net/http/httptrace"
 	"slices"
-
-	"github.com/escrowd/escrowd/api"
 )
 
 // permanentRefusals hold for every copy of a write, whenever it runs.
@@ -16,7 +14,7 @@ var permanentRefusals = []*Error{ErrSoldOut, ErrCancelled, ErrExpired, ErrReleas
 // or may wait in a paused node, so an error that means "nothing changed" becomes ErrUnavailable.
 func maskRefusal(err error) error {
 	problem, isProblem := errors.AsType[*Error](err)
-	isUnknown := errors.Is(err, ErrUnavailable) || isProblem && problem.Is(ErrUnexpectedResponse) && !api.IsTokenRefusal(problem.Status)
+	isUnknown := errors.Is(err, ErrUnavailable) || isProblem && isEndpointMisconfigured(err)
 	if err == nil || isUnknown || isProblem && slices.ContainsFunc(permanentRefusals, func(refusal *Error) bool { return problem.Is(refusal) }) {
 		return err
 	}

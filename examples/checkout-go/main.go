@@ -86,8 +86,10 @@ func checkOut(ctx context.Context, escrow *client.Client, id, show string, seatC
 	}
 	if err != nil {
 		// Cancel is right even if the grant's outcome is unknown: it also defeats a late request.
-		_, cancelErr := escrow.Cancel(ctx, id)
-		return errors.Join(err, cancelErr)
+		if _, cancelErr := escrow.Cancel(ctx, id); cancelErr != nil {
+			return fmt.Errorf("id=%s may hold its seats until it expires: %w", id, cancelErr)
+		}
+		return err
 	}
 	// On client.ErrExpired the seats are gone, and the payment must be refunded.
 	_, err = escrow.Confirm(ctx, id)

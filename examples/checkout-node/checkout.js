@@ -67,7 +67,7 @@ async function callApi(method, path, member, body) {
       });
       return await readResponse(method, response, member);
     } catch (error) {
-      const isFinal = error instanceof ProblemError && error.problem.status < 500;
+      const isFinal = error instanceof ProblemError && error.problem.status < 500 && error.problem.status !== 408;
       if (isFinal || attemptCount === maxAttemptCount) throw error;
       await sleep(Math.random() * 25 * 2 ** attemptCount);
     }

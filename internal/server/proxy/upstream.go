@@ -1,13 +1,16 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/singleflight"
@@ -18,6 +21,8 @@ import (
 
 // callTimeout exceeds a node's own timeout, whose response names the cause better.
 const callTimeout = 5 * time.Second
+
+const maxIDsResponseSize = 64 << 10
 
 // upstream implements httpapi.Upstream with the Go client of one token.
 type upstream struct {
@@ -66,26 +71,46 @@ func (upstream *upstream) verifyToken() error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusUnauthorized {
-		refusal := &client.Error{}
-		return cmp.Or[error](json.UnmarshalRead(response.Body, refusal), refusal)
+	if err = checkIDsResponse(response); err != nil && !errors.Is(err, client.ErrForbidden) {
+		return err
 	}
-	_, _ = io.Copy(io.Discard, response.Body) // An unread body would close the connection.
-	if upstream.canSell.Store(response.StatusCode != http.StatusForbidden); upstream.canSell.Load() {
+	if upstream.canSell.Store(err == nil); err == nil {
 		connected.NewIDForPool("any") // This opens the streams.
 	}
 	upstream.isVerified.Store(true)
 	return nil
 }
 
+// checkIDsResponse returns nil only if a node has made an id. A node can respond with 503 before it has read the token.
+func checkIDsResponse(response *http.Response) error {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxIDsResponseSize))
+	if err != nil {
+		return err
+	}
+	var success struct {
+		IDs []string `json:"ids"`
+	}
+	if response.StatusCode == http.StatusOK && json.Unmarshal(body, &success) == nil && len(success.IDs) > 0 {
+		return nil
+	}
+	if problem := (&client.Error{}); json.Unmarshal(body, problem) == nil && problem.Status == response.StatusCode && problem.Code != "" {
+		return problem
+	}
+	return fmt.Errorf("POST /v1/ids returned status=%d and body=%.80q: %w", response.StatusCode, body, client.ErrUnexpectedResponse)
+}
+
 func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, error) {
 	if connected := upstream.client.Load(); connected != nil {
 		return connected, nil
 	}
-	proxy := upstream.proxy
+	proxy, token := upstream.proxy, upstream.token
+	// The client would trim or reject such a token, but only a node can say whether it needs one.
+	if strings.TrimSpace(token) != token || strings.ContainsFunc(token, unicode.IsControl) {
+		token = strconv.QuoteToASCII(token)
+	}
 	connected, err := client.Connect(ctx, client.Config{
 		Endpoints: extendEndpoints(proxy.endpoints, proxy.upstreams.listSiteURLs(), learnedEndpointCount),
-		Token:     upstream.token, Connections: proxy.connections, ReturnOverload: true,
+		Token:     token, Connections: proxy.connections, ReturnOverload: true,
 	})
 	if err != nil {
 		return nil, err

@@ -1,8 +1,11 @@
 package proxy
 
 import (
+	"errors"
 	"sync"
 	"time"
+
+	"github.com/escrowd/escrowd/client"
 )
 
 const (
@@ -35,7 +38,10 @@ func (set *upstreamSet) acquireUpstream(token []byte) (*upstream, error) {
 		return nil, makeOverloadError("the proxy has served limit=%d other tokens in the last %s", maxUpstreamCount, minEvictionIdleTime)
 	}
 	if err := found.ensureVerified(); err != nil {
-		found.removeFromSet()
+		// After any other failure, a new client would only add handshakes to the nodes' load.
+		if errors.Is(err, client.ErrUnauthorized) || found.client.Load() == nil {
+			found.removeFromSet()
+		}
 		found.ReleaseReference()
 		return nil, err
 	}

@@ -4,9 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
@@ -84,5 +89,47 @@ func TestFullSetEvictsOnlyIdleUpstreams(t *testing.T) {
 	idle.ReleaseReference()
 	if set.findOrAddUpstream([]byte("new")) == nil || idle.lifetime.Err() == nil || inUse.lifetime.Err() != nil || recent.lifetime.Err() != nil {
 		t.Error("expected that the new token replaces the idle one, and no other")
+	}
+}
+
+func TestUnavailableNodeVerifiesNoToken(t *testing.T) {
+	fixture := startFixture(t, apitest.RespondWithSuccess)
+	target, err := url.Parse(fixture.node.baseURL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	forwarder := httputil.NewSingleHostReverseProxy(target)
+	forwarder.Transport = fixture.client.Transport
+	var isRefusing atomic.Bool
+	var connectCount atomic.Int64
+	balancer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get(linestream.SubsetHeader) != "" {
+			connectCount.Add(1)
+		}
+		if request.URL.Path != "/v1/ids" || !isRefusing.Load() {
+			forwarder.ServeHTTP(writer, request)
+			return
+		}
+		// A node at its connection limit responds like this to any token.
+		writer.Header().Set("Content-Type", "application/problem+json")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(writer, `{"status":503,"code":"unavailable","reason":"overloaded"}`)
+	}))
+	t.Cleanup(balancer.Close)
+	proxy, token := startProxy(t, Config{Endpoints: []string{balancer.URL}}), fixture.formatAuthorization(credentials.RoleRead)
+	isRefusing.Store(true)
+	proxy.sendCall("POST /v1/ids", "", token).AssertContains(t, http.StatusServiceUnavailable, "overloaded")
+	isRefusing.Store(false)
+	proxy.sendCall("POST /v1/ids", "", token).AssertContains(t, http.StatusForbidden, "role=read")
+	if count := connectCount.Load(); count != 1 {
+		t.Errorf("got connectCount=%d, expected 1", count)
+	}
+}
+
+func TestTokenWithSurroundingSpaceIsRefusedAsAtANode(t *testing.T) {
+	fixture := startFixture(t, apitest.RespondWithSuccess)
+	header := fixture.formatAuthorization(credentials.RoleSell) + "\u00a0"
+	for _, server := range []caller{fixture.node.caller, fixture.caller} {
+		server.sendCall("POST /v1/ids", "", header).AssertContains(t, http.StatusUnauthorized, "unauthorized")
 	}
 }

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+)
+
+// httpTarget is the node for the calls that do not use a stream. It is immutable. Failures move it through a cycle: the
+// endpoints, and then siteCandidateCount nodes of each of their sites. Those differ from cycle to cycle, so every node is
+// tried in the end, and an unresponsive site of any size delays a call by only a few timeouts.
+type httpTarget struct {
+	url        string
+	cycleIndex int
+}
+
+// recordHTTPResult leaves target if it gave no response, or may be cut off from its peers.
+func (client *Client) recordHTTPResult(target *httpTarget, err error) {
+	problem, isProblem := errors.AsType[*Error](err)
+	if err != nil && (!isProblem || problem.Is(ErrUnexpectedResponse) || problem.Is(ErrUnavailable) && !problem.Is(ErrOverloaded)) {
+		client.httpTarget.CompareAndSwap(target, client.selectNextTarget(target))
+	}
+}
+
+func (client *Client) selectNextTarget(failed *httpTarget) *httpTarget {
+	endpoints, cycleIndex := client.endpoints, failed.cycleIndex+1
+	if cycleIndex < len(endpoints) {
+		return &httpTarget{endpoints[cycleIndex], cycleIndex}
+	}
+	table, siteIndexes := client.router.table.Load(), client.router.listEndpointSites()
+	for ; cycleIndex < len(endpoints)+siteCandidateCount*len(siteIndexes); cycleIndex++ {
+		offset := cycleIndex - len(endpoints)
+		candidates := slices.DeleteFunc(slices.Clone(table.siteLinks[siteIndexes[offset/siteCandidateCount]]), func(link *link) bool {
+			return link.url == failed.url || slices.Contains(endpoints, link.url)
+		})
+		// An idle stream stays open to a paused node, so only a site's first candidate is chosen by its stream.
+		if offset%siteCandidateCount == 0 && slices.ContainsFunc(candidates, (*link).isReady) {
+			candidates = slices.DeleteFunc(candidates, func(link *link) bool { return !link.isReady() })
+		}
+		if len(candidates) > 0 {
+			return &httpTarget{candidates[rand.N(len(candidates))].url, cycleIndex}
+		}
+	}
+	return &httpTarget{endpoints[0], 0}
+}
+
+// listEndpointSites returns the indexes of the sites that the endpoints are known to be in, and of the client's own.
+func (router *router) listEndpointSites() (siteIndexes []int) {
+	for _, link := range router.table.Load().endpointLinks {
+		if node := link.node.Load(); node != nil && !slices.Contains(siteIndexes, node.siteIndex) {
+			siteIndexes = append(siteIndexes, node.siteIndex)
+		}
+	}
+	if !slices.Contains(siteIndexes, router.siteIndex) {
+		siteIndexes = append(siteIndexes, router.siteIndex)
+	}
+	return siteIndexes
+}
+
+// restoreHTTPTarget returns to the first endpoint if that is ready, or else to another ready node of its site.
+func (client *Client) restoreHTTPTarget(ctx context.Context) {
+	current, candidates := client.httpTarget.Load(), []string{client.endpoints[0]}
+	siteLinks := client.router.table.Load().siteLinks[client.router.listEndpointSites()[0]]
+	if len(siteLinks) > 0 && !slices.ContainsFunc(siteLinks, func(link *link) bool { return link.url == current.url }) {
+		candidates = append(candidates, siteLinks[rand.N(len(siteLinks))].url)
+	}
+	for index := 0; index < len(candidates) && current.url != client.endpoints[0]; index++ {
+		attemptContext, cancel := context.WithTimeout(ctx, 2*minCallTimeout)
+		_, err := client.exchangeJSON(attemptContext, candidates[index], call{method: http.MethodGet, path: "/readyz", output: &struct{}{}})
+		if cancel(); err == nil {
+			client.httpTarget.Store(&httpTarget{candidates[index], 0})
+			return
+		}
+	}
+}
