@@ -4,28 +4,7 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
-
-// IsReady reports whether the node's replicas have caught up and have leaders, and its own shard is being served. A
-// halted shard does not count, since waiting cannot change that. Readiness depends on
-// nothing outside the site, except while a shard needs its witnesses. While the result is false, calling
-// it also makes the node look for that shard's leader.
-func (engine *Engine) IsReady() bool {
-	node := engine.config.Node
-	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
-	route, replicas := engine.directory.getRoute(ownShard), engine.getReplicaStatuses()
-	if !route.hasStarted || len(replicas) == 0 { // Only probes tell a node without replicas that its site has stopped.
-		engine.directory.expectReply(route)
-		return route.hasStarted && (route.isHalted || engine.directory.isReachable(route))
-	}
-	for _, replica := range replicas {
-		if replica.Problem != "" && !replica.IsHalted {
-			return false
-		}
-	}
-	return true
-}
 
 // GetStatus returns the node's view of the cluster, without the transport's part.
 func (engine *Engine) GetStatus() protocol.NodeStatus {

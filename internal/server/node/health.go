@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/engine"
 )
 
 const (
@@ -40,6 +41,13 @@ func queryLoop[Result any](node *Node, query func() Result) (result Result, hasR
 func (node *Node) IsReady() bool {
 	isReady, _ := queryLoop(node, func() bool { return node.engine.IsReady() })
 	return isReady && !node.isStopping.Load()
+}
+
+// keepReadinessCurrent probes until the node stops, so that the result of a check does not depend on how often checks come.
+func (node *Node) keepReadinessCurrent() {
+	for node.runOnLoop(func() { node.engine.IsReady() }) {
+		time.Sleep(engine.ReadinessInterval)
+	}
 }
 
 // GetStatus returns the node's view of the cluster, which must not be modified. If the loop does not respond, that is

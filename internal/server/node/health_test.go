@@ -6,21 +6,24 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
-// startTestNode runs the node b-0, whose peers are all down, and its HTTP server.
-func startTestNode(t *testing.T) (node *Node, baseURL string, stopLoop func()) {
+// startTestNode runs one node of site b, whose peers are all down, and its HTTP server. The node at index 3 is a spare.
+func startTestNode(t *testing.T, nodeIndex int) (node *Node, baseURL string, stopLoop func()) {
 	cluster, logger := apitest.NewCluster(3, "a", "b"), slog.New(slog.DiscardHandler)
-	listener := apitest.Listen(t, &cluster.Sites[1].Nodes[0])
+	cluster.Sites[1].Nodes = append(cluster.Sites[1].Nodes, topology.Node{Name: "b-3", Host: "b-3"})
+	listener := apitest.Listen(t, &cluster.Sites[1].Nodes[nodeIndex])
 	node, err := Open(Config{
-		Cluster: cluster, Node: topology.MakeNodeID(1, 0), DataDirectory: t.TempDir(), WatermarkDirectory: t.TempDir(),
+		Cluster: cluster, Node: topology.MakeNodeID(1, nodeIndex), DataDirectory: t.TempDir(), WatermarkDirectory: t.TempDir(),
 		PeerListenAddress: "127.0.0.1:0", Logger: logger,
 	})
 	if err != nil {
@@ -41,7 +44,7 @@ func startTestNode(t *testing.T) (node *Node, baseURL string, stopLoop func()) {
 func TestNodeWithoutItsLoopRespondsTruthfully(t *testing.T) {
 	for _, isBlocked := range []bool{true, false} {
 		t.Run(fmt.Sprint("isBlocked=", isBlocked), func(t *testing.T) {
-			node, baseURL, stopLoop := startTestNode(t)
+			node, baseURL, stopLoop := startTestNode(t, 0)
 			if isBlocked {
 				node.inbox.addCallback(func() { <-t.Context().Done() })
 			} else {
@@ -68,11 +71,19 @@ func TestNodeWithoutItsLoopRespondsTruthfully(t *testing.T) {
 }
 
 func TestReopenContinuesAHandOver(t *testing.T) {
-	node, _, _ := startTestNode(t)
+	node, _, _ := startTestNode(t, 0)
 	node.HandOver(t.Context())
 	node.runOnLoop(func() {
 		if err := errors.Join(node.closeEngine(), node.openEngine()); err != nil || !node.engine.GetHost().IsReadyToStop() {
 			t.Errorf("err=%v: the reopened engine would accept leaderships", err)
 		}
+	})
+}
+
+// A spare that probed only when it was checked reported the evidence of the previous check, or none.
+func TestNodeProbesItsShardWithoutBeingChecked(t *testing.T) {
+	node, _, _ := startTestNode(t, 3)
+	apitest.WaitUntil(t, "the spare has found that its shard has no leader", func() bool {
+		return slices.ContainsFunc(node.GetStatus().Shards, func(status protocol.ShardStatus) bool { return status.IsLeaderMissing })
 	})
 }

@@ -50,6 +50,7 @@ func (node *Node) Run(ctx context.Context) error {
 	defer node.close()
 	go node.keepWatermarkFile()
 	go node.reportMachineLoad()
+	go node.keepReadinessCurrent()
 	for {
 		err := errors.Join(node.runEngine(ctx), node.closeEngine())
 		if !errors.Is(err, storage.ErrCorrupt) || node.GetCluster().ReplicaCount == 1 {

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
+)
+
+// ReadinessInterval is how often IsReady must be called for its probes, and so its result, to stay current.
+const ReadinessInterval = time.Second
+
+// shardStartTimeout is how long a starting node waits for a shard before that counts as stopped.
+const shardStartTimeout = 10 * time.Second
+
+// IsReady reports whether the node has a replica that serves, and no voter that is stalled or still catching up. It
+// therefore paces a rolling restart. A shard that has stopped or halted does not count, nor does a replica that is being
+// added, because such a state can hold for every node of a site that sells. Readiness depends on nothing outside the
+// site, except while a shard needs its witnesses.
+func (engine *Engine) IsReady() bool {
+	node := engine.config.Node
+	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
+	ownRoute := engine.directory.getRoute(ownShard)
+	isReady := ownRoute.hasStarted || engine.probeIsStopped(ownRoute)
+	hasVoter, hasSoundReplica := false, false
+	for _, replica := range engine.getReplicaStatuses() {
+		route := engine.directory.getRoute(replica.Shard)
+		if !route.hasStarted {
+			engine.directory.expectReply(route)
+		}
+		switch {
+		case replica.Problem == "" || replica.IsHalted:
+			hasVoter, hasSoundReplica = true, true
+		case replica.IsStalled:
+			isReady = false
+		case isRequiredVoter(&replica, node):
+			hasVoter = true
+			isReady = (engine.probeIsStopped(route) || route.hasStarted && replica.Role == shard.RoleCandidate) && isReady
+		}
+	}
+	if hasVoter {
+		return isReady && hasSoundReplica
+	}
+	engine.directory.expectReply(ownRoute) // Only probes tell a node without voters that its site has stopped.
+	return isReady && ownRoute.hasStarted && (ownRoute.isHalted || !ownRoute.isUnreachable())
+}
+
+// probeIsStopped keeps a shard probed, and reports whether it ignores the probes.
+func (engine *Engine) probeIsStopped(route *route) bool {
+	engine.directory.expectReply(route)
+	return route.isUnreachable() && (route.hasStarted || engine.now.Monotonic-route.awaitingSince >= shardStartTimeout)
+}
+
+// isRequiredVoter is false for a replica that is being added or removed, and true while the voters are unknown.
+func isRequiredVoter(replica *protocol.ReplicaStatus, node topology.NodeID) bool {
+	lacksNode := func(voters []topology.NodeID) bool { return len(voters) > 0 && !slices.Contains(voters, node) }
+	return !lacksNode(replica.Voters) && !lacksNode(replica.TransitionVoters)
+}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/engine"
+)
+
+// countUnreadyChecks checks nodes for duration, as their processes do.
+func (scenario *scenario) countUnreadyChecks(duration time.Duration, nodes ...topology.NodeID) (unreadyCount int) {
+	for end := scenario.GetTime() + duration; scenario.GetError() == nil && scenario.GetTime() < end; scenario.RunFor(engine.ReadinessInterval) {
+		for _, id := range nodes {
+			if !scenario.nodes[id].isReady() {
+				unreadyCount++
+			}
+		}
+	}
+	return unreadyCount
+}
+
+func TestSurvivorsAreReadyWhileOneOfTheirShardsServes(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{4}}, 100)
+		scenario.countUnreadyChecks(2*time.Second, 0, 1, 2, 3)
+		scenario.Kill(0)
+		scenario.Kill(1)
+		scenario.countUnreadyChecks(3*time.Second, 2, 3)
+		scenario.require(scenario.countUnreadyChecks(20*time.Second, 2, 3) == 0, "a survivor was unready while two shards served")
+
+		scenario.Kill(2)
+		scenario.countUnreadyChecks(4*time.Second, 3)
+		scenario.require(!scenario.nodes[3].isReady(), "the last node is ready, although no shard serves")
+
+		scenario.Start(2)
+		scenario.require(!scenario.nodes[2].isReady(), "a node is ready at its start")
+		scenario.countUnreadyChecks(15*time.Second, 2, 3)
+		scenario.require(scenario.countUnreadyChecks(5*time.Second, 2, 3) == 0, "a restarted survivor was unready while two shards served")
+	})
+}
+
+func TestNodesStayReadyWhileTheyReplaceDeadVoters(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{6}}, 100)
+		for id := range topology.NodeID(3) {
+			scenario.Kill(id)
+			scenario.countUnreadyChecks(30*time.Second, 3, 4, 5)
+		}
+		scenario.require(scenario.countUnreadyChecks(5*time.Second, 3, 4, 5) == 0, "a survivor was unready while every shard served")
+	})
+}
+
+func TestVoterThatCatchesUpWithAServingShardIsNotReady(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3}}, 100)
+		scenario.Kill(0)
+		scenario.WipeDisk(0)
+		scenario.RunFor(2 * time.Second)
+		scenario.SetDiskLatency(0, 200*time.Millisecond)
+		scenario.Start(0)
+		scenario.pollUntil("the wiped node is ready", time.Minute, scenario.nodes[0].isReady)
+		replicas := scenario.GetStatus(0).Replicas
+		scenario.require(len(replicas) == 3, "the node is ready with replicas=%+v", replicas)
+		for _, replica := range replicas {
+			scenario.require(replica.Problem == "", "the node is ready with replica=%+v", replica)
+		}
+	})
+}
