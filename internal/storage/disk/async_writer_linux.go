@@ -4,7 +4,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,12 +12,6 @@ import (
 const (
 	// maxAsyncWriteSize is the size above which a thread hand-off is small beside the write.
 	maxAsyncWriteSize = 128 << 10
-	// A submission can wait for the file system's journal, or run the sync itself. After one that took
-	// longer than slowSubmitTime, some writes run on goroutines of their own, so that a slow disk does
-	// not hold up the event loop. Those cost more CPU, so their number is proportional to the delay.
-	slowSubmitTime               = 5 * time.Millisecond
-	blockingWritesPerMillisecond = 10
-	maxBlockingWriteCount        = 1000
 
 	commandWrite    = 1 // IOCB_CMD_PWRITE
 	flagSignalEvent = 1 // IOCB_FLAG_RESFD
@@ -46,17 +39,16 @@ type completion struct {
 	_      int64
 }
 
-// asyncWriter makes one write at a time to an O_DSYNC file through the kernel's asynchronous I/O. The
-// caller submits it, and a goroutine waits for it in the network poller, so no thread blocks and none
-// has to be woken to take over its processor. journal/thread-wakeups.md has the gain.
+// asyncWriter makes one write at a time to an O_DSYNC file through the kernel's asynchronous I/O. A
+// goroutine waits for it in the network poller, so no thread blocks for the sync and none has to be
+// woken to take over its processor. journal/thread-wakeups.md has the gain.
 type asyncWriter struct {
 	context         uintptr
 	event           *os.File
 	eventDescriptor int
 
-	mutex        sync.Mutex
-	current      durableWrite // Its data is nil while no write is in progress.
-	refusalCount int
+	mutex   sync.Mutex
+	current durableWrite // Its data is nil while no write is in progress.
 	// These are fields so that their addresses are on the heap, where they do not move.
 	block        controlBlock
 	blockPointer *controlBlock
@@ -89,34 +81,47 @@ func (w *asyncWriter) close() error {
 	return err
 }
 
-// submit reports false if the caller has to make a blocking write, which also finds any error's cause.
+// submit reports false if the caller has to make a blocking write.
 func (w *asyncWriter) submit(write durableWrite) (isSubmitted bool) {
 	if w == nil || len(write.data) == 0 || len(write.data) > maxAsyncWriteSize {
 		return false
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.refusalCount = max(w.refusalCount-1, 0); w.refusalCount > 0 || w.current.data != nil {
+	if w.current.data != nil {
 		return false
 	}
-	startedAt := time.Now()
-	_ = write.file.runWithDescriptor("write", func(descriptor uintptr) error {
+	w.current = write
+	go w.runSubmission(write)
+	return true
+}
+
+// runSubmission can block without limit, on a frozen file system or behind its journal. So it runs off the event
+// loop, and not as a raw system call, which would stop every goroutine at the next garbage collection.
+func (w *asyncWriter) runSubmission(write durableWrite) {
+	err := write.file.runWithDescriptor("write", func(descriptor uintptr) error {
+		w.mutex.Lock()
 		w.blockPointer, w.block = &w.block, controlBlock{
 			command: commandWrite, descriptor: uint32(descriptor),
 			address: uint64(uintptr(unsafe.Pointer(&write.data[0]))), size: uint64(len(write.data)), offset: write.offset,
 			flags: flagSignalEvent, eventDescriptor: uint32(w.eventDescriptor),
 		}
-		_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.blockPointer)))
-		isSubmitted = errno == 0
+		w.mutex.Unlock()
+		if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.blockPointer))); errno != 0 {
+			return errno
+		}
 		return nil
 	})
-	if elapsed := time.Since(startedAt); elapsed > slowSubmitTime {
-		w.refusalCount = int(min(blockingWritesPerMillisecond*elapsed.Milliseconds(), maxBlockingWriteCount))
+	if err != nil {
+		w.takeCurrentWrite().runBlocking() // Also finds the error's cause.
 	}
-	if isSubmitted {
-		w.current = write
-	}
-	return isSubmitted
+}
+
+func (w *asyncWriter) takeCurrentWrite() (write durableWrite) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	write, w.current = w.current, durableWrite{}
+	return write
 }
 
 // collectCompletion ends the write in progress, if the kernel has. It never ends the poller's wait.
@@ -128,17 +133,18 @@ func (w *asyncWriter) collectCompletion(uintptr) (isDone bool) {
 	if count != 1 {
 		return false
 	}
-	w.mutex.Lock()
-	write := w.current
-	w.current = durableWrite{}
-	w.mutex.Unlock()
-	switch {
-	case event.result < 0:
-		write.complete(&os.PathError{Op: "write", Path: write.file.Name(), Err: syscall.Errno(-event.result)})
-	case int(event.result) < len(write.data):
-		go write.runBlocking() // Reports the cause of the short write.
-	default:
-		write.complete(nil)
-	}
+	w.takeCurrentWrite().finish(event.result)
 	return false
+}
+
+// finish takes the result of an asynchronous write: a byte count, or a negated error number.
+func (write durableWrite) finish(result int64) {
+	switch errno := syscall.Errno(-result); {
+	case result == int64(len(write.data)):
+		write.complete(nil)
+	case result >= 0 || errno == syscall.EINTR || errno == syscall.EAGAIN:
+		go write.runBlocking() // The kernel restarts no asynchronous write. This also reports the cause of a short one.
+	default:
+		write.complete(&os.PathError{Op: "write", Path: write.file.Name(), Err: errno})
+	}
 }
