@@ -20,7 +20,7 @@ func encodeRecordLogHeader() []byte { return encodeFileHeader(recordStoreMagic, 
 
 // recoverLog loads the first durableLength bytes of records and drops the rest.
 // It changes no file unless they are intact.
-func (s *RecordStore) recoverLog(durableLength int64) (err error) {
+func (s *RecordStore) recoverLog(durableLength int64, durableChecksum *uint32) (err error) {
 	if err := s.checkVersion(); err != nil {
 		return err
 	}
@@ -32,6 +32,9 @@ func (s *RecordStore) recoverLog(durableLength int64) (err error) {
 	}
 	if err := s.loadRecords(); err != nil {
 		return err
+	}
+	if durableLength > 0 && durableChecksum != nil && *durableChecksum != s.lastChecksum {
+		return newCorruptionError(s.log.name, "checksum=%08x at length=%d, expected %08x: it is another log", s.lastChecksum, durableLength, *durableChecksum)
 	}
 	if !isTailSaved {
 		if err := s.log.tail.writeBlock(s.log.pending, s.log.durableSize); err != nil {
@@ -74,6 +77,7 @@ func (s *RecordStore) loadRecords() error {
 		return newCorruptionError(s.log.name, "size=%d is less than durableSize=%d", size, s.log.durableSize)
 	}
 	s.lastChecksum = getLastChecksum(header)
+	s.boundaries = boundaryTable{{checksum: s.lastChecksum}}
 	loader := newIndexLoader(s.GetLength())
 	defer loader.release()
 	if err := s.scanLog(loader); err != nil {
@@ -102,7 +106,7 @@ func (s *RecordStore) scanLog(loader *indexLoader) error {
 		offset := position - fileHeaderSize
 		position += int64(scanRecords(chunk[position-start:], s.lastChecksum, func(recordStart int, current record) {
 			loader.addEntry(s.hashRecordKey(current.getKey()), offset+int64(recordStart))
-			s.lastChecksum = getLastChecksum(current)
+			s.advanceChecksum(offset+int64(recordStart), getLastChecksum(current))
 		}))
 		reader.Wait()
 		if position < requiredPosition {

@@ -26,6 +26,9 @@ type RecordStoreOptions struct {
 	// DurableLength is a value of GetLength that a completed Sync covered, or 0.
 	// Anything beyond it is dropped.
 	DurableLength int64
+	// DurableChecksum, unless it is nil, is the value of GetChecksum at a DurableLength above 0. It tells this log
+	// from another intact one.
+	DurableChecksum *uint32
 	// HashKey keys the index's hash. It must be unpredictable to whoever chooses
 	// the record keys, and may differ on every open.
 	HashKey [2]uint64
@@ -42,6 +45,7 @@ type RecordStore struct {
 	index        recordIndex
 	hashKey      [2]uint64
 	lastChecksum uint32
+	boundaries   boundaryTable
 
 	keyBuffer, readBuffer []byte
 	offsetBuffer          []int64
@@ -64,7 +68,7 @@ func OpenRecordStore(fs disk.FS, executor disk.Executor, name string, options Re
 		},
 		hashKey: options.HashKey,
 	}
-	if err := s.recoverLog(options.DurableLength); err != nil {
+	if err := s.recoverLog(options.DurableLength, options.DurableChecksum); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -94,7 +98,7 @@ func (s *RecordStore) Put(key, value []byte) error {
 	}
 	offset, hash := s.GetLength(), s.hashRecordKey(key)
 	s.log.pending = appendRecord(s.log.pending, s.lastChecksum, key, value)
-	s.lastChecksum = getLastChecksum(s.log.pending)
+	s.advanceChecksum(offset, getLastChecksum(s.log.pending))
 	s.index.addEntry(hash, offset)
 	s.log.startWrite()
 	return nil
@@ -208,5 +212,5 @@ func (s *RecordStore) isSameKey(firstOffset, secondOffset int64) bool {
 }
 
 func (s *RecordStore) newRecordError(offset int64) error {
-	return newCorruptionError(s.log.name, "no intact record at offset=%d", offset)
+	return newCorruptionError(s.log.name, "no intact record at fileOffset=%d", fileHeaderSize+offset)
 }

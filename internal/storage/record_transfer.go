@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrChunkMismatch reports that a chunk given to AppendRaw is damaged or does
@@ -11,7 +12,8 @@ var ErrChunkMismatch = errors.New("chunk does not continue the record log")
 
 // GetChecksum returns the CRC-32C of the records in the first length bytes,
 // where length is a past value of GetLength. Replicas compare it to verify that
-// they share that prefix. It reads at most 4 bytes.
+// they share that prefix, so it verifies the records around length, and returns
+// ErrCorrupt if they are damaged.
 func (s *RecordStore) GetChecksum(length int64) (uint32, error) {
 	if length == s.GetLength() {
 		return s.lastChecksum, nil
@@ -19,9 +21,20 @@ func (s *RecordStore) GetChecksum(length int64) (uint32, error) {
 	if length < 0 || length > s.GetLength() {
 		return 0, fmt.Errorf("file %q: offset=%d is outside [0, %d]", s.log.name, length, s.GetLength())
 	}
-	checksum := make([]byte, checksumSize)
-	err := s.log.readAt(checksum, fileHeaderSize+length-checksumSize)
-	return getLastChecksum(checksum), err
+	if length == 0 {
+		return s.boundaries[0].checksum, nil
+	}
+	start, end := s.boundaries.findRange(length, s.GetLength())
+	s.readBuffer = byteOrder.AppendUint32(s.readBuffer[:0], start.checksum)
+	s.readBuffer = slices.Grow(s.readBuffer, int(end-start.offset))[:checksumSize+end-start.offset]
+	records := s.readBuffer[checksumSize:]
+	if err := s.log.readAt(records, fileHeaderSize+start.offset); err != nil {
+		return 0, err
+	}
+	if size := scanRecords(records, start.checksum, nil); size < len(records) {
+		return 0, s.newRecordError(start.offset + int64(size))
+	}
+	return getLastChecksum(s.readBuffer[:checksumSize+length-start.offset]), nil
 }
 
 // ReadRaw returns a new slice of verified whole records starting at offset: as
@@ -62,7 +75,7 @@ func (s *RecordStore) AppendRaw(chunk []byte) error {
 	s.log.pending = append(s.log.pending, chunk...)
 	scanRecords(chunk, s.lastChecksum, func(start int, current record) {
 		s.index.addEntry(s.hashRecordKey(current.getKey()), offset+int64(start))
-		s.lastChecksum = getLastChecksum(current)
+		s.advanceChecksum(offset+int64(start), getLastChecksum(current))
 	})
 	s.log.startWrite()
 	return nil

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
@@ -48,5 +49,35 @@ func TestCatchUpRejectsADivergedPrefix(t *testing.T) {
 	requireError(t, copyRecords(source, target, 1000), ErrChunkMismatch)
 	if target.GetLength() != length {
 		t.Fatalf("length=%d after a rejected chunk, expected %d", target.GetLength(), length)
+	}
+}
+
+// A wrong checksum would make the replica accuse an intact peer.
+func TestChecksumIsCorrectOrReportsDamage(t *testing.T) {
+	for seed := range 20 {
+		fs, random := disk.NewMemoryFS(), newRandom(seed)
+		store, checksums := requireStore(t, fs, RecordStoreOptions{}), map[int64]uint32{}
+		for store.GetLength() < 5*boundaryInterval {
+			checksums[store.GetLength()] = store.lastChecksum
+			requireNoError(t, store.Put(generateBytes(random, 20), generateBytes(random, 2000)))
+		}
+		requireNoError(t, store.syncAndWait())
+		if seed%2 == 1 {
+			store = requireStore(t, fs, RecordStoreOptions{DurableLength: store.GetLength()})
+		}
+		for length := int64(1); length < store.GetLength(); length += 997 { // A peer's length need not be a boundary.
+			_, err := store.GetChecksum(length)
+			requireNoError(t, err)
+		}
+		blockOffset := random.Int64N(store.GetLength()/disk.BlockSize) * disk.BlockSize
+		_, err := store.log.file.WriteAt(make([]byte, disk.BlockSize), blockOffset)
+		requireNoError(t, err)
+		for length, expected := range checksums {
+			checksum, err := store.GetChecksum(length)
+			isNearDamage := max(length-blockOffset, blockOffset-length) < 2*boundaryInterval
+			if (err != nil || checksum != expected) && (!isNearDamage || !errors.Is(err, ErrCorrupt)) {
+				t.Fatalf("seed=%d length=%d blockOffset=%d: checksum=%x err=%v, expected %x", seed, length, blockOffset, checksum, err, expected)
+			}
+		}
 	}
 }
