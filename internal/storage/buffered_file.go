@@ -52,7 +52,7 @@ func (f *bufferedFile) getSize() int64 { return f.durableSize + int64(f.getBuffe
 // readAt fills buffer from a range that must lie within getSize.
 func (f *bufferedFile) readAt(buffer []byte, offset int64) error {
 	if offset < f.durableSize {
-		count, err := f.file.ReadAt(buffer[:min(int64(len(buffer)), f.durableSize-offset)], offset)
+		count, err := readFileAt(f.file, buffer[:min(int64(len(buffer)), f.durableSize-offset)], offset)
 		if errors.Is(err, io.EOF) {
 			return newCorruptionError(f.name, "no data at offset=%d, expected size=%d", offset+int64(count), f.durableSize)
 		}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"syscall"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
@@ -96,10 +97,20 @@ func readFile(fs disk.FS, name string) (data []byte, err error) {
 			return err
 		}
 		data = make([]byte, size)
-		_, err = file.ReadAt(data, 0)
+		_, err = readFileAt(file, data, 0)
 		return err
 	})
 	return data, err
+}
+
+// readFileAt is ReadAt that reports an unreadable sector as ErrCorrupt. Direct reads can fail with the device's own
+// errors: ENODATA for a medium error, and EILSEQ for a failed integrity check.
+func readFileAt(file disk.File, buffer []byte, offset int64) (int, error) {
+	count, err := file.ReadAt(buffer, offset)
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EILSEQ) || errors.Is(err, syscall.ENODATA) {
+		err = fmt.Errorf("%w: fileOffset=%d: %w", ErrCorrupt, offset+int64(count), err)
+	}
+	return count, err
 }
 
 // writeBulk is disk.WriteAndSync for data whose latency is less important than the WAL's.

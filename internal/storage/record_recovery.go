@@ -127,6 +127,6 @@ func (s *RecordStore) readChunk(directFile disk.File, buffer []byte, start int64
 	if start+scanChunkSize > s.log.durableSize || disk.IsCached(s.log.file, start+scanChunkSize-1) {
 		return buffer[:size], s.log.readAt(buffer[:size], start)
 	}
-	_, err := directFile.ReadAt(buffer, start)
+	_, err := readFileAt(directFile, buffer, start)
 	return buffer, err
 }

@@ -144,17 +144,18 @@ func (s *RecordStore) IsBacklogged() bool {
 // Close frees the index and closes the file without syncing. Outstanding syncs fail.
 func (s *RecordStore) Close() error {
 	s.release()
+	s.log.tail.stopWrites()
 	return s.log.file.Close()
 }
 
-// Remove closes the store and unlinks its files. The name is free on return, but
-// the removal is durable only after the next directory sync.
-func (s *RecordStore) Remove() error {
+// StartRemoval frees the index. The result blocks, so it must run off the event loop: it closes the store and
+// unlinks its files. The removal is durable only after the next directory sync.
+func (s *RecordStore) StartRemoval() (finish func() error) {
 	s.release()
-	err := RemoveRecordStore(s.log.fs, s.log.name)
-	// Closing the last handle frees the file's blocks, which takes long.
-	s.log.executor.Submit(s.log.file.Close, func(error) {})
-	return err
+	return func() error {
+		s.log.tail.stopWrites()
+		return errors.Join(RemoveRecordStore(s.log.fs, s.log.name), s.log.file.Close())
+	}
 }
 
 // RemoveRecordStore unlinks the files of a store that is not open. They need not exist.
@@ -163,7 +164,6 @@ func RemoveRecordStore(fs disk.FS, name string) error {
 }
 
 func (s *RecordStore) release() {
-	s.log.tail.stopWrites()
 	s.log.err = nil
 	s.log.recordError(ErrClosed)
 	s.index.release()

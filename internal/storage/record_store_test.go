@@ -132,7 +132,7 @@ func TestRecordStoreReopensOnTheOperatingSystem(t *testing.T) {
 
 		store = requireStore(t, directory, RecordStoreOptions{DurableLength: store.GetLength(), HashKey: [2]uint64{1, 2}})
 		store.requireContent(t, expected)
-		requireNoError(t, store.Remove())
+		requireNoError(t, store.StartRemoval()())
 		store.executor.Drain()
 		_, _, err := store.Get("key")
 		requireError(t, err, ErrClosed)
@@ -222,7 +222,7 @@ func TestRemovedRecordStoreWritesNoTailFile(t *testing.T) {
 	fs := disk.NewMemoryFS()
 	store := requireStore(t, fs, RecordStoreOptions{})
 	store.Sync(func(err error) { requireError(t, err, ErrClosed) })
-	requireNoError(t, store.Remove())
+	requireNoError(t, store.StartRemoval()())
 	store.executor.Drain()
 	if names, _ := fs.List(); len(names) > 0 {
 		t.Fatalf("files=%v after Remove", names)

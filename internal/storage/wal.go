@@ -19,13 +19,13 @@ const (
 type WALOptions struct {
 	// SegmentSize is the size in bytes that segments grow to. 0 means 8 MiB.
 	SegmentSize int
-	// KeepValidPrefix drops everything from the first damaged frame onward and
+	// KeepValidPrefix quarantines everything from the first damaged frame onward and
 	// sets WALRecovery.Corruption, for a caller that can recover the rest from
-	// peers. Without it, OpenWAL returns ErrCorrupt and changes no file, and an
-	// idle log ends with a seal: an empty frame, which lets OpenWAL tell damage to
-	// the last flush from a torn write.
+	// peers. Without it, OpenWAL returns ErrCorrupt and changes no file, and a
+	// flush also waits for the file boundsName, which lets OpenWAL tell damage to
+	// the last flushes from a torn write.
 	KeepValidPrefix bool
-	// MustExist makes a directory without segments ErrCorrupt.
+	// MustExist makes a directory without segments count as damaged.
 	MustExist bool
 	// BeforeDroppingDamage, if it is set, runs before KeepValidPrefix changes any
 	// file. Its error fails OpenWAL.
@@ -35,10 +35,11 @@ type WALOptions struct {
 // WAL is a segmented write-ahead log with group commit. The records of one
 // write are atomic. After any I/O error, every Flush fails.
 type WAL struct {
-	fs           disk.FS
-	executor     disk.Executor
-	segmentSize  int64
-	sealWhenIdle bool
+	fs          disk.FS
+	executor    disk.Executor
+	segmentSize int64
+	// isBoundedPerFlush is set without WALOptions.KeepValidPrefix.
+	isBoundedPerFlush bool
 
 	segments       []*segment // ascending, including those prepared for the future
 	appendSegment  uint64     // receives the next record
@@ -55,6 +56,10 @@ type WAL struct {
 	writer       frameWriter
 	isWriting    bool
 
+	durableSequence uint64 // of the last frame that this WAL has written, or 0
+	bounds          boundsFile
+	unboundedBatch  *batch // durable, but its callbacks wait for bounds
+
 	writtenSize  int64
 	retainedSize int64 // caches computeRetainedSize
 	syncCount    uint64
@@ -66,10 +71,9 @@ type batch struct {
 	segment   uint64
 	payload   []byte
 	callbacks []func(error)
-	isSeal    bool // the frame is written even if payload is empty
 }
 
-func (b *batch) hasFrame() bool { return len(b.payload) > 0 || b.isSeal }
+func (b *batch) hasFrame() bool { return len(b.payload) > 0 }
 
 // OpenWAL calls replay for every record in order, with a slice that is valid
 // only during the call, and starts a new segment. It blocks. The replayed
@@ -79,22 +83,25 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 	if err != nil {
 		return nil, WALRecovery{}, err
 	}
-	if options.MustExist && len(numbers) == 0 {
-		return nil, WALRecovery{}, fmt.Errorf("%w: every write-ahead log segment is missing", ErrCorrupt)
-	}
 	scanner := walScanner{replay: replay}
 	w := &WAL{
-		fs:            fs,
-		executor:      executor,
-		segmentSize:   int64(disk.RoundUpToBlock(cmp.Or(options.SegmentSize, defaultSegmentSize))),
-		sealWhenIdle:  !options.KeepValidPrefix,
-		appendSegment: 1,
+		fs:                fs,
+		executor:          executor,
+		segmentSize:       int64(disk.RoundUpToBlock(cmp.Or(options.SegmentSize, defaultSegmentSize))),
+		isBoundedPerFlush: !options.KeepValidPrefix,
+		appendSegment:     1,
 	}
 	for _, number := range numbers {
 		scanner.recovery.FirstSegment, w.appendSegment = numbers[0], number+1
 		if err := scanner.scanSegment(fs, number); err != nil {
 			return nil, WALRecovery{}, err
 		}
+	}
+	if err := scanner.checkBounds(fs); err != nil {
+		return nil, WALRecovery{}, err
+	}
+	if options.MustExist && len(numbers) == 0 {
+		scanner.recovery.Corruption = fmt.Errorf("%w: every write-ahead log segment is missing", ErrCorrupt)
 	}
 	if scanner.recovery.Corruption != nil && !options.KeepValidPrefix {
 		return nil, WALRecovery{}, scanner.recovery.Corruption
@@ -171,8 +178,12 @@ func (w *WAL) Rotate() {
 func (w *WAL) RemoveSegmentsBefore(number uint64) {
 	w.removalLimit = max(w.removalLimit, number)
 	w.retainedSize = w.computeRetainedSize()
+	w.startBoundsWrite()
 	w.maintainSegments()
 }
+
+// getRemovalLimit keeps the segment of the last durable frame, to anchor the sequence numbers.
+func (w *WAL) getRemovalLimit() uint64 { return min(w.removalLimit, w.durableSegment) }
 
 // GetSize returns the size of the frames, with their padding, in segments that have not been released.
 func (w *WAL) GetSize() int64 { return w.retainedSize }
@@ -256,8 +267,13 @@ func (w *WAL) reserveFrame(target *segment, frameSize int64) {
 
 func (w *WAL) finishWrite(written *batch, err error) {
 	w.recordError(err)
-	if w.err == nil && written.hasFrame() && written.segment != w.durableSegment {
+	isDurable := w.err == nil && written.hasFrame()
+	if isDurable {
+		w.durableSequence = w.writer.nextSequence - 1
+	}
+	if isDurable && written.segment != w.durableSegment {
 		w.durableSegment = written.segment
+		w.SaveBounds()
 		for _, earlier := range w.segments {
 			if earlier.number < written.segment {
 				w.recordError(earlier.closeFile())
@@ -267,12 +283,26 @@ func (w *WAL) finishWrite(written *batch, err error) {
 	} else if w.getFillTarget() > w.filling.filledSize {
 		w.maintainSegments()
 	}
+	if isDurable && w.isBoundedPerFlush {
+		w.unboundedBatch = written
+		w.SaveBounds()
+		w.completeBoundedBatch()
+	} else {
+		w.completeBatch(written)
+	}
+}
+
+func (w *WAL) completeBoundedBatch() {
+	if written := w.unboundedBatch; written != nil && (w.err != nil || w.bounds.saved.lastSequence == w.durableSequence) {
+		w.unboundedBatch = nil
+		w.completeBatch(written)
+	}
+}
+
+func (w *WAL) completeBatch(written *batch) {
 	// isWriting is still set, so flushes made by the callbacks share one write.
 	for _, done := range written.callbacks {
 		done(w.err)
-	}
-	if w.sealWhenIdle && w.err == nil && len(written.payload) > 0 && !w.hasQueuedFrame() {
-		w.scheduleSeal()
 	}
 	if cap(written.payload) <= maxRetainedBufferSize && len(w.spareBatches) < maxSpareBatchCount {
 		clear(written.callbacks)
@@ -281,17 +311,4 @@ func (w *WAL) finishWrite(written *batch, err error) {
 	}
 	w.isWriting = false
 	w.startWrite()
-}
-
-func (w *WAL) hasQueuedFrame() bool { return slices.ContainsFunc(w.batches, (*batch).hasFrame) }
-
-// scheduleSeal first yields to the event loop, because any later frame serves as a seal.
-func (w *WAL) scheduleSeal() {
-	syncCount := w.syncCount
-	w.executor.Submit(func() error { return nil }, func(error) {
-		if w.syncCount == syncCount && !w.hasQueuedFrame() {
-			w.getOpenBatch().isSeal, w.hasAppended = true, true
-			w.Flush(func(error) {}) // The next Flush reports an error.
-		}
-	})
 }

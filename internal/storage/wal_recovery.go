@@ -11,14 +11,12 @@ import (
 
 // WALRecovery describes what OpenWAL found.
 type WALRecovery struct {
-	// FirstSegment is the lowest segment on disk, or 0 if there was none. The
-	// loss of the first segments is detectable only by checking this value.
+	// FirstSegment is the lowest segment on disk, or 0 if there was none.
 	FirstSegment uint64
 	// TornTail reports that an incomplete last flush was dropped. Corruption of
-	// a last flush that has no seal is indistinguishable from that.
+	// a last flush that the file boundsName does not cover is indistinguishable from that.
 	TornTail bool
-	// Corruption wraps ErrCorrupt if WALOptions.KeepValidPrefix dropped records
-	// that had been durable.
+	// Corruption wraps ErrCorrupt if records that had been durable are damaged or missing.
 	Corruption error
 }
 
@@ -35,11 +33,11 @@ type walScanner struct {
 
 func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
 	name := formatSegmentName(number)
+	var version uint32
 	data, err := readFile(fs, name)
-	if err != nil {
-		return err
+	if err == nil {
+		version, err = decodeFileHeader(name, walMagic, data)
 	}
-	version, err := decodeFileHeader(name, walMagic, data)
 	if errors.Is(err, ErrCorrupt) {
 		s.recovery.Corruption = cmp.Or(s.recovery.Corruption, err)
 	} else if err != nil {
@@ -132,15 +130,48 @@ func (s *walScanner) classifyRemainder(number uint64, data []byte, end int) {
 	}
 }
 
+// checkBounds follows the last scanSegment.
+func (s *walScanner) checkBounds(fs disk.FS) error {
+	bounds, err := readBounds(fs)
+	if err == nil {
+		err = bounds.checkLog(s.recovery.FirstSegment, max(1, s.nextSequence)-1)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		s.recovery.Corruption, s.recovery.TornTail, err = cmp.Or(s.recovery.Corruption, err), false, nil
+	}
+	return err
+}
+
 // truncateLog makes the replayed frames durable and erases everything after
-// them, so that no later append can make a stale frame part of the log.
+// them, so that no later append can make a stale frame part of the log. It
+// quarantines what follows damage.
 func (s *walScanner) truncateLog(fs disk.FS, numbers []uint64) error {
+	if s.recovery.Corruption == nil {
+		return s.eraseRemainder(fs, numbers, removeDurably)
+	}
+	// The copy comes first, because without the later segments the damage may look like a torn tail.
+	if len(s.segments) > 0 {
+		if err := copyToQuarantine(fs, s.getLastName()); err != nil {
+			return err
+		}
+	}
+	if err := s.eraseRemainder(fs, numbers, QuarantineFile); err != nil {
+		return err
+	}
+	return ignoreNotExist(removeDurably(fs, boundsName))
+}
+
+func (s *walScanner) getLastName() string {
+	return formatSegmentName(s.segments[len(s.segments)-1].number)
+}
+
+func (s *walScanner) eraseRemainder(fs disk.FS, numbers []uint64, removeSegment func(disk.FS, string) error) error {
 	// Durable removals in descending order leave a prefix of the log after a crash.
 	for _, number := range slices.Backward(numbers) {
 		if slices.ContainsFunc(s.segments, func(replayed *segment) bool { return replayed.number == number }) {
 			continue
 		}
-		if err := removeDurably(fs, formatSegmentName(number)); err != nil {
+		if err := removeSegment(fs, formatSegmentName(number)); err != nil {
 			return err
 		}
 	}
@@ -149,7 +180,7 @@ func (s *walScanner) truncateLog(fs disk.FS, numbers []uint64) error {
 	}
 	// After a failed sync the last frame can be readable from clean pages without
 	// being on disk. It may equally have been acknowledged, so it is written to a copy.
-	return replaceFile(fs, formatSegmentName(s.segments[len(s.segments)-1].number), temporarySegmentName, func(file disk.File) error {
+	return replaceFile(fs, s.getLastName(), temporarySegmentName, func(file disk.File) error {
 		return writeBulk(file, s.lastContent, 0)
 	})
 }

@@ -108,8 +108,7 @@ func (w *WAL) maintainSegments() {
 	oldest := w.segments[0]
 	oldestName := formatSegmentName(oldest.number)
 	next := &segment{number: w.segments[len(w.segments)-1].number + 1}
-	// The segment of the last durable frame stays, to anchor the sequence numbers.
-	isObsolete := oldest.number < min(w.removalLimit, w.durableSegment)
+	isObsolete := oldest.number < min(w.getRemovalLimit(), w.bounds.saved.firstSegment)
 	switch {
 	case isObsolete && oldest.size >= w.segmentSize && next.number <= w.appendSegment+maxSpareSegmentCount:
 		next.size = w.segmentSize

@@ -59,7 +59,7 @@ func getTestFrameOffset(frameIndex int) int64 {
 	return int64(firstFrameOffset + frameIndex%2*disk.BlockSize)
 }
 
-// createSmallLog writes segments 1 to 3, each with two frames of testFrameSize and no seal.
+// createSmallLog writes segments 1 to 3, each with two frames of testFrameSize. The bounds omit the last frame.
 func createSmallLog(t testing.TB) (fs *disk.MemoryFS, records []walRecord) {
 	fs = disk.NewMemoryFS()
 	log := requireWAL(t, fs, WALOptions{SegmentSize: 8 * disk.BlockSize, KeepValidPrefix: true}, nil)
@@ -129,11 +129,11 @@ func TestWALDropsATornTail(t *testing.T) {
 	}
 }
 
-func TestSealedWALReportsDamageToAnyAcknowledgedBlock(t *testing.T) {
+func TestUnreplicatedWALReportsDamageToAnyAcknowledgedBlock(t *testing.T) {
 	fs, options := disk.NewMemoryFS(), WALOptions{SegmentSize: 7 * disk.BlockSize}
 	log := requireWAL(t, fs, options, nil)
 	var records []walRecord
-	for index := range 8 { // One of the seals is the first frame of its segment.
+	for index := range 8 {
 		records = append(records, log.appendRecord([]byte{byte(index)}))
 		requireNoError(t, log.flushAndWait())
 		names, _ := fs.List()
@@ -151,22 +151,6 @@ func TestSealedWALReportsDamageToAnyAcknowledgedBlock(t *testing.T) {
 		}
 	}
 	requireWAL(t, fs, options, records)
-}
-
-func TestBusyWALWritesOnlyOneSeal(t *testing.T) {
-	const flushCount = 10
-	log := requireWAL(t, disk.NewMemoryFS(), WALOptions{}, nil)
-	var flushNext func(error)
-	flushNext = func(err error) {
-		if requireNoError(t, err); log.GetSyncCount() < flushCount {
-			log.Append([]byte("record"))
-			log.Flush(flushNext)
-		}
-	}
-	flushNext(nil)
-	if log.executor.Drain(); log.GetSyncCount() != flushCount+1 {
-		t.Fatalf("syncCount=%d, expected %d", log.GetSyncCount(), flushCount+1)
-	}
 }
 
 func TestWALReportsAMissingSegment(t *testing.T) {

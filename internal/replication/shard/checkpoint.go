@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -164,18 +163,28 @@ func (r *replica) writeSuccessor() {
 	h := r.host
 	empty := h.newCheckpoint(r.shard, r.checkpointer.successor)
 	empty.Newest = r.newest
-	r.writeCheckpoint(empty, newRowTable(h.config.RankRow), func() {
-		var closeErr error
-		if r.state.records != nil {
-			closeErr = r.state.records.Remove()
-			r.state.records = nil
+	r.writeCheckpoint(empty, newRowTable(h.config.RankRow), func() { r.openSuccessor(empty) })
+}
+
+// openSuccessor replaces the record log off the event loop, which a frozen disk must not block.
+func (r *replica) openSuccessor(empty *checkpoint) {
+	h := r.host
+	r.checkpointer.isWriting = true
+	finishRemoval := func() error { return nil }
+	if r.state.records != nil {
+		finishRemoval, r.state.records = r.state.records.StartRemoval(), nil
+	}
+	successor, config, options := newReplica(h, empty), h.config, h.makeRecordOptions(empty)
+	h.config.Executor.Submit(func() error {
+		if err := finishRemoval(); err != nil {
+			return err
 		}
-		successor, err := h.openReplica(empty)
-		if h.setError(h.wrapShardError(r.shard, errors.Join(closeErr, err))) {
+		return startLoadingState(config, successor, empty, options)()
+	}, func(err error) {
+		if h.setError(h.wrapShardError(r.shard, err)) || h.setError(h.wrapShardError(r.shard, h.insertLoadedReplica(successor, empty))) {
 			return
 		}
-		successor.checkpointer.segment = r.checkpointer.segment
-		h.insertReplica(successor)
+		successor.checkpointer.segment, successor.witnesses = r.checkpointer.segment, r.witnesses // SetCluster may have run.
 		successor.beginRecovery()
 		if successor.phase == phaseRemoved {
 			r.logger.Info("replica was removed from this node")

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"os"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage"
 )
@@ -66,7 +66,7 @@ func (h *Host) isRepairable(err error) bool {
 }
 
 // loadDirectory opens the replicas and replays the WAL. Damage leaves a replica with an older or empty
-// state, which recovery handles like any restored disk.
+// state and a mark, which recovery handles like any restored disk.
 func (h *Host) loadDirectory() error {
 	stored, identityErr := storage.ReadAtomicFile(h.config.FS, identityName)
 	switch {
@@ -75,6 +75,9 @@ func (h *Host) loadDirectory() error {
 			return err
 		}
 	case errors.Is(identityErr, storage.ErrCorrupt):
+		if err := storage.CheckReadable(h.config.FS); err != nil {
+			return err
+		}
 		h.config.Logger.Error("the identity file is damaged; using the copies in the checkpoints", "error", identityErr)
 	case !errors.Is(identityErr, os.ErrNotExist):
 		return identityErr
@@ -86,11 +89,11 @@ func (h *Host) loadDirectory() error {
 	if err != nil {
 		return err
 	}
-	shards := listSiteShards(h.config.Cluster, h.config.Node)
+	shards, damages := listSiteShards(h.config.Cluster, h.config.Node), map[topology.ShardID]replicaDamage{}
 	var finishLoads []func() error
 	for _, shard := range shards {
 		if slices.Contains(names, getCheckpointName(shard)) {
-			finishLoads = append(finishLoads, h.startLoadingReplica(shard))
+			finishLoads = append(finishLoads, h.startLoadingReplica(shard, damages))
 		}
 	}
 	for _, finishLoad := range finishLoads {
@@ -104,191 +107,159 @@ func (h *Host) loadDirectory() error {
 			return err
 		}
 	}
-	if err := h.replayLog(); err != nil {
+	if err := h.replayLog(damages); err != nil {
 		return err
 	}
-	for _, shard := range shards {
-		if h.findReplica(shard) == nil {
-			if err := h.createMissingReplica(shard, names); err != nil {
-				return h.wrapShardError(shard, err)
-			}
+	if err := h.findMissingCheckpoints(shards, names, damages); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(damages)), func(damage replicaDamage) bool { return damage.image == nil }) {
+		if err := h.log.wal.CopyToQuarantine(); err != nil { // No merged checkpoint will hold that replica's records.
+			return err
 		}
 	}
-	return nil
+	for _, shard := range shards {
+		if damage, isDamaged := damages[shard]; isDamaged {
+			err = h.quarantineReplica(shard, damage)
+		}
+		if err == nil && h.findReplica(shard) == nil {
+			err = h.createMissingReplica(shard, names)
+		}
+		if err == nil && slices.Contains(names, getRepairedName(shard)) {
+			err = h.restoreRepairedReplica(shard)
+		}
+		if err != nil {
+			return h.wrapShardError(shard, err)
+		}
+	}
+	return h.loadQuarantine(shards)
 }
 
-// startLoadingReplica starts to open a replica from its checkpoint. The result adds the replica, or
-// deletes the checkpoint of a damaged one.
-func (h *Host) startLoadingReplica(shard topology.ShardID) (finish func() error) {
+func (h *Host) readCheckpoint(shard topology.ShardID, name string) (*checkpoint, error) {
 	var saved checkpoint
-	data, err := storage.ReadAtomicFile(h.config.FS, getCheckpointName(shard))
+	data, err := storage.ReadAtomicFile(h.config.FS, name)
 	if err == nil {
 		err = decodeFromDisk(data, &saved)
 	}
 	if err == nil {
 		err = h.checkIdentity(saved.Identity)
 	}
-	var finishOpening func() (*replica, error)
-	if err == nil {
-		finishOpening = h.startOpeningReplica(&saved)
+	if err == nil && saved.Shard != shard {
+		err = fmt.Errorf("%w: file=%q belongs to shardIndex=%d", storage.ErrCorrupt, name, saved.Shard.GetIndex())
 	}
-	return func() error {
-		var r *replica
-		if err == nil {
-			r, err = finishOpening()
-		}
-		if h.isRepairable(err) {
-			h.config.Logger.Error("replica is damaged; rebuilding it from its peers", "shard", h.config.Cluster.FormatShard(shard), "error", err)
-			h.counters.Rebuilds++
-			if err = h.markDamaged(shard); err == nil {
-				err = h.config.FS.Remove(getCheckpointName(shard))
+	return &saved, err
+}
+
+// startLoadingReplica starts to open a replica from its checkpoint, so that several load in parallel. The result
+// adds it to the Host unless the checkpoint is damaged, and adds any damage to damages.
+func (h *Host) startLoadingReplica(shard topology.ShardID, damages map[topology.ShardID]replicaDamage) (finish func() error) {
+	saved, err := h.readCheckpoint(shard, getCheckpointName(shard))
+	if err != nil {
+		return func() error {
+			if h.isRepairable(err) {
+				damages[shard], err = replicaDamage{cause: err}, nil
 			}
-		} else if err == nil {
-			h.insertReplica(r)
+			return h.wrapShardError(shard, err)
+		}
+	}
+	r := newReplica(h, saved)
+	waitForState := startLoadingState(h.config, r, saved, h.makeRecordOptions(saved))
+	return func() error {
+		err := waitForState()
+		if h.isRepairable(err) {
+			damages[shard], err = replicaDamage{cause: err, image: &saved.Image}, nil
+		}
+		if err == nil {
+			err = h.insertLoadedReplica(r, saved)
 		}
 		return h.wrapShardError(shard, err)
 	}
 }
 
+// findMissingCheckpoints follows replayLog. A replica's checkpoint is written before its record log, and that of a
+// founding member before any WAL record.
+func (h *Host) findMissingCheckpoints(shards []topology.ShardID, names []string, damages map[topology.ShardID]replicaDamage) error {
+	for _, shard := range shards {
+		isExpected := slices.Contains(names, getRecordsName(shard)) || (h.isFounder(shard) && h.log.wal.GetSize() > 0)
+		if isExpected && !slices.Contains(names, getCheckpointName(shard)) {
+			err := fmt.Errorf("%w: file=%q is missing", storage.ErrCorrupt, getCheckpointName(shard))
+			if !h.isReplicated() {
+				return h.wrapShardError(shard, err)
+			}
+			damages[shard] = replicaDamage{cause: err}
+		}
+	}
+	return nil
+}
+
+func (h *Host) isFounder(shard topology.ShardID) bool {
+	return slices.Contains(h.config.Cluster.GetFoundingReplicas(shard), h.config.Node)
+}
+
 // createMissingReplica creates the watermark's member, or else a founding one. If the membership has changed since,
 // its poll tells it so. Any other member is created by the first message for it.
 func (h *Host) createMissingReplica(shard topology.ShardID, names []string) error {
-	if slices.Contains(names, getRecordsName(shard)) {
-		if !h.isReplicated() {
-			return fmt.Errorf("%w: file=%q is missing", storage.ErrCorrupt, getCheckpointName(shard))
-		}
-		if err := storage.RemoveRecordStore(h.config.FS, getRecordsName(shard)); err != nil {
-			return err
-		}
-	}
 	var member memberID
 	if !slices.Contains(names, identityName) { // A directory that is in use may be of another incarnation.
 		member = h.loadWatermark(shard).Member
 	}
-	if member == 0 && !slices.Contains(h.config.Cluster.GetFoundingReplicas(shard), h.config.Node) {
+	if member == 0 && !h.isFounder(shard) {
 		return nil
 	}
-	empty := h.newCheckpoint(shard, cmp.Or(member, makeMemberID(0, h.config.Node)))
-	if err := storage.WriteAtomicFile(h.config.FS, getCheckpointName(shard), encodeForDisk(nil, empty)); err != nil {
+	return h.createReplica(h.newCheckpoint(shard, cmp.Or(member, makeMemberID(0, h.config.Node))))
+}
+
+// createReplica blocks.
+func (h *Host) createReplica(saved *checkpoint) error {
+	if err := storage.WriteAtomicFile(h.config.FS, getCheckpointName(saved.Shard), encodeForDisk(nil, saved)); err != nil {
 		return err
 	}
-	r, err := h.openReplica(empty)
-	if err == nil {
-		h.insertReplica(r)
-	}
-	return err
+	return h.openReplica(saved)
 }
 
-func (h *Host) openReplica(saved *checkpoint) (*replica, error) {
-	return h.startOpeningReplica(saved)()
-}
-
-// startOpeningReplica lets the rows and the record stores of several replicas load in parallel.
-func (h *Host) startOpeningReplica(saved *checkpoint) (finish func() (*replica, error)) {
+// openReplica blocks.
+func (h *Host) openReplica(saved *checkpoint) error {
 	r := newReplica(h, saved)
-	rankRow := h.config.RankRow
-	waitForState := sync.OnceValues(func() (state, error) {
-		restored, err := restoreState(&saved.Image, rankRow)
-		if err != nil {
-			err = fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
-		}
-		return restored, err
-	})
-	go func() { _, _ = waitForState() }() // A pure function, so the result is deterministic.
+	if err := startLoadingState(h.config, r, saved, h.makeRecordOptions(saved))(); err != nil {
+		return err
+	}
+	return h.insertLoadedReplica(r, saved)
+}
+
+func (h *Host) makeRecordOptions(saved *checkpoint) storage.RecordStoreOptions {
+	return storage.RecordStoreOptions{
+		DurableLength: saved.Image.RecordLength, DurableChecksum: &saved.Image.RecordChecksum,
+		HashKey: [2]uint64{h.config.Random.Uint64(), h.config.Random.Uint64()},
+	}
+}
+
+// startLoadingState starts to set the state of a new replica. It uses no Host, so it can run off the event loop. If the
+// result is ErrCorrupt, the state lacks only its record store.
+func startLoadingState(config Config, r *replica, saved *checkpoint, options storage.RecordStoreOptions) (wait func() error) {
+	waitForRows := sync.OnceValues(func() (state, error) { return restoreState(&saved.Image, config.RankRow) })
+	go func() { _, _ = waitForRows() }() // A pure function, so the result is deterministic.
 	r.log.compacted, r.checkpointer.rowBytes = saved.Image.Applied, len(saved.Image.Rows)
+	name := getRecordsName(r.shard)
+	waitForRecords := func() (*storage.RecordStore, error) { return nil, storage.RemoveRecordStore(config.FS, name) }
 	if r.newest.hasRemoved(r.id) {
 		r.phase = phaseRemoved
-		var err error
-		if r.state, err = waitForState(); err == nil {
-			err = storage.RemoveRecordStore(h.config.FS, getRecordsName(r.shard))
-		}
-		return func() (*replica, error) { return r, err }
+	} else {
+		waitForRecords = storage.StartOpeningRecordStore(config.FS, config.Executor, name, options)
 	}
-	waitForRecords := storage.StartOpeningRecordStore(h.config.FS, h.config.Executor, getRecordsName(r.shard), storage.RecordStoreOptions{
-		DurableLength: saved.Image.RecordLength,
-		HashKey:       [2]uint64{h.config.Random.Uint64(), h.config.Random.Uint64()},
-	})
-	return func() (*replica, error) {
-		records, err := waitForRecords()
-		if err != nil {
-			return nil, err
+	return func() (err error) {
+		records, recordsErr := waitForRecords()
+		r.state, err = waitForRows()
+		if r.state.records = records; err != nil {
+			return errors.Join(fmt.Errorf("decode the rows of file=%q: %w", getCheckpointName(r.shard), err), r.closeRecords())
 		}
-		if r.state, err = waitForState(); err != nil {
-			return nil, errors.Join(err, records.Close())
-		}
-		r.state.records = records
-		return r, r.replayRecord(&saved.Log)
+		return recordsErr
 	}
 }
 
-func (h *Host) replayLog() error {
-	options := storage.WALOptions{
-		SegmentSize: h.config.Tuning.CheckpointBytes / segmentsPerCheckpoint, KeepValidPrefix: h.isReplicated(),
-		MustExist: !h.isReplicated() && len(h.replicas) > 0, // The WAL is created before the first checkpoint.
-
-		BeforeDroppingDamage: func() error { return h.markDamaged(h.listReplicaShards()...) },
+func (h *Host) insertLoadedReplica(r *replica, saved *checkpoint) error {
+	h.insertReplica(r)
+	if r.phase == phaseRemoved {
+		return nil
 	}
-	wal, report, err := storage.OpenWAL(h.config.FS, h.config.Executor, options, func(_ uint64, data []byte) error {
-		h.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.
-		var record logRecord
-		if err := decodeFromDisk(data, &record); err != nil {
-			return err
-		}
-		if len(record.Witnessed) > 0 {
-			h.witness.restoreRecords(record.Witnessed)
-			return nil
-		}
-		index := slices.IndexFunc(h.replicas, func(r *replica) bool { return r.epoch == record.Epoch && r.phase != phaseRemoved })
-		switch {
-		case index >= 0 && h.replicas[index].isContinuedBy(&record):
-			return h.wrapShardError(h.replicas[index].shard, h.replicas[index].replayRecord(&record))
-		case h.isReplicated() || (index >= 0 && record.Sequence <= h.replicas[index].sequence):
-			return nil // The record is superseded, or follows a gap that peers will fill.
-		}
-		return fmt.Errorf("%w: the predecessor of WAL record epoch=%d sequence=%d is missing", storage.ErrCorrupt, record.Epoch, record.Sequence)
-	})
-	if err != nil {
-		return err
-	}
-	h.log.wal = wal
-	if report.Corruption != nil {
-		failpoint.Count("corrupt_wal_suffix_dropped")
-		h.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)
-		h.counters.Rebuilds++
-	} else if report.TornTail {
-		h.config.Logger.Warn("dropped an incomplete last write from the WAL")
-	}
-	return nil
-}
-
-// isContinuedBy also compares indexes, because the checkpoint of a snapshot extends the log without a record.
-func (r *replica) isContinuedBy(record *logRecord) bool {
-	requiredIndex := record.HardState.Commit
-	if len(record.Entries) > 0 {
-		requiredIndex = record.Entries[0].Position.Index - 1
-	}
-	return record.Sequence == r.sequence+1 && requiredIndex <= r.log.getLast().Index
-}
-
-func (r *replica) replayRecord(record *logRecord) error {
-	r.sequence = record.Sequence
-	if record.Newest != nil {
-		r.adoptIncarnation(record.Newest.Incarnation)
-		r.learnMembership(*record.Newest)
-	}
-	if len(record.Runs) > 0 {
-		r.runs = record.Runs
-	}
-	r.log.appendEntries(decodeEntries(record.Entries))
-	// A record that was written during a snapshot install has an older commit index than the snapshot.
-	commit := max(r.hardState.Commit, record.HardState.Commit)
-	r.hardState = record.HardState
-	r.hardState.Commit = commit
-	for _, logEntry := range r.log.getEntriesAfter(r.state.applied.Index)[:commit-r.state.applied.Index] {
-		if err := r.applyEntry(logEntry); err != nil {
-			return err
-		}
-	}
-	r.compactLog()
-	return nil
+	return r.replayRecord(&saved.Log)
 }

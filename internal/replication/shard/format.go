@@ -117,7 +117,7 @@ func decodeFromDisk(data []byte, value diskValue) error {
 		err = migrateMembershipChanges(value.getEntries())
 	}
 	if err != nil {
-		return fmt.Errorf("%w: decode %T: %w", storage.ErrCorrupt, value, err)
+		return fmt.Errorf("decode %T: %w", value, err) // The checksum was valid, so a repair would hit every replica.
 	}
 	return nil
 }

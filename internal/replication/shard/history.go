@@ -48,7 +48,7 @@ func (r *replica) compareHistory(point commitPoint) historyRelation {
 		if !isAhead {
 			return relationConflicting
 		}
-	case records != r.readRecordPrefix(records.Length):
+	case records != r.readRecordPrefix(records.Length) && r.host.err == nil: // Damage is no evidence of another history.
 		return relationConflicting
 	case records.Length < r.state.recordLength:
 		return relationCovered // At a higher index, it is of a fork that has decided nothing.

@@ -36,6 +36,7 @@ type Host struct {
 	outbox      outbox
 	witness     witness
 	marks       diskMarks
+	quarantine  quarantine
 	replicas    []*replica // Ordered by shard. Includes the tombstones of removed replicas.
 	leaderships []*Leadership
 	counters    Counters
@@ -160,6 +161,9 @@ func (h *Host) Advance(now time.Duration) error {
 		h.nextTick, h.tickDueAt = h.clock+tickInterval, h.now+tickInterval
 	}
 	h.measureFlush()
+	if isTick {
+		h.log.wal.SaveBounds()
+	}
 	h.releaseWitnessResponses()
 	for _, r := range h.replicas {
 		r.releaseDurableOutputs()
@@ -172,6 +176,7 @@ func (h *Host) Advance(now time.Duration) error {
 		r.storeCommittedPosition()
 	}
 	h.advanceMarks()
+	h.advanceQuarantine()
 	h.advanceCheckpoints()
 	h.flushUnpacedWrites()
 	if h.err == nil {

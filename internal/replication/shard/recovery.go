@@ -130,13 +130,14 @@ func (r *replica) awaitEvidence() (mayResume bool) {
 }
 
 // findHaltedNeighbor returns a halted replica of another shard on this node, or nil. None counts for a replica
-// that supersedes a fork, since the directories that ran later are the wrong ones for it.
+// that supersedes a fork, since the directories that ran later are the wrong ones for it. A damaged one does not
+// count, because its damage explains the halt.
 func (r *replica) findHaltedNeighbor() *replica {
 	if failpoint.IsEnabled("halted_neighbor_ignored") {
 		return nil
 	}
 	for _, other := range r.host.replicas {
-		if other != r && r.phase == phasePolling && r.recovery.forkTerm == 0 && other.isHalted() {
+		if other != r && r.phase == phasePolling && r.recovery.forkTerm == 0 && other.isHalted() && other.getMark()&markDamaged == 0 {
 			return other
 		}
 	}

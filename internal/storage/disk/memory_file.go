@@ -21,7 +21,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) 
 		switch {
 		case !f.isAligned(buffer, offset):
 			return syscall.EINVAL
-		case f.fs.faults.FailRead:
+		case f.fs.faults.FailRead || f.inode.coversBadOffset(offset, len(buffer)):
 			return syscall.EIO
 		}
 		count = f.inode.current.readAt(buffer, offset)

@@ -127,6 +127,13 @@ func (fs *MemoryFS) FlipBit(name string, offset int64, bit int) {
 	fs.files[name].flipBit(offset, bit)
 }
 
+// FailReadsAt makes the reads of the existing file name that cover offset fail with EIO, like a bad sector.
+func (fs *MemoryFS) FailReadsAt(name string, offset int64) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.files[name].badOffsets = append(fs.files[name].badOffsets, offset)
+}
+
 // FlipRandomBit corrupts a random file, within a sector that is not all zeros.
 // It returns the file's name, or "" if no file has such a sector.
 func (fs *MemoryFS) FlipRandomBit(random *rand.Rand) string {

@@ -93,6 +93,11 @@ func (c *content) garbleBlock(blockIndex int, random *rand.Rand) {
 type inode struct {
 	current, durable content
 	dirtySectors     []int // in order of writing, with duplicates
+	badOffsets       []int64
+}
+
+func (n *inode) coversBadOffset(offset int64, size int) bool {
+	return slices.ContainsFunc(n.badOffsets, func(bad int64) bool { return bad >= offset && bad < offset+int64(size) })
 }
 
 func (n *inode) writeAt(data []byte, offset int64) {

@@ -1,0 +1,289 @@
+package shard
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+func (n *testNode) requireNoError(errs ...error) {
+	n.site.t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		n.site.t.Fatalf("node=%d: %v", n.id, err)
+	}
+}
+
+func (n *testNode) readFile(name string) []byte {
+	file, err := n.fs.OpenFile(name)
+	n.requireNoError(err)
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
+	n.requireNoError(err, file.Close())
+	return data
+}
+
+func (n *testNode) writeFileAt(name string, data []byte, offset int64) {
+	file, err := n.fs.OpenFile(name)
+	n.requireNoError(err)
+	n.requireNoError(disk.WriteAndSync(file, data, offset), file.Close(), n.fs.SyncDirectory())
+}
+
+func (n *testNode) copyFile(oldName, newName string) {
+	_ = n.fs.Remove(newName) // It need not exist.
+	n.writeFileAt(newName, n.readFile(oldName), 0)
+}
+
+func (n *testNode) listFiles(substring string) []string {
+	names, err := n.fs.List()
+	n.requireNoError(err)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, substring) })
+}
+
+// listUsedSegments returns the WAL segments whose first frame is not zeros.
+func (n *testNode) listUsedSegments() []string {
+	return slices.DeleteFunc(n.listFiles("wal-"), func(name string) bool {
+		return !strings.HasSuffix(name, ".log") || slices.Max(n.readFile(name)[disk.BlockSize:][:8]) == 0
+	})
+}
+
+// startSiteWithLongLog returns a site whose nodes have checkpoints with records, and several WAL segments after them.
+func startSiteWithLongLog(t *testing.T) *testSite {
+	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
+	s.startAll()
+	s.waitUntil(time.Minute, "the record logs have several blocks", func() bool {
+		return !slices.ContainsFunc(s.nodes[0].host.replicas, func(r *replica) bool { return r.state.recordLength < 8*disk.BlockSize })
+	})
+	s.tuning.CheckpointBytes = 1 << 30
+	for _, node := range s.nodes {
+		node.host.config.Tuning.CheckpointBytes = s.tuning.CheckpointBytes
+	}
+	s.runFor(time.Second)
+	return s
+}
+
+func TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered(t *testing.T) {
+	records, tail := getRecordsName(0), getRecordsName(0)+".tail"
+	for name, damage := range map[string]func(*testNode){
+		"missing checkpoint": func(n *testNode) { n.requireNoError(n.fs.Remove(getCheckpointName(0))) },
+		"missing replica": func(n *testNode) {
+			n.requireNoError(n.fs.Remove(getCheckpointName(0)), storage.RemoveRecordStore(n.fs, records))
+		},
+		"missing record log":        func(n *testNode) { n.requireNoError(n.fs.Remove(records)) },
+		"missing first segment":     func(n *testNode) { n.requireNoError(n.fs.Remove(n.listUsedSegments()[0])) },
+		"missing last segment":      func(n *testNode) { n.requireNoError(n.fs.Remove(slices.Max(n.listUsedSegments()))) },
+		"missing WAL":               func(n *testNode) { n.removeFiles("wal") },
+		"gap in an earlier format":  func(n *testNode) { n.requireNoError(n.fs.Remove(n.listUsedSegments()[0]), n.fs.Remove("wal.bounds")) },
+		"checkpoint of other shard": func(n *testNode) { n.copyFile(getCheckpointName(1), getCheckpointName(0)) },
+		"unreadable checkpoint":     func(n *testNode) { n.fs.FailReadsAt(getCheckpointName(0), 100) },
+		"unreadable record log":     func(n *testNode) { n.fs.FailReadsAt(records, 100) },
+		"unreadable tail":           func(n *testNode) { n.fs.FailReadsAt(tail, 0) },
+		"unreadable segment":        func(n *testNode) { n.fs.FailReadsAt(n.listUsedSegments()[1], disk.BlockSize) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startSiteWithLongLog(t)
+			for _, node := range s.nodes {
+				node.crash()
+			}
+			node := s.nodes[1]
+			damage(node)
+			node.requireNoError(node.fs.SyncDirectory())
+			for range 2 {
+				node.restartWith(node.fs)
+				s.runFor(time.Second)
+				hasFiles := len(node.listFiles(storage.QuarantineInfix)) > 0 || name == "missing WAL"
+				if mark := node.host.findReplica(0).getMark(); mark&markDamaged == 0 || !hasFiles {
+					t.Fatalf("mark=%b files=%q, expected markDamaged and quarantined files", mark, node.listFiles(""))
+				}
+			}
+			s.startAll()
+			s.requireSteadyState(10 * time.Second)
+			s.waitUntil(time.Second, "the quarantined files are deleted", func() bool { return len(node.listFiles(storage.QuarantineInfix)) == 0 })
+			node.restartWith(node.fs)
+			if count := node.host.GetCounters().Rebuilds; count > 0 {
+				t.Errorf("rebuildCount=%d at the next start, expected 0", count)
+			}
+			s.requireSteadyState(10 * time.Second)
+		})
+	}
+}
+
+func (n *testNode) removeFiles(substring string) {
+	for _, name := range n.listFiles(substring) {
+		n.requireNoError(n.fs.Remove(name))
+	}
+}
+
+func TestIntactRecordLogOfAnotherHistoryIsDamage(t *testing.T) {
+	s := startSiteWithLongLog(t)
+	node := s.nodes[1]
+	saved, err := node.host.readCheckpoint(0, getCheckpointName(0))
+	node.crash()
+	node.requireNoError(err, storage.RemoveRecordStore(node.fs, getRecordsName(0)))
+	executor := &disk.QueueExecutor{}
+	foreign, err := storage.OpenRecordStore(node.fs, executor, getRecordsName(0), storage.RecordStoreOptions{})
+	node.requireNoError(err)
+	node.requireNoError(foreign.Put(nil, make([]byte, saved.Image.RecordLength-storage.RecordOverhead)))
+	foreign.Sync(func(err error) { node.requireNoError(err) })
+	executor.Drain()
+	if node.start(); node.host.GetCounters().Rebuilds != 1 {
+		t.Fatalf("rebuildCount=%d, expected 1", node.host.GetCounters().Rebuilds)
+	}
+	s.requireSteadyState(5 * time.Second)
+}
+
+func TestDamagedLeaderDoesNotStopAnIntactFollower(t *testing.T) {
+	s := startSiteWithLongLog(t)
+	leader, follower := s.nodes[0], s.nodes[2]
+	follower.kill()
+	s.runFor(3 * time.Second)
+	leader.host.findReplica(0).writePeriodicCheckpoint() // The WAL can then no longer replace the damaged records.
+	s.runFor(time.Second)
+	follower.start()
+	leader.mayFail = true
+	leader.writeFileAt(getRecordsName(0), make([]byte, 64), follower.host.findReplica(0).state.records.GetLength()-32)
+	s.requireSteadyState(10 * time.Second)
+	if count := leader.host.GetCounters().Rebuilds; count != 1 || follower.host.GetCounters().Rebuilds != 0 {
+		t.Errorf("rebuildCount=%d on the leader, expected it alone to rebuild", count)
+	}
+}
+
+// Earlier builds skipped the records after a gap, left them in the WAL, and drew their sequence numbers again.
+func TestRecordOfAnAbandonedHistoryIsNotReplayed(t *testing.T) {
+	for name, listRecords := range map[string]func(*replica) []logRecord{
+		"compacted entry": func(r *replica) []logRecord {
+			return []logRecord{{Sequence: r.sequence + 1, Entries: []entry{{Position: position{Term: 1, Index: 1}}}}}
+		},
+		"repeated sequence number": func(r *replica) []logRecord {
+			return []logRecord{{Sequence: r.sequence + 1}, {Sequence: r.sequence + 1, HardState: r.hardState}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSiteWithLongLog(t)
+			node := s.nodes[1]
+			r := node.host.findReplica(0)
+			for _, record := range listRecords(r) {
+				record.Epoch = r.epoch
+				node.host.log.appendRecord(&record)
+			}
+			s.runFor(100 * time.Millisecond)
+			if node.restartWith(node.fs); node.host.findReplica(0).epoch == r.epoch {
+				t.Error("the replica has kept its epoch")
+			}
+			s.requireSteadyState(5 * time.Second)
+		})
+	}
+}
+
+func TestDiskWhoseReadsAllFailIsNotRepaired(t *testing.T) {
+	s := startSiteWithLongLog(t)
+	node := s.nodes[1]
+	node.crash()
+	expected := node.listFiles("")
+	node.fs.SetFaults(disk.Faults{FailRead: true})
+	if _, err := NewHost(node.getConfig()); err == nil || !slices.Equal(node.listFiles(""), expected) {
+		t.Fatalf("err=%v files=%q, expected an error and files=%q", err, node.listFiles(""), expected)
+	}
+}
+
+func TestUndecodableCheckpointIsNotRepaired(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	node := s.nodes[1]
+	node.crash()
+	node.requireNoError(storage.WriteAtomicFile(node.fs, getCheckpointName(0), []byte{diskVersion, 0}))
+	if _, err := NewHost(node.getConfig()); err == nil || len(node.listFiles(storage.QuarantineInfix)) > 0 {
+		t.Fatalf("err=%v files=%q, expected an error and no repair", err, node.listFiles(""))
+	}
+}
+
+// TestEveryRecordLogDamaged follows the runbook, with a crash at a random step of each repair.
+func TestEveryRecordLogDamaged(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		s := startSiteWithLongLog(t)
+		s.runFor(time.Duration(seed) * 7 * time.Millisecond)
+		restartWithCrash := func(node *testNode) {
+			node.kill()
+			node.fs.HaltAfter(s.random.IntN(60))
+			_, _ = NewHost(node.getConfig())
+			if node.kill(); seed%2 == 0 {
+				node.crash()
+			}
+			node.start()
+		}
+		for index, node := range s.nodes {
+			node.kill()
+			node.fs.FlipBit(getRecordsName(0), int64(index+1)*disk.BlockSize+9, 0)
+		}
+		s.tuning = testTuning
+		for _, node := range s.nodes {
+			restartWithCrash(node)
+		}
+		s.runFor(5 * time.Second) // The checkpoints of the other shards retire the WAL.
+		if s.findLeader(0) != nil {
+			t.Fatal("the shard has a leader without an intact disk")
+		}
+		quarantined, repaired := getRecordsName(0)+storage.QuarantineInfix+"-1", getRepairedName(0)
+		for index, node := range s.nodes[:2] {
+			node.copyFile(quarantined, repaired)
+			node.copyFile(getRecordsName(0)+".tail"+storage.QuarantineInfix+"-1", repaired+".tail")
+			if node.restartWith(node.fs); node.host.findReplica(0).log.getLast().Index > 0 {
+				t.Fatal("the node has restored a log that is still damaged")
+			}
+			offset := int64(index+1) * disk.BlockSize
+			node.writeFileAt(repaired, s.nodes[2].readFile(quarantined)[offset:][:disk.BlockSize], offset)
+			restartWithCrash(node)
+		}
+		s.requireSteadyState(15 * time.Second) // It looks up every acknowledged write.
+	})
+}
+
+// loopGuardFS reports the calls that would block the event loop on a frozen file system.
+type loopGuardFS struct {
+	disk.FS
+	disk.Executor
+	t         *testing.T
+	isOffLoop bool
+}
+
+func (fs *loopGuardFS) Submit(work func() error, done func(error)) {
+	fs.Executor.Submit(func() error {
+		fs.isOffLoop = true
+		defer func() { fs.isOffLoop = false }()
+		return work()
+	}, done)
+}
+
+func (fs *loopGuardFS) requireOffLoop(name string) disk.FS {
+	if !fs.isOffLoop {
+		fs.t.Errorf("file=%q was opened or removed on the event loop", name)
+	}
+	return fs.FS
+}
+
+func (fs *loopGuardFS) OpenFile(name string) (disk.File, error) {
+	return fs.requireOffLoop(name).OpenFile(name)
+}
+func (fs *loopGuardFS) Remove(name string) error { return fs.requireOffLoop(name).Remove(name) }
+
+func TestReplicasMoveWithoutFileOperationsOnTheEventLoop(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(3, 1, 3))
+	for _, node := range s.nodes {
+		config, guard := node.getConfig(), &loopGuardFS{FS: node.fs, Executor: node, t: t, isOffLoop: true}
+		config.FS, config.Executor = guard, guard
+		host, err := NewHost(config)
+		node.requireNoError(err)
+		node.host, node.timerAt, guard.isOffLoop = host, -1, false
+		node.runOnLoop(host, func() {})
+		node.scheduleWrite(host)
+	}
+	s.requireSteadyState(5 * time.Second)
+	s.setDrained(0, true)
+	s.waitUntil(time.Minute, "node 0 has no record log", func() bool { return len(s.nodes[0].listFiles(".records")) == 0 })
+	s.setDrained(0, false)
+	s.requireSteadyState(time.Minute)
+}

@@ -1,0 +1,154 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage"
+)
+
+// A damaged replica starts again empty. Its files may hold the only copy of acknowledged writes, so they stay in the
+// directory under other names until it has caught up.
+
+func getFilePrefix(shard topology.ShardID) string { return fmt.Sprintf("shard-%d.", shard.GetIndex()) }
+
+// getMergedName returns the name of a checkpoint that includes the replica's WAL records, and so needs only the record log.
+func getMergedName(shard topology.ShardID) string {
+	return getFilePrefix(shard) + "merged" + storage.QuarantineInfix
+}
+
+// getRepairedName returns the name under which an operator supplies that record log.
+func getRepairedName(shard topology.ShardID) string { return getRecordsName(shard) + ".repaired" }
+
+// replicaDamage is the reason why a replica cannot be loaded.
+type replicaDamage struct {
+	cause error
+	// image is that of the checkpoint, if only the record log is damaged.
+	image *image
+}
+
+// quarantine is the state of the removal of quarantined files.
+type quarantine struct {
+	shards     []topology.ShardID // Those that have such files.
+	hasFiles   bool
+	isRemoving bool
+}
+
+// quarantineReplica blocks. A crash after any of its steps leaves damage that the next start finds again.
+func (h *Host) quarantineReplica(shard topology.ShardID, damage replicaDamage) error {
+	h.config.Logger.Error("replica is damaged; rebuilding it from its peers", "shard", h.config.Cluster.FormatShard(shard), "error", damage.cause)
+	h.counters.Rebuilds++
+	fs, r := h.config.FS, h.findReplica(shard)
+	if damage.image != nil && r.getMark() == 0 {
+		merged := r.captureCheckpoint(*damage.image, r.log.getEntriesAfter(damage.image.Applied.Index))
+		if err := storage.WriteAtomicFile(fs, getMergedName(shard), encodeForDisk(nil, merged)); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(h.markDamaged(shard), r.closeRecords()); err != nil {
+		return err
+	}
+	if err := storage.QuarantineFile(fs, getCheckpointName(shard)); err != nil {
+		return err
+	}
+	if err := storage.QuarantineRecordStore(fs, getRecordsName(shard)); err != nil || r == nil {
+		return err
+	}
+	empty := h.newCheckpoint(shard, r.id)
+	empty.Newest = r.newest
+	return h.createReplica(empty)
+}
+
+// closeRecords accepts a nil replica.
+func (r *replica) closeRecords() error {
+	if r == nil || r.state.records == nil {
+		return nil
+	}
+	records := r.state.records
+	r.state.records = nil
+	return records.Close()
+}
+
+// restoreRepairedReplica undoes quarantineReplica with the operator's record log. The result is the disk as it was
+// before the damage, so it has no mark. It blocks, and the next start repeats it after a crash.
+func (h *Host) restoreRepairedReplica(shard topology.ShardID) error {
+	fs := h.config.FS
+	merged, err := h.checkRepairedRecords(shard)
+	if err != nil {
+		h.config.Logger.Error("ignoring a repaired record log", "file", getRepairedName(shard), "error", err)
+		return nil
+	}
+	merged.Log.Epoch = h.config.Random.Uint64() // The WAL may still hold the records that it includes.
+	if err := errors.Join(h.findReplica(shard).closeRecords(), storage.WriteAtomicFile(fs, getCheckpointName(shard), encodeForDisk(nil, merged))); err != nil {
+		return err
+	}
+	h.marks.current[shard.GetIndex()] = 0
+	if err := h.saveMarks(); err != nil {
+		return err
+	}
+	if err := storage.RenameRecordStore(fs, getRepairedName(shard), getRecordsName(shard)); err != nil {
+		return err
+	}
+	h.config.Logger.Info("restored the replica from a repaired record log", "shard", h.config.Cluster.FormatShard(shard))
+	return h.openReplica(merged)
+}
+
+func (h *Host) checkRepairedRecords(shard topology.ShardID) (merged *checkpoint, err error) {
+	if r := h.findReplica(shard); r != nil && (r.log.getLast().Index > 0 || r.hardState.Term > 0) {
+		return nil, errors.New("the replica has joined its peers since the damage")
+	}
+	if merged, err = h.readCheckpoint(shard, getMergedName(shard)); err != nil {
+		return nil, err
+	}
+	records, err := storage.OpenRecordStore(h.config.FS, h.config.Executor, getRepairedName(shard), h.makeRecordOptions(merged))
+	if err != nil {
+		return nil, err
+	}
+	return merged, records.Close()
+}
+
+func (h *Host) loadQuarantine(shards []topology.ShardID) error {
+	names, err := h.config.FS.List()
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, storage.QuarantineInfix) })
+	h.quarantine.hasFiles = len(names) > 0
+	for _, shard := range shards {
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, getFilePrefix(shard)) }) {
+			h.quarantine.shards = append(h.quarantine.shards, shard)
+		}
+	}
+	return err
+}
+
+// advanceQuarantine deletes the files of each replica that has recovered, and those of the WAL once all have.
+func (h *Host) advanceQuarantine() {
+	q := &h.quarantine
+	if !q.hasFiles || q.isRemoving || h.err != nil {
+		return
+	}
+	var prefix string
+	if index := slices.IndexFunc(q.shards, h.hasRecovered); index >= 0 {
+		prefix = getFilePrefix(q.shards[index])
+		q.shards = slices.Delete(q.shards, index, index+1)
+	} else if len(q.shards) > 0 || slices.ContainsFunc(h.replicas, func(r *replica) bool { return !h.hasRecovered(r.shard) }) {
+		return
+	}
+	fs := h.config.FS
+	q.isRemoving, q.hasFiles = true, prefix != ""
+	h.config.Executor.Submit(func() error { return storage.RemoveQuarantinedFiles(fs, prefix) }, func(err error) {
+		q.isRemoving = false
+		h.setError(err)
+	})
+}
+
+// hasRecovered reports whether this disk holds all that the node has promised to shard, or the shard has left the node.
+func (h *Host) hasRecovered(shard topology.ShardID) bool {
+	r := h.findReplica(shard)
+	if r != nil && r.phase == phaseRemoved {
+		_, isMember := r.newest.findMember(h.config.Node) // A lost checkpoint may have been that of a later member.
+		return !isMember
+	}
+	return r != nil && r.phase == phaseActive && r.watermark.Member != 0
+}

@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage"
+)
+
+// replayLog adds to damages the replicas whose records do not continue their checkpoints.
+func (h *Host) replayLog(damages map[topology.ShardID]replicaDamage) error {
+	options := storage.WALOptions{
+		SegmentSize: h.config.Tuning.CheckpointBytes / segmentsPerCheckpoint, KeepValidPrefix: h.isReplicated(),
+		MustExist: len(h.replicas)+len(damages) > 0, // The WAL is created before the first checkpoint.
+
+		BeforeDroppingDamage: func() error {
+			return h.markDamaged(slices.AppendSeq(h.listReplicaShards(), maps.Keys(damages))...)
+		},
+	}
+	hasReplayed := map[*replica]bool{}
+	wal, report, err := storage.OpenWAL(h.config.FS, h.config.Executor, options, func(_ uint64, data []byte) error {
+		h.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.
+		var record logRecord
+		if err := decodeFromDisk(data, &record); err != nil {
+			return err
+		}
+		if len(record.Witnessed) > 0 {
+			h.witness.restoreRecords(record.Witnessed)
+			return nil
+		}
+		index := slices.IndexFunc(h.replicas, func(r *replica) bool { return r.epoch == record.Epoch && r.phase != phaseRemoved })
+		if index < 0 && h.isReplicated() {
+			return nil // The replica has been replaced.
+		} else if index < 0 {
+			return newGapError(&record)
+		}
+		r := h.replicas[index]
+		switch damage, isDamaged := damages[r.shard]; {
+		case isDamaged && damage.image == nil:
+		case r.isContinuedBy(&record):
+			hasReplayed[r] = true
+			return h.wrapShardError(r.shard, r.replayRecord(&record))
+		case record.Sequence <= r.sequence && !hasReplayed[r]: // The checkpoint supersedes it.
+		case !h.isReplicated():
+			return newGapError(&record)
+		default:
+			// The replica needs a new epoch, or it would reuse the sequence numbers of the records that it skips.
+			damages[r.shard] = replicaDamage{cause: newGapError(&record)}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	h.log.wal = wal
+	if report.Corruption != nil {
+		failpoint.Count("corrupt_wal_suffix_dropped")
+		h.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)
+		h.counters.Rebuilds++
+	} else if report.TornTail {
+		h.config.Logger.Warn("dropped an incomplete last write from the WAL")
+	}
+	return nil
+}
+
+func newGapError(record *logRecord) error {
+	return fmt.Errorf("%w: the predecessor of WAL record epoch=%d sequence=%d is missing", storage.ErrCorrupt, record.Epoch, record.Sequence)
+}
+
+// isContinuedBy also compares indexes, because the checkpoint of a snapshot extends the log without a record, and
+// because earlier builds reused sequence numbers after a gap.
+func (r *replica) isContinuedBy(record *logRecord) bool {
+	lastIndex := r.log.getLast().Index
+	if len(record.Entries) > 0 {
+		firstIndex := record.Entries[0].Position.Index
+		if firstIndex <= r.hardState.Commit || firstIndex > lastIndex+1 {
+			return false
+		}
+		lastIndex = record.Entries[len(record.Entries)-1].Position.Index
+	}
+	return record.Sequence == r.sequence+1 && record.HardState.Commit <= lastIndex
+}
+
+// replayRecord applies no entry to a replica whose record log is damaged.
+func (r *replica) replayRecord(record *logRecord) error {
+	r.sequence = record.Sequence
+	if record.Newest != nil {
+		r.adoptIncarnation(record.Newest.Incarnation)
+		r.learnMembership(*record.Newest)
+	}
+	if len(record.Runs) > 0 {
+		r.runs = record.Runs
+	}
+	r.log.appendEntries(decodeEntries(record.Entries))
+	// A record that was written during a snapshot install has an older commit index than the snapshot.
+	commit := max(r.hardState.Commit, record.HardState.Commit)
+	r.hardState = record.HardState
+	r.hardState.Commit = commit
+	if r.state.records == nil {
+		return nil
+	}
+	for _, logEntry := range r.log.getEntriesAfter(r.state.applied.Index)[:commit-r.state.applied.Index] {
+		if err := r.applyEntry(logEntry); err != nil {
+			return err
+		}
+	}
+	r.compactLog()
+	return nil
+}

@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+const (
+	// boundsName is a file of two blocks, which are overwritten in turn so that a torn write leaves the other.
+	boundsName       = "wal.bounds"
+	boundsMagic      = "ESWB"
+	boundsBlockCount = 2
+	boundsSize       = fileHeaderSize + 16 + checksumSize
+)
+
+// walBounds is what a log must contain. The segments alone cannot show that: without its first ones a log looks
+// checkpointed, and zeros over its last frames look unwritten.
+type walBounds struct {
+	firstSegment uint64
+	lastSequence uint64
+}
+
+// boundsFile is the state of the file boundsName, which has one writer at a time. A WAL first writes it after its
+// first frame, so that an earlier build, which would not maintain it, never runs beside it. That write replaces the
+// file, because what an earlier process wrote to it may be readable without being durable.
+type boundsFile struct {
+	saved     walBounds // zero until the first write
+	nextBlock int
+	isWriting bool
+	// requiredSequence is the lastSequence to save.
+	requiredSequence uint64
+}
+
+func (bounds walBounds) encodeBlock() []byte {
+	block := disk.AllocateBlocks(disk.BlockSize)
+	copy(block, appendChecksum(byteOrder.AppendUint64(byteOrder.AppendUint64(
+		encodeFileHeader(boundsMagic, formatVersion), bounds.firstSegment), bounds.lastSequence)))
+	return block
+}
+
+// readBounds returns the later of the intact blocks, or the zero value if the file does not exist.
+func readBounds(fs disk.FS) (loaded walBounds, err error) {
+	names, err := fs.List()
+	if !slices.Contains(names, boundsName) {
+		return walBounds{}, err
+	}
+	data, err := readFile(fs, boundsName)
+	if err != nil {
+		return walBounds{}, err
+	}
+	for index := 0; index < boundsBlockCount && index*disk.BlockSize+boundsSize <= len(data); index++ {
+		stored := data[index*disk.BlockSize:][:boundsSize]
+		if _, err := decodeFileHeader(boundsName, boundsMagic, stored); errors.Is(err, ErrUnsupportedVersion) {
+			return walBounds{}, err
+		} else if err != nil || !hasValidChecksum(stored) {
+			continue
+		}
+		bounds := walBounds{byteOrder.Uint64(stored[fileHeaderSize:]), byteOrder.Uint64(stored[fileHeaderSize+8:])}
+		if bounds.firstSegment >= loaded.firstSegment && bounds.lastSequence >= loaded.lastSequence {
+			loaded = bounds
+		}
+	}
+	if loaded == (walBounds{}) {
+		return loaded, newCorruptionError(boundsName, "no intact block")
+	}
+	return loaded, nil
+}
+
+// checkLog returns ErrCorrupt unless a log that starts in firstSegment and ends with lastSequence covers bounds.
+func (bounds walBounds) checkLog(firstSegment, lastSequence uint64) error {
+	switch {
+	case bounds == walBounds{}:
+	case firstSegment > bounds.firstSegment:
+		return newCorruptionError(formatSegmentName(bounds.firstSegment), "the segment is missing")
+	case lastSequence < bounds.lastSequence:
+		return newCorruptionError(boundsName, "the write-ahead log ends at sequence=%d, but sequence=%d was durable", lastSequence, bounds.lastSequence)
+	}
+	return nil
+}
+
+// SaveBounds records in the background how far the log is durable, so that OpenWAL reports the loss of those frames
+// even if no later one is left. Without KeepValidPrefix, every flush does so itself.
+func (w *WAL) SaveBounds() {
+	w.bounds.requiredSequence = w.durableSequence
+	w.startBoundsWrite()
+}
+
+func (w *WAL) startBoundsWrite() {
+	saved := w.bounds.saved
+	if w.bounds.isWriting || w.err != nil || w.bounds.requiredSequence == 0 {
+		return
+	}
+	firstIndex := slices.IndexFunc(w.segments, func(retained *segment) bool { return retained.number >= w.getRemovalLimit() })
+	next := walBounds{firstSegment: w.segments[firstIndex].number, lastSequence: w.durableSequence}
+	if next.firstSegment == saved.firstSegment && saved.lastSequence >= w.bounds.requiredSequence {
+		return
+	}
+	w.bounds.isWriting = true
+	offset := int64(w.bounds.nextBlock * disk.BlockSize)
+	w.executor.Submit(func() error {
+		block := next.encodeBlock()
+		if saved == (walBounds{}) {
+			return replaceFile(w.fs, boundsName, boundsName+temporarySuffix, func(file disk.File) error {
+				return disk.WriteAndSync(file, slices.Repeat(block, boundsBlockCount), 0)
+			})
+		}
+		file, err := w.fs.OpenDirectFile(boundsName)
+		if err != nil {
+			return err
+		}
+		return errors.Join(disk.WriteAndSync(file, block, offset), file.Close())
+	}, func(err error) {
+		w.bounds.isWriting = false
+		if w.recordError(err); w.err == nil {
+			w.bounds.saved, w.bounds.nextBlock = next, (w.bounds.nextBlock+1)%boundsBlockCount
+		}
+		w.startBoundsWrite()
+		w.maintainSegments()
+		w.completeBoundedBatch()
+	})
+}
