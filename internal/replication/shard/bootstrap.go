@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -55,6 +57,8 @@ func (h *Host) createShards() (states []creationState) {
 		if r.phase == phasePolling && r.canCreateShard() {
 			r.logger.Info("creating the shard")
 			r.adoptAnswers(r.findLongestLog(r.hasAnswered))
+		} else if r.role == raft.StatePreCandidate && r.hardState.Term == 0 {
+			r.election.deadline = h.clock // The other voters dropped its requests until they had created the shard.
 		}
 		if r.isOutsideGroup() {
 			continue
