@@ -52,7 +52,7 @@ type Engine struct {
 	packets   packetSet
 	budget    packetBudget
 	// servingShards holds one shard of each other site, by site index.
-	servingShards map[int]topology.ShardID
+	servingShards map[int]servingShard
 	// localEnvelopes are addressed to shards led by this node.
 	localEnvelopes []*protocol.Envelope
 	hasNewLeader   bool
@@ -69,7 +69,7 @@ type leader struct {
 
 // New opens a node's state.
 func New(config Config) (*Engine, error) {
-	engine := &Engine{config: config, budget: newPacketBudget(len(config.Cluster.Sites)), servingShards: map[int]topology.ShardID{}}
+	engine := &Engine{config: config, budget: newPacketBudget(len(config.Cluster.Sites)), servingShards: map[int]servingShard{}}
 	engine.directory = newDirectory(engine)
 	engine.router = newRouter(engine)
 	var err error
