@@ -240,12 +240,14 @@ func startLoadingState(config Config, r *replica, saved *checkpoint, options sto
 	go func() { _, _ = waitForRows() }() // A pure function, so the result is deterministic.
 	r.log.compacted, r.checkpointer.rowBytes = saved.Image.Applied, len(saved.Image.Rows)
 	name := getRecordsName(r.shard)
-	waitForRecords := func() (*storage.RecordStore, error) { return nil, storage.RemoveRecordStore(config.FS, name) }
 	if r.newest.hasRemoved(r.id) {
 		r.phase = phaseRemoved
-	} else {
-		waitForRecords = storage.StartOpeningRecordStore(config.FS, config.Executor, name, options)
+		return func() (err error) {
+			r.state, err = waitForRows()
+			return errors.Join(err, storage.RemoveRecordStore(config.FS, name))
+		}
 	}
+	waitForRecords := storage.StartOpeningRecordStore(config.FS, config.Executor, name, options)
 	return func() (err error) {
 		records, recordsErr := waitForRecords()
 		r.state, err = waitForRows()

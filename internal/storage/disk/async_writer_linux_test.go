@@ -19,7 +19,7 @@ func TestBlockedSubmissionStopsNoOtherGoroutine(t *testing.T) {
 	if writer == nil {
 		t.Skip("the kernel offers no asynchronous I/O")
 	}
-	defer writer.close() //nolint:errcheck // The test has ended.
+	defer writer.close()
 	var descriptors [2]int
 	if err := unix.Pipe(descriptors[:]); err != nil {
 		t.Fatal(err)
@@ -37,7 +37,7 @@ func TestBlockedSubmissionStopsNoOtherGoroutine(t *testing.T) {
 	if !drainTimer.Reset(0) {
 		t.Errorf("the submission or a garbage collection blocked for timeout=%v", timeout)
 	}
-	<-results
+	t.Logf("the write ended with err=%v", <-results)
 }
 
 func TestInterruptedWriteIsRepeated(t *testing.T) {
