@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/escrowd/escrowd/client"
 )
 
 // formatLargeBatch returns a batch of 100 grants whose body has size bytes.
@@ -128,6 +130,50 @@ func TestBalancerServesDuringQuickRollingRestart(t *testing.T) {
 				}
 				requireNoError(t, fixture.deployment.StartNode(node))
 				fixture.waitUntilReady(node.URL)
+			}
+		})
+	}
+}
+
+func TestRequestsLeaveASilentNode(t *testing.T) {
+	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
+		t.Run(configName, func(t *testing.T) {
+			fixture := startNodes(t)
+			fixture.startBalancer("../../deploy/"+configName, terminationHost)
+			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
+			sendBatches := func() {
+				var calls sync.WaitGroup
+				for index := range 30 {
+					calls.Go(func() {
+						if status, body, err := fixture.sendRequest(http.MethodPost, fixture.balancerURL+"/v1/batch", formatLargeBatch(index, 20<<10)); status != http.StatusOK {
+							t.Errorf("a batch got status=%d body=%.80q error=%v", status, body, err)
+						}
+					})
+				}
+				calls.Wait()
+			}
+			sendBatches() // This opens connections to every node.
+			requireNoError(t, fixture.deployment.PauseNode(fixture.deployment.ListNodes()[0]))
+			sendBatches()
+
+			// Open streams make the silent node the one with the fewest connections.
+			for range 6 {
+				goClient, err := client.Connect(t.Context(), client.Config{Endpoints: []string{fixture.balancerURL}, Token: fixture.token, TLS: fixture.tlsConfig})
+				requireNoError(t, err)
+				defer goClient.Close()
+				_, err = goClient.Grant(t.Context(), client.GrantRequest{ID: goClient.NewID(), Pool: "show", Quantity: 1})
+				requireNoError(t, err)
+			}
+			const requestCount, connectTimeout = 20, 750 * time.Millisecond
+			slowCount := 0
+			for range requestCount {
+				startTime := time.Now()
+				if _, _, err := fixture.sendRequest(http.MethodGet, fixture.balancerURL+"/v1/grants/0-0", ""); err != nil || time.Since(startTime) >= connectTimeout {
+					slowCount++
+				}
+			}
+			if slowCount > requestCount/2 {
+				t.Errorf("slowCount=%d of %d requests waited for the silent node", slowCount, requestCount)
 			}
 		})
 	}
