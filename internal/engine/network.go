@@ -57,6 +57,10 @@ func (network network) IsSuspected(shard topology.ShardID) bool {
 	return network.findLeader(shard) == nil && network.directory.getRoute(shard).probeCount >= suspectedProbeCount
 }
 
+func (network network) HasResponded(shard topology.ShardID) bool {
+	return network.findLeader(shard) != nil || (network.now.Monotonic < network.directory.getRoute(shard).replyExpiresAt && !network.IsSuspected(shard))
+}
+
 func (network network) GetLeaderTerm(shard topology.ShardID) uint64 {
 	return network.directory.getRoute(shard).term
 }

@@ -59,6 +59,8 @@ type routeProbe struct {
 	usedAt, verifyAt, lastRoundAt time.Duration
 	// Until confirmedUntil, the leader has recently responded to a query, and probably has nothing else to send.
 	confirmedUntil time.Duration
+	// Until replyExpiresAt, the last response is evidence that the shard is serving.
+	replyExpiresAt time.Duration
 	// probeCount is the number of rounds of evidence against the shard, from its leader or from its whole site.
 	probeCount        int
 	overdueRoundCount int
@@ -130,7 +132,7 @@ func (prober *prober) recordReply(route *route) {
 	if route.overdueRoundCount >= unreachableProbeCount && now-route.evidence.queriedAt < firstProbeDelay {
 		prober.engine.budget.recoveryQueries.addTokens(recoveryTokens)
 	}
-	route.hasStarted = true
+	route.hasStarted, route.replyExpiresAt = true, now+verifyInterval
 	route.resetProbing()
 	prober.getSite(route).evidence.clearRounds()
 }
@@ -139,6 +141,9 @@ func (prober *prober) recordQueryResponse(from topology.NodeID, roundTrip time.D
 	site := &prober.sites[from.GetSiteIndex()]
 	site.evidence.clearRounds()
 	site.delay.recordRoundTrip(prober.engine.now.Monotonic, from, roundTrip)
+	if roundTrip < firstProbeDelay {
+		prober.engine.budget.leaderQueries.addTokens(1) // An overloaded site gives no prompt responses.
+	}
 }
 
 func (prober *prober) getSite(route *route) *siteProbe {

@@ -113,6 +113,7 @@ func (envelope *Envelope) CountItems() int {
 // HasReply reports whether the envelope shows that its sender hears the receiver.
 func (envelope *Envelope) HasReply() bool {
 	return len(envelope.LeaseGrants) > 0 || len(envelope.LeaseAcks) > 0 ||
+		slices.ContainsFunc(envelope.Handoffs, func(handoff Handoff) bool { return !handoff.isRequest() }) ||
 		slices.ContainsFunc(envelope.Transfers, func(transfer Transfer) bool { return transfer.IsReply })
 }
 
@@ -233,6 +234,8 @@ type Handoff struct {
 	CreatedLimit int64
 	// Age is a hint in a request: how long the release has waited.
 	Age time.Duration
+	// Lateness is a hint in a request: how long an expiry had been due when that wait began.
+	Lateness time.Duration
 	// NextTarget is a hint in a rejection.
 	NextTarget topology.ShardID
 }
@@ -318,9 +321,12 @@ type FailureDetector interface {
 	IsReachable(shard topology.ShardID) bool
 	// IsSuspected is true once a shard has been unresponsive for longer than any round trip.
 	IsSuspected(shard topology.ShardID) bool
+	// HasResponded is true if a shard has responded recently and is not suspected. The methods above are optimistic
+	// about a shard that was never probed, so a step that cannot be withdrawn needs this one.
+	HasResponded(shard topology.ShardID) bool
 	// GetLeaderTerm returns the newest known term of a shard.
 	GetLeaderTerm(shard topology.ShardID) uint64
-	// ProbeShard makes IsReachable meaningful for a shard that has not been sent anything.
+	// ProbeShard makes IsReachable and HasResponded meaningful for a shard that has not been sent anything.
 	ProbeShard(shard topology.ShardID)
 	// FindServingShard returns a shard of another site that has reported that it is serving. It may have failed since.
 	FindServingShard(siteIndex int) (shard topology.ShardID, found bool)

@@ -770,14 +770,15 @@ func (z *ForwardedResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendInt64(o, z.Units)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendDuration(o, z.Age)
+	o = msgp.AppendDuration(o, z.Lateness)
 	o = msgp.AppendUint32(o, uint32(z.NextTarget))
 	return
 }
@@ -790,8 +791,8 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -828,6 +829,11 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age")
 		return
 	}
+	z.Lateness, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lateness")
+		return
+	}
 	{
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
@@ -843,7 +849,7 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Handoff) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size
 	return
 }
 

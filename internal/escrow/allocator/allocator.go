@@ -99,8 +99,8 @@ type Allocator struct {
 	// nextExpiriesAt is the earliest time for the next group of expiries.
 	nextExpiriesAt time.Duration
 
-	registration registration
-	handoffCount uint64
+	registration  registration
+	lastHandoffID uint64
 }
 
 // New starts a term. Its cost does not depend on the number of pools or holds.

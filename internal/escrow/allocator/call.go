@@ -45,6 +45,7 @@ func (allocator *Allocator) Execute(now Time, caller Caller, request *protocol.R
 		allocator.Network.Respond(allocator.shard, caller, &protocol.Response{Code: protocol.CodeOverloaded})
 		return
 	}
+	allocator.expireLateHolds()
 	allocator.dispatch(&call{caller: caller, request: *request, arrivedAt: now.Monotonic})
 }
 

@@ -27,6 +27,9 @@ type decrement struct {
 	// foreign is set if the grant's id is homed at another shard.
 	foreign *foreignRelease
 
+	// lateness is how long the decrement had been due when call arrived.
+	lateness time.Duration
+
 	stage stage
 	// searchStartedAt is 0 until the decrement is first routed at this shard.
 	searchStartedAt time.Duration
@@ -78,6 +81,9 @@ func (allocator *Allocator) startDecrement(pool *pool, planned *decrement, curre
 }
 
 func (allocator *Allocator) addDecrement(pool *pool, added *decrement) {
+	if added.call.request.Operation == protocol.OperationExpire {
+		added.lateness = time.Duration(allocator.now.WallMillis-added.record.ExpiresAtMillis) * time.Millisecond
+	}
 	allocator.getProof(pool)
 	pool.decrements = append(pool.decrements, added)
 }

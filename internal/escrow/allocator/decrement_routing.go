@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
@@ -34,8 +35,8 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 			current.isCombining = current.isCombining || decision.Action == release.ActionCombine
 			wakeAt = min(wakeAt, now+max(decision.Duration, time.Millisecond))
 		case !isCovered:
-			allocator.handOffShortfall(pool, current)
-		case current.stage == stageSearching && (!isPaused || now-current.call.arrivedAt >= maxInvalidationPause):
+			wakeAt = min(wakeAt, allocator.handOffShortfall(pool, current))
+		case current.stage == stageSearching && (!isPaused || current.lateness+now-current.call.arrivedAt >= maxInvalidationPause):
 			current.stage, current.isCombining = stageInvalidating, !current.isMint()
 			allocator.Counters.InvalidatingReleases++
 		}
@@ -45,6 +46,7 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 		if current.stage == stageHandedOff {
 			allocator.repeatHandoff(pool, current)
 		}
+		allocator.serveBlockedReads(current)
 		switch {
 		case !current.call.isParked:
 		case current.stage == stageHandedOff || !isCovered: // A handoff can wait for as long as a cut lasts.
@@ -55,6 +57,24 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 	}
 	pool.dropFinishedCalls()
 	return wakeAt
+}
+
+// serveBlockedReads responds to the reads behind a release that is taking long. It has had no effect unless it is
+// handed off, and only the target knows then. The reads of an overdue hold must wait for its expiry.
+func (allocator *Allocator) serveBlockedReads(current *decrement) {
+	owner, record := current.call, &current.record
+	if !owner.isParked || current.stage == stageHandedOff || current.isMint() || allocator.now.Monotonic-owner.arrivedAt < release.MaxSearchTime ||
+		(record.State == protocol.StateHeld && record.ExpiresAtMillis <= allocator.now.WallMillis) {
+		return
+	}
+	owner.blockedCalls = slices.DeleteFunc(owner.blockedCalls, func(blocked *call) bool {
+		isRead := blocked.request.Operation == protocol.OperationGetGrant
+		if isRead {
+			allocator.releaseSlot(blocked)
+			allocator.completeCall(blocked, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(owner.request.ID)})
+		}
+		return isRead
+	})
 }
 
 func (allocator *Allocator) routeDecrement(pool *pool, router *release.Router, current *decrement, olderCount int) release.Decision {

@@ -18,6 +18,8 @@ const (
 	maxPacedLateness      = 750 * time.Millisecond
 	maxExpiriesPerAdvance = 128
 	unpacedExpiryInterval = time.Microsecond
+	// expiriesPerRequest exceeds the one hold that a request can add.
+	expiriesPerRequest = 2
 	// expiryPollInterval bounds the effect of a wall-clock jump on the next expiry.
 	expiryPollInterval = 250 * time.Millisecond
 )
@@ -32,8 +34,20 @@ func (allocator *Allocator) expireHolds() {
 		count, interval = pacedExpiryCount, expiryInterval
 	}
 	allocator.nextExpiriesAt = now.Monotonic + interval
+	allocator.expireDueHolds(count)
+}
+
+// expireLateHolds precedes each request. A turn admits any number of requests, whose holds would otherwise outrun the
+// expiries of the turns.
+func (allocator *Allocator) expireLateHolds() {
+	if allocator.ledger.GetEarliestExpiry() != deadline.Never && allocator.getExpiryLateness() >= maxPacedLateness {
+		allocator.expireDueHolds(expiriesPerRequest)
+	}
+}
+
+func (allocator *Allocator) expireDueHolds(count int) {
 	for range count {
-		id, isDue := allocator.ledger.PopDueHold(now.WallMillis)
+		id, isDue := allocator.ledger.PopDueHold(allocator.now.WallMillis)
 		if !isDue {
 			return
 		}

@@ -2,7 +2,9 @@ package allocator
 
 import (
 	"slices"
+	"time"
 
+	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -11,6 +13,9 @@ import (
 )
 
 // Both ends of spec/handoff.md.
+
+// probePollInterval is short because no event reports the response to a probe.
+const probePollInterval = 5 * time.Millisecond
 
 // foreignRelease is the target's view of a handoff.
 type foreignRelease struct {
@@ -35,11 +40,14 @@ func (allocator *Allocator) handOff(pool *pool, current *decrement, target topol
 	allocator.Counters.HandedOffReleases++
 }
 
-// takeHandoffID returns a number that no leader of this shard has used before.
+// takeHandoffID returns a number that no leader of this shard has used before. Each term starts at a random one,
+// because a term's number can repeat after a restore or a vouch.
 func (allocator *Allocator) takeHandoffID() uint64 {
-	const termShift = 40
-	allocator.handoffCount++
-	return allocator.Log.GetTerm()<<termShift | allocator.handoffCount
+	if allocator.lastHandoffID == 0 {
+		allocator.lastHandoffID = allocator.Random.Uint64()
+	}
+	allocator.lastHandoffID++
+	return allocator.lastHandoffID
 }
 
 // resumeHandoffs locks the ids of an earlier leader's handoffs. Their callers' retries queue behind them.
@@ -69,7 +77,7 @@ func (allocator *Allocator) repeatHandoff(pool *pool, current *decrement) {
 		current.handoffTimer.RecordSend(now, targetTerm)
 		allocator.sendHandoff(target, protocol.Handoff{
 			Pool: row.Pool, Kind: protocol.HandoffRequest, ID: row.ID, Units: row.Units,
-			CreatedLimit: pool.rights.Account.GetCreatedLimit(), Age: now - current.call.arrivedAt,
+			CreatedLimit: pool.rights.Account.GetCreatedLimit(), Age: now - current.call.arrivedAt, Lateness: current.lateness,
 		})
 	}
 }
@@ -95,7 +103,7 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 	case isDecided && isApplied:
 		allocator.respondToHandoff(foreign, protocol.HandoffApplied, 0)
 	case isDecided:
-		allocator.respondToHandoff(foreign, protocol.HandoffRejected, allocator.Cluster.GetBroker(pool.name, from.GetSiteIndex()))
+		allocator.respondToHandoff(foreign, protocol.HandoffRejected, from) // Only a first rejection has evidence about a target.
 	case pool.rights.Account.IsDeleted():
 		allocator.rejectHandoff(key, foreign, allocator.Cluster.GetOrigin(pool.name))
 	default:
@@ -104,7 +112,7 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 			isInternal: true, arrivedAt: allocator.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
 		})
 		if parked != nil {
-			allocator.addDecrement(pool, &decrement{call: parked, units: message.Units, foreign: foreign})
+			allocator.addDecrement(pool, &decrement{call: parked, units: message.Units, foreign: foreign, lateness: message.Lateness + message.Age})
 		}
 	}
 }
@@ -155,8 +163,8 @@ func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 
 // handOffShortfall passes on a release that this shard's count cannot cover: from a member to its broker, from there
 // to the site whose units it last resold, and in the end to the origin, which has no limit. A handoff cannot be
-// withdrawn, so the release stays here while its target is suspected.
-func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) {
+// withdrawn, so the release stays here until its target has responded. It returns the next deadline.
+func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) time.Duration {
 	origin := allocator.Cluster.GetOrigin(pool.name)
 	target := origin
 	switch lender, hasLender := pool.rights.Account.GetLender(); {
@@ -168,11 +176,19 @@ func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) {
 	if !allocator.outbox.IsReachable(target) {
 		target = origin
 	}
-	if current.stage = stageSearching; allocator.outbox.IsSuspected(target) || allocator.now.Monotonic < current.nextHandoffAt {
-		return
+	current.stage = stageSearching
+	switch now := allocator.now.Monotonic; {
+	case now < current.nextHandoffAt:
+		return current.nextHandoffAt
+	case !allocator.outbox.HasResponded(target):
+		if allocator.outbox.ProbeShard(target); allocator.outbox.IsSuspected(target) {
+			return deadline.Never
+		}
+		return now + probePollInterval
 	}
 	if target == pool.rights.GetPrimary() {
 		pool.rights.ReportCount()
 	}
 	allocator.handOff(pool, current, target)
+	return deadline.Never
 }

@@ -53,6 +53,7 @@ func (*singleShard) GetLeaderTerm(topology.ShardID) uint64         { return 1 }
 func (shard *singleShard) GetProposedCount() uint64                { return shard.batchCount }
 func (shard *singleShard) GetCommittedCount() uint64               { return shard.batchCount }
 func (*singleShard) IsReachable(topology.ShardID) bool             { return true }
+func (*singleShard) HasResponded(topology.ShardID) bool            { return true }
 func (*singleShard) IsSuspected(topology.ShardID) bool             { return false }
 func (*singleShard) FindServingShard(int) (topology.ShardID, bool) { return 0, false }
 func (*singleShard) ProbeShard(topology.ShardID)                   {}

@@ -189,7 +189,11 @@ func (allocator *Allocator) touchPoolsAwaitingCommit() {
 // failPoolRequests answers the requests that were waiting when the pool was deleted.
 func (allocator *Allocator) failPoolRequests(pool *pool) {
 	for _, waiter := range pool.waiters {
-		allocator.completeWithCode(waiter, protocol.CodePoolNotFound)
+		if waiter.request.Operation == protocol.OperationDeletePool {
+			allocator.startDeletion(pool, waiter) // Other shards can sell until the deletion has finished.
+		} else {
+			allocator.completeWithCode(waiter, protocol.CodePoolNotFound)
+		}
 	}
 	for _, decrement := range pool.decrements {
 		// A handoff may have been applied before the deletion, so it still needs its answer.

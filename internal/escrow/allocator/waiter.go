@@ -82,6 +82,9 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 		case pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units):
 			allocator.refuse(waiter)
 			keepsPosition = keepsPosition && (!waiter.hasPriority || unitNeed.Priority.Units > 0)
+		case exceedsReachableUnits(now, estimate, waiter) && age < callTimeout && estimate.ValidAt < waiter.arrivedAt:
+			proofNeed.AddRequest(units, waiter.arrivedAt) // A release may have followed the estimate.
+			waiter.hasPriority = false
 		case exceedsReachableUnits(now, estimate, waiter):
 			allocator.completeWithCode(waiter, protocol.CodeRightsUnreachable)
 		case age >= callTimeout:
@@ -125,7 +128,8 @@ func exceedsReachableUnits(now time.Duration, estimate proof.Estimate, waiter *c
 		return false
 	}
 	if estimate.HasFallback {
-		estimate.ChangedAt = now // Only this request's own recall shows what that site holds.
+		// Only this request's own recall shows what that site holds, once newer requests cannot take the units.
+		estimate.ChangedAt = max(now, waiter.arrivedAt+starvationTime)
 	}
 	waiter.shortageSince = cmp.Or(waiter.shortageSince, estimate.ChangedAt)
 	return now-waiter.shortageSince >= gatherTimeout

@@ -62,11 +62,16 @@ func (pool *Pool) Distribute(units int64, weights []int64) {
 		high, low := bits.Mul64(uint64(ownPart), getWeight(siteIndex))
 		part, _ := bits.Div64(high, low, max(totalWeight, 1))
 		ownPart, totalWeight = ownPart-int64(part), totalWeight-getWeight(siteIndex)
-		link := pool.Account.OpenLink(pool.tree.Cluster.GetBroker(pool.name, siteIndex))
-		link.SetOwed(min(link.GetRow().Owed+int64(part), protocol.MaxUnits))
-		pool.announcer.Announce(link)
+		pool.offerUnits(pool.tree.Cluster.GetBroker(pool.name, siteIndex), int64(part))
 	}
 	pool.spreadInSite(ownPart)
+}
+
+// offerUnits transfers units once the peer responds. Until then they stay on sale here.
+func (pool *Pool) offerUnits(peer topology.ShardID, units int64) {
+	link := pool.Account.OpenLink(peer)
+	link.SetOwed(min(link.GetRow().Owed+units, protocol.MaxUnits))
+	pool.announcer.Announce(link)
 }
 
 // IsDistributed reports whether every reachable peer has confirmed its part.
@@ -92,8 +97,10 @@ func (pool *Pool) spreadInSite(units int64) {
 			continue
 		}
 		for rank := 1; rank < shardCount; rank++ {
-			if peer := pool.tree.Cluster.GetRankedShard(pool.primary, rank); pool.tree.Peers.IsReachable(peer) {
+			if peer := pool.tree.Cluster.GetRankedShard(pool.primary, rank); pool.tree.Peers.HasResponded(peer) {
 				pool.transferUnits(peer, part)
+			} else if pool.tree.Peers.IsReachable(peer) {
+				pool.offerUnits(peer, part)
 			}
 		}
 		return

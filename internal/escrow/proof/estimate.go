@@ -17,20 +17,26 @@ type Estimate struct {
 	HasCounts bool
 	// ChangedAt is when another field was last seen to change.
 	ChangedAt time.Duration
+	// The estimate includes every release that was acknowledged before ValidAt.
+	ValidAt time.Duration
 }
 
 // GetEstimate returns the hints of the last bound or, at a broker, of the floors.
 func (pool *Pool) GetEstimate(now time.Duration) Estimate {
 	estimate := Estimate{MaxUnallocated: pool.estimateMaxUnallocated(now), ChangedAt: pool.estimate.ChangedAt}
+	validAt := now // A release invalidates the leases that it affects.
 	if pool.tree.SelectBroker(pool.name, pool.tree.GetSiteIndex()) == pool.tree.Shard {
 		estimate.Availability = pool.addRemoteAvailability(now, pool.getOwnAvailability(now))
-	} else if pool.getRecentBound(now) != (protocol.LeaseGrant{}) {
-		estimate.Availability = pool.sources[pool.tree.GetSiteIndex()].getAvailability(now)
+	} else if bound := pool.getRecentBound(now); bound != (protocol.LeaseGrant{}) {
+		if estimate.Availability = pool.sources[pool.tree.GetSiteIndex()].getAvailability(now); !pool.holdsBound(now) {
+			validAt = bound.RequestedAt
+		}
 	}
 	if estimate.HasCounts = estimate.IsComplete && pool.need.RequestsCounts; estimate != pool.estimate {
 		estimate.ChangedAt = now
 	}
 	pool.estimate = estimate
+	estimate.ValidAt = validAt
 	return estimate
 }
 

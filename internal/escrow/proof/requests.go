@@ -129,7 +129,12 @@ func (pool *Pool) getRequestTime(now time.Duration, source *source, shortage pro
 	switch {
 	case isOwnSite && pool.need.MaxQuantity == 0 && expiresAt <= now:
 		return deadline.Never, false
-	case !source.isOpen || (isOwnSite && pool.need.MaxQuantity > 0 && !pool.isCoveredByRequest(now, source)):
+	case !source.isOpen:
+		return now, false
+	case isOwnSite && pool.need.MaxQuantity > 0 && !pool.isCoveredByRequest(now, source):
+		if pool.estimate.HasUnreachable && pool.estimate.FreeUnits < pool.need.MaxQuantity {
+			return retry.GetNextTick(source.requestedAt), false // Every request on an exhausted side of a cut gets here.
+		}
 		return now, false
 	case shortage.RequestsPause != sent.RequestsPause || (shortage.RequestsCounts && !sent.RequestsCounts),
 		shortage.RequestsEstimate && !sent.RequestsEstimate:

@@ -105,6 +105,9 @@ func (*Shard) IsReachable(topology.ShardID) bool { return true }
 // IsSuspected implements protocol.Peers.
 func (shard *Shard) IsSuspected(peer topology.ShardID) bool { return shard.Suspected[peer] }
 
+// HasResponded implements protocol.Peers.
+func (shard *Shard) HasResponded(peer topology.ShardID) bool { return !shard.Suspected[peer] }
+
 // GetLeaderTerm implements protocol.Peers.
 func (*Shard) GetLeaderTerm(topology.ShardID) uint64 { return 1 }
 

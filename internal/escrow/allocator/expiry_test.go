@@ -1,0 +1,53 @@
+package allocator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+func TestHoldsCannotOutrunExpiry(t *testing.T) {
+	const holdsPerTurn, turnMillis, maxLateness = 1000, 20, 2 * maxPacedLateness
+	shard := newSingleShard(t)
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: protocol.MaxUnits})
+	for index := range 150 * holdsPerTurn {
+		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: showPool, Quantity: 1, TTLMillis: 1})
+		if index%holdsPerTurn == 0 {
+			shard.now.Monotonic, shard.now.WallMillis = shard.now.Monotonic+turnMillis*time.Millisecond, shard.now.WallMillis+turnMillis
+			shard.runTurns(1)
+		}
+	}
+	if lateness := shard.allocator.getExpiryLateness(); lateness > maxLateness {
+		t.Errorf("lateness=%v, expected at most %v", lateness, maxLateness)
+	}
+}
+
+// Only some of a pool's expiries wait at a time, and each group must not start the pause again.
+func TestWaitingRequestPausesExpiriesOnce(t *testing.T) {
+	const holdCount, step = 2 * maxParkedExpiries, 50 * time.Millisecond
+	linked := newLinkedShards(t)
+	origin, _, remoteBroker := linked.getRoles()
+	origin.execute(protocol.OperationCreatePool, "", 4*holdCount)
+	for index := range holdCount {
+		origin.allocator.Execute(linked.now, Caller{}, &protocol.Request{
+			Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: linkedPool, Quantity: 1, TTLMillis: 500,
+		})
+	}
+	account := origin.allocator.ledger.GetPool(linkedPool)
+	if linked.runFor(step); account.GetRow().Held != holdCount {
+		t.Fatalf("held=%d, expected %d", account.GetRow().Held, holdCount)
+	}
+	for range (maxInvalidationPause + 2*time.Second) / step {
+		request := protocol.LeaseRequest{Pool: linkedPool, RequestedAt: linked.now.Monotonic, Shortage: protocol.Shortage{Quantity: 1, RequestsPause: true}}
+		origin.allocator.Receive(linked.now, &protocol.Envelope{
+			From: remoteBroker.id, Term: 1, Incarnation: remoteBroker.allocator.ledger.GetIdentity().Incarnation, LeaseRequests: []protocol.LeaseRequest{request},
+		})
+		linked.runFor(step)
+		linked.now.WallMillis += step.Milliseconds()
+	}
+	if account.GetRow().Held != 0 {
+		t.Errorf("held=%d at wallMillis=%d, expected 0", account.GetRow().Held, linked.now.WallMillis)
+	}
+}
