@@ -42,7 +42,7 @@ type call struct {
 // formatTarget returns the path and query of a call on the pool or grant name. A name that a proxy
 // could rewrite in the path goes in the query parameter alias.
 func formatTarget(prefix, alias, name, suffix string, parameters ...string) string {
-	if !protocol.IsPathSafe(name) {
+	if !protocol.IsPathSafe(name) || strings.Contains(name, "/") { // A proxy that decodes "show%2Faudit" would name the audit of "show".
 		name, parameters = protocol.NamePlaceholder, append(parameters, alias+"="+url.QueryEscape(name))
 	}
 	return strings.TrimSuffix(prefix+url.PathEscape(name)+suffix+"?"+strings.Join(parameters, "&"), "?")

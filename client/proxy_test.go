@@ -96,11 +96,13 @@ func TestEndpointWithAMaintenancePageIsSkipped(t *testing.T) {
 	connected.Close()
 }
 
-func TestAuditOfAnotherPoolIsNotTakenForAStatus(t *testing.T) {
-	connected, _ := connectThroughProxy(t, func(topology.NodeID, protocol.Request) protocol.Response {
-		return protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Pools: []protocol.PoolCounters{{Pool: "show"}}}}
+func TestPoolNamedLikeARouteIsReadThroughAProxyThatDecodesSlashes(t *testing.T) {
+	connected, _ := connectThroughProxy(t, func(_ topology.NodeID, request protocol.Request) protocol.Response {
+		return apitest.RespondWithSuccess(request)
 	})
-	if pool, err := connected.GetPool(makeContext(t), "show/audit"); !errors.Is(err, client.ErrUnexpectedResponse) {
-		t.Errorf("got pool=%+v and err=%v, expected ErrUnexpectedResponse", pool, err)
+	for _, name := range []string{"show/audit", "show/grants", "show/2"} {
+		if pool, err := connected.GetPool(makeContext(t), name); err != nil || pool.Name != name {
+			t.Errorf("name=%q: got pool=%+v and err=%v", name, pool, err)
+		}
 	}
 }

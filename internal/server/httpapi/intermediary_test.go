@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -103,5 +104,12 @@ func TestNullMemberCountsAsOmitted(t *testing.T) {
 func TestDescriptionNamesAServer(t *testing.T) {
 	if len(loadDescription(t).Servers) == 0 {
 		t.Error("the description has no servers, so a generated client has no base URL")
+	}
+}
+
+func TestRelayKeepsASlashOutOfThePath(t *testing.T) {
+	route := &routes[slices.IndexFunc(routes, func(route route) bool { return route.pattern == "/v1/pools/{pool}" })]
+	if target := (&exchange{parameter: "show/audit"}).formatTarget(route); target != "/v1/pools/-?pool_name=show%2Faudit" {
+		t.Errorf("target=%s, which a balancer that decodes slashes turns into an audit", target)
 	}
 }

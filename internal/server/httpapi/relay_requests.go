@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -47,13 +49,16 @@ func (relay *Relay) relayRequest(exchange *exchange, route *route, upstream Upst
 
 // formatTarget encodes the path again, because net/http would decode the slashes of one that has other raw bytes.
 func (exchange *exchange) formatTarget(route *route) string {
-	parameter := exchange.parameter
-	if exchange.query.Has(pathParameterAliases[route.parameterName]) {
+	parameter, query := exchange.parameter, url.Values{}
+	maps.Copy(query, exchange.query)
+	// A balancer that decodes "show%2Faudit" would name the audit of "show".
+	if alias, hasAlias := pathParameterAliases[route.parameterName]; hasAlias && (query.Has(alias) || strings.Contains(parameter, "/")) {
+		query.Set(alias, parameter)
 		parameter = protocol.NamePlaceholder
 	}
 	target := route.prefix + url.PathEscape(parameter) + route.suffix
-	if len(exchange.query) > 0 {
-		target += "?" + exchange.query.Encode()
+	if len(query) > 0 {
+		target += "?" + query.Encode()
 	}
 	return target
 }
