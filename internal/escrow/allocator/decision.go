@@ -33,6 +33,8 @@ func (allocator *Allocator) executeDecision(current *call) {
 		allocator.completeWithCode(current, protocol.CodePoolNotFound)
 	case current.isRaise():
 		allocator.claimID(current)
+	case request.TTLMillis > 0 && allocator.ledger.CountHolds() >= maxOpenHolds:
+		allocator.completeWithCode(current, protocol.CodeOverloaded)
 	default:
 		if request.Operation == protocol.OperationGrant {
 			pool.rights.RecordAttempt(allocator.now.Monotonic, request.Quantity)

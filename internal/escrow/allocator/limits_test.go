@@ -90,3 +90,35 @@ func TestParkedCallsOfOnePoolLeaveRoomForOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenHoldsAreBounded(t *testing.T) {
+	const expectedCount = 2_000_000
+	shard := newSingleShard(t)
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: protocol.MaxUnits})
+	shard.runTurns(1)
+	makeHold := func(id string) protocol.Request {
+		return protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: showPool, Quantity: 1, TTLMillis: 86_400_000}
+	}
+	for index := range expectedCount {
+		if shard.execute(makeHold(fmt.Sprint(index))); index%1000 == 999 {
+			shard.runTurns(1)
+		}
+	}
+	for _, step := range []struct {
+		request  protocol.Request
+		expected protocol.Code
+	}{
+		{makeHold("excess"), protocol.CodeOverloaded},
+		{makeHold("0"), protocol.CodeOK},
+		{protocol.Request{Operation: protocol.OperationGrant, ID: "permanent", Pool: showPool, Quantity: 1}, protocol.CodeOK},
+		{protocol.Request{Operation: protocol.OperationConfirm, ID: "0"}, protocol.CodeOK},
+		{makeHold("excess"), protocol.CodeOK},
+		{makeHold("next"), protocol.CodeOverloaded},
+	} {
+		clear(shard.answerCounts)
+		shard.execute(step.request)
+		if shard.runTurns(1); shard.answerCounts[step.expected] != 1 {
+			t.Errorf("request=%+v got answerCounts=%v, expected code=%d", step.request, shard.answerCounts, step.expected)
+		}
+	}
+}

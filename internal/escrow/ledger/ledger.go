@@ -34,6 +34,8 @@ type Ledger struct {
 	pools map[string]*Pool
 	// holds is a copy of expiryIndex that runs ahead of the committed rows, and lacks the holds that were popped.
 	holds rowtable.Index
+	// poppedHolds is the set of the row keys that were popped and not yet removed.
+	poppedHolds map[string]struct{}
 	// unfinishedRows is what remains of a copy of unfinishedIndex.
 	unfinishedRows rowtable.Index
 	answers        answerTable
@@ -46,7 +48,7 @@ type Ledger struct {
 func Load(store Store) (*Ledger, error) {
 	rows := store.GetRows()
 	ledger := &Ledger{
-		store: store, pins: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
+		store: store, pins: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{}, poppedHolds: map[string]struct{}{},
 		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
 	}
 	var firstErr error

@@ -31,6 +31,9 @@ func (index Index) Insert(entry Entry) { index.entries.Set(entry) }
 // Delete removes entry, if it is present.
 func (index Index) Delete(entry Entry) { index.entries.Delete(entry) }
 
+// CountEntries returns the size of the index.
+func (index Index) CountEntries() int { return index.entries.Len() }
+
 // GetFirst returns the lowest entry.
 func (index Index) GetFirst() (entry Entry, found bool) { return index.entries.Min() }
 
