@@ -6,18 +6,19 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// callOptions are zero except for a request from a client's stream.
+// callOptions are zero except for a request from a client. Only one from a stream has no connection.
 type callOptions struct {
-	timeout  time.Duration
-	observer protocol.Observer
-	index    int
+	timeout    time.Duration
+	observer   protocol.Observer
+	index      int
+	connection *Connection
 }
 
 // SubmitObserved is Submit for the request at index in submission, with its timeout. It reports the request's
 // progress to the observer, and leaves ObserveResponse to Config.Respond.
 func (engine *Engine) SubmitObserved(now Time, token uint64, submission *protocol.Submission, index int) {
 	engine.now = now
-	engine.router.startCallWithOptions(token, &submission.Requests[index], callOptions{submission.Timeouts[index], submission.Observer, index})
+	engine.router.startCallWithOptions(token, &submission.Requests[index], callOptions{timeout: submission.Timeouts[index], observer: submission.Observer, index: index})
 }
 
 func (current *call) hasTimedOut(now time.Duration) bool {

@@ -7,7 +7,7 @@ import "github.com/escrowd/escrowd/internal/cluster/protocol"
 func (router *router) markParked(id uint64, pool string) {
 	switch current := router.findCall(id); {
 	case current == nil || current.parkedPool != "":
-	case router.parkedSlots.HasRoom(pool):
+	case router.parkedSlots.HasRoom(pool) && router.parkConnection(current.options.connection, pool):
 		router.releaseSlot(current)
 		router.parkedSlots.TakeSlot(pool)
 		current.parkedPool = pool
@@ -22,6 +22,7 @@ func (router *router) markParked(id uint64, pool string) {
 func (router *router) releaseSlot(current *call) {
 	if current.parkedPool != "" {
 		router.parkedSlots.ReleaseSlot(current.parkedPool)
+		router.unparkConnection(current.options.connection)
 		return
 	}
 	router.activeSlots.ReleaseSlot(current.home)

@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// One shard gets at most half of maxActiveCalls, and one pool at most half of maxParkedCalls. The latter
-	// is below the HTTP server's limit on connections, each of which a waiting call may hold.
+	// One shard gets at most half of maxActiveCalls, and one pool at most half of maxParkedCalls.
 	maxActiveCalls = 49152
 	maxParkedCalls = 24576
 	// MaxCalls bounds the requests in progress that entered the cluster at one node.
@@ -78,6 +77,8 @@ type router struct {
 	burst       burstLimit
 	activeSlots *quota.Table[*route]
 	parkedSlots *quota.Table[string]
+	// connectionSlots counts, by pool, each Connection that has a parked call.
+	connectionSlots *quota.Table[string]
 	// standbyRequests are from other sites, oldest first.
 	standbyRequests []standbyRequest
 }

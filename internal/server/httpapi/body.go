@@ -11,7 +11,7 @@ import (
 
 const (
 	maxBodySize = 1 << 20
-	// smallBodySize is the size up to which a body is bounded by maxConnections alone.
+	// smallBodySize is the size up to which a body is bounded by the connection limit alone.
 	smallBodySize = 8 << 10
 	// maxDiscardedBytes bounds what is read of a rejected request.
 	maxDiscardedBytes = 16 << 20

@@ -10,13 +10,10 @@ import (
 	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
-// getConnectionLimit leaves a quarter of the descriptors to the disk and the peers, and a fifth of the rest to the
-// connections that are being refused.
 func getConnectionLimit(logger *slog.Logger) int {
-	descriptorLimit := rawio.GetDescriptorLimit()
-	limit := min(maxConnections, (descriptorLimit-descriptorLimit/4)/5*4)
-	if limit < maxConnections {
-		logger.Warn("the limit on open files reduces the connection limit", "open_files", descriptorLimit, "connections", limit)
+	limit := rawio.GetConnectionLimit()
+	if limit < rawio.MaxConnections {
+		logger.Warn("the limit on open files reduces the connection limit", "open_files", rawio.GetDescriptorLimit(), "connections", limit)
 	}
 	return limit
 }

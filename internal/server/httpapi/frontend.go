@@ -21,9 +21,8 @@ const (
 	// lingerTimeout bounds the wait for the rest of a request that could not be read.
 	lingerTimeout = 500 * time.Millisecond
 	// idleTimeout exceeds the 60 to 90 seconds of common clients and proxies, so that they close first.
-	idleTimeout    = 2 * time.Minute
-	maxHeaderSize  = 8 << 10
-	maxConnections = 16384
+	idleTimeout   = 2 * time.Minute
+	maxHeaderSize = 8 << 10
 )
 
 // frontend reads, routes and limits requests, for both a Server and a Relay.

@@ -10,6 +10,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/engine"
+	"github.com/escrowd/escrowd/internal/server/rawio"
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
@@ -31,10 +32,14 @@ func (node *Node) openEngine() (err error) {
 			node.completeOnLoop(node.pending.remove(token), response)
 		},
 	})
-	if err == nil && node.isStopping.Load() { // The hand-over began on the previous engine.
+	if err != nil {
+		return err
+	}
+	node.engine.SetConnectionLimit(rawio.GetConnectionLimit())
+	if node.isStopping.Load() { // The hand-over began on the previous engine.
 		node.engine.GetHost().BeginShutdown()
 	}
-	return err
+	return nil
 }
 
 func (node *Node) closeEngine() error {
@@ -145,7 +150,7 @@ func (node *Node) handleEvents(now engine.Time, group *events) {
 			if token := node.pending.add(pendingRequest{submitted, index}); submitted.observed != nil {
 				node.engine.SubmitObserved(now, token, submitted.observed, index)
 			} else {
-				node.engine.Submit(now, token, &requests[index])
+				node.engine.SubmitOnConnection(now, token, &requests[index], &submitted.connection)
 			}
 		}
 	}

@@ -22,6 +22,7 @@ type submission struct {
 	completed      chan<- int
 	done           chan struct{}
 	remainingCount int
+	connection     engine.Connection
 	// observed replaces both channels. Its owner reuses it after the last response, so wakeup is a copy.
 	observed *protocol.Submission
 	wakeup   protocol.Wakeup
@@ -54,7 +55,7 @@ func (node *Node) SubmitObserved(observed *protocol.Submission) {
 }
 
 func (node *Node) enqueue(added *submission) {
-	added.remainingCount = len(added.requests)
+	added.remainingCount, added.connection = len(added.requests), engine.Connection{}
 	if node.pendingRequestCount.Add(int64(len(added.requests))) > maxPendingRequests {
 		node.rejectAll(added, protocol.CodeOverloaded)
 	} else if !node.addSubmission(added) {
