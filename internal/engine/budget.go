@@ -31,12 +31,15 @@ type packetBudget struct {
 	leaderQueries, siteQueries, repeats tokenBucket
 	// recoveryQueries go to the leaders of unreachable shards in sites that respond.
 	recoveryQueries tokenBucket
+	// replicaQueries go to the likely replicas of shards whose leaders other nodes do not know.
+	replicaQueries tokenBucket
 }
 
 func newPacketBudget(siteCount int) packetBudget {
 	return packetBudget{
 		leaderQueries:   tokenBucket{rate: leaderQueryRate},
 		recoveryQueries: tokenBucket{rate: leaderQueryRate},
+		replicaQueries:  tokenBucket{rate: leaderQueryRate},
 		siteQueries:     tokenBucket{rate: float64(siteQueryRatePerSite * siteCount)},
 		repeats:         tokenBucket{rate: repeatRate},
 	}

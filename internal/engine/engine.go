@@ -59,6 +59,7 @@ type Engine struct {
 	counters       protocol.Counters
 	poolShards     affinity.Selector
 	survey         survey
+	replicaLookups map[topology.ShardID]replicaLookup
 }
 
 type leader struct {
@@ -70,6 +71,7 @@ type leader struct {
 // New opens a node's state.
 func New(config Config) (*Engine, error) {
 	engine := &Engine{config: config, budget: newPacketBudget(len(config.Cluster.Sites)), servingShards: map[int]servingShard{}}
+	engine.replicaLookups = map[topology.ShardID]replicaLookup{}
 	engine.directory = newDirectory(engine)
 	engine.router = newRouter(engine)
 	var err error
@@ -113,6 +115,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 	}
 	for _, notice := range packet.LeaderNotices {
 		engine.directory.handleNotice(notice)
+		engine.queryLikelyReplica(notice)
 		engine.recordServingShard(notice)
 	}
 	for _, shard := range packet.LeaderQueries {

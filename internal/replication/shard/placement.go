@@ -35,15 +35,15 @@ func (s *supervisor) selectPlacement(founding []topology.NodeID) (placement []to
 	considerNodes(founding, false)
 	considerNodes(members, false)
 	if len(placement) < len(founding) {
-		considerNodes(listReplacementNodes(h.config.Cluster, r.shard), false)
+		considerNodes(ListReplacementNodes(h.config.Cluster, r.shard), false)
 		considerNodes(members, true)
 	}
 	return placement
 }
 
-// listReplacementNodes returns the site's spare nodes, then its founding nodes. Both lists are rotated by
+// ListReplacementNodes returns the site's spare nodes, then its founding nodes. Both lists are rotated by
 // the shard's index, which spreads the replicas of a dead node.
-func listReplacementNodes(cluster *topology.Cluster, shard topology.ShardID) (nodes []topology.NodeID) {
+func ListReplacementNodes(cluster *topology.Cluster, shard topology.ShardID) (nodes []topology.NodeID) {
 	site := &cluster.Sites[shard.GetSiteIndex()]
 	spareCount := len(site.Nodes) - site.ShardCount
 	for offset := range spareCount {
