@@ -89,10 +89,11 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 		t.Errorf("got requestCount=%d: expected at most %d", count, maxCount)
 	}
 	expectedProblems := []Problem{
-		{"fra/1", "fra-0", "serving with 2 of 3 voters"}, {"fra/2", "fra-0", "halted"}, {"fra/3", "", "no node that reports is its leader"},
+		{"fra/3", "", "has stopped, unless a node that does not report is its leader", true},
+		{"fra/1", "fra-0", "serving with 2 of 3 voters", false}, {"fra/2", "fra-0", "halted", false},
 	}
 	if !slices.Equal(overview.Problems, expectedProblems) {
-		t.Errorf("got problems=%q: expected %q", overview.Problems, expectedProblems)
+		t.Errorf("got problems=%+v: expected %+v", overview.Problems, expectedProblems)
 	}
 }
 
@@ -147,4 +148,14 @@ func TestLargeClusterIsScannedRarelyAndRankedByRecentSales(t *testing.T) {
 			t.Errorf("got scanCount=%d in 300 s, and the order %q, %q", scanCount.Load(), first, second)
 		}
 	})
+}
+
+func TestSoldOutPoolRanksBeforeIdleOnesAfterASiteReturns(t *testing.T) {
+	soldOut := poolview.PoolStatus{Name: "sold-out", Limit: 10, Allocated: 10, Complete: true}
+	ranking := poolRanking{listPools: func() ([]poolview.PoolStatus, bool) {
+		return []poolview.PoolStatus{{Name: "idle", Limit: 900, Allocated: 500, Complete: true}, soldOut}, true
+	}}
+	if pools := ranking.scanPools([]poolview.PoolStatus{{Name: "idle", Limit: 900}, soldOut}).pools; pools[0] != soldOut {
+		t.Errorf("pools=%+v, expected the sold-out one first", pools)
+	}
 }

@@ -34,6 +34,8 @@ type Overview struct {
 	Problems          []Problem `json:"problems"`
 	// ProblemCount includes those beyond maxProblemCount.
 	ProblemCount int `json:"problem_count"`
+	// LeaderlessShardCount counts the problems that have IsLeaderless set, which come first.
+	LeaderlessShardCount int `json:"leaderless_shard_count"`
 }
 
 // SiteOverview describes one site.
@@ -64,6 +66,8 @@ type Problem struct {
 	// Node is "" if the problem is not that of one replica.
 	Node string `json:"node"`
 	Text string `json:"text"`
+	// IsLeaderless is set if no node that reports leads the shard, which has then stopped or is out of reach.
+	IsLeaderless bool `json:"leaderless"`
 }
 
 // GetOverview reads every node, from the node nodeName, on behalf of the caller who sent the
@@ -73,6 +77,7 @@ func (dashboard *Dashboard) GetOverview(nodeName, authorization string) Overview
 	observations := dashboard.reports.observeNodes(cluster, authorization)
 	overview := Overview{Node: nodeName, IsDevCluster: devCluster != nil}
 	var clusterRates rates
+	var replicaProblems []Problem
 	for siteIndex, site := range cluster.Sites {
 		siteOverview := SiteOverview{Name: site.Name, ShardCount: site.ShardCount, Links: make([]LinkSummary, len(cluster.Sites))}
 		var reports []*Report
@@ -97,8 +102,15 @@ func (dashboard *Dashboard) GetOverview(nodeName, authorization string) Overview
 			}
 		}
 		overview.Sites = append(overview.Sites, siteOverview)
-		overview.Problems = append(overview.Problems, listProblems(cluster, siteIndex, reports)...)
+		for _, problem := range listProblems(cluster, siteIndex, reports) {
+			if problem.IsLeaderless {
+				overview.Problems = append(overview.Problems, problem)
+			} else {
+				replicaProblems = append(replicaProblems, problem)
+			}
+		}
 	}
+	overview.LeaderlessShardCount, overview.Problems = len(overview.Problems), append(overview.Problems, replicaProblems...)
 	overview.Rates, overview.MedianWait, overview.TailWait = clusterRates.answers, clusterRates.findWait(0.5), clusterRates.findWait(0.99)
 	overview.ProblemCount = len(overview.Problems)
 	overview.Problems = overview.Problems[:min(overview.ProblemCount, maxProblemCount)]
@@ -139,14 +151,18 @@ func listProblems(cluster *topology.Cluster, siteIndex int, reports []*Report) (
 				text = fmt.Sprintf("serving with %d of %d voters", replica.VoterCount, cluster.ReplicaCount)
 			}
 			if text != "" && cluster.HasShard(replica.Shard) {
-				problems = append(problems, Problem{cluster.FormatShard(replica.Shard), report.Node, text})
+				problems = append(problems, Problem{Shard: cluster.FormatShard(replica.Shard), Node: report.Node, Text: text})
 			}
 			ledShards[replica.Shard] = ledShards[replica.Shard] || replica.IsLeader
 		}
 	}
+	text := "has stopped, unless a node that does not report is its leader"
+	if len(reports) == 0 {
+		text = "has stopped or is cut off: no node of its site reports"
+	}
 	for index := range cluster.Sites[siteIndex].ShardCount {
 		if shard := topology.MakeShardID(siteIndex, index); !ledShards[shard] {
-			problems = append(problems, Problem{Shard: cluster.FormatShard(shard), Text: "no node that reports is its leader"})
+			problems = append(problems, Problem{Shard: cluster.FormatShard(shard), Text: text, IsLeaderless: true})
 		}
 	}
 	return problems

@@ -18,7 +18,7 @@ const (
 	scannedRowsPerSecond = 20_000
 )
 
-// Pools holds the busiest pools whose names contain a filter.
+// Pools holds the best-selling pools whose names contain a filter.
 type Pools struct {
 	Pools []Pool `json:"pools"`
 	// MatchCount, TotalCount and the order come from a scan that is ScanAgeSeconds old.
@@ -50,15 +50,18 @@ func (dashboard *Dashboard) GetPools(filter string) Pools {
 	scan := dashboard.ranking.getScan(len(dashboard.config.GetCluster().ListShards()))
 	document := Pools{TotalCount: len(scan.pools), ScanAgeSeconds: time.Since(scan.endedAt).Seconds(), IsScanComplete: scan.isComplete}
 	var names []string
-	filter = strings.ToLower(filter)
+	lowerCaseFilter := strings.ToLower(filter)
 	for _, pool := range scan.pools {
-		if strings.Contains(strings.ToLower(pool.Name), filter) {
-			if document.MatchCount++; len(names) < maxShownPoolCount {
+		if strings.Contains(strings.ToLower(pool.Name), lowerCaseFilter) {
+			// An exact match goes first, since no longer filter could select it.
+			if document.MatchCount++; pool.Name == filter {
+				names = slices.Insert(names, 0, pool.Name)
+			} else if len(names) < maxShownPoolCount {
 				names = append(names, pool.Name)
 			}
 		}
 	}
-	for _, distribution := range dashboard.config.View.GetDistributions(names) {
+	for _, distribution := range dashboard.config.View.GetDistributions(names[:min(len(names), maxShownPoolCount)]) {
 		pool := Pool{Name: distribution.Name, Limit: distribution.Limit, Allocated: distribution.Allocated, Held: distribution.Held, IsComplete: distribution.Complete}
 		for _, site := range distribution.Sites {
 			pool.Sites = append(pool.Sites, PoolShare{site.Free, site.Complete})
@@ -68,7 +71,7 @@ func (dashboard *Dashboard) GetPools(filter string) Pools {
 	return document
 }
 
-// poolScan is immutable. Its pools are ordered by their sales since the previous scan.
+// poolScan is immutable. Its pools are ordered by their sales since the previous scan, and then by the fraction sold.
 type poolScan struct {
 	pools      []poolview.PoolStatus
 	endedAt    time.Time
@@ -108,13 +111,20 @@ func (ranking *poolRanking) getScan(shardCount int) *poolScan {
 
 func (ranking *poolRanking) scanPools(previous []poolview.PoolStatus) *poolScan {
 	pools, isComplete := ranking.listPools()
-	previousAllocated := make(map[string]int64, len(previous))
+	previousByName := make(map[string]poolview.PoolStatus, len(previous))
 	for _, pool := range previous {
-		previousAllocated[pool.Name] = pool.Allocated
+		previousByName[pool.Name] = pool
 	}
-	getSales := func(pool poolview.PoolStatus) int64 { return max(pool.Allocated-previousAllocated[pool.Name], 0) }
+	getSales := func(pool poolview.PoolStatus) int64 {
+		earlier, found := previousByName[pool.Name]
+		if found && pool.Complete && !earlier.Complete {
+			return 0 // The difference includes the old sales of the shards that have returned.
+		}
+		return max(pool.Allocated-earlier.Allocated, 0)
+	}
+	getSoldFraction := func(pool poolview.PoolStatus) float64 { return float64(pool.Allocated) / float64(max(pool.Limit, 1)) }
 	slices.SortStableFunc(pools, func(left, right poolview.PoolStatus) int {
-		return cmp.Or(cmp.Compare(getSales(right), getSales(left)), cmp.Compare(right.Allocated, left.Allocated))
+		return cmp.Or(cmp.Compare(getSales(right), getSales(left)), cmp.Compare(getSoldFraction(right), getSoldFraction(left)))
 	})
 	return &poolScan{pools, time.Now(), isComplete}
 }

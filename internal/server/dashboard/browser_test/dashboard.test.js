@@ -97,7 +97,7 @@ describe("a dev cluster", () => {
   it("shows a pool's name as text, and its rights by site", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await page.getByLabel("Filter pools by name").fill("<IMG");
-    await waitForText(page, "#pools-scope", "Busiest 1 of 1 pool,");
+    await waitForText(page, "#pools-scope", /^1 of 1 pool,/);
     await waitUntil("each site holds a third", async () =>
       (await page.locator("#pools tr:last-child > *").allTextContents()).join("|") === `${markupName}||900|0|0|300|300|300`);
     assert.equal(await page.locator("#pools img").count(), 0);
@@ -144,6 +144,85 @@ describe("a dev cluster", () => {
     await page.locator("#connection-error a").first().click();
     await waitForText(page, '[data-node="iad-0"]', "no report");
     await runFile(executable, ["fault", "--dir", cluster.directory, "start", "iad-0"]);
+    await waitForText(page, "#nodes-scope", "9 of 9 ready");
+  });
+
+  /** @param {string[]} words */
+  const runFault = (...words) => runFile(executable, ["fault", "--dir", cluster.directory, ...words]);
+
+  it("does not call a fault refused while its node is paused", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await waitForText(page, "#nodes-scope", "9 of 9 ready");
+    await runFault("pause", "fra-0");
+    try {
+      await clickButton(page, "cut iad and sfo");
+      await waitForText(page, "#fault-error", "Outcome unknown");
+      await waitForText(page, "#connection-error", "Cannot read");
+    } finally {
+      await runFault("resume", "fra-0");
+    }
+    await page.locator("#fault-error").waitFor({ state: "hidden" });
+    await runFault("heal");
+  });
+
+  it("finds a pool among others that extend its name, and shows similar names differently", async (test) => {
+    const longName = `tour-${"x".repeat(80)}`;
+    for (const name of ["tour-2", "tour-2 ", "tour-2\u00a0", `${longName}a`, ...Array.from({ length: 10 }, (_, index) => `tour-2${index}`)]) {
+      assert.equal(await sendJSON("PUT", `${cluster.urls[0]}/v1/pools/${encodeURIComponent(name)}`, { limit: 900 }), 201);
+      if (name !== "tour-2") assert.equal(await sendJSON("POST", `${cluster.urls[0]}/v1/grants`, { id: `@fra:${randomUUID()}`, pool: name, quantity: 1 }), 201);
+    }
+    const page = await openPage(test, cluster.urls[0]);
+    for (const [filter, expected] of [["tour-2", "tour-2"], ["tour-2 ", '"tour-2 "'], ["tour-2\u00a0", '"tour-2\\u{a0}"'], [longName, `${longName}a`]]) {
+      await page.getByLabel("Filter pools by name").fill(filter);
+      await waitUntil(`name=${expected} is listed`, async () => (await page.locator("#pools th[scope]").allTextContents()).includes(expected));
+    }
+    assert.ok(await page.locator("#pools th[scope]").evaluate((cell) => cell.scrollWidth <= cell.clientWidth), "the name is cut off");
+  });
+
+  it("marks the pools when only they cannot be read", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await waitForText(page, "#pools th[scope]", /./);
+    await page.route("**/dashboard/pools*", (route) => route.abort());
+    await waitForText(page, "#pools-error", "frozen");
+    await page.waitForResponse("**/dashboard/overview");
+    await page.locator("#pools.stale").waitFor();
+    await page.unrouteAll();
+    await page.locator("#pools:not(.stale)").waitFor();
+  });
+
+  it("moves to a node that it paused and a command resumed", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await waitForText(page, "#nodes-scope", "9 of 9 ready");
+    await clickButton(page, "pause fra-1");
+    await waitForText(page, '[data-node="fra-1"]', "silent");
+    await runFault("resume", "fra-1");
+    await waitForText(page, "#nodes-scope", "9 of 9 ready");
+    await page.waitForTimeout(5000); // reportLifetimeMillis
+    await clickButton(page, "pause fra-0");
+    try {
+      await waitForText(page, "#summary", "served by fra-1");
+    } finally {
+      await runFault("resume", "fra-0");
+    }
+  });
+
+  it("names the stopped shards, and shows what a dead site hides as unknown", async (test) => {
+    assert.equal(await sendJSON("PUT", `${cluster.urls[0]}/v1/pools/hidden`, { limit: 900 }), 201);
+    assert.equal(await sendJSON("POST", `${cluster.urls[8]}/v1/grants`, { id: `@sfo:${randomUUID()}`, pool: "hidden", quantity: 100 }), 201);
+    for (const node of ["sfo-0", "sfo-1"]) await runFault("kill", node);
+    const page = await openPage(test, cluster.urls[4]);
+    try {
+      await waitForText(page, "#shards-scope", "3 without a leader");
+      await waitForText(page, "#problems li:first-child", "sfo/0 has stopped");
+      await runFault("kill", "sfo-2");
+      await waitForText(page, '[data-link="sfo fra"]', "no report");
+      await page.getByLabel("Filter pools by name").fill("hidden");
+      await waitUntil("the allocated units and those of sfo are unknown", async () =>
+        /^hidden\|\|[^|]+\|unknown\|unknown\|.*\|unknown$/.test((await page.locator("#pools tr:last-child > *").allTextContents()).join("|")));
+    } finally {
+      await runFault("kill", "sfo-2").catch(() => {}); // It may be dead already.
+      for (const node of ["sfo-0", "sfo-1", "sfo-2"]) await runFault("start", node);
+    }
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
   });
 

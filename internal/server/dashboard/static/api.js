@@ -6,8 +6,11 @@
 const tokenKey = "token";
 const requestTimeoutMillis = 5000;
 
+/** The node has refused a request. After any other error, the request may still take effect. */
+export class RefusalError extends Error {}
+
 /** The node needs a token, or another one. */
-export class UnauthorizedError extends Error {}
+export class UnauthorizedError extends RefusalError {}
 
 /** @returns {boolean} */
 export function hasToken() {
@@ -34,7 +37,7 @@ export async function sendRequest(path, options = {}) {
     signal: AbortSignal.timeout(requestTimeoutMillis),
   });
   if (response.status === 401) throw new UnauthorizedError("The token is not valid.");
-  if (!response.ok) throw new Error((await response.json()).detail);
+  if (!response.ok) throw new (response.status < 500 ? RefusalError : Error)((await response.json()).detail);
   return response;
 }
 

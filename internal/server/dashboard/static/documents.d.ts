@@ -8,8 +8,9 @@ export interface Overview {
   rates: { granted: number; sold_out: number; unavailable: number };
   p50: Wait | null;
   p99: Wait | null;
-  problems: { shard: string; node: string; text: string }[];
+  problems: { shard: string; node: string; text: string; leaderless: boolean }[];
   problem_count: number;
+  leaderless_shard_count: number;
 }
 
 export interface Wait {

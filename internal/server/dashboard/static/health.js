@@ -12,6 +12,14 @@ const nodeStates = {
   failed: { label: "no report", tone: "bad" },
 };
 
+/**
+ * @param {ClusterNode} node
+ * @returns {boolean}
+ */
+export function isReporting({ state }) {
+  return state === "ready" || state === "not_ready";
+}
+
 /** @param {Overview} overview */
 export function renderHealth(overview) {
   const nodes = overview.sites.flatMap((site) => site.nodes);
@@ -77,7 +85,7 @@ function renderLinks({ sites, dev_cluster: isDevCluster }) {
 function createLinkCell(source, destination, destinationIndex, isDevCluster) {
   const links = source.links[destinationIndex];
   const isCut = source.cuts[destinationIndex];
-  const { label, tone } = describeLinks(links, isCut);
+  const { label, tone } = describeLinks(links, isCut, source.nodes.some(isReporting));
   const tile = createElement("div", {
     class: `tile ${tone}`,
     title: `Paths between nodes: ${links.direct} direct, ${links.relayed} relayed, ${links.unreachable} unreachable`,
@@ -92,20 +100,23 @@ function createLinkCell(source, destination, destinationIndex, isDevCluster) {
 /**
  * @param {LinkSummary} links
  * @param {boolean} isCut
+ * @param {boolean} hasReport Whether any node of the source site reports.
  * @returns {{label: string, tone: string}}
  */
-function describeLinks({ direct, relayed, unreachable, rtt_ms: roundTripMillis }, isCut) {
+function describeLinks({ direct, relayed, unreachable, rtt_ms: roundTripMillis }, isCut, hasReport) {
   if (relayed > 0) return { label: "relayed", tone: "warning" };
   if (isCut) return { label: "blocked", tone: "bad" };
-  if (unreachable > 0) return direct > 0 ? { label: `${unreachable} down`, tone: "warning" } : { label: "down", tone: "bad" };
+  if (!hasReport) return { label: "no report", tone: "bad" };
+  if (unreachable > 0) return direct > 0 ? { label: `${formatCount(unreachable, "path")} down`, tone: "warning" } : { label: "down", tone: "bad" };
   return roundTripMillis > 0 ? { label: formatMillis(roundTripMillis), tone: "good" } : { label: "idle", tone: "neutral" };
 }
 
 /** @param {Overview} overview */
-function renderProblems({ sites, problems, problem_count: problemCount }) {
+function renderProblems({ sites, problems, problem_count: problemCount, leaderless_shard_count: leaderlessCount }) {
   const shards = formatCount(sites.reduce((sum, site) => sum + site.shard_count, 0), "shard");
   const omission = problemCount > problems.length ? `; the first ${problems.length} are listed` : "";
-  renderChildren("shards-scope", `${problemCount === 0 ? "No problems" : formatCount(problemCount, "problem")} in ${shards}${omission}`);
-  renderChildren("problems", ...problems.map(({ shard, node, text }) =>
-    createElement("li", {}, createElement("strong", {}, node ? `${shard} on ${node}` : shard), ` ${text}`)));
+  renderChildren("shards-scope", leaderlessCount > 0 ? createElement("strong", { class: "leaderless" }, `${leaderlessCount} without a leader. `) : "",
+    `${problemCount === 0 ? "No problems" : formatCount(problemCount, "problem")} in ${shards}${omission}`);
+  renderChildren("problems", ...problems.map(({ shard, node, text, leaderless }) =>
+    createElement("li", {}, createElement("strong", { class: leaderless && "leaderless" }, node ? `${shard} on ${node}` : shard), ` ${text}`)));
 }

@@ -1,31 +1,35 @@
 // Polls the serving node, and handles the token and the fault buttons.
 
-import { UnauthorizedError, hasToken, sendFault, sendRequest, setToken } from "./api.js";
+import { RefusalError, UnauthorizedError, hasToken, sendFault, sendRequest, setToken } from "./api.js";
 import { renderCharts } from "./charts.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
-import { renderHealth } from "./health.js";
+import { isReporting, renderHealth } from "./health.js";
 import { renderPools } from "./pools.js";
 
 /** @import {ClusterNode, Fault, Overview} from "./documents.js" */
 
 const pollIntervalMillis = 1000;
 const maxAlternativeCount = 5;
+// The overview can show a paused node as ready for this long.
+const reportLifetimeMillis = 5000;
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 const filterInput = /** @type {HTMLInputElement} */ (getElement("filter"));
 
 /** @type {Overview | undefined} */
 let latestOverview;
 /**
- * The nodes that this page has paused. The overview shows them as ready for a second longer.
+ * The nodes that this page has paused within reportLifetimeMillis.
  * @type {Set<string>}
  */
 const pausedNodes = new Set();
+let isFaultUndecided = false;
 
 async function refreshOverview() {
   const overview = /** @type {Overview} */ (await (await sendRequest("/dashboard/overview")).json());
   latestOverview = overview;
   renderCharts(overview);
   renderHealth(overview);
+  if (isFaultUndecided && getElement("content").classList.contains("stale")) clearFaultError(); // The page shows the outcome now.
   renderChildren("connection-error");
   getElement("content").classList.remove("stale");
   getElement("content").hidden = !getElement("sign-in").hidden;
@@ -36,26 +40,33 @@ async function refreshPools() {
   if (!latestOverview) return;
   const response = await sendRequest(`/dashboard/pools?${new URLSearchParams({ filter: filterInput.value })}`);
   renderPools(await response.json(), latestOverview);
+  renderChildren("pools-error");
+  getElement("pools").classList.remove("stale");
+}
+
+/** @param {Error} error */
+function showPoolsError(error) {
+  getElement("pools").classList.add("stale");
+  renderChildren("pools-error", `Cannot read the pools (${error.message}). Their figures are frozen.`);
 }
 
 /**
  * Keeps at most one request in flight, and sends none from a background tab.
  * @param {() => Promise<void>} refresh
+ * @param {(error: Error) => void} showError
  */
-async function pollForever(refresh) {
+async function pollForever(refresh, showError) {
   for (;;) {
     const interval = new Promise((resolve) => setTimeout(resolve, pollIntervalMillis));
-    if (!document.hidden && getElement("sign-in").hidden) await refresh().catch(showPollError);
+    if (!document.hidden && getElement("sign-in").hidden) {
+      await refresh().catch((error) => error instanceof UnauthorizedError ? requestToken(hasToken() ? error.message : "") : showError(error));
+    }
     await interval;
   }
 }
 
 /** @param {Error} error */
-function showPollError(error) {
-  if (error instanceof UnauthorizedError) {
-    requestToken(hasToken() ? error.message : "");
-    return;
-  }
+function showOverviewError(error) {
   const links = listAlternativeNodes().slice(0, maxAlternativeCount).map((node) => createElement("a", { href: node.url }, node.name));
   getElement("content").classList.add("stale");
   renderChildren("connection-error", `Cannot read from ${latestOverview?.node ?? "this node"} (${error.message}). `,
@@ -64,8 +75,8 @@ function showPollError(error) {
 
 /** @returns {ClusterNode[]} The other nodes that can serve this page. */
 function listAlternativeNodes() {
-  return (latestOverview?.sites ?? []).flatMap((site) => site.nodes).filter(({ name, state }) =>
-    (state === "ready" || state === "not_ready") && name !== latestOverview?.node && !pausedNodes.has(name));
+  return (latestOverview?.sites ?? []).flatMap((site) => site.nodes).filter((node) =>
+    isReporting(node) && node.name !== latestOverview?.node && !pausedNodes.has(node.name));
 }
 
 /** @param {string} reason */
@@ -78,17 +89,29 @@ function requestToken(reason) {
   tokenInput.focus();
 }
 
+function clearFaultError() {
+  isFaultUndecided = false;
+  renderChildren("fault-error");
+}
+
 /** @param {Fault} fault */
 async function applyFault(fault) {
-  renderChildren("fault-error");
+  clearFaultError();
   const [nodeName] = fault.nodes ?? [];
   if (fault.action === "pause" && nodeName === latestOverview?.node) {
     pauseServingNode(fault);
     return;
   }
-  if (fault.action === "pause") pausedNodes.add(nodeName);
+  if (fault.action === "pause") {
+    pausedNodes.add(nodeName);
+    setTimeout(() => pausedNodes.delete(nodeName), reportLifetimeMillis);
+  }
   if (fault.action === "resume") pausedNodes.delete(nodeName);
-  await sendFault(fault).catch((error) => renderChildren("fault-error", `Cannot ${fault.action}: ${error.message}`));
+  await sendFault(fault).catch((error) => {
+    isFaultUndecided = !(error instanceof RefusalError);
+    renderChildren("fault-error", isFaultUndecided ?
+      `Outcome unknown: the ${fault.action} may still take effect (${error.message})` : `Cannot ${fault.action}: ${error.message}`);
+  });
 }
 
 /**
@@ -117,5 +140,5 @@ getElement("content").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLElement && target.dataset.fault) applyFault(JSON.parse(target.dataset.fault));
 });
 
-pollForever(refreshOverview);
-pollForever(refreshPools);
+pollForever(refreshOverview, showOverviewError);
+pollForever(refreshPools, showPoolsError);

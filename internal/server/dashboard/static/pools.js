@@ -10,7 +10,7 @@ import { createElement, formatCount, formatInteger, getSiteClass, renderChildren
  */
 export function renderPools(listing, overview) {
   const scope = listing.total_count === 0 ? ["No pools"] :
-    [`Busiest ${listing.pools.length} of ${formatCount(listing.match_count, "pool")}, ranked ${formatInteger(listing.scan_age_s)} s ago`];
+    [`${listing.pools.length} of ${formatCount(listing.match_count, "pool")}, ranked by sales ${formatInteger(listing.scan_age_s)} s ago`];
   if (!listing.scan_complete || listing.pools.some((pool) => !pool.complete)) {
     scope.push(`${overview.node} cannot read every shard: ~ marks old or partial figures`);
   }
@@ -28,20 +28,33 @@ export function renderPools(listing, overview) {
  * @returns {Element}
  */
 function createRow(pool) {
+  // A site that has never been read counts as 0, in the sums too.
+  const siteUnits = pool.sites.map((site) => site.complete || site.free > 0 ? site.free : null);
   return createElement("tr", {},
-    createElement("th", { scope: "row", title: pool.name }, createElement("bdi", {}, pool.name)),
+    createElement("th", { scope: "row" }, createElement("bdi", {}, formatName(pool.name))),
     createElement("td", {}, createBar(pool)),
-    ...[pool.limit, pool.allocated, pool.held].map((value) => createCell(value, pool.complete)),
-    ...pool.sites.map((site) => createCell(site.free, site.complete)));
+    createCell(pool.complete || pool.limit > 0 ? pool.limit : null, pool.complete),
+    ...[pool.allocated, pool.held].map((value) => createCell(siteUnits.includes(null) ? null : value, pool.complete)),
+    ...pool.sites.map((site, index) => createCell(siteUnits[index], site.complete)));
 }
 
 /**
- * @param {number} value
+ * Quotes and escapes a name with spaces or invisible characters that could make it look like another.
+ * @param {string} name
+ * @returns {string}
+ */
+function formatName(name) {
+  const escaped = JSON.stringify(name).replace(/(?! )[\p{Z}\p{C}]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+  return /^[ "]| $| {2}|(?! )[\p{Z}\p{C}]/u.test(name) ? escaped : name;
+}
+
+/**
+ * @param {number | null} value null if it is unknown.
  * @param {boolean} isComplete
  * @returns {Element}
  */
 function createCell(value, isComplete) {
-  return createElement("td", { class: !isComplete && "incomplete" }, `${isComplete ? "" : "~"}${formatInteger(value)}`);
+  return createElement("td", { class: !isComplete && "incomplete" }, value === null ? "unknown" : `${isComplete ? "" : "~"}${formatInteger(value)}`);
 }
 
 /**
