@@ -12,7 +12,6 @@ groups:
 
       - alert: EscrowdReplicaStalled
         expr: escrowd_replica_stalled == 1
-        for: 15s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} leads {{ $labels.shard }} but commits nothing, or its disk hangs"
@@ -66,7 +65,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Traffic to {{ $labels.site }} is relayed through a third site"
+          summary: "Traffic to {{ $labels.site }} is relayed through a third site or node"
           runbook: cut-off-site
 
       # The first ratio counts grants. An overloaded node rejects a request before it reads the body, so the
@@ -84,6 +83,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of grant requests get 503"
+          runbook: slow-or-failing-grants
 
       - alert: EscrowdShedding
         expr: increase(escrowd_shed_total[5m]) > 0
@@ -99,18 +99,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The p99 wait for a grant is {{ $value | humanizeDuration }}"
+          runbook: slow-or-failing-grants
 
       - alert: EscrowdFrequentElections
         expr: increase(escrowd_elections_total[15m]) > 20
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps starting elections; check its site's disks and network"
+          runbook: slow-or-failing-grants
 
       - alert: EscrowdCertificateExpiring
         expr: escrowd_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          runbook: expiring-certificate
 
       # These series come from node_exporter. Set the mount point of the data directories.
       - alert: EscrowdDiskFilling

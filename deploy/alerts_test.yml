@@ -35,7 +35,7 @@ tests:
     alert_rule_test:
       - eval_time: 10m
         alertname: EscrowdGrantsUnavailable
-        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: 100% of grant requests get 503}}]
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: 100% of grant requests get 503, runbook: slow-or-failing-grants}}]
 
   - name: rejected batches are compared with served batches, and not with their items
     interval: 1m
@@ -47,7 +47,7 @@ tests:
     alert_rule_test:
       - eval_time: 10m
         alertname: EscrowdGrantsUnavailable
-        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: 25% of grant requests get 503}}]
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: 25% of grant requests get 503, runbook: slow-or-failing-grants}}]
 
   - name: rare overload and invalid requests raise nothing
     interval: 1m
@@ -67,7 +67,7 @@ tests:
     alert_rule_test:
       - eval_time: 10m
         alertname: EscrowdGrantsSlow
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: The p99 wait for a grant is 995ms}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: The p99 wait for a grant is 995ms, runbook: slow-or-failing-grants}}]
 
   - name: only a proxy that cannot sell raises alerts
     interval: 15s
@@ -106,3 +106,14 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples: [{labels: "{}", value: 13}]
+
+  - name: a stalled replica pages at the first scrape
+    interval: 15s
+    input_series:
+      - {series: 'escrowd_replica_stalled{instance="a", shard="fra/0"}', values: 1x4}
+    alert_rule_test:
+      - eval_time: 0s
+        alertname: EscrowdReplicaStalled
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a, shard: fra/0}
+            exp_annotations: {summary: "a leads fra/0 but commits nothing, or its disk hangs", runbook: shard-that-commits-nothing}

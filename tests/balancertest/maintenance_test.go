@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // formatLargeBatch returns a batch of 100 grants whose body has size bytes.
@@ -27,32 +28,38 @@ func formatLargeBatch(batchIndex, size int) string {
 
 func TestLargeBatchesAreRepeatedWhenPausedNodeIsKilled(t *testing.T) {
 	for configName, maxSize := range map[string]int{"nginx.conf": 1 << 20, "haproxy.cfg": 125_000} {
-		t.Run(configName, func(t *testing.T) {
-			fixture := startNodes(t)
-			fixture.startBalancer("../../deploy/"+configName, terminationHost)
-			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
-			var calls sync.WaitGroup
-			startBatches := func() {
-				for index := range 30 {
-					calls.Go(func() {
-						size := []int{20 << 10, 60 << 10, maxSize}[index/10]
-						if status, body, err := fixture.sendRequest(http.MethodPost, fixture.balancerURL+"/v1/batch", formatLargeBatch(index, size)); status != http.StatusOK || err != nil {
-							t.Errorf("a batch of size=%d got status=%d body=%.80q error=%v", size, status, body, err)
-						}
-					})
-				}
-			}
-			startBatches() // This opens connections to every node.
-			calls.Wait()
-			node := fixture.deployment.ListNodes()[0]
-			requireNoError(t, fixture.deployment.PauseNode(node))
-			startBatches()
-			time.Sleep(time.Second)
-			err := fixture.deployment.KillNode(node)
-			calls.Wait()
-			requireNoError(t, err)
-		})
+		t.Run(configName, func(t *testing.T) { checkBatchesAreRepeated(t, configName, maxSize) })
 	}
+}
+
+func TestKnownBugHAProxyDoesNotRepeatTheLargestBatches(t *testing.T) {
+	knownbug.ExpectFailure(t, "a batch of size=1048576 got", func(t *testing.T) { checkBatchesAreRepeated(t, "haproxy.cfg", 1<<20) })
+}
+
+func checkBatchesAreRepeated(t *testing.T, configName string, maxSize int) {
+	fixture := startNodes(t)
+	fixture.startBalancer("../../deploy/"+configName, terminationHost)
+	requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
+	var calls sync.WaitGroup
+	startBatches := func() {
+		for index := range 30 {
+			calls.Go(func() {
+				size := []int{20 << 10, 60 << 10, maxSize}[index/10]
+				if status, body, err := fixture.sendRequest(http.MethodPost, fixture.balancerURL+"/v1/batch", formatLargeBatch(index, size)); status != http.StatusOK || err != nil {
+					t.Errorf("a batch of size=%d got status=%d body=%.80q error=%v", size, status, body, err)
+				}
+			})
+		}
+	}
+	startBatches() // This opens connections to every node.
+	calls.Wait()
+	node := fixture.deployment.ListNodes()[0]
+	requireNoError(t, fixture.deployment.PauseNode(node))
+	startBatches()
+	time.Sleep(time.Second)
+	err := fixture.deployment.KillNode(node)
+	calls.Wait()
+	requireNoError(t, err)
 }
 
 func TestReloadedBalancerTrustsNewCA(t *testing.T) {
