@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -181,6 +182,42 @@ func TestRequestsLeaveASilentNode(t *testing.T) {
 			}
 			if slowCount > requestCount/2 {
 				t.Errorf("slowCount=%d of %d requests waited for the silent node", slowCount, requestCount)
+			}
+		})
+	}
+}
+
+// A deletion has no id. If a repeat were refused, the first copy could still delete the pool later.
+func TestBalancersDoNotRepeatADeletion(t *testing.T) {
+	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
+		t.Run(configName, func(t *testing.T) {
+			fixture := startNodes(t)
+			fixture.startBalancer("../../deploy/"+configName, terminationHost)
+			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "a/b", "10"))
+			requireNoError(t, fixture.runCLI(t.Context(), "grant", "create", "a/b", "1"))
+			var calls sync.WaitGroup
+			var undecidedCount atomic.Int64
+			startDeletions := func() {
+				for range 12 {
+					calls.Go(func() {
+						if status, _, _ := fixture.sendRequest(http.MethodDelete, fixture.balancerURL+"/v1/pools/a%2Fb", ""); status == 0 || status == http.StatusBadGateway {
+							undecidedCount.Add(1)
+						} else if status != http.StatusConflict && status != http.StatusServiceUnavailable {
+							t.Errorf("a deletion got status=%d", status)
+						}
+					})
+				}
+			}
+			startDeletions() // This opens connections to every node.
+			calls.Wait()
+			node := fixture.deployment.ListNodes()[0]
+			requireNoError(t, fixture.deployment.PauseNode(node))
+			undecidedCount.Store(0)
+			startDeletions()
+			time.Sleep(time.Second)
+			requireNoError(t, fixture.deployment.KillNode(node))
+			if calls.Wait(); undecidedCount.Load() == 0 {
+				t.Error("every deletion got a node's response, so those at the dead node were repeated")
 			}
 		})
 	}
