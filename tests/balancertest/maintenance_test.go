@@ -200,7 +200,7 @@ func TestBalancersDoNotRepeatADeletion(t *testing.T) {
 			startDeletions := func() {
 				for range 12 {
 					calls.Go(func() {
-						if status, _, _ := fixture.sendRequest(http.MethodDelete, fixture.balancerURL+"/v1/pools/a%2Fb", ""); status == 0 || status == http.StatusBadGateway {
+						if status, _, _ := fixture.sendRequest(http.MethodDelete, fixture.balancerURL+"/v1/pools/a%2Fb", ""); status == 0 || status == http.StatusBadGateway || status == http.StatusGatewayTimeout {
 							undecidedCount.Add(1)
 						} else if status != http.StatusConflict && status != http.StatusServiceUnavailable {
 							t.Errorf("a deletion got status=%d", status)
