@@ -16,9 +16,9 @@ const ReadinessInterval = time.Second
 const shardStartTimeout = 10 * time.Second
 
 // IsReady reports whether the node has a replica that serves, and no voter that is stalled or still catching up. It
-// therefore paces a rolling restart. A shard that has stopped or halted does not count, nor does a replica that is being
-// added, because such a state can hold for every node of a site that sells. Readiness depends on nothing outside the
-// site, except while a shard needs its witnesses.
+// therefore paces a rolling restart. An intact voter of a stopped shard does not count, nor does a halted replica or one
+// that is being added, because such a state can hold for every node of a site that sells. Readiness depends on nothing
+// outside the site, except while a shard needs its witnesses.
 func (engine *Engine) IsReady() bool {
 	node := engine.config.Node
 	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
@@ -33,7 +33,7 @@ func (engine *Engine) IsReady() bool {
 		switch {
 		case replica.Problem == "" || replica.IsHalted:
 			hasVoter, hasSoundReplica = true, true
-		case replica.IsStalled:
+		case replica.IsStalled, isUnprovenVoter(&replica, node):
 			isReady = false
 		case isRequiredVoter(&replica, node):
 			hasVoter = true
@@ -51,6 +51,12 @@ func (engine *Engine) IsReady() bool {
 func (engine *Engine) probeIsStopped(route *route) bool {
 	engine.directory.expectReply(route)
 	return route.isUnreachable() && (route.hasStarted || engine.now.Monotonic-route.awaitingSince >= shardStartTimeout)
+}
+
+// isUnprovenVoter reports a disk that may lack acknowledged entries. Even if its shard has stopped, the replacement of
+// another disk must wait for it.
+func isUnprovenVoter(replica *protocol.ReplicaStatus, node topology.NodeID) bool {
+	return !replica.IsProven && (len(replica.Voters) == 0 || slices.Contains(replica.Voters, node) || slices.Contains(replica.TransitionVoters, node))
 }
 
 // isRequiredVoter is false for a replica that is being added or removed, and true while the voters are unknown.

@@ -67,3 +67,16 @@ func TestVoterThatCatchesUpWithAServingShardIsNotReady(t *testing.T) {
 		}
 	})
 }
+
+// The next step of a rolling replacement of disks would destroy the shard's last copy.
+func TestWipedVoterOfAStoppedShardIsNotReady(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{5}}, 100)
+		scenario.Kill(2)
+		scenario.RunFor(3 * time.Second)
+		scenario.Kill(0)
+		scenario.WipeDisk(0)
+		scenario.Start(0)
+		scenario.require(scenario.countUnreadyChecks(30*time.Second, 0) == 30, "the node was ready with replicas=%+v", scenario.GetStatus(0).Replicas)
+	})
+}
