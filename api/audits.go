@@ -8,9 +8,10 @@ type Audit struct {
 	Held      int64  `json:"held"`
 	Free      int64  `json:"free"`
 	InFlight  int64  `json:"in_flight"`
-	// Complete is set if every shard answered.
+	// Complete is set if every shard answered, and rights did not move too fast for a consistent reading.
 	Complete bool `json:"complete"`
-	// Balanced is set if the audit is complete and Free + InFlight + Allocated = Limit.
+	// Balanced is set if the audit is complete, Free + InFlight + Allocated = Limit with no negative term, and no shard
+	// has received more than was sent to it.
 	Balanced bool `json:"balanced"`
 	// Shards is set only by Client.AuditPool.
 	Shards []ShardAudit `json:"shards,omitempty"`
@@ -30,7 +31,7 @@ type ShardAudit struct {
 // AuditList holds audits, sorted by name.
 type AuditList struct {
 	Audits []Audit `json:"audits"`
-	// Complete is false if a shard did not respond, so that audits are incomplete or pools may be missing.
+	// Complete is false if an audit is incomplete, or pools may be missing.
 	Complete          bool     `json:"complete"`
 	UnreachableShards []string `json:"unreachable_shards,omitempty"`
 	// NextCursor continues a page of the HTTP API. Client.AuditPools follows it to the end.

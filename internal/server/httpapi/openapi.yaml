@@ -121,6 +121,8 @@ paths:
       summary: Ensure that an id holds nothing, now and later (role sell)
       responses:
         "200": {$ref: "#/components/responses/Grant"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Unprocessable"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/batch:
@@ -286,8 +288,8 @@ paths:
       operationId: auditPools
       summary: Check the conservation of many pools on every shard (role read)
       parameters:
-        - {name: prefix, in: query, description: Audit only the pools whose names begin with this., schema: {type: string}}
-        - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string}}
+        - {name: prefix, in: query, description: Audit only the pools whose names begin with this., schema: {type: string, minLength: 1}}
+        - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string, minLength: 1}}
         - {name: limit, in: query, description: The most pools in the page., schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
       responses:
         "200":
@@ -300,7 +302,7 @@ paths:
                 required: [audits, complete]
                 properties:
                   audits: {type: array, items: {$ref: "#/components/schemas/Audit"}}
-                  complete: {type: boolean, description: "False if a shard did not respond, so that audits are incomplete or pools may be missing."}
+                  complete: {type: boolean, description: "False if an audit is incomplete, or pools may be missing."}
                   unreachable_shards: {type: array, items: {type: string}}
                   next_cursor: {type: string, description: Absent on the last page.}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -333,6 +335,7 @@ paths:
         "200":
           description: The state of every node and shard, whether or not the cluster is healthy.
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/cluster:
     get:
@@ -342,6 +345,7 @@ paths:
         "200":
           description: The cluster.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/cluster/bootstrap:
     post:
@@ -497,14 +501,16 @@ components:
         application/json:
           schema: {type: object, additionalProperties: false, required: [status], properties: {status: {type: string, enum: [ok]}}}
     NotFound:
-      description: pool_not_found or grant_not_found.
+      description: pool_not_found or grant_not_found. It is saved for a write that has an id, and is a replay for the deletion of a deleted pool.
+      headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Conflict:
       description: sold_out, cancelled, expired, released, pool_exists, pool_deleted, pool_in_use or vouch_refused.
       headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Unprocessable:
-      description: id_conflict or release_exceeds_grant.
+      description: id_conflict or release_exceeds_grant. It is saved.
+      headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Unavailable:
       description: Not decided, or not known to be. Retry with the same id.
@@ -633,8 +639,8 @@ components:
         held: {type: integer, format: int64}
         free: {type: integer, format: int64}
         in_flight: {type: integer, format: int64}
-        complete: {type: boolean, description: Every shard answered.}
-        balanced: {type: boolean, description: "Complete, and free + in_flight + allocated = limit with no negative term."}
+        complete: {type: boolean, description: "Every shard answered, and rights did not move too fast for a consistent reading."}
+        balanced: {type: boolean, description: "Complete, free + in_flight + allocated = limit with no negative term, and no shard has received more than was sent to it."}
         shards:
           description: Only in the audit of a single pool.
           type: array

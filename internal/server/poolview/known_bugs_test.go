@@ -11,11 +11,11 @@ import (
 func TestKnownBugIncompleteStatusCountsADecreaseTwice(t *testing.T) {
 	knownbug.ExpectFailure(t, "got limit=580", func(t *testing.T) {
 		runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-			cluster.cutOriginSite("show")
-			cluster.setCounters(cluster.selectRemoteShard("show", 0), protocol.PoolCounters{
-				Pool: "show", KnownLimit: protocol.KnownLimit{Version: 1, Limit: 590, UnconfirmedBurns: 10},
+			cluster.cutOriginSite("tour")
+			cluster.setCounters(cluster.selectRemoteShard("tour", 0), protocol.PoolCounters{
+				Pool: "tour", KnownLimit: protocol.KnownLimit{Version: 1, Limit: 590, UnconfirmedBurns: 10},
 			})
-			if status, _ := New(cluster.makeBackend(0)).GetPool("show"); status.Limit != 590 {
+			if status, _ := New(cluster.makeBackend(0)).GetPool("tour"); status.Limit != 590 {
 				t.Errorf("got limit=%d, expected 590", status.Limit)
 			}
 		})
