@@ -35,6 +35,8 @@ const (
 	keepaliveInterval = 20 * time.Second
 	// maxQueuedCalls bounds the unsent calls of a link, including those whose callers have left.
 	maxQueuedCalls = 1 << 16
+	// maxQueuedCallsInOverload is enough to keep the node busy.
+	maxQueuedCallsInOverload = 2 * windowSize
 	// A call joins a backlog only if its timeout is at least this multiple of the backlog's delay.
 	minTimeoutPerQueueDelay = 4
 )
@@ -136,6 +138,7 @@ func (link *link) addCall(call *itemCall) {
 func (link *link) isQueueFull(call *itemCall) bool {
 	now := call.ticket.startedAt
 	return len(link.queued) >= maxQueuedCalls ||
+		len(link.queued) >= maxQueuedCallsInOverload && call.shard.retries.isOverloadSustained(call.ctx) ||
 		link.backlogCount.Load() > 0 && len(link.queued) > 0 && now-link.queued[0].ticket.startedAt > call.getTimeout(now)/minTimeoutPerQueueDelay
 }
 

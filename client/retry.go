@@ -43,7 +43,7 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 		}
 		sendCount, err := attempt(attemptCount)
 		isOverloaded := errors.Is(err, ErrOverloaded)
-		if isOverloaded && client.returnsOverload {
+		if isOverloaded && (client.returnsOverload || !hasSlot && queue.shouldShed(ctx)) {
 			return err
 		}
 		// Another node may work, but a misconfigured proxy or CA file must not block the caller until its deadline.
@@ -65,7 +65,7 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 			queue.releaseSlot(false)
 		}
 		needsSlot := isOverloaded || attemptCount >= freeRetryCount
-		if !needsSlot || !queue.hasWaiters.Load() { // Otherwise the wait for a slot is the backoff.
+		if !needsSlot || queue.waiterCount.Load() == 0 { // Otherwise the wait for a slot is the backoff.
 			client.sleepUnlessEnded(ctx, drawBackoff(minBackoff, maxBackoff, attemptCount))
 		}
 		hasSlot = needsSlot && ctx.Err() == nil && queue.acquireSlot(ctx, hadSlot)

@@ -14,24 +14,32 @@ const (
 	// While nothing is decided, minRetrySlots calls probe the shard, and each failure keeps its slot for slotBackoff.
 	minRetrySlots = 4
 	slotBackoff   = 250 * time.Millisecond
-	// A decided retry adds slotsPerRecovery, and any other decided call slotsPerDecision. A failed retry halves the extra slots.
+	// A decided retry adds slotsPerRecovery, and decisionsPerSlot other decided calls add one. A failed retry halves the extra slots.
 	slotsPerRecovery = 3
-	slotsPerDecision = 0.1
+	decisionsPerSlot = 10
 	// A site's shards divide extraSlotsPerSite, so that a backlog drains without displacing new calls.
 	extraSlotsPerSite     = 2048
 	minExtraSlotsPerShard = 16
+	// In a sustained overload, waitersPerSlot calls may wait for each extra slot.
+	waitersPerSlot = 4
+	// An overload is sustained, for a call, once it has lasted for this fraction of the call's timeout.
+	minTimeoutPerOverloadTime = 8
 )
 
 // retryQueue limits the retries in progress at one shard. A call that waits for a slot has no timer, and is woken only
 // to make an attempt, so the cost of an outage does not depend on the number of calls.
 type retryQueue struct {
 	maxExtraSlots float64
-	// hasWaiters keeps the calls of a healthy shard away from the mutex.
-	hasWaiters atomic.Bool
+	// waiterCount keeps the calls of a healthy shard away from the mutex.
+	waiterCount atomic.Int64
+	// overloadTime is the time.Duration for which the shard has been deciding calls while many others waited.
+	overloadTime  atomic.Int64
+	decisionCount atomic.Int64
 
 	mutex         sync.Mutex
 	extraSlots    float64
 	usedSlotCount int
+	decidedAt     time.Duration
 	// waiters holds a chan struct{} per call, which is closed when the call gets a slot.
 	waiters list.List
 }
@@ -80,10 +88,30 @@ func (queue *retryQueue) releaseSlot(isDecided bool) {
 
 // recordDecision counts a call that was decided without a slot.
 func (queue *retryQueue) recordDecision() {
-	if queue.hasWaiters.Load() {
-		queue.updateSlots(func() { queue.extraSlots += slotsPerDecision })
+	if queue.waiterCount.Load() == 0 || queue.decisionCount.Add(1)%decisionsPerSlot != 0 {
+		return
 	}
+	queue.updateSlots(func() {
+		now := readClock()
+		queue.overloadTime.Add(int64(min(now-queue.decidedAt, slotBackoff))) // A longer gap is an outage.
+		queue.extraSlots, queue.decidedAt = queue.extraSlots+1, now
+	})
 }
+
+// isOverloadSustained tells an overload from a burst, which may end well before the deadline of ctx.
+func (queue *retryQueue) isOverloadSustained(ctx context.Context) bool {
+	overloadTime := time.Duration(queue.overloadTime.Load())
+	deadline, hasDeadline := ctx.Deadline()
+	return overloadTime > 0 && hasDeadline && overloadTime > time.Until(deadline)/minTimeoutPerOverloadTime
+}
+
+// shouldShed reports whether a call that was refused as overloaded must return at once. It would almost certainly wait
+// until its deadline, and the garbage collector stalls the other calls while it scans the stacks of such callers.
+func (queue *retryQueue) shouldShed(ctx context.Context) bool {
+	return queue.waiterCount.Load() >= queue.getWaiterLimit() && queue.isOverloadSustained(ctx)
+}
+
+func (queue *retryQueue) getWaiterLimit() int64 { return waitersPerSlot * int64(queue.maxExtraSlots) }
 
 // removeLimit gives every present and future call a slot, so that it finds the client closed.
 func (queue *retryQueue) removeLimit() {
@@ -99,5 +127,9 @@ func (queue *retryQueue) updateSlots(update func()) {
 	for ; queue.waiters.Len() > 0 && queue.usedSlotCount < minRetrySlots+int(queue.extraSlots); queue.usedSlotCount++ {
 		close(queue.waiters.Remove(queue.waiters.Front()).(chan struct{}))
 	}
-	queue.hasWaiters.Store(queue.waiters.Len() > 0)
+	waiterCount := int64(queue.waiters.Len())
+	if queue.waiterCount.Store(waiterCount); waiterCount < queue.getWaiterLimit()/2 {
+		queue.overloadTime.Store(0)
+		queue.decidedAt = readClock()
+	}
 }

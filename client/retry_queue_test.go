@@ -104,3 +104,39 @@ func TestCallJoinsOnlyABacklogThatItsDeadlineAllows(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestOnlyASustainedOverloadShedsCalls(t *testing.T) {
+	for name, test := range map[string]struct {
+		duration, timeout      time.Duration
+		isDeciding, shouldShed bool
+	}{
+		"sustained overload": {1500 * time.Millisecond, 2 * time.Second, true, true},
+		"burst":              {250 * time.Millisecond, 2 * time.Second, true, false},
+		"long deadlines":     {1500 * time.Millisecond, time.Minute, true, false},
+		"outage":             {1500 * time.Millisecond, 2 * time.Second, false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const callCount = 3000
+			client, queue := newBacklog(t).client, newRetryQueue(8)
+			var shedCount atomic.Int64
+			for range callCount {
+				time.Sleep(test.duration / callCount)
+				if test.isDeciding {
+					_ = client.retry(t.Context(), false, queue, func(int) (int, error) { return 1, nil })
+				}
+				go func() {
+					ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
+					defer cancel()
+					if err := client.retry(ctx, false, queue, func(int) (int, error) { return 0, errQueueFull }); ctx.Err() == nil && errors.Is(err, ErrOverloaded) {
+						shedCount.Add(1)
+					}
+				}()
+			}
+			synctest.Wait()
+			// 512 calls fill half of the queue, and 500 more arrive in an eighth of the timeout.
+			if waitingCount := callCount - shedCount.Load(); test.shouldShed && waitingCount > 1100 || !test.shouldShed && waitingCount != callCount {
+				t.Errorf("%s: waitingCount=%d of callCount=%d, expected shouldShed=%t", name, waitingCount, callCount, test.shouldShed)
+			}
+		})
+	}
+}
