@@ -26,7 +26,7 @@ func TestMergedRecordsOfARealClusterExposeOneWrongUnit(t *testing.T) {
 	binary := filepath.Join(directory, "escrowd")
 	requireSuccess(t, exec.Command("go", "build", "-o", binary, "../../cmd/escrowd").Run())
 	t.Chdir(directory)
-	dev, err := cluster.StartDev(t.Context(), binary, "dev")
+	dev, err := cluster.StartDev(t.Context(), binary, "dev", 3)
 	requireSuccess(t, err)
 	defer func() { requireSuccess(t, dev.Close()) }()
 	executeCommand := func(command *cobra.Command, arguments ...string) error {

@@ -19,6 +19,8 @@ type call struct {
 	exportLines []record.Body
 	// isBeforeUpgrade is set if an earlier release may have responded. Those saved no 404 and no 422.
 	isBeforeUpgrade bool
+	// isDiscarded is set if indexDeletions has removed the call's final response.
+	isDiscarded bool
 }
 
 // getOutcome returns the outcome that the response shows for the call's id, or "".

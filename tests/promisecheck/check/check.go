@@ -26,13 +26,15 @@ const (
 	TrueSoldOut    Promise = "sold_out is true"
 	Progress       Promise = "progress"
 	Expiry         Promise = "holds expire on time"
+	Deletion       Promise = "a pool is deleted only as requested"
 	Reports        Promise = "audits and exports agree"
 	KnownResponses Promise = "responses are documented"
 )
 
 // Options holds the limits of a check.
 type Options struct {
-	// ProgressTimeout is the longest wait for a decision or an expiry while the cluster must be available.
+	// ProgressTimeout is the longest wait for a decision or an expiry while the cluster must be available,
+	// even if the machine stalls or nodes are slow.
 	ProgressTimeout time.Duration
 	// ClockTolerance is the largest difference between the clocks of any two clients or nodes.
 	ClockTolerance time.Duration
@@ -42,8 +44,8 @@ type Options struct {
 
 // Report is the result of a check.
 type Report struct {
-	Violations                                            map[Promise][]string
-	CallCount, UndecidedCount, GrantedCount, SoldOutCount int
+	Violations                                                        map[Promise][]string
+	CallCount, UndecidedCount, GrantedCount, SoldOutCount, StallCount int
 	// LongestWait and LongestExpiryDelay count only the time in which the cluster had to be available.
 	LongestWait, LongestExpiryDelay time.Duration
 	// SlowestRecovery is zero if the record has no Recovery event.
@@ -78,10 +80,13 @@ func VerifyRecord(input record.Record, options Options) Report {
 	for _, pool := range checker.pools {
 		checker.checkOversell(pool)
 		checker.checkSoldOut(pool)
+		checker.checkDeletions(pool)
 		checker.checkAudits(pool)
 		checker.checkExports(pool)
 	}
 	checker.checkProgress()
+	checker.checkTimeLimit()
+	checker.report.StallCount = len(checker.events[record.Stall])
 	checker.findSlowestRecovery()
 	if checker.report.GrantedCount == 0 && !options.IsPartial {
 		checker.addViolation(Progress, "the record has no granted id")
@@ -97,9 +102,9 @@ func (checker *checker) addViolation(promise Promise, format string, arguments .
 func (report Report) String() string {
 	const exampleCount = 3
 	var text strings.Builder
-	fmt.Fprintf(&text, "calls=%d undecided=%d granted=%d sold_out=%d longest_wait=%v expiry_delay=%v (documented: 2s each)",
+	fmt.Fprintf(&text, "calls=%d undecided=%d granted=%d sold_out=%d longest_wait=%v expiry_delay=%v machine_stalls=%d",
 		report.CallCount, report.UndecidedCount, report.GrantedCount, report.SoldOutCount,
-		report.LongestWait.Round(time.Millisecond), report.LongestExpiryDelay.Round(time.Millisecond))
+		report.LongestWait.Round(time.Millisecond), report.LongestExpiryDelay.Round(time.Millisecond), report.StallCount)
 	if report.SlowestRecovery.Kind != "" {
 		text.WriteString(" " + describeRecovery(report.SlowestRecovery))
 	}

@@ -30,11 +30,12 @@ func (calls fixture) moveCall(name string, startSeconds float64) {
 	calls[name].RetryLoopStart, calls[name].Start, calls[name].End = start, start, convertSeconds(startSeconds+0.5)
 }
 
-func (calls fixture) verifyRecord(options Options) Report {
+func (calls fixture) verifyRecord(options Options, events ...record.Event) Report {
 	input := record.Record{Events: []record.Event{
 		{Kind: record.Available, Start: convertSeconds(20), End: convertSeconds(70)},
 		{Kind: record.Idle, Start: convertSeconds(50), End: convertSeconds(55)},
 	}}
+	input.Events = append(input.Events, events...)
 	for _, name := range slices.Sorted(maps.Keys(calls)) {
 		input.Calls = append(input.Calls, *calls[name])
 	}
@@ -54,11 +55,15 @@ func formatGrant(id string, quantity int, otherMembers string) string {
 }
 
 const (
-	soldOutBody = `{"code":"sold_out"}`
-	expiresAt14 = `,"expires_at":"1970-01-01T00:00:14Z"`
+	missingPoolBody = `{"code":"pool_not_found"}`
+	soldOutBody     = `{"code":"sold_out"}`
+	expiresAt14     = `,"expires_at":"1970-01-01T00:00:14Z"`
 )
 
 var (
+	unforcedDeletion = record.Request{Operation: record.DeletePool, Pool: "p"}
+	forcedDeletion   = record.Request{Operation: record.DeletePool, Pool: "p", IsForced: true}
+
 	saleBody    = formatGrant("sale", 6, `,"state":"confirmed","remaining":4`)
 	heldBody    = formatGrant("hold", 3, `,"state":"held","remaining":3`+expiresAt14)
 	expiredBody = formatGrant("hold", 3, `,"state":"expired","remaining":0`+expiresAt14)
@@ -169,6 +174,10 @@ func TestEachPlantedDefectIsReported(t *testing.T) {
 		{Progress, "undecided for 10.5s", func(calls fixture) { calls["decrease"].RetryLoopStart = convertSeconds(31) }},
 		{Progress, "refused 11s after", insertCall(31, makeGrant("extra", 1, 0), 503, `{"code":"unavailable","reason":"rights_unreachable"}`)},
 		{Progress, "no granted id", func(calls fixture) { clear(calls) }},
+		{Durability, "pool is missing", combineMutations(insertCall(58, makeRequest(record.GetGrant, "sale"), 404, missingPoolBody), insertCall(60, forcedDeletion, 204, ""))},
+		{Deletion, "responds after its deletion", combineMutations(insertCall(58, forcedDeletion, 204, ""), insertSale(60, 1))},
+		{Deletion, "without force while allocated>=4", insertCall(60, unforcedDeletion, 204, "")},
+		{Deletion, "while allocated=0", insertCall(1, unforcedDeletion, 409, `{"code":"pool_in_use"}`)},
 		{Reports, "unbalanced", replaceInBody("audit", `"free":5`, `"free":4`)},
 		{Reports, "allocated=5", replaceInBody("audit", `4,"free":5`, `5,"free":4`)},
 		{Reports, "limit=10", replaceInBody("status", `5,"limit":9`, `6,"limit":10`)},
@@ -196,6 +205,8 @@ func TestAmbiguousRecordsPass(t *testing.T) {
 		"a timed-out release explains a later grant":  combineMutations(insertCall(58, makeRequest(record.Release, "sale"), 0, ""), insertSale(60, 9)),
 		"a grant overlaps the release of its units":   insertSale(7.75, 3),
 		"a grant follows an unobserved expiry":        insertSale(14, 5),
+		"a deleted pool's id is missing":              combineMutations(insertCall(58, forcedDeletion, 204, ""), insertCall(60, makeGrant("sale", 6, 0), 404, missingPoolBody)),
+		"a pool is in use":                            insertCall(60, unforcedDeletion, 409, `{"code":"pool_in_use"}`),
 		"a sold_out overlaps a release":               moveCall("refusal", 8.25),
 		"a sold_out belongs to an earlier attempt":    combineMutations(insertCall(6, makeGrant("refused", 2, 0), 0, ""), moveCall("refusal", 12)),
 		"a wait begins during a fault": func(calls fixture) {

@@ -36,7 +36,8 @@ func (checker *checker) checkExpiry(grant *grantHistory) {
 		}
 		delay, _ := checker.getAvailableDuration(grant.expiresAt, call.Start)
 		checker.report.LongestExpiryDelay = max(checker.report.LongestExpiryDelay, delay)
-		if delay > checker.options.ProgressTimeout {
+		healedTime, _ := checker.getTimeSinceHeal(call.Start)
+		if delay > checker.options.ProgressTimeout || min(delay, healedTime) > documentedLimit {
 			checker.addViolation(Expiry, "still held after delay=%v: %v", delay, call)
 		}
 	}

@@ -24,20 +24,21 @@ func (checker *checker) indexRecord(input record.Record) {
 		parsed.isBeforeUpgrade = slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return parsed.Start < event.End })
 		checker.calls = append(append(checker.calls, parsed), convertExportToReads(parsed)...)
 		if parsed.Operation == record.CreatePool && parsed.IsSuccess() {
-			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity}
+			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity, deletionStart: never, deletionEnd: never}
 		}
 		if !parsed.IsDecided() {
 			checker.report.UndecidedCount++
 		}
 	}
 	slices.SortStableFunc(checker.calls, func(left, right *call) int { return cmp.Compare(left.End, right.End) })
+	checker.indexDeletions()
 
 	grantCalls := map[string]callList{}
 	for _, call := range checker.calls {
 		if call.GrantID != "" {
 			grantCalls[call.GrantID] = append(grantCalls[call.GrantID], call)
 		}
-		if !call.Operation.IsRead() && call.Operation != record.CreatePool {
+		if !call.Operation.IsRead() && call.Operation != record.CreatePool && call.Operation != record.DeletePool {
 			checker.writes[call.Request] = append(checker.writes[call.Request], call)
 		}
 		if pool := checker.pools[call.Pool]; pool != nil && call.Operation.IsRead() && call.IsSuccess() {

@@ -17,6 +17,9 @@ type poolHistory struct {
 	// reads holds the successful audits, exports and status reads.
 	reads            callList
 	limit, allocated bounds
+	deletions        callList
+	// The pool is deleted between these instants, which are never unless a call shows otherwise.
+	deletionStart, deletionEnd record.Time
 }
 
 // sumRemaining bounds the units that the matching grants hold.

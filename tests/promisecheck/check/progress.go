@@ -18,7 +18,7 @@ func (checker *checker) checkProgress() {
 	finalAttempts := map[retryLoop]*call{}
 	for _, call := range checker.calls {
 		loop := retryLoop{call.Request, call.RetryLoopStart}
-		if previous := finalAttempts[loop]; loop.start != 0 && (previous == nil || !previous.IsDecided()) {
+		if previous := finalAttempts[loop]; loop.start != 0 && (previous == nil || !previous.IsDecided() && !previous.isDiscarded) {
 			finalAttempts[loop] = call
 		}
 		if call.Status != http.StatusServiceUnavailable || call.body.Reason == "overloaded" {
@@ -32,7 +32,9 @@ func (checker *checker) checkProgress() {
 	}
 	for loop, call := range finalAttempts {
 		// Both times are from one clock, so the widening of End does not apply.
-		wait, description := checker.getAvailableDuration(loop.start, call.End.Add(-checker.options.ClockTolerance))
+		end := call.End.Add(-checker.options.ClockTolerance)
+		checker.checkWait(loop.start, end, call)
+		wait, description := checker.getAvailableDuration(loop.start, end)
 		checker.report.LongestWait = max(checker.report.LongestWait, wait)
 		if wait > checker.options.ProgressTimeout+checker.options.ClockTolerance {
 			checker.addViolation(Progress, "undecided for %v after %q: %v", wait, description, call)
@@ -59,7 +61,6 @@ func (checker *checker) findSlowestRecovery() {
 }
 
 func describeRecovery(recovery record.Event) string {
-	const documentedLimit = 2 * time.Second
 	verdict := "within"
 	if recovery.GetDuration() > documentedLimit {
 		verdict = "OVER"

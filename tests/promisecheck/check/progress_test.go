@@ -20,3 +20,35 @@ func TestReportNamesTheSlowestRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoSecondLimitAppliesUnlessTheMachineStalled(t *testing.T) {
+	makeEvent := func(kind record.EventKind, startSeconds, endSeconds float64) record.Event {
+		return record.Event{Kind: kind, Start: convertSeconds(startSeconds), End: convertSeconds(endSeconds)}
+	}
+	insertRefusal := func(startSeconds float64) mutation {
+		return insertCall(startSeconds, makeRequest(record.GetGrant, "sale"), 503, `{"code":"unavailable","reason":"timeout"}`)
+	}
+	healed := makeEvent(record.Healed, 20, 70)
+	for name, test := range map[string]struct {
+		mutate   mutation
+		events   []record.Event
+		expected string
+	}{
+		"early 503":            {insertRefusal(21.9), nil, ""},
+		"late 503":             {insertRefusal(22.1), nil, "got 503"},
+		"503 after a stall":    {insertRefusal(22.1), []record.Event{makeEvent(record.Stall, 20.5, 21)}, ""},
+		"503 before a stall":   {insertRefusal(22.1), []record.Event{makeEvent(record.Stall, 23, 24)}, "got 503"},
+		"503 long after one":   {insertRefusal(23.1), []record.Event{makeEvent(record.Stall, 20.5, 21)}, "got 503"},
+		"quick first grant":    {combineMutations(), []record.Event{makeEvent(record.Recovery, 20, 21.9)}, ""},
+		"late first grant":     {combineMutations(), []record.Event{makeEvent(record.Recovery, 20, 22.1)}, "the first grant"},
+		"long wait":            {func(calls fixture) { calls["decrease"].RetryLoopStart = convertSeconds(39) }, nil, "undecided for 2.5s"},
+		"hold that is overdue": {moveCall("read held", 22.1), nil, "still held"},
+	} {
+		calls := makeCorrectFixture()
+		test.mutate(calls)
+		report := calls.verifyRecord(testOptions, append(test.events, healed)...)
+		if len(report.Violations) > 0 != (test.expected != "") || !strings.Contains(report.String(), test.expected) {
+			t.Errorf("%s: got %v, expected the violation %q", name, report, test.expected)
+		}
+	}
+}

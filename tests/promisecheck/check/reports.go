@@ -64,7 +64,7 @@ func (checker *checker) requireIdleRead(pool *poolHistory, operation record.Oper
 			}
 		}
 	}
-	if !checker.options.IsPartial {
+	if !checker.options.IsPartial && pool.deletionEnd == never {
 		checker.addViolation(Reports, "the record has no operation=%s of the idle pool=%s", operation, pool.name)
 	}
 	return nil

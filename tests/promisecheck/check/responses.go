@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -10,7 +11,8 @@ import (
 
 // decidedResponses lists the statuses and codes for a valid, authorized request on an existing pool.
 var decidedResponses = map[record.Operation][]string{
-	record.CreatePool: {"200", "201"},
+	record.CreatePool: {"200", "201", "409 pool_deleted"},
+	record.DeletePool: {"204", "409 pool_in_use"},
 	record.Adjust:     {"201", "409 sold_out"},
 	record.Grant:      {"201", "409 sold_out", "409 cancelled", "422 id_conflict"},
 	record.Confirm:    {"200", "404 grant_not_found", "409 expired", "409 released", "409 cancelled", "409 sold_out"},
@@ -27,7 +29,7 @@ var undecidedResponses = []string{"503 unavailable", "408 request_timeout"}
 // parseCall decodes the response, and reports it if the manual does not allow it.
 func (checker *checker) parseCall(recorded record.Call) *call {
 	parsed := &call{Call: recorded}
-	if recorded.Status == 0 {
+	if recorded.Status == 0 || recorded.Status == http.StatusNoContent && recorded.Operation == record.DeletePool {
 		return parsed
 	}
 	err := parsed.parseBody()
@@ -35,8 +37,7 @@ func (checker *checker) parseCall(recorded record.Call) *call {
 	switch {
 	case err != nil:
 		checker.addViolation(KnownResponses, "malformed body: %v: %v", err, parsed)
-	case parsed.body.Code == "pool_not_found":
-		checker.addViolation(Durability, "a created pool is missing: %v", parsed)
+	case response == "404 pool_not_found": // See indexDeletions.
 	case !slices.Contains(decidedResponses[parsed.Operation], response) && !slices.Contains(undecidedResponses, response):
 		checker.addViolation(KnownResponses, "unexpected status or code: %v", parsed)
 	}

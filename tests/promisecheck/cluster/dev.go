@@ -36,15 +36,15 @@ type manifestNode struct {
 	IsRunning bool `json:"running"`
 }
 
-// StartDev starts three sites of three nodes, and waits until they are ready.
-func StartDev(ctx context.Context, binary, directory string) (*Dev, error) {
+// StartDev starts three sites of three nodes, with brokerCount brokers each, and waits until they are ready.
+func StartDev(ctx context.Context, binary, directory string, brokerCount int) (*Dev, error) {
 	ports, err := reservePorts()
 	if err != nil {
 		return nil, err
 	}
 	dev := &Dev{ctx: ctx, binary: binary, directory: directory, ports: ports, isKilled: map[string]bool{}}
 	dev.supervisor, err = startProcess(directory+".log", binary,
-		"dev", "--dir", directory, "--sites", "3", "--rtt", "40ms", "--base-port", ports.basePort)
+		"dev", "--dir", directory, "--sites", "3", "--brokers", fmt.Sprint(brokerCount), "--rtt", "40ms", "--base-port", ports.basePort)
 	if err != nil {
 		return nil, errors.Join(err, ports.lock.Close())
 	}

@@ -14,6 +14,7 @@ type Operation string
 // Operations.
 const (
 	CreatePool Operation = "create_pool"
+	DeletePool Operation = "delete_pool"
 	Adjust     Operation = "adjust"
 	Grant      Operation = "grant"
 	Confirm    Operation = "confirm"
@@ -40,6 +41,8 @@ type Request struct {
 	// Quantity is also the limit of CreatePool and the delta of Adjust. A release with 0 releases everything.
 	Quantity  int64 `json:"quantity,omitempty"`
 	TTLMillis int64 `json:"ttl_ms,omitempty"`
+	// IsForced is the parameter force of DeletePool.
+	IsForced bool `json:"force,omitempty"`
 }
 
 // Response is the result of a call. Status is 0, and Error is set, if no complete response arrived.
@@ -117,6 +120,10 @@ const (
 	Action EventKind = "action"
 	// Available is an interval in which the cluster must decide every request.
 	Available EventKind = "available"
+	// Healed is the part of an Available interval to which the manual's 2 s apply: every running node has started, and none is slowed.
+	Healed EventKind = "healed"
+	// Stall is an interval in which the machine gave the check itself no CPU, or completed no sync.
+	Stall EventKind = "stall"
 	// Recovery lasts from the start of an Available interval to the first grant of one shard.
 	Recovery EventKind = "recovery"
 	// Idle is an interval in which no write is in progress and no hold expires.

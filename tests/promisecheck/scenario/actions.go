@@ -78,6 +78,9 @@ func (run *run) pauseNodes(names ...string) {
 
 func (run *run) resumeNodes(names ...string) {
 	run.applyToNodes("resume", run.cluster.ResumeNode, running, names)
+	for _, name := range names {
+		run.isSlow[name] = false
+	}
 }
 
 // powerOffNodes makes the next start of each node a reboot.
@@ -108,6 +111,11 @@ func (run *run) backUpRunningNodes(names ...string) {
 func (run *run) injectFault(arguments ...string) {
 	run.logAction("fault %s", strings.Join(arguments, " "))
 	run.requireSuccess(run.dev.InjectFault(arguments...))
+	for _, argument := range arguments[1:] {
+		if _, isNode := run.nodeStates[argument]; isNode && (arguments[0] == "slow" || arguments[0] == "resume") {
+			run.isSlow[argument] = arguments[0] == "slow"
+		}
+	}
 }
 
 // editNodes runs "escrowd node SUBCOMMAND" for each node.

@@ -69,6 +69,21 @@ func cutLinks(run *run) {
 	run.injectFault("heal")
 }
 
+// healWithOneBroker keeps the load running past the manual's time limit after each fault. Shard 0 is each site's broker.
+func healWithOneBroker(run *run) {
+	const holdTime = 4 * time.Second
+	run.startLoad()
+	run.injectFault("cut", "fra", "iad")
+	run.injectFault("cut", "fra", "sfo")
+	run.sleepFor(3 * time.Second)
+	run.injectFault("heal")
+	run.expectProgressFor(holdTime)
+	run.killNodes("fra-0")
+	run.pauseNodes("iad-0")
+	run.expectProgressFor(holdTime)
+	run.expectRecovery()
+}
+
 func replaceSingleDisks(run *run) {
 	run.startLoad()
 	names := []string{"fra-0", "iad-1"}

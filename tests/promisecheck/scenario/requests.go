@@ -3,6 +3,8 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +65,10 @@ func (run *run) attemptGrants(nodeNames []string, pool string, quantity int64, d
 
 // expectProgress records that the cluster must be available from now on. It returns when the load's open requests
 // have been decided, and every running node has served new ids of every site.
-func (run *run) expectProgress() {
+func (run *run) expectProgress() { run.expectProgressFor(0) }
+
+// expectProgressFor is expectProgress for at least minDuration.
+func (run *run) expectProgressFor(minDuration time.Duration) {
 	// Ids hash to shards, so it takes several for each pair of nodes to reach every shard.
 	const probesPerPair = 2
 	// A proxy ignores the endpoint, so only the load uses the later drivers.
@@ -92,5 +97,10 @@ func (run *run) expectProgress() {
 			}
 		}
 	}
+	if !run.isOnOldBinary && !slices.Contains(slices.Collect(maps.Values(run.isSlow)), true) {
+		run.waitUntilListening(run.listNodes(running)...)
+		defer run.recorder.AddEvent(record.Healed, record.GetTime(), run.lastAction)
+	}
 	run.requireSuccess(group.Wait())
+	run.sleepFor(minDuration - record.GetTime().Sub(start))
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ type run struct {
 	sites         []cluster.Site
 	isOnOldBinary bool
 	nodeStates    map[string]nodeState
+	isSlow        map[string]bool
 	statusDriver  *traffic.HTTPDriver
 	client        *traffic.Client
 	load          *traffic.Load
@@ -50,7 +52,9 @@ type run struct {
 // The error describes a step that failed; the report is valid also then.
 func (scenario Scenario) Execute(ctx context.Context, directory string, options Options) (check.Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	run := &run{ctx: ctx, options: options, nodeStates: map[string]nodeState{}}
+	run := &run{ctx: ctx, options: options, nodeStates: map[string]nodeState{}, isSlow: map[string]bool{}}
+	stallErr := make(chan error, 1)
+	go func() { stallErr <- run.recordStalls(directory) }()
 	var script sync.WaitGroup
 	script.Go(func() {
 		run.startCluster(scenario, filepath.Join(directory, "cluster"))
@@ -62,6 +66,7 @@ func (scenario Scenario) Execute(ctx context.Context, directory string, options 
 	})
 	script.Wait()
 	cancel()
+	run.err = errors.Join(run.err, <-stallErr)
 	run.releaseResources()
 
 	result := run.recorder.GetRecord()
@@ -79,7 +84,7 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 		binary = run.options.OldBinary
 	}
 	if scenario.sites == nil {
-		run.dev, err = cluster.StartDev(run.ctx, binary, directory)
+		run.dev, err = cluster.StartDev(run.ctx, binary, directory, cmp.Or(scenario.brokerCount, cluster.DevSites[0].ShardCount))
 		run.requireSuccess(err)
 		run.cluster, run.sites = run.dev, cluster.DevSites
 		for _, node := range run.dev.ListNodes() {

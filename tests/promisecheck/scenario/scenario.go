@@ -11,8 +11,10 @@ type Scenario struct {
 	// IsUpgrade makes the cluster start on Options.OldBinary.
 	IsUpgrade bool
 	// sites is the layout of a cluster.Deployment, or nil for a cluster.Dev.
-	sites  []cluster.Site
-	script func(*run)
+	sites []cluster.Site
+	// brokerCount applies to a cluster.Dev. By default every shard is a broker.
+	brokerCount int
+	script      func(*run)
 }
 
 var (
@@ -33,6 +35,10 @@ var Catalog = []Scenario{
 	{Name: "slow-nodes", IsShort: true, script: slowDownNodes},
 	{Name: "long-pause", script: pauseNodeForOneMinute},
 	{Name: "cuts", IsShort: true, script: cutLinks},
+	{Name: "one-broker", IsShort: true, brokerCount: 1, script: healWithOneBroker},
+	{Name: "deletions", IsShort: true, brokerCount: 2, script: deletePoolsDuringFaults},
+	{Name: "overload", IsShort: true, brokerCount: 1, script: overloadSite},
+	{Name: "random-cuts-one-broker", brokerCount: 1, script: applyRandomActions},
 	{Name: "single-disks", IsShort: true, sites: twoSites, script: replaceSingleDisks},
 	{Name: "restarts", IsShort: true, sites: twoSites, script: restartAndRebootNodes},
 	{Name: "credentials", sites: twoSites, script: renewCertificates},

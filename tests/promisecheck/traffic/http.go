@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
@@ -66,6 +67,8 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 	switch request.Operation {
 	case record.CreatePool:
 		return http.MethodPut, poolPath, &requestBody{Limit: request.Quantity}
+	case record.DeletePool:
+		return http.MethodDelete, poolPath + "?force=" + strconv.FormatBool(request.IsForced), nil
 	case record.Adjust:
 		return http.MethodPost, poolPath + "/adjustments", &requestBody{ID: request.ID, Delta: request.Quantity}
 	case record.Grant:

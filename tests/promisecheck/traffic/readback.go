@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,7 @@ type readBackStep func(ctx context.Context, route Route, request record.Request)
 
 // ReadBack records the final state of a cluster that has no fault and no other load. It reads every id of calls,
 // repeats every write, audits and exports every pool, and buys all remaining units. Each step has the timeout.
+// A pool for which calls has a deletion must be deleted.
 func (client *Client) ReadBack(ctx context.Context, calls []record.Call, timeout time.Duration) error {
 	defer client.recorder.AddEvent(record.Available, record.GetTime(), "read-back")
 	var grantReads, writes, audits []record.Request
@@ -40,6 +42,9 @@ func (client *Client) ReadBack(ctx context.Context, calls []record.Call, timeout
 	for _, call := range calls {
 		if call.GrantID != "" {
 			appendOnce(&grantReads, record.Request{Operation: record.GetGrant, GrantID: call.GrantID})
+		}
+		if call.Operation == record.DeletePool {
+			audits = slices.DeleteFunc(audits, func(audit record.Request) bool { return audit.Pool == call.Pool })
 		}
 		if !call.Operation.IsRead() {
 			appendOnce(&writes, call.Request)
