@@ -125,6 +125,19 @@ func TestPoolCallReachesAnyNodeOfTheSite(t *testing.T) {
 	}
 }
 
+func TestPoolCallLeavesAnOverloadedNode(t *testing.T) {
+	t.Parallel()
+	fixture := startFixture(t, noNode, func(node topology.NodeID, request protocol.Request) protocol.Response {
+		if node == 0 {
+			return protocol.Response{Code: protocol.CodeOverloaded}
+		}
+		return apitest.RespondWithSuccess(request)
+	})
+	if err := callAdjustPool(makeContext(t), fixture.client); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestBatchLeavesANodeThatSendsOnlyHeartbeats(t *testing.T) {
 	t.Parallel()
 	var batchCount atomic.Int64

@@ -16,10 +16,10 @@ type httpTarget struct {
 	cycleIndex int
 }
 
-// recordHTTPResult leaves target if it gave no response, or may be cut off from its peers.
+// recordHTTPResult leaves target if it gave no response, is full, or may be cut off from its peers.
 func (client *Client) recordHTTPResult(target *httpTarget, err error) {
 	problem, isProblem := errors.AsType[*Error](err)
-	if err != nil && (!isProblem || problem.Is(ErrUnexpectedResponse) || problem.Is(ErrUnavailable) && !problem.Is(ErrOverloaded)) {
+	if err != nil && (!isProblem || problem.Is(ErrUnexpectedResponse) || problem.Is(ErrUnavailable)) {
 		client.httpTarget.CompareAndSwap(target, client.selectNextTarget(target))
 	}
 }

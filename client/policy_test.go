@@ -102,6 +102,28 @@ func TestResultsNameTheLeader(t *testing.T) {
 	}
 }
 
+func TestForwarderIsABalancerOfTheOwnSiteWhileThatIsUsable(t *testing.T) {
+	cluster := Cluster{
+		Sites: []Site{{Name: "fra", ShardCount: 4}, {Name: "iad", ShardCount: 1}}, Nodes: []Node{{Name: "fra-0", Site: "fra"}, {Name: "iad-0", Site: "iad"}},
+	}
+	client := &Client{endpoints: []string{"http://fra.invalid", "http://iad.invalid"}, site: "fra"}
+	client.router, _ = newRouter(client, cluster, true, 0)
+	for index, link := range client.router.balancerLinks {
+		link.node.Store(client.router.findNode(cluster.Nodes[index%2].Name))
+		link.isOpen.Store(true)
+	}
+	for _, expected := range client.endpoints {
+		for _, shard := range client.router.shards[0] {
+			if link := client.router.selectLink(&itemCall{shard: shard}); link.url != expected {
+				t.Errorf("shard=%d: got url=%s, expected %s", shard.index, link.url, expected)
+			}
+		}
+		for _, link := range client.router.balancerLinks {
+			link.isFailing.Store(link.url == expected)
+		}
+	}
+}
+
 func TestStripedWaitEndsOnlyWithItsOwnContext(t *testing.T) {
 	for _, isReplaced := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

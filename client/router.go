@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -212,14 +213,23 @@ func (call *itemCall) canUseLink(link *link) bool { return link != call.avoidedL
 
 // selectForwarder opens a connection only if no open one is usable.
 func (router *router) selectForwarder(table *nodeTable, call *itemCall) *link {
-	shard := call.shard
-	local, home := table.siteLinks[router.idSiteIndex.Load()], table.siteLinks[shard.siteIndex]
+	shard, localIndex := call.shard, int(router.idSiteIndex.Load())
+	local, home := table.siteLinks[localIndex], table.siteLinks[shard.siteIndex]
+	var remoteLink *link
 	for _, links := range [][]*link{local, router.balancerLinks} {
 		for offset := range links {
-			if link := links[(shard.index+call.attemptCount+offset)%len(links)]; link.isOpen.Load() && call.canUseLink(link) {
+			link := links[(shard.index+call.attemptCount+offset)%len(links)]
+			if !link.isOpen.Load() || !call.canUseLink(link) {
+				continue
+			}
+			if node := link.node.Load(); node == nil || node.siteIndex == localIndex {
 				return link
 			}
+			remoteLink = cmp.Or(remoteLink, link)
 		}
+	}
+	if remoteLink != nil {
+		return remoteLink
 	}
 	// Later attempts go further along the ring, since the shard's replicas may have moved.
 	ringIndex := shard.index + call.attemptCount/siteCandidateCount*siteCandidateCount
