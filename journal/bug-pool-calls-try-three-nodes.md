@@ -10,6 +10,9 @@
 along the ring. A cycle over *all* nodes was rejected: one `503` per local node would lead a call through 40 timeouts in a site that is cut off.
 The periodic return to the first endpoint falls back to another node of its site.
 
+A model that tested the proxy found two more cases of a needlessly bad route. Pool calls never left a node that responded `overloaded`, even one that was only at its connection limit; they now leave after any `503`.
+With one balancer per site, a quarter of the local sales went through the other site's; a forwarder of the own site is now preferred.
+
 **Cost.** None while the first endpoint serves.
 
-**Test.** `TestPoolCallReachesAnyNodeOfTheSite` in `client`.
+**Tests.** `TestPoolCallReachesAnyNodeOfTheSite`, `TestPoolCallLeavesAnOverloadedNode` and `TestForwarderIsABalancerOfTheOwnSiteWhileThatIsUsable` in `client`.

@@ -18,19 +18,20 @@ type OperationProperties struct {
 }
 
 var operationProperties = [1 << 8]OperationProperties{
-	OperationGrant:      {Executor: ExecutorHome},
-	OperationGetGrant:   {Executor: ExecutorHome},
-	OperationConfirm:    {Executor: ExecutorHome},
-	OperationRelease:    {Executor: ExecutorHome},
-	OperationCancel:     {Executor: ExecutorHome},
-	OperationAdjust:     {Executor: ExecutorHome},
-	OperationCreatePool: {Executor: ExecutorOrigin},
-	OperationDeletePool: {Executor: ExecutorOrigin, RequiresQuery: true},
-	OperationUnclaim:    {Executor: ExecutorHome, RequiresQuery: true},
-	OperationMint:       {Executor: ExecutorOrigin},
-	OperationReadPools:  {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationListGrants: {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationReadSite:   {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationGrant:         {Executor: ExecutorHome},
+	OperationGetGrant:      {Executor: ExecutorHome},
+	OperationConfirm:       {Executor: ExecutorHome},
+	OperationRelease:       {Executor: ExecutorHome},
+	OperationCancel:        {Executor: ExecutorHome},
+	OperationAdjust:        {Executor: ExecutorHome},
+	OperationCreatePool:    {Executor: ExecutorOrigin},
+	OperationDeletePool:    {Executor: ExecutorOrigin, RequiresQuery: true},
+	OperationFenceDeletion: {Executor: ExecutorOrigin, RequiresQuery: true},
+	OperationUnclaim:       {Executor: ExecutorHome, RequiresQuery: true},
+	OperationMint:          {Executor: ExecutorOrigin},
+	OperationReadPools:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationListGrants:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationReadSite:      {Executor: ExecutorQueriedShard, RequiresQuery: true},
 }
 
 // GetProperties returns the zero value for an operation that is unknown, or internal to a shard.

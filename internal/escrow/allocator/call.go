@@ -74,7 +74,11 @@ func (allocator *Allocator) dispatch(current *call) {
 	case protocol.OperationCreatePool:
 		allocator.executeCreate(current)
 	case protocol.OperationDeletePool:
-		allocator.executeDelete(current)
+		if !allocator.rejectFencedDeletion(current) {
+			allocator.executeDelete(current)
+		}
+	case protocol.OperationFenceDeletion:
+		allocator.executeFenceDeletion(current)
 	case protocol.OperationReadPools:
 		allocator.executeReadPools(current)
 	case protocol.OperationListGrants:

@@ -110,7 +110,9 @@ func (allocator *Allocator) consumeUnits(pool *pool, current *call) {
 		allocator.saveOutcome(current, protocol.OutcomeGranted)
 	default:
 		failpoint.Count("unforced_deletion_acquired_all_units")
-		allocator.startDeletion(pool, current)
+		if !allocator.rejectFencedDeletion(current) {
+			allocator.startDeletion(pool, current)
+		}
 	}
 }
 

@@ -34,14 +34,15 @@ func (allocator *Allocator) replayRefusal(current *call) bool {
 	return code != 0
 }
 
-// saveRefusal saves a response that no record of an outcome implies. A deletion has no id, so only the copies of its
-// call can be recognized.
+// saveRefusal saves a response that no record of an outcome implies. A deletion has no id, so its code is saved for the
+// copies of its call, and a fence stops its other attempts.
 func (allocator *Allocator) saveRefusal(current *call, response *protocol.Response) {
 	switch code := response.Code; {
 	case response.Replayed || !isRevocable(code) && code != protocol.CodeReleaseExceedsGrant:
 	case allocator.ledger.GetAnswer(current.caller) != 0: // The code is for the copies of this call alone.
 	case current.request.Operation == protocol.OperationDeletePool:
 		allocator.ledger.SaveAnswer(current.caller, code)
+		allocator.ledger.AdvanceDeletionFence(&current.request)
 	case current.isWriteWithID():
 		allocator.ledger.SaveRefusal(&current.request, code)
 	}

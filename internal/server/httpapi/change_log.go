@@ -4,12 +4,16 @@ import "github.com/escrowd/escrowd/internal/cluster/protocol"
 
 // answerPoolChange is answerRequest with a log record. Failed calls are logged too, since a 503 may have taken effect.
 func (server *Server) answerPoolChange(exchange *exchange, request protocol.Request, message string, attributes ...any) protocol.Code {
+	code := server.answerRequest(exchange, request)
+	server.logPoolChange(exchange, request.Pool, message, attributes...)
+	return code
+}
+
+func (server *Server) logPoolChange(exchange *exchange, pool, message string, attributes ...any) {
 	tokenName := ""
 	if server.credentials != nil {
 		tokenName = server.credentials.GetTokenName(parseBearerToken(exchange.http.Request.Header.Peek("Authorization")))
 	}
-	code := server.answerRequest(exchange, request)
-	server.logger.With("pool", request.Pool).With(attributes...).Info(message,
+	server.logger.With("pool", pool).With(attributes...).Info(message,
 		"status", exchange.http.Response.StatusCode(), "token_name", tokenName, "client", exchange.http.RemoteIP().String())
-	return code
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
+// maxDeletionFenceCount bounds the repeats of a deletion while those of other callers are refused.
+const maxDeletionFenceCount = 8
+
 func (server *Server) handleCreatePool(exchange *exchange) {
 	request := parsePoolCreation(exchange.parseBody(), exchange.parameter, server.backend.GetCluster())
 	if server.answerPoolChange(exchange, request, "pool creation", "limit", request.Quantity) == protocol.CodeOK {
@@ -56,15 +59,54 @@ func (server *Server) handleDeletePool(exchange *exchange) {
 		return
 	}
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: exchange.parameter, Query: &protocol.Query{Force: force}}
-	if !force {
-		if code := server.checkDeletion(request.Pool); code != protocol.CodeOK {
-			server.refusePoolRead(exchange, code)
+	defer server.logPoolChange(exchange, request.Pool, "pool deletion", "force", force)
+	for range maxDeletionFenceCount {
+		if !server.fenceDeletion(exchange, &request) {
+			return
+		}
+		if response := server.execute(exchange, request); response.Code != protocol.CodeCancelled {
+			if response.Code == protocol.CodeOK {
+				server.view.RecordDeletion(request.Pool)
+			}
+			server.metrics.countAnswer(request.Operation, response)
+			exchange.writeAnswer(&request, response)
 			return
 		}
 	}
-	if server.answerPoolChange(exchange, request, "pool deletion", "force", force) == protocol.CodeOK {
-		server.view.RecordDeletion(request.Pool)
+	exchange.writePoolRefusal(protocol.CodeTimeout)
+}
+
+// fenceDeletion gives request the origin's fence, or responds and reports false. See "Delayed deletions" in spec/adjustments.md.
+func (server *Server) fenceDeletion(exchange *exchange, request *protocol.Request) bool {
+	query := &protocol.Query{Force: request.Query.Force}
+	if !query.Force {
+		if code := server.checkDeletion(request.Pool); code.IsRetryable() {
+			server.refusePoolRead(exchange, code)
+			return false
+		} else if code != protocol.CodeOK {
+			query.Rejection = code
+		}
 	}
+	switch fence := server.execute(exchange, protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: request.Pool, Query: query}); {
+	case fence.Code.IsRetryable():
+		server.metrics.countAnswer(request.Operation, fence)
+		exchange.writeAnswer(request, fence)
+	case query.Rejection != 0 && fence.Code != protocol.CodePoolDeleted:
+		exchange.writePoolRefusal(query.Rejection)
+	case !server.rejectAbandonedDeletion(exchange):
+		request.Query = &protocol.Query{Force: query.Force, Claim: fence.Claim}
+		return true
+	}
+	return false
+}
+
+// rejectAbandonedDeletion reports whether the caller has left. Its retry may since have been told that nothing was deleted.
+func (front *frontend) rejectAbandonedDeletion(exchange *exchange) bool {
+	hasLeft := getSocket(exchange.http.Conn()).HasPeerClosed()
+	if hasLeft {
+		front.reject(exchange, problemRequestTimeout, "the caller closed its end of the connection before the deletion began")
+	}
+	return hasLeft
 }
 
 // parseBooleanQuery returns false for a query parameter that is absent.

@@ -25,6 +25,9 @@ var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authen
 
 // relayRequest sends the call to a node over HTTP, and copies the response.
 func (relay *Relay) relayRequest(exchange *exchange, route *route, upstream Upstream) {
+	if route.method == http.MethodDelete && relay.rejectAbandonedDeletion(exchange) {
+		return
+	}
 	header := http.Header{}
 	for _, name := range []string{"Accept", "Idempotency-Key"} {
 		if value := exchange.http.Request.Header.Peek(name); len(value) > 0 {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -54,4 +55,41 @@ func TestRepeatedDeletionIsAReplayOnlyIfThePoolExisted(t *testing.T) {
 	deletion.Pool = absentPool
 	unknown := scenario.expectCode(protocol.CodePoolNotFound, 0, deletion)
 	scenario.require(repeat.Response.Replayed && !unknown.Response.Replayed, "%v and %v, expected only the first to be a replay", repeat, unknown)
+}
+
+// The first attempt has its fence when it is delayed. The retry is refused, by the origin or after a node's audit.
+func TestDelayedDeletionIsFencedByTheRefusalOfItsRetry(t *testing.T) {
+	for _, isRefusedByOrigin := range []bool{true, false} {
+		t.Run(fmt.Sprint(isRefusedByOrigin), func(t *testing.T) {
+			scenario := newCheckout(t, 10)
+			executeFence := func(rejection protocol.Code) uint32 {
+				request := protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: showPool, Query: &protocol.Query{Rejection: rejection}}
+				return scenario.expectCode(protocol.CodeOK, 0, request).Response.Claim
+			}
+			makeFencedDeletion := func() protocol.Request {
+				return protocol.Request{Operation: protocol.OperationDeletePool, Pool: showPool, Query: &protocol.Query{Claim: executeFence(0)}}
+			}
+			id := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 1)).Request.ID
+			delayed := makeFencedDeletion()
+			if isRefusedByOrigin {
+				scenario.expectCode(protocol.CodePoolInUse, 0, makeFencedDeletion())
+			} else {
+				executeFence(protocol.CodePoolInUse)
+			}
+			scenario.expectCode(protocol.CodeOK, 0, makeRelease(id, "", 0))
+			scenario.expectCode(protocol.CodeCancelled, 1, delayed)
+			scenario.expectCode(protocol.CodeOK, 0, makeFencedDeletion())
+		})
+	}
+}
+
+func TestWaitingDeletionIsFencedByALaterRefusal(t *testing.T) {
+	scenario := newCheckout(t, 6000)
+	origin := scenario.GetLeader(scenario.GetCluster().GetOrigin(showPool))
+	waiting := scenario.Submit(origin, protocol.Request{Operation: protocol.OperationDeletePool, Pool: showPool, Query: &protocol.Query{Claim: 1}}, nil)
+	scenario.RunFor(5 * time.Millisecond) // It is gathering the units of the other sites.
+	scenario.submitOnce(origin, protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: showPool, Query: &protocol.Query{Rejection: protocol.CodePoolInUse}})
+	scenario.WaitForAnswers(waiting)
+	scenario.require(waiting.Response.Code == protocol.CodeCancelled, "%v, expected cancelled", waiting)
+	scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), 1))
 }

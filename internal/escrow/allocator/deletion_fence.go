@@ -1,0 +1,36 @@
+package allocator
+
+import "github.com/escrowd/escrowd/internal/cluster/protocol"
+
+// The origin's part of "Delayed deletions" in spec/adjustments.md.
+
+func (allocator *Allocator) executeFenceDeletion(current *call) {
+	request := &current.request
+	if request.Query.Rejection != 0 {
+		allocator.ledger.AdvanceDeletionFence(request)
+	}
+	response := protocol.Response{Code: protocol.CodeOK}
+	if allocator.ledger.GetPool(request.Pool).IsDeleted() {
+		response.Code = protocol.CodePoolDeleted
+	}
+	var err error
+	if response.Claim, err = allocator.ledger.GetDeletionFence(request); !allocator.failOn(err) {
+		allocator.completeCall(current, &response)
+	}
+}
+
+// rejectFencedDeletion reports whether the deletion must not start, and has then completed the call.
+func (allocator *Allocator) rejectFencedDeletion(current *call) bool {
+	request := &current.request
+	if request.Query.Claim == 0 || allocator.ledger.GetPool(request.Pool).IsDeleted() {
+		return false
+	}
+	fence, err := allocator.ledger.GetDeletionFence(request)
+	if allocator.failOn(err) {
+		return true
+	}
+	if fence != request.Query.Claim {
+		allocator.completeWithCode(current, protocol.CodeCancelled)
+	}
+	return fence != request.Query.Claim
+}

@@ -1,0 +1,23 @@
+# One Go client at twice the capacity stopped selling
+
+**Found by** the overload benchmark of [the client's backlog](client-backlog.md), which had recorded it as a missed goal.
+
+**Symptom.** At about 240,000 arrivals a second with deadlines of 2 s, goodput fell to 1% and stayed there for as long as the overload lasted.
+
+**Cause.** Every refused call waited for a retry slot until its deadline, so hundreds of thousands of goroutines were alive. The garbage collections that scanned them
+delayed the streams' readers until the calls in progress expired too.
+
+**Fix.** Once a shard has been deciding calls beside a long retry queue for an eighth of a new call's timeout, that call gets `ErrOverloaded` at once, and the stream's own
+queue is kept to two windows. A fixed limit on waiting calls would also fail a burst or an outage, which end in time; those, and calls without a deadline, still wait.
+
+**Measured** with `benchmarks/backlog overload`: the nodes on one core and the client on four, all shared with other work, old and new alternately. Figures are the lowest
+second's goodput as a percentage of the capacity before the run, and that capacity in thousands a second.
+
+| Offered load | Before | After |
+| --- | --- | --- |
+| Twice the capacity | 38 (93), 36 (79), 1 (121) | 88 (77), 64 (98), 47 (100) |
+FACTOR3
+
+**Cost.** In such an overload, a call can return `ErrOverloaded` before its context ends, without `ReturnOverload`. Its outcome is unknown, as that of the context's error was.
+
+**Test.** `TestOnlyASustainedOverloadShedsCalls` in `client`.
