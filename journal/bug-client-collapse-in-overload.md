@@ -16,7 +16,10 @@ second's goodput as a percentage of the capacity before the run, and that capaci
 | Offered load | Before | After |
 | --- | --- | --- |
 | Twice the capacity | 38 (93), 36 (79), 1 (121) | 88 (77), 64 (98), 47 (100) |
-FACTOR3
+| Three times, on a busier machine | 0 (53), 0 (62), 0 (43) | 82 (33), 0 (38), 2 (45) |
+
+At three times the capacity the old client collapsed in its fifth second in every run. The new one held in one run, and collapsed in the sixth and the tenth second of the others.
+Every run sold again once the overload had ended.
 
 **Cost.** In such an overload, a call can return `ErrOverloaded` before its context ends, without `ReturnOverload`. Its outcome is unknown, as that of the context's error was.
 
