@@ -19,7 +19,8 @@ second's goodput as a percentage of the capacity before the run, and that capaci
 | Three times, on a busier machine | 0 (53), 0 (62), 0 (43) | 82 (33), 0 (38), 2 (45) |
 
 At three times the capacity the old client collapsed in its fifth second in every run. The new one held in one run, and collapsed in the sixth and the tenth second of the others.
-Every run sold again once the overload had ended.
+Every run sold again once the overload had ended. Three further runs also timed the start of each caller's goroutine. It fell behind its schedule while goodput was
+still about 100%, and goodput collapsed once that delay had reached the 2 s of the deadline. Those calls expire before the client gets them: the process lacks the CPU to start them.
 
 **Cost.** In such an overload, a call can return `ErrOverloaded` before its context ends, without `ReturnOverload`. Its outcome is unknown, as that of the context's error was.
 
