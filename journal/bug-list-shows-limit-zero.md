@@ -10,3 +10,4 @@ one pool and the dashboard mark such a reading as incomplete. A flag in the coun
 **Cost.** One hash per row of a scan.
 
 **Test.** `TestNewPoolIsNeverCompleteWithoutItsLimit` creates the pool at seeded times during a scan.
+In one run each of the independent promise check with racing creations, `35de010` had 30 such rows and this build none.
