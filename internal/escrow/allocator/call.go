@@ -13,8 +13,9 @@ type call struct {
 	caller    Caller
 	request   protocol.Request
 	arrivedAt time.Duration
-	// shortageSince is the time from which the bound has shown too few reachable units, or 0.
-	shortageSince time.Duration
+	// shortageSince is the time from which the bound has shown too few reachable units, or 0. lastShortageAt is the
+	// last time at which it did, or 0.
+	shortageSince, lastShortageAt time.Duration
 	// priority is a waiter's position among all shards' waiters. It takes effect while hasPriority is set.
 	priority    protocol.Priority
 	hasPriority bool

@@ -85,7 +85,7 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 		case exceedsReachableUnits(now, estimate, waiter) && age < callTimeout && estimate.ValidAt < waiter.arrivedAt:
 			proofNeed.AddRequest(units, waiter.arrivedAt) // A release may have followed the estimate.
 			waiter.hasPriority = false
-		case exceedsReachableUnits(now, estimate, waiter):
+		case exceedsReachableUnits(now, estimate, waiter), age >= callTimeout && estimate.HasUnreachable && waiter.lastShortageAt != 0:
 			allocator.completeWithCode(waiter, protocol.CodeRightsUnreachable)
 		case age >= callTimeout:
 			allocator.completeWithCode(waiter, protocol.CodeTimeout)
@@ -94,9 +94,11 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 			if !isOversized || estimate.HasCounts || age >= gatherTimeout {
 				unitNeed.Add(units, units)
 			}
-			// A request that the reachable units cannot cover would only block the others.
+			// A request that the reachable units cannot cover would only block the others. The estimate counts moving
+			// units twice, so it must have covered the request for a whole round.
 			if age >= starvationTime && estimate.IsComplete {
-				waiter.hasPriority = !estimate.HasUnreachable || estimate.HasFallback || estimate.FreeUnits >= units
+				waiter.hasPriority = !estimate.HasUnreachable || estimate.HasFallback || waiter.lastShortageAt == 0 ||
+					now-waiter.lastShortageAt >= gatherTimeout
 			}
 			if waiter.hasPriority {
 				if !keepsPosition {
@@ -131,7 +133,7 @@ func exceedsReachableUnits(now time.Duration, estimate proof.Estimate, waiter *c
 		// Only this request's own recall shows what that site holds, once newer requests cannot take the units.
 		estimate.ChangedAt = max(now, waiter.arrivedAt+starvationTime)
 	}
-	waiter.shortageSince = cmp.Or(waiter.shortageSince, estimate.ChangedAt)
+	waiter.shortageSince, waiter.lastShortageAt = cmp.Or(waiter.shortageSince, estimate.ChangedAt), now
 	return now-waiter.shortageSince >= gatherTimeout
 }
 

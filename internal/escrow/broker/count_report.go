@@ -34,7 +34,8 @@ func (pool *Pool) isCountNeeded() bool {
 		return demand.peer == pool.primary && (demand.RequestsCount || pool.Account.GetFree() == 0 ||
 			demand.Waiting > 0 && pool.Account.GetFree() < ExhaustionThreshold)
 	})
-	return (isRecalled || pool.isExhausted) && !pool.tree.Peers.IsSuspected(pool.primary)
+	// No recall empties a gathering member, whose request may have to be refused.
+	return (isRecalled || pool.isExhausted || pool.isGathering) && !pool.tree.Peers.IsSuspected(pool.primary)
 }
 
 // ReportCount moves a member's whole count to its broker, which needs it to apply the member's releases.

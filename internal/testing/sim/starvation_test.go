@@ -116,6 +116,40 @@ func TestNoRequestStarves(t *testing.T) {
 	})
 }
 
+// Orders of any size sell a pool out, also on one side of a cut. A shard that keeps the last units for an order which
+// they cannot cover must not hide the shortage, or it blocks every other order.
+func TestGatheringDoesNotHideShortage(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, index uint64) {
+		const duration, limit = 4 * time.Second, 20_000
+		scenario := newRandomScenario(t, *firstSeed+index, 2, limit)
+		random, firstSiteIndex := scenario.GetRandom(), 0
+		if drawBool(random, 0.3) {
+			firstSiteIndex = 1
+			scenario.Partition(scenario.ListSiteNodes(0))
+		}
+		scenario.RunFor(progressDelay)
+		// A short outage of the site that has the units lets a backlog get priority.
+		lastSiteIndex := len(scenario.GetCluster().Sites) - 1
+		scenario.Schedule(drawUniform(random, 200*time.Millisecond, 600*time.Millisecond), func() {
+			scenario.Schedule(700*time.Millisecond, scenario.Partition(scenario.ListSiteNodes(lastSiteIndex)))
+		})
+		var calls []*Call
+		for range drawUniform(random, 1, 4) {
+			makeID := scenario.drawIDSource(drawUniform(random, firstSiteIndex, max(firstSiteIndex, lastSiteIndex-1)))
+			maxQuantity := drawElement(random, []int64{4, 700, 2000, 2000})
+			scenario.scheduleArrivals(drawElement(random, []time.Duration{20, 50, 100})*time.Millisecond, duration, func() {
+				calls = append(calls, scenario.submitAtHome(makeGrant(makeID(), drawUniform(random, 1+maxQuantity/2, maxQuantity)), nil))
+			})
+		}
+		scenario.RunFor(duration)
+		scenario.WaitForAnswers(calls...)
+		for _, call := range calls {
+			scenario.require(call.IsFinal() || call.Response.Code == protocol.CodeRightsUnreachable, "%v, expected a decision", call)
+		}
+		scenario.finish()
+	})
+}
+
 // During a cut, a request for more than the reachable units must not delay the others, however often it is repeated,
 // and one that they cover must be granted.
 func TestNoRequestStarvesDuringCut(t *testing.T) {
@@ -185,4 +219,29 @@ func TestMemberOfQuietSiteIsServed(t *testing.T) {
 	scenario.RunFor(duration)
 	scenario.require(call.Response.Code == protocol.CodeOK && call.GetWait() < 2*roundTrip, "%v, expected a grant within two round trips", call)
 	scenario.finish()
+}
+
+// Small buyers take each released unit, so the estimate alternates between too few units and enough.
+func TestShortageDuringCutIsNoTimeout(t *testing.T) {
+	runSeeds(t, 16, func(t *testing.T, seed uint64) {
+		const grantCount, duration = 200, 6 * time.Second
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 3*grantCount)
+		scenario.waitForQuiescence()
+		scenario.Partition(scenario.ListSiteNodes(0))
+		grants := scenario.grantAll(scenario.GetCluster().GetBroker(showPool, 1), 2*grantCount)
+		var calls []*Call
+		scenario.scheduleArrivals(50*time.Millisecond, duration, func() {
+			scenario.submitAtHome(makeRelease(grants[0].Request.ID, "", 0), nil)
+			grants = grants[1:]
+		})
+		scenario.scheduleArrivals(20*time.Millisecond, duration, func() {
+			random := scenario.GetRandom()
+			calls = append(calls, scenario.submitAtHome(makeGrant(scenario.MakeID(drawUniform(random, 1, 2)), drawUniform[int64](random, 1, 4)), nil))
+		})
+		scenario.RunFor(duration)
+		scenario.WaitForAnswers(calls...)
+		timeouts := selectCalls(calls, protocol.CodeTimeout)
+		scenario.require(len(timeouts) == 0, "timeouts=%v, expected rights_unreachable", timeouts)
+		scenario.finish()
+	})
 }
