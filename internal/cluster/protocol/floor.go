@@ -7,7 +7,7 @@ const NoBound = math.MaxInt64
 
 // GetMaxUnallocated returns the bound that a sum of floors proves, or NoBound.
 func (floor Floor) GetMaxUnallocated() int64 {
-	if !floor.HasOrigin {
+	if !floor.HasOrigin || floor.RequiredSites&^floor.Sites != 0 {
 		return NoBound
 	}
 	return -floor.Count
@@ -15,5 +15,11 @@ func (floor Floor) GetMaxUnallocated() int64 {
 
 // Add returns the sum of the floors of two disjoint sets of shards.
 func (floor Floor) Add(other Floor) Floor {
-	return Floor{Count: floor.Count + other.Count, HasOrigin: floor.HasOrigin || other.HasOrigin}
+	return Floor{
+		Count: floor.Count + other.Count, HasOrigin: floor.HasOrigin || other.HasOrigin,
+		Sites: floor.Sites | other.Sites, RequiredSites: floor.RequiredSites | other.RequiredSites,
+	}
 }
+
+// MakeSiteSet returns the set of one site. It is empty from siteIndex 64 on.
+func MakeSiteSet(siteIndex int) SiteSet { return 1 << siteIndex }

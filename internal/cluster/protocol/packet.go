@@ -196,13 +196,15 @@ type PoolNoticeKind uint8
 
 // Kinds of PoolNotice.
 const (
-	PoolNoticeQuery          PoolNoticeKind = iota // Asks the origin whether the pool exists.
-	PoolNoticeExists                               // Answers a query.
-	PoolNoticeAbsent                               // Answers a query.
-	PoolNoticeDelete                               // Spreads the origin's tombstone.
-	PoolNoticeDeleteAck                            // Confirms that the tombstone is saved.
-	PoolNoticeBurnQuery                            // Asks whether the origin has confirmed all the receiver's burns.
-	PoolNoticeBurnsConfirmed                       // Replies that it has.
+	PoolNoticeQuery            PoolNoticeKind = iota // Asks the origin whether the pool exists.
+	PoolNoticeExists                                 // Answers a query.
+	PoolNoticeAbsent                                 // Answers a query.
+	PoolNoticeDelete                                 // Spreads the origin's tombstone.
+	PoolNoticeDeleteAck                              // Confirms that the tombstone is saved.
+	PoolNoticeBurnQuery                              // Asks whether the origin has confirmed all the receiver's burns.
+	PoolNoticeBurnsConfirmed                         // Replies that it has.
+	PoolNoticeOverdraftRequest                       // Asks the origin to let the sending broker's count be negative.
+	PoolNoticeOverdraftGrant                         // Replies that every bound now includes that broker's floor.
 )
 
 // PoolNotice is a message about a pool's existence or limit.
@@ -271,7 +273,12 @@ type Shortage struct {
 type Floor struct {
 	Count     int64
 	HasOrigin bool
+	// Sites holds the sites whose brokers have contributed. RequiredSites holds those that the origin has given an overdraft.
+	Sites, RequiredSites SiteSet
 }
+
+// SiteSet has one bit for each of the first 64 sites.
+type SiteSet uint64
 
 // Availability holds hints about the sites behind a Floor.
 type Availability struct {

@@ -596,12 +596,14 @@ func (z *Envelope) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Floor) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Floor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendBool(o, z.HasOrigin)
+	o = msgp.AppendUint64(o, uint64(z.Sites))
+	o = msgp.AppendUint64(o, uint64(z.RequiredSites))
 	return
 }
 
@@ -613,8 +615,8 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Count, bts, err = msgp.ReadInt64Bytes(bts)
@@ -627,13 +629,31 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasOrigin")
 		return
 	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sites")
+			return
+		}
+		z.Sites = SiteSet(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiredSites")
+			return
+		}
+		z.RequiredSites = SiteSet(zb0003)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Floor) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize
+func (z *Floor) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1006,10 +1026,11 @@ func (z *LeaseGrant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.HolderTerm)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBool(o, z.RequestsAck)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Floor.Count)
-	o = msgp.AppendBool(o, z.Floor.HasOrigin)
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
 	o = msgp.AppendDuration(o, z.RequestedAt)
 	o = msgp.AppendDuration(o, z.Duration)
 	o, err = z.Availability.MarshalMsg(o)
@@ -1053,24 +1074,9 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RequestsAck")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Floor.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Floor.Count, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor", "Count")
-		return
-	}
-	z.Floor.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor", "HasOrigin")
 		return
 	}
 	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
@@ -1099,7 +1105,7 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseGrant) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Floor.Msgsize() + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -1774,6 +1780,34 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shortage) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SiteSet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SiteSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SiteSet(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SiteSet) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 

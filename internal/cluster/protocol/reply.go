@@ -14,7 +14,8 @@ func (envelope *Envelope) RequiresReply() bool {
 }
 
 func (notice PoolNotice) isRequest() bool {
-	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeBurnQuery
+	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeBurnQuery ||
+		notice.Kind == PoolNoticeOverdraftRequest
 }
 
 func (handoff Handoff) isRequest() bool {

@@ -208,6 +208,8 @@ type PoolCounters struct {
 	Deleted    bool
 	KnownLimit KnownLimit
 	Links      []LinkCounters
+	// HasOverdraft is set if the shard has given or received an overdraft, so its count may be negative.
+	HasOverdraft bool
 }
 
 // KnownLimit is what one or more shards know of the whole pool's limit.

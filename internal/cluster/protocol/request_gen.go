@@ -508,8 +508,8 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Burned)
@@ -531,6 +531,7 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Links[za0001].Sent)
 		o = msgp.AppendUint64(o, z.Links[za0001].Received)
 	}
+	o = msgp.AppendBool(o, z.HasOverdraft)
 	return
 }
 
@@ -542,8 +543,8 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -657,13 +658,18 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.HasOverdraft, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasOverdraft")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolCounters) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 

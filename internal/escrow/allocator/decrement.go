@@ -53,7 +53,7 @@ func (allocator *Allocator) getMinCount(pool *pool) int64 {
 	if failpoint.IsEnabled("count_below_zero") {
 		return minCount
 	}
-	if allocator.isOrigin(pool) {
+	if allocator.mayOverdraw(pool) {
 		return minCount
 	}
 	return max(minCount, 0)

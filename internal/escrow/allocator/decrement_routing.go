@@ -23,9 +23,9 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 	now := allocator.now.Monotonic
 	wakeAt, router, isPaused := retry.GetNextTick(now), pool.proof.GetReleaseRouter(now), pool.proof.IsPauseRequested(now)
 	// spareCount is what the count can cover beyond the invalidations of older decrements.
-	spareCount, isOrigin := pool.rights.Account.GetCount(), allocator.isOrigin(pool)
+	spareCount, mayOverdraw := pool.rights.Account.GetCount(), allocator.mayOverdraw(pool)
 	for index, current := range pool.decrements {
-		isCovered := isOrigin || (pool.rights.IsPrimary() && current.units <= spareCount)
+		isCovered := mayOverdraw || (pool.rights.IsPrimary() && current.units <= spareCount)
 		decision := allocator.routeDecrement(pool, &router, current, index)
 		switch {
 		case current.stage == stageHandedOff:

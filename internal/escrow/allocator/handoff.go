@@ -108,6 +108,7 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 		allocator.rejectHandoff(key, foreign, allocator.Cluster.GetOrigin(pool.name))
 	default:
 		allocator.openAccount(pool, message.CreatedLimit)
+		pool.overdraft.isNeeded = pool.overdraft.isNeeded || !allocator.isInOwnSite(from)
 		parked := allocator.parkCall(pool, &call{
 			isInternal: true, arrivedAt: allocator.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
 		})
@@ -167,6 +168,7 @@ func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) time.Duration {
 	origin := allocator.Cluster.GetOrigin(pool.name)
 	target := origin
+	pool.overdraft.isNeeded = true
 	switch lender, hasLender := pool.rights.Account.GetLender(); {
 	case !pool.rights.IsPrimary():
 		target = pool.rights.GetPrimary()

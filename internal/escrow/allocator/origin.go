@@ -151,5 +151,9 @@ func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *prot
 		allocator.handleBurnQuery(pool, from, reply)
 	case protocol.PoolNoticeBurnsConfirmed:
 		allocator.handleBurnsConfirmed(pool, from, notice)
+	case protocol.PoolNoticeOverdraftRequest:
+		allocator.handleOverdraftRequest(pool, from)
+	case protocol.PoolNoticeOverdraftGrant:
+		allocator.handleOverdraftGrant(pool)
 	}
 }

@@ -41,7 +41,8 @@ type pool struct {
 	// tombstone is nil until this leader has started to spread a deletion.
 	tombstone *broadcast
 	// burnPoll is the origin's latest one, or nil.
-	burnPoll *burnPoll
+	burnPoll  *burnPoll
+	overdraft overdraft
 
 	isTouched        bool
 	isAwaitingCommit bool
@@ -142,7 +143,7 @@ func (allocator *Allocator) advancePool(pool *pool) {
 		unitNeed, proofNeed, waiterWakeAt = allocator.resolveWaiters(pool)
 	}
 	wakeAt = min(wakeAt, waiterWakeAt, pool.rights.Advance(now, unitNeed, pool.proof.GetRebalancingHints(now)),
-		allocator.advanceCreation(pool), allocator.advanceBurnPoll(pool), allocator.advanceProof(pool, proofNeed))
+		allocator.advanceCreation(pool), allocator.advanceBurnPoll(pool), allocator.requestOverdraft(pool), allocator.advanceProof(pool, proofNeed))
 
 	if wakeAt != pool.wakeAt {
 		pool.wakeAt = wakeAt

@@ -68,6 +68,12 @@ func (pool *Pool) GetOwnFloor() (floor protocol.Floor, isStable bool) {
 		return protocol.Floor{}, false
 	}
 	floor = protocol.Floor{Count: pool.stableCount.value, HasOrigin: pool.isOrigin && pool.account != nil}
+	if floor.HasOrigin {
+		floor.RequiredSites = pool.account.GetRow().OverdraftSites
+	}
+	if pool.isBroker && pool.account != nil { // Without an account no grant is recorded, so the floor binds no overdraft.
+		floor.Sites = protocol.MakeSiteSet(pool.leader.shard.GetSiteIndex())
+	}
 	if failpoint.IsEnabled("origin_leases_before_creation") {
 		floor.HasOrigin = pool.isOrigin
 	}

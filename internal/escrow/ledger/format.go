@@ -10,6 +10,7 @@ import (
 //msgp:tuple HandoffRow Identity LeaseHolder AnswerRow Record ReleaseRecord
 //msgp:vartuple PoolRow LinkRow
 //msgp:replace protocol.Outcome with:uint8
+//msgp:replace protocol.SiteSet with:uint64
 //msgp:replace protocol.State with:uint8
 //msgp:replace topology.ShardID with:uint32
 //msgp:limit arrays:1048576
@@ -82,6 +83,12 @@ type PoolRow struct {
 
 	// LeaseHolders is sorted by shard.
 	LeaseHolders []LeaseHolder
+
+	// Format 3 ends here.
+
+	// OverdraftSites holds, at the origin, the sites whose floors every bound must include. At another broker it holds
+	// that broker's site, once its count may be negative.
+	OverdraftSites protocol.SiteSet
 }
 
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.

@@ -413,8 +413,8 @@ func (z *LinkRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -433,6 +433,7 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.LeaseHolders[za0001].Shard))
 		o = msgp.AppendUint64(o, z.LeaseHolders[za0001].Term)
 	}
+	o = msgp.AppendUint64(o, uint64(z.OverdraftSites))
 	return
 }
 
@@ -577,6 +578,18 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OverdraftSites")
+				return
+			}
+			z.OverdraftSites = protocol.SiteSet(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -591,7 +604,7 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolRow) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size))
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

@@ -57,7 +57,7 @@ func (pool *Pool) IsDeleted() bool { return pool != nil && pool.row.IsDeleted }
 func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	counters := protocol.PoolCounters{
 		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held,
-		Free: pool.free, ReportedCount: pool.reportedCount, Deleted: pool.row.IsDeleted,
+		Free: pool.free, ReportedCount: pool.reportedCount, Deleted: pool.row.IsDeleted, HasOverdraft: pool.row.OverdraftSites != 0,
 	}
 	if failpoint.IsEnabled("held_counted_twice") {
 		counters.Held *= 2
@@ -82,6 +82,16 @@ func (pool *Pool) AdjustLimit(delta int64) {
 func (pool *Pool) SetLeased(isLeased bool, holders []LeaseHolder) {
 	row := pool.editRow()
 	row.IsLeased, row.LeaseHolders = isLeased, holders
+}
+
+// HasOverdraft reports whether PoolRow.OverdraftSites holds a site. A nil pool has none.
+func (pool *Pool) HasOverdraft(siteIndex int) bool {
+	return pool != nil && pool.row.OverdraftSites&protocol.MakeSiteSet(siteIndex) != 0
+}
+
+// AddOverdraft adds a site to PoolRow.OverdraftSites, permanently.
+func (pool *Pool) AddOverdraft(siteIndex int) {
+	pool.editRow().OverdraftSites |= protocol.MakeSiteSet(siteIndex)
 }
 
 // SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.

@@ -127,7 +127,8 @@ func (pool *Pool) sendGrants(now time.Duration) time.Duration {
 	}
 	for _, current := range pool.subscribers {
 		count := plan.getMaxCount(current.isStalled, pool.isMember(current))
-		next := plannedGrant{lease.GrantOptions{MaxCount: count, Availability: ownAvailability}, protocol.Floor{Count: count, HasOrigin: ownFloor.HasOrigin}}
+		next := plannedGrant{lease.GrantOptions{MaxCount: count, Availability: ownAvailability}, ownFloor}
+		next.floor.Count = count
 		if pool.isMember(current) {
 			next.floor, next.Availability = next.floor.Add(remoteFloor), poolAvailability
 			next.IsInstant = !current.isBusy || next.floor.GetMaxUnallocated() >= max(broker.ExhaustionThreshold, current.shortage.Quantity)
@@ -183,7 +184,9 @@ func (subscriber *subscriber) needsHints(next plannedGrant) bool {
 // isWorthPushing reports whether a change could decide a request. Other changes wait for a renewal.
 func (subscriber *subscriber) isWorthPushing(next plannedGrant) bool {
 	sent, rise := subscriber.sent, next.floor.Count-subscriber.sent.floor.Count
-	if sent.Availability.FreeUnits = next.Availability.FreeUnits; sent.Availability != next.Availability || sent.floor.HasOrigin != next.floor.HasOrigin {
+	sent.Availability.FreeUnits = next.Availability.FreeUnits
+	if sent.Availability != next.Availability || sent.floor.HasOrigin != next.floor.HasOrigin ||
+		(next.floor.Sites&^sent.floor.Sites)&next.floor.RequiredSites != 0 {
 		return true
 	}
 	return rise > 0 && (subscriber.shortage.RequestsCounts ||

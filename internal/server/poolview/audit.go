@@ -161,7 +161,7 @@ func makeAudit(sum *poolSum) Audit {
 // isShardValid is the audit's check of one shard's counters. A shard that accepts handoffs can have a negative
 // Allocated. spec/handoff.md bounds only its count, and only outside the origin.
 func isShardValid(counters *protocol.PoolCounters, isOrigin bool) bool {
-	isCountValid := isOrigin || counters.Allocated-counters.Limit-counters.Burned+counters.ReportedCount >= 0
+	isCountValid := isOrigin || counters.HasOverdraft || counters.Allocated-counters.Limit-counters.Burned+counters.ReportedCount >= 0
 	return counters.Free >= 0 && isCountValid
 }
 

@@ -260,8 +260,11 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 			return fmt.Errorf("conservation: received=%d from shard %s, which has committed only sent=%d", link.Received, formatID(link.Peer), sent)
 		}
 	}
+	origin, siteIndex := simulator.cluster.GetOrigin(current.Name), id.GetSiteIndex()
+	mayOverdraw := id == origin || id == simulator.cluster.GetBroker(current.Name, siteIndex) &&
+		simulator.committed.getShard(origin).ledger.GetPool(current.Name).HasOverdraft(siteIndex)
 	switch {
-	case counters.Free < 0 || counters.Held < 0 || (current.GetCount() < 0 && id != simulator.cluster.GetOrigin(current.Name)):
+	case counters.Free < 0 || counters.Held < 0 || (current.GetCount() < 0 && !mayOverdraw):
 		return fmt.Errorf("conservation: counters=%+v are out of range", counters)
 	case current.GetRow().Limit > 0 && id != simulator.cluster.GetOrigin(current.Name):
 		return fmt.Errorf("conservation: limit=%d was minted outside the origin", current.GetRow().Limit)

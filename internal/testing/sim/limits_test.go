@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,8 +38,8 @@ func TestMassExpiryOnSlowDisksCommits(t *testing.T) {
 	scenario.expectUnits(0, 0)
 }
 
-// blockedPool is two sites of one node each, with a cut between them. The holds of showPool at buyerShard are
-// overdue, but took units that were released beyond the cut, so their expiries wait until heal is called.
+// blockedPool is one site of two nodes. The holds of showPool at buyerShard are overdue, but the pool's origin has
+// their count and is down, so their expiries wait until heal is called.
 type blockedPool struct {
 	*scenario
 	buyerShard topology.ShardID
@@ -49,30 +48,17 @@ type blockedPool struct {
 }
 
 func newBlockedPool(t *testing.T, holdCount int) *blockedPool {
-	scenario := newScenario(t, Config{ShardCounts: []int{1, 1}, ReplicaCount: 1, MinRoundTrip: 30 * time.Millisecond, MaxRoundTrip: 31 * time.Millisecond}, int64(holdCount))
+	scenario := newScenario(t, Config{ShardCounts: []int{2}, ReplicaCount: 1}, int64(holdCount))
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: healthyPool, Quantity: 30000})
-	origin := scenario.GetCluster().GetOrigin(showPool)
-	buyerSite := 1 - origin.GetSiteIndex()
-	blocked := &blockedPool{scenario: scenario, buyerShard: topology.MakeShardID(buyerSite, 0)}
-	submitHolds := func(groupCount int) {
-		for range groupCount {
-			for range 12 {
-				blocked.holds = append(blocked.holds, scenario.Submit(scenario.GetLeader(blocked.buyerShard), makeHold(scenario.MakeID(buyerSite), 1, 15*time.Second), nil))
-			}
-			scenario.RunFor(10 * time.Millisecond)
-		}
+	originNode := scenario.GetCluster().GetOrigin(showPool).GetPreferredNode()
+	blocked := &blockedPool{scenario: scenario, buyerShard: scenario.GetCluster().GetPoolShard(showPool, 0, 1), heal: func() { scenario.Start(originNode) }}
+	for range holdCount {
+		blocked.holds = append(blocked.holds, scenario.submitAtHome(makeHold(scenario.MakeHomedID(blocked.buyerShard), 1, 15*time.Second), nil))
+		scenario.RunFor(time.Millisecond)
 	}
-	grants := scenario.grantAll(origin, holdCount)
-	submitHolds(100)
-	for group := range slices.Chunk(grants, 6) {
-		for _, grant := range group {
-			scenario.Submit(scenario.GetLeader(origin), makeRelease(grant.Request.ID, "", 0), nil)
-		}
-		submitHolds(1)
-	}
-	submitHolds(100)
+	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(blocked.buyerShard), 1))
 	scenario.RunFor(time.Second)
-	blocked.holds, blocked.heal = selectCalls(blocked.holds, protocol.CodeOK), scenario.Partition(scenario.ListSiteNodes(buyerSite))
+	scenario.Kill(originNode)
 	scenario.RunFor(20 * time.Second)
 	scenario.expectUnits(int64(holdCount), int64(holdCount))
 	return blocked

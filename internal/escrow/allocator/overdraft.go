@@ -1,0 +1,62 @@
+package allocator
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
+)
+
+// Both ends of "Overdrafts" in spec/sold-out.md. A site that resells another site's releases holds more grants than
+// its count. Without an overdraft it could not release those during a cut.
+
+// overdraft is a shard's volatile part of the protocol for one pool.
+type overdraft struct {
+	// isNeeded and timer belong to a broker.
+	isNeeded bool
+	timer    retry.Timer
+	// grantAt is when no lease of the origin omits a site of PoolRow.OverdraftSites, or 0 if that is unknown.
+	grantAt time.Duration
+}
+
+// mayOverdraw reports whether the shard's count may be negative.
+func (allocator *Allocator) mayOverdraw(pool *pool) bool {
+	return allocator.isOrigin(pool) || pool.rights.Account.HasOverdraft(allocator.shard.GetSiteIndex())
+}
+
+// requestOverdraft repeats a broker's request until the origin grants it, and returns the next deadline.
+func (allocator *Allocator) requestOverdraft(pool *pool) time.Duration {
+	if !pool.overdraft.isNeeded || !pool.rights.IsPrimary() || allocator.mayOverdraw(pool) || pool.rights.Account.IsDeleted() ||
+		protocol.MakeSiteSet(allocator.shard.GetSiteIndex()) == 0 {
+		return deadline.Never
+	}
+	now, origin := allocator.now.Monotonic, allocator.Cluster.GetOrigin(pool.name)
+	if term := allocator.outbox.GetLeaderTerm(origin); allocator.outbox.IsReachable(origin) && pool.overdraft.timer.GetDueTime(retry.Interval, term) <= now {
+		pool.overdraft.timer.RecordSend(now, term)
+		allocator.sendPoolNotice(origin, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeOverdraftRequest})
+	}
+	return deadline.AlignUp(now+1, retry.Interval)
+}
+
+func (allocator *Allocator) handleOverdraftRequest(pool *pool, from topology.ShardID) {
+	account, now := pool.rights.Account, allocator.now.Monotonic
+	if account == nil {
+		return
+	}
+	if !account.HasOverdraft(from.GetSiteIndex()) || pool.overdraft.grantAt == 0 {
+		account.AddOverdraft(from.GetSiteIndex())
+		pool.overdraft.grantAt = now + lease.ConfirmationDuration + lease.Duration
+	}
+	if now >= pool.overdraft.grantAt {
+		allocator.sendPoolNotice(from, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeOverdraftGrant})
+	}
+}
+
+func (allocator *Allocator) handleOverdraftGrant(pool *pool) {
+	if pool.rights.Account != nil {
+		pool.rights.Account.AddOverdraft(allocator.shard.GetSiteIndex())
+	}
+}

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// A site that has resold another site's releases holds more grants than its count. Whenever a cut follows, the other
+// side must not refuse the units that it releases. Once its overdraft is granted, the releases must not wait for the heal.
+func TestResoldUnitsAreReleasedDuringCut(t *testing.T) {
+	t.Parallel()
+	const seatCount, overdraftTime = 10, 3 * time.Second
+	for cutDelay := time.Duration(0); cutDelay <= overdraftTime; cutDelay += 250 * time.Millisecond {
+		t.Run(cutDelay.String(), func(t *testing.T) {
+			resale := newResale(t, seatCount)
+			origin := resale.GetCluster().GetOrigin(showPool)
+			grants := resale.grantAll(resale.home, seatCount)
+			resale.startBuyers(2 * time.Millisecond)
+			resale.RunFor(time.Second)
+			resale.releaseAll(grants)
+			grants = resale.stopBuyers()
+			count := resale.committed.getShard(resale.GetCluster().GetBroker(showPool, resale.buyerSite)).ledger.GetPool(showPool).GetCount()
+			resale.require(len(grants) == seatCount && count < seatCount, "grantCount=%d and count=%d, expected resales", len(grants), count)
+
+			// These requests are too few to attract a handoff, which could be in flight at the cut.
+			resale.scheduleArrivals(150*time.Millisecond, cutDelay+3*time.Second, func() {
+				resale.submitAtHome(makeGrant(resale.MakeShardID(origin), 1), nil)
+			})
+			resale.RunFor(cutDelay)
+			resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+			var releases []*Call
+			for _, grant := range grants {
+				releases = append(releases, resale.submitAtHome(makeRelease(grant.Request.ID, "", 0), nil))
+			}
+			resale.WaitForAnswers(releases...)
+			if cutDelay == overdraftTime {
+				resale.require(len(selectCalls(releases, protocol.CodeOK)) == seatCount, "releases=%v, expected ok for each", releases)
+			}
+			resale.RunFor(3 * time.Second)
+			resale.finish()
+		})
+	}
+}
