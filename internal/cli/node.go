@@ -25,16 +25,23 @@ func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "Add, replace, drain and remove nodes by editing the configuration file",
 		newNodePlacementCommand("add SITE HOST", "Add a spare node, and issue its certificate", addRisk, addNode),
 		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, moveNode),
-		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, func(node *topology.Node) error {
-			node.Drained = true
-			return nil
-		}),
-		newNodeEditCommand("undrain", "Let a drained node hold replicas again", undrainRisk, func(node *topology.Node) error {
-			node.Drained = false
+		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, drainNode),
+		newNodeEditCommand("undrain", "Let a drained node hold replicas again", undrainRisk, func(cluster *topology.Cluster, id topology.NodeID) error {
+			cluster.GetNode(id).Drained = false
 			return nil
 		}),
 		newNodeRemoveCommand(),
 	)
+}
+
+func drainNode(cluster *topology.Cluster, id topology.NodeID) error {
+	node := cluster.GetNode(id)
+	if cluster.ReplicaCount == 1 && cluster.HasShard(topology.ShardID(id)) {
+		return fmt.Errorf("node=%s holds the only copy of its shard, and with replicas=1 nothing is moved; "+
+			"stop it, copy its data directory, and use `escrowd node replace`", node.Name)
+	}
+	node.Drained = true
+	return nil
 }
 
 // nodePlacer gives the node that subject selects its addresses on host.
@@ -82,18 +89,17 @@ func newNodePlacementCommand(use, short, risk string, placeNode nodePlacer) *cob
 	})
 }
 
-func newNodeEditCommand(verb, short, risk string, edit func(*topology.Node) error) *cobra.Command {
+func newNodeEditCommand(verb, short, risk string, edit func(*topology.Cluster, topology.NodeID) error) *cobra.Command {
 	command := &cobra.Command{Use: verb + " NODE", Short: short, Long: risk, Args: cobra.ExactArgs(1)}
 	return bindConfigEdit(command, func(command *cobra.Command, file *config.File, arguments []string) error {
 		id, err := file.FindNode(arguments[0])
 		if err != nil {
 			return err
 		}
-		node := file.Cluster.GetNode(id)
-		if err := edit(node); err != nil {
+		if err := edit(file.Cluster, id); err != nil {
 			return err
 		}
-		return saveNodeChange(command, file, node.Name)
+		return saveNodeChange(command, file, arguments[0])
 	})
 }
 

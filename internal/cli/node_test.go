@@ -99,3 +99,11 @@ func TestLabelThatMayNameItsNodesMachineIsShared(t *testing.T) {
 		checkCommandLine(t, "node drain fra-1", true, "are on 2")
 	}
 }
+
+func TestOnlyCopyOfAShardCannotBeDrained(t *testing.T) {
+	t.Chdir(t.TempDir())
+	checkCommandLine(t, "init --dir . --replicas 1 fra=a,b", false, "")
+	checkCommandLine(t, "node add fra c", false, "")
+	checkCommandLine(t, "node drain fra-0", true, "replicas=1")
+	checkCommandLine(t, "node drain fra-2", false, "")
+}
