@@ -18,6 +18,9 @@ const (
 	operationPutRecord operationKind = 3
 )
 
+// digestKey is the key of the record that ends each batch which changes a row. It is never read.
+const digestKey = "\x00"
+
 func appendOperation(data []byte, kind operationKind, key string, value []byte) []byte {
 	data = append(data, byte(kind))
 	data = binary.AppendUvarint(data, uint64(len(key)))
@@ -70,6 +73,7 @@ type batch struct {
 	// recordOffsets maps a slot to the offset of the last put of a key. A key's slot is its hash, or
 	// the next one that no other key uses. Unlike string keys, slots need no allocation.
 	recordOffsets map[uint64]int
+	changesRows   bool
 }
 
 func newBatch() *batch { return &batch{recordOffsets: map[uint64]int{}} }
@@ -78,6 +82,14 @@ func (b *batch) putRecord(key string, value []byte) {
 	slot, _, _ := b.findRecord(xxhash.Sum64String(key), key)
 	b.recordOffsets[slot] = len(b.data)
 	b.data = appendOperation(b.data, operationPutRecord, key, value)
+}
+
+// putDigest appends a record of the batch's hash. Only the record log tells two histories of a shard apart, and one that
+// lacks a change to the rows, such as a transfer of rights, is as wrong as one that lacks a record.
+func (b *batch) putDigest() {
+	var digest [4]byte
+	binary.LittleEndian.PutUint32(digest[:], uint32(xxhash.Sum64(b.data)))
+	b.data = appendOperation(b.data, operationPutRecord, digestKey, digest[:])
 }
 
 func (b *batch) findRecord(hash uint64, key string) (slot uint64, value []byte, found bool) {
@@ -93,6 +105,6 @@ func (b *batch) findRecord(hash uint64, key string) (slot uint64, value []byte, 
 }
 
 func (b *batch) reset() {
-	b.data = b.data[:0]
+	b.data, b.changesRows = b.data[:0], false
 	clear(b.recordOffsets)
 }

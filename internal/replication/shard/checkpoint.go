@@ -52,7 +52,10 @@ func (r *replica) captureCheckpoint(applied image, unapplied []*raftpb.Entry) *c
 		Member:   r.id,
 		Newest:   r.newest,
 		Image:    applied,
-		Log:      logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(unapplied), Runs: r.runs},
+		Log: logRecord{
+			Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(unapplied),
+			Runs: r.runs, IsUnwitnessed: r.recovery.isUnwitnessed,
+		},
 	}
 }
 

@@ -43,6 +43,8 @@ type logRecord struct {
 	Newest *membership
 	// Witnessed is set, with no other field, in a record that belongs to no replica.
 	Witnessed []witnessRecord
+	// IsUnwitnessed is meaningful only beside Runs.
+	IsUnwitnessed bool
 }
 
 // witnessRecord is what a shard's leaders have reported to this node.

@@ -240,8 +240,8 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
 	// array header, size 3
@@ -282,6 +282,7 @@ func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsUnwitnessed)
 	return
 }
 
@@ -426,6 +427,14 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnwitnessed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnwitnessed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -454,6 +463,7 @@ func (z *logRecord) Msgsize() (s int) {
 	for za0002 := range z.Witnessed {
 		s += 1 + msgp.Uint32Size + z.Witnessed[za0002].Evidence.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

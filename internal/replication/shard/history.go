@@ -3,7 +3,8 @@ package shard
 import "github.com/escrowd/escrowd/internal/base/failpoint"
 
 // A shard that has served on restored disks has two histories, and a position does not tell them apart: both can have
-// an entry of the same term and index. The record log does. It holds every decided request, and its checksums are chained.
+// an entry of the same term and index. The record log does. It holds every decided request and a digest of every
+// change to the rows, and its checksums are chained.
 
 // commitPoint is a state that a shard has committed.
 type commitPoint struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
@@ -65,15 +66,16 @@ func (l *Leadership) GetRows() *rowtable.Table { return l.replica.state.rows.Tab
 
 // PutRow copies a row into the open batch.
 func (l *Leadership) PutRow(key string, value []byte) {
-	l.open.data = appendOperation(l.open.data, operationPutRow, key, value)
+	l.open.data, l.open.changesRows = appendOperation(l.open.data, operationPutRow, key, value), true
 }
 
 // DeleteRow adds a row's deletion to the open batch.
 func (l *Leadership) DeleteRow(key string) {
-	l.open.data = appendOperation(l.open.data, operationDeleteRow, key, nil)
+	l.open.data, l.open.changesRows = appendOperation(l.open.data, operationDeleteRow, key, nil), true
 }
 
 // PutRecord copies a record into the open batch. The key and the value are limited to 65,535 bytes each.
+// The key "\x00" is reserved.
 func (l *Leadership) PutRecord(key string, value []byte) {
 	if max(len(key), len(value)) > math.MaxUint16 {
 		// Stopping this node is better than committing a batch that no replica can apply.
@@ -130,7 +132,15 @@ func (l *Leadership) isBlocked() bool {
 // is changing, the call has no effect.
 func (l *Leadership) Propose() {
 	r := l.replica
-	if l.isBlocked() || r.raft.Propose(l.open.data) != nil { // The library copies the data.
+	if l.isBlocked() {
+		return
+	}
+	if l.open.changesRows && !failpoint.IsEnabled("rows_without_digest") {
+		l.open.putDigest()
+	}
+	if err := r.raft.Propose(l.open.data); err != nil { // The library copies the data.
+		// The caller would send the batch's responses once the previous batch has committed.
+		r.host.setError(r.host.wrapShardError(r.shard, fmt.Errorf("propose a batch in term=%d: %w", l.term, err)))
 		return
 	}
 	r.drainReady()

@@ -40,9 +40,10 @@ type envelope struct {
 	From, To memberID
 	// MembershipVersion is the version that the sender has applied.
 	MembershipVersion uint32
-	// These four are the sender's. Incarnation is 0 while its rows have none.
+	// These five are the sender's. Incarnation is 0 while its rows have none.
 	Incarnation, RunID uint64
 	IsProven           bool
+	IsWitnessed        bool
 	Runs               runTable
 
 	Raft         *raftMessage
@@ -183,6 +184,8 @@ type pollAnswer struct {
 	IsProven bool
 	// Mark is 0 unless the sender's disk may lack synced writes.
 	Mark diskMark
+	// IsHalted means that the sender has found that no voter's log reaches the evidence.
+	IsHalted bool
 	// IsActive is set once the sender's process has finished its own recovery.
 	IsActive bool
 	Evidence evidence

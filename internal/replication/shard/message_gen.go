@@ -355,8 +355,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendBool(o, z.IsPing)
 	o = msgp.AppendBool(o, z.IsPong)
 	if z.Witness == nil {
@@ -390,6 +390,7 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.RunID)
 	o = msgp.AppendBool(o, z.IsProven)
+	o = msgp.AppendBool(o, z.IsWitnessed)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0002 := range z.Runs {
 		// array header, size 2
@@ -465,8 +466,8 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 18 {
-		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
+	if zb0001 != 19 {
+		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
 		return
 	}
 	z.IsPing, bts, err = msgp.ReadBoolBytes(bts)
@@ -612,6 +613,11 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsProven")
+		return
+	}
+	z.IsWitnessed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsWitnessed")
 		return
 	}
 	var zb0009 uint32
@@ -786,7 +792,7 @@ func (z *envelope) Msgsize() (s int) {
 			s += 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Bootstrap.States[za0001].Problem)
 		}
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	if z.Raft == nil {
 		s += msgp.NilSize
 	} else {
@@ -1287,8 +1293,8 @@ func (z *nodeHealth) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
@@ -1298,6 +1304,7 @@ func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsVoter)
 	o = msgp.AppendBool(o, z.IsProven)
 	o = msgp.AppendUint8(o, uint8(z.Mark))
+	o = msgp.AppendBool(o, z.IsHalted)
 	o = msgp.AppendBool(o, z.IsActive)
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
@@ -1323,8 +1330,8 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1376,6 +1383,11 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Mark = diskMark(zb0003)
 	}
+	z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsHalted")
+		return
+	}
 	z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsActive")
@@ -1414,7 +1426,7 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pollAnswer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}

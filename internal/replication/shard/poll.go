@@ -43,7 +43,9 @@ func (r *replica) repeatPoll() {
 		r.phase = phaseCatchingUp // So that the status says whether any voter reaches the evidence.
 	}
 	if r.recovery.isComplete {
+		witnessDeadline := r.recovery.witnessDeadline
 		r.beginPollRound()
+		r.recovery.witnessDeadline = witnessDeadline // A round that replaces the target does not wait for a stopped witness again.
 	}
 	r.sendPolls()
 	r.completePollRound()
@@ -97,6 +99,7 @@ func (r *replica) answerPoll(from memberID, request *pollRequest) {
 		IsVoter:  r.state.membership.hasVoter(r.id),
 		IsProven: r.isProven,
 		Mark:     r.getMark(),
+		IsHalted: r.isHalted(),
 		IsActive: r.phase == phaseActive,
 		Evidence: r.getEvidence(),
 		Pending:  r.listPendingMemberships(),
@@ -204,6 +207,10 @@ func (r *replica) getMemberMark(id memberID) diskMark {
 
 func (r *replica) isActiveResponder(id memberID) bool {
 	return r.hasAnswered(id) && r.recovery.answers[id].IsActive
+}
+
+func (r *replica) isHaltedResponder(id memberID) bool {
+	return r.hasAnswered(id) && r.recovery.answers[id].IsHalted
 }
 
 func (r *replica) hasWitnessResponded(id topology.NodeID) bool {

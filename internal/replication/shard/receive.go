@@ -24,6 +24,9 @@ func (r *replica) receiveEnvelope(received *envelope) {
 		r.adoptIncarnation(received.Incarnation)
 	}
 	r.learnRuns(received.Runs)
+	if received.IsWitnessed {
+		r.recordWitnessed()
+	}
 	switch {
 	case r.isSuperseded(received) && received.PollRequest == nil:
 		// The sender may be a paused process whose node has since recovered elsewhere. Its next poll tells it so.

@@ -36,7 +36,8 @@ type recovery struct {
 	forkTerm uint64
 	// hasRival means that the watermark or a witness knows another incarnation that has served.
 	hasRival bool
-	// isUnwitnessed is set for a disk of format 1, whose shard has not reported to any witness.
+	// isUnwitnessed is set until a leader has seen records on a read quorum of witnesses, which a new shard and one of
+	// disk format 1 do not have. It is saved with the runs, and envelopes spread its end.
 	isUnwitnessed bool
 
 	// lastSender is polled as well. It may be the only member that an empty or a removed replica knows of.
@@ -55,7 +56,6 @@ func (r *replica) beginRecovery() {
 	loaded := r.host.loadWatermark(r.shard)
 	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed, Records: loaded.Records})
 	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
-	r.recovery.isUnwitnessed = len(r.runs) == 0
 	if r.matchesWatermark(loaded) && !r.getMark().isProofVoid() {
 		failpoint.Count("watermark_matched")
 		r.clearMark()
@@ -81,8 +81,9 @@ func (r *replica) completePollRound() {
 	case r.phase > phaseCatchingUp || r.recovery.isComplete || !r.newest.hasMember(r.id):
 	case r.isPollComplete():
 		r.adoptAnswers(r.findLongestLog(r.hasAnswered))
-	case len(r.listSilentVoters()) == 0:
-		r.checkForLostLog(r.findLongestLog(r.hasAnswered)) // One record proves a loss, so that needs no quorum.
+	case len(r.listSilentVoters()) == 0 || r.hasPolledQuorum(r.hasProof) || (!r.isHalted() && slices.ContainsFunc(r.listPolledVoters(), r.isHaltedResponder)):
+		// One record proves a loss, so that needs no witness quorum. A halted voter has given up its proof.
+		r.checkForLostLog(r.findLongestLog(r.hasAnswered))
 	}
 }
 
@@ -95,8 +96,7 @@ func (r *replica) isPollComplete() bool {
 	if r.hasPolledQuorum(r.hasProof) {
 		// A forgotten vote or acknowledgement may be known to just one voter. A learner has given none that counts.
 		isVoter := slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool { return polled.hasVoter(r.id) })
-		// Watermarks are stale on machines that the whole quorum has left and returned to, which only a witness can tell.
-		return (haveAllAnswered || r.isProven || !isVoter) && (r.hasPolledQuorum(r.isActiveResponder) || r.awaitEvidence())
+		return (haveAllAnswered || r.isProven || !isVoter) && (r.hasPolledQuorum(r.isActiveResponder) || (r.areProofsConfirmed() && r.awaitEvidence()))
 	}
 	if failpoint.IsEnabled("recovery_without_witnesses") {
 		return haveAllAnswered
@@ -110,6 +110,14 @@ func (r *replica) isPollComplete() bool {
 		hasLogQuorum = true
 	}
 	return haveAllAnswered && hasLogQuorum && !r.recovery.hasRival && r.hasWitnessQuorum() && r.awaitEvidence()
+}
+
+// areProofsConfirmed reports whether somebody could have contradicted the watermarks, which are stale on machines that
+// the whole quorum has left and returned to. A voter that is past its own poll has heard of every later run. Otherwise
+// only a witness can tell. A single replica is exempt, since one restart during a cut must not stop it.
+func (r *replica) areProofsConfirmed() bool {
+	hasPassedPoll := r.phase != phasePolling || slices.ContainsFunc(r.listPolledVoters(), r.isActiveResponder)
+	return hasPassedPoll || !r.host.isReplicated() || r.hasWitnessQuorum() || failpoint.IsEnabled("timeout_confirms_watermarks")
 }
 
 // awaitEvidence reports whether a quorum that has been down may resume. It waits until every witness has responded, or

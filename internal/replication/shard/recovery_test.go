@@ -119,8 +119,9 @@ func (n *testNode) deliverFrom(from topology.NodeID, sent *envelope) {
 	n.runOnLoop(n.host, func() { n.host.Receive(n.site.now, from, appendEncoding([]byte{wireVersion}, sent)) })
 }
 
+// The wiped node is a voter of three shards, and one of two witnesses of the others.
 func TestWholeSiteRestarts(t *testing.T) {
-	s := startTestSite(t, 4, 0)
+	s := startTestSite(t, 5, 0)
 	for _, node := range s.nodes {
 		node.crash()
 	}
@@ -129,6 +130,31 @@ func TestWholeSiteRestarts(t *testing.T) {
 	for _, shard := range s.cluster.ListShards() {
 		s.waitForCommit(time.Second, shard)
 	}
+	s.requireSteadyState(3 * time.Second)
+}
+
+// The voters of shard 3 cannot tell this from a restore of their disks, which only node 2 could have contradicted.
+func TestPowerLossThatDestroysTheOnlyWitnessNeedsAVouch(t *testing.T) {
+	s := startTestSite(t, 4, 0)
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	s.nodes[2].fs = disk.NewMemoryFS()
+	s.startAll()
+	for _, shard := range s.cluster.ListShards()[:3] {
+		s.waitForCommit(time.Second, shard)
+	}
+	if s.runFor(2 * time.Second); s.findLeader(3) != nil {
+		t.Fatal("shard 3 has a leader, although no witness has a record")
+	}
+	for _, node := range s.nodes[:2] {
+		node.runOnLoop(node.host, func() {
+			if err := node.host.Vouch(3); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	s.waitForCommit(time.Second, 3)
 	s.requireSteadyState(3 * time.Second)
 }
 

@@ -66,7 +66,7 @@ type replica struct {
 	isProven  bool
 	watermark watermark // The last one stored in this run, or zero.
 	runs      runTable
-	// hasUnsavedMembers is set while the WAL lacks a change to runs or newest.
+	// hasUnsavedMembers is set while the WAL lacks a change to runs, newest or recovery.isUnwitnessed.
 	hasUnsavedMembers bool
 	witnesses         witnessSet
 
@@ -106,7 +106,7 @@ func newReplica(h *Host, source *checkpoint) *replica {
 		incarnation: source.Newest.Incarnation,
 		epoch:       source.Log.Epoch,
 		witnesses:   selectWitnesses(h.config.Cluster, source.Shard, h.config.Node),
-		recovery:    recovery{witnessRecords: map[topology.NodeID]evidence{}},
+		recovery:    recovery{witnessRecords: map[topology.NodeID]evidence{}, isUnwitnessed: true},
 	}
 }
 
@@ -235,6 +235,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 func (r *replica) sendEnvelope(message *envelope) {
 	message.Shard, message.From, message.MembershipVersion = r.shard, r.id, r.state.membership.Version
 	message.Incarnation, message.RunID, message.IsProven, message.Runs = r.rowIncarnation, r.recovery.runID, r.isProven, r.runs
+	message.IsWitnessed = !r.recovery.isUnwitnessed
 	r.host.sendEnvelope(message.To.getNode(), message)
 }
 

@@ -27,6 +27,10 @@ func (r *replica) beginRun(previousID uint64) {
 	r.recovery.runID = (previousID>>32+1)<<32 | uint64(r.host.config.Random.Uint32())
 	r.mergeRuns(run{Member: r.id, ID: r.recovery.runID})
 	r.beginPollRound()
+	// Polls carry the id before it is on disk. If the next process drew a lower one, a peer would void its proof.
+	if stored := r.host.loadWatermark(r.shard); stored.Member == 0 {
+		r.host.writeWatermark(r.shard, &watermark{RunID: r.recovery.runID}) // Without a member, it matches no disk.
+	}
 }
 
 // mergeRuns keeps the latest run of each member. The next log record saves the result.

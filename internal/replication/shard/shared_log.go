@@ -113,7 +113,7 @@ func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
 	r.sequence++
 	record := logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries)}
 	if r.hasUnsavedMembers {
-		record.Runs, record.Newest, r.hasUnsavedMembers = r.runs, &r.newest, false
+		record.Runs, record.Newest, record.IsUnwitnessed, r.hasUnsavedMembers = r.runs, &r.newest, r.recovery.isUnwitnessed, false
 	}
 	r.writtenOffset = r.host.log.appendRecord(&record)
 	r.deferWatermark()

@@ -75,14 +75,18 @@ func (r *replica) storeWatermark(next watermark) {
 	point := commitPoint{r.watermark.Committed, r.watermark.Records}.extendTo(r.getAppliedPoint())
 	next.Incarnation, next.HasServed, next.Committed, next.Records = r.incarnation, r.hasServed, point.position, point.records
 	r.watermark = next
-	slot := r.host.getWatermarkSlot(r.shard)
+	r.host.writeWatermark(r.shard, &r.watermark)
+}
+
+func (h *Host) writeWatermark(shard topology.ShardID, next *watermark) {
+	slot := h.getWatermarkSlot(shard)
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
-	r.host.log.buffer = appendEncoding(r.host.log.buffer[:0], &r.watermark)
-	if len(r.host.log.buffer) > len(payload) {
-		r.watermark.Records = recordPrefix{} // It may not fit beside counters above 2^32. The position then stands alone.
-		r.host.log.buffer = appendEncoding(r.host.log.buffer[:0], &r.watermark)
+	h.log.buffer = appendEncoding(h.log.buffer[:0], next)
+	if len(h.log.buffer) > len(payload) {
+		next.Records = recordPrefix{} // It may not fit beside counters above 2^32. The position then stands alone.
+		h.log.buffer = appendEncoding(h.log.buffer[:0], next)
 	}
-	copy(payload, r.host.log.buffer)
+	copy(payload, h.log.buffer)
 	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
 	copy(slot[watermarkCopySize:], slot)
 }

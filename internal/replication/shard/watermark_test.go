@@ -264,3 +264,17 @@ func TestInterruptedBatchLeavesNoRecordsInTheWatermark(t *testing.T) {
 		t.Errorf("watermark=%+v, expected position=%v without records", loaded, r.state.applied)
 	}
 }
+
+// A peer may have saved the first run, and would void the proof of an earlier one.
+func TestRestartBeforeTheRunIsSavedDrawsALaterRun(t *testing.T) {
+	node := startTestSite(t, 3, 0).nodes[1]
+	node.restartWith(node.fs)
+	for range 20 {
+		previousID := node.host.findReplica(0).recovery.runID
+		node.kill()
+		node.start()
+		if r := node.host.findReplica(0); r.recovery.runID <= previousID || r.isProven {
+			t.Fatalf("runID=%#x and isProven=%t, expected no proof and a run after %#x", r.recovery.runID, r.isProven, previousID)
+		}
+	}
+}

@@ -28,6 +28,10 @@ func (s *supervisor) getWitnesses() witnessSet {
 
 func (s *supervisor) reportToWitnesses() {
 	r, reporter := s.replica, &s.reporter
+	hasSaved := func(node topology.NodeID) bool { return reporter.savedIndexes[node] > 0 }
+	if r.recovery.isUnwitnessed && r.selectIndependentWitnesses(r.newest.Voters).hasReadQuorum(hasSaved, hasSaved) {
+		r.recordWitnessed()
+	}
 	if r.host.clock >= reporter.nextRefresh {
 		reporter.nextRefresh, reporter.savedIndexes = r.host.clock+reportRefreshInterval, map[topology.NodeID]uint64{}
 	}
@@ -39,6 +43,14 @@ func (s *supervisor) reportToWitnesses() {
 			reporter.nextReport = r.host.clock + reportInterval
 			s.sendReport(node)
 		}
+	}
+}
+
+// recordWitnessed ends the time in which a witness without a record counts.
+func (r *replica) recordWitnessed() {
+	if r.recovery.isUnwitnessed && r.phase <= phaseActive {
+		r.recovery.isUnwitnessed, r.hasUnsavedMembers = false, true
+		r.writeLogRecord(nil)
 	}
 }
 

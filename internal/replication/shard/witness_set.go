@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -107,12 +108,14 @@ func (set witnessSet) listConfirming() []topology.NodeID {
 }
 
 // hasReadQuorum needs records on half of the remote witnesses. A cluster of one site needs them on a majority of the
-// local ones, unless nobody is left to ask.
+// local ones, or on one of them once all have responded. A site that has only the voters has no witness to ask.
 func (set witnessSet) hasReadQuorum(hasRecord, hasResponded func(topology.NodeID) bool) bool {
 	if len(set.remote) > 0 {
 		return 2*countMatches(set.remote, hasRecord) >= len(set.remote)
 	}
-	return 2*countMatches(set.local, hasRecord) > len(set.local) || countMatches(set.local, hasResponded) == len(set.local)
+	recordCount := countMatches(set.local, hasRecord)
+	hasAnyRecord := recordCount > 0 || len(set.local) == 0 || failpoint.IsEnabled("local_witnesses_without_records")
+	return 2*recordCount > len(set.local) || (hasAnyRecord && countMatches(set.local, hasResponded) == len(set.local))
 }
 
 // hasWriteQuorum reports whether a joint membership is saved by a witness of every local or of every remote read quorum.

@@ -334,8 +334,8 @@ func TestWitnessRecordLeavesAnAbandonedFork(t *testing.T) {
 }
 
 func TestElectionFollowsTheWaitForAStoppedWitnessAtOnce(t *testing.T) {
-	s := startTestSite(t, 3, 1)
-	for _, node := range s.nodes {
+	s := startTestSite(t, 3, 3)
+	for _, node := range s.nodes[:4] { // Two of the three witnesses remain.
 		node.kill()
 	}
 	s.nodes[1].start()

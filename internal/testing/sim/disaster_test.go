@@ -55,6 +55,49 @@ func TestRevertedMoveSellsNothing(t *testing.T) {
 	})
 }
 
+// Nothing but a witness can contradict the old machines, so no timeout replaces its response.
+func TestMoveRevertedDuringACutSellsNothing(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true}, 9000)
+	scenario.RunFor(3 * time.Second)
+	var moveBacks []func()
+	for _, id := range founders {
+		moveBacks = append(moveBacks, scenario.MoveToNewMachine(id))
+	}
+	scenario.startNodes(founders)
+	scenario.grantAtShard(0, 5)
+	scenario.RunFor(witnessDelay)
+	heal := scenario.Partition(founders)
+	for _, moveBack := range moveBacks {
+		moveBack()
+	}
+	scenario.startNodes(founders[:2])
+	scenario.RunFor(10 * time.Second)
+	scenario.expectStoppedShard(0, "waiting for")
+	heal()
+	scenario.RunFor(progressDelay)
+	scenario.expectStoppedShard(0, "halted")
+}
+
+func TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 9000)
+	scenario.AddSpare(0)
+	scenario.RunFor(3 * time.Second)
+	nodes, restoreOld := scenario.ListSiteNodes(0), scenario.BackUpDisks(founders)
+	grant := scenario.grantAtShard(0, 20)
+	scenario.RunFor(witnessDelay)
+	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, nodes)
+	restoreOld()
+	scenario.WipeDisk(nodes[3])
+	scenario.startNodes(nodes)
+	scenario.RunFor(10 * time.Second)
+	scenario.expectStoppedShard(0, "have no record")
+	restoreLatest()
+	scenario.startNodes(nodes)
+	scenario.expectReplay(grant)
+}
+
 // No witness has heard of the sales, but two empty logs show that a majority has lost its writes.
 func TestTwoEmptyVotersDoNotElectALaggingOne(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const conflictText = "halted: another history of this shard has decided requests"
@@ -57,6 +58,33 @@ func TestForkHaltsHoweverLongItHasGrown(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// None of these requests has its id at site 0, so the lost history has only changed rows there.
+func TestForkHaltsIfTheLostHistoryOnlyChangedRows(t *testing.T) {
+	t.Parallel()
+	for name, changeRows := range map[string]func(*scenario){
+		"transfer": func(scenario *scenario) {
+			scenario.expectCode(protocol.CodeOK, 2, makeGrant(scenario.MakeHomedID(topology.MakeShardID(2, 0)), 5400))
+		},
+		"creation": func(scenario *scenario) {
+			name := "pool"
+			for scenario.cluster.GetOrigin(name) != scenario.cluster.GetBroker(showPool, 0) {
+				name += "+"
+			}
+			scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: name, Quantity: 10})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true}, 9000)
+			heal, _ := scenario.startFork(func() { changeRows(scenario) })
+			broker := scenario.cluster.GetBroker(showPool, 0)
+			scenario.grantAtShard(broker, 100)
+			heal()
+			scenario.RunFor(3 * time.Second)
+			scenario.expectStoppedShard(broker, conflictText)
+		})
 	}
 }
 

@@ -37,9 +37,9 @@ type replicaRecord struct {
 	// appliedIndex was read from the process with this startCount.
 	startCount   int
 	appliedIndex uint64
-	// hasRecovered means that the replica has finished and synced a recovery, last at this bootCount.
-	hasRecovered bool
-	bootCount    int
+	// hasRecovered means that the replica has finished and synced a recovery, last at this bootCount and recoveredStartCount.
+	hasRecovered                   bool
+	bootCount, recoveredStartCount int
 }
 
 func (simulator *Simulator) getGroup(id topology.ShardID) *raftGroup {
@@ -100,9 +100,9 @@ func (node *node) checkLeadership(leadership *shard.Leadership) error {
 
 func (node *node) observeReplica(host *shard.Host, id topology.ShardID, appliedIndex uint64) error {
 	record, group := getOrAddEntry(node.replicas, id), node.simulator.getGroup(id)
-	if (!record.hasRecovered || record.bootCount != node.bootCount) && len(node.process.diskJobs) == 0 {
+	if record.recoveredStartCount != node.startCount && len(node.process.diskJobs) == 0 {
 		if status, _ := node.findReplica(id); status.Role != shard.RoleRecovering {
-			record.hasRecovered, record.bootCount = true, node.bootCount
+			record.hasRecovered, record.bootCount, record.recoveredStartCount = true, node.bootCount, node.startCount
 		}
 	}
 	// A restart may lower the applied index, since the commit index lags on disk.

@@ -62,19 +62,24 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 		return status.LastIndex > 0
 	}
 	voters := slices.Concat(simulator.listVoterSets(id)...)
-	return simulator.hasMajority(id, (*node).isProven) ||
+	hasRecovered := func(node *node) bool {
+		return node.isAvailable() && node.isProven(id) && node.replicas[id].recoveredStartCount == node.startCount
+	}
+	areProofsConfirmed := simulator.countNodes(voters, hasRecovered) > 0 || simulator.cluster.ReplicaCount == 1 || simulator.canConfirmDisks(id)
+	return simulator.hasMajority(id, (*node).isProven) && areProofsConfirmed ||
 		simulator.countNodes(voters, (*node).isAvailable) == len(voters) && simulator.hasMajority(id, hasLog) && simulator.canConfirmDisks(id)
 }
 
 // canConfirmDisks reports whether voters without proof can reach enough nodes that have been in contact with their
 // shard: half of the other sites in full, or all of their nodes but one. In a cluster of one site, it takes most of
-// the nodes that are not voters, or all of them with or without that contact.
+// the nodes that are not voters, or all of them if one has had that contact.
 func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
 		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.isInformed(id, 0) }
 		if len(simulator.cluster.Sites) == 1 {
 			others := slices.DeleteFunc(simulator.listUndrainedNodes(0), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
-			return simulator.countNodes(others, (*node).isAvailable) < len(others) && 2*simulator.countNodes(others, canConfirm) <= len(others)
+			confirmingCount, areAllAvailable := simulator.countNodes(others, canConfirm), simulator.countNodes(others, (*node).isAvailable) == len(others)
+			return len(others) > 0 && 2*confirmingCount <= len(others) && (confirmingCount == 0 || !areAllAvailable)
 		}
 		var fullSiteCount, confirmingCount, missingCount int
 		for siteIndex := range simulator.cluster.Sites {

@@ -90,14 +90,7 @@ func (run *sequenceRun) checkTierTwo() verdict {
 
 // isLossPermitted reports whether the faults so far make a shard's old disks indistinguishable from current ones.
 func (run *sequenceRun) isLossPermitted(id topology.ShardID) bool {
-	switch run.disaster.restored {
-	case nil:
-		return false
-	case run.move: // With matching watermarks, a quorum waits only briefly for a node that is unreachable at its start.
-		return !run.disaster.wasDetectable[id] || !run.canDetectLoss(id)
-	default:
-		return !run.hasNoRemoteRecord && !run.canDetectLoss(id)
-	}
+	return run.disaster.restored != nil && !run.hasNoRemoteRecord && !run.canDetectLoss(id)
 }
 
 // canDetectLoss reports whether a commit that the restored disks lack is known to a reachable node of site 0, or to the

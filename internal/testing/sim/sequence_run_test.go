@@ -46,8 +46,6 @@ type disaster struct {
 	keptIndexes map[topology.ShardID]uint64
 	// watermarkBootCounts holds the boot in which a node's watermark had such a commit.
 	watermarkBootCounts map[replicaKey]int
-	// wasDetectable holds the result of canDetectLoss when the nodes started.
-	wasDetectable map[topology.ShardID]bool
 	applyRemedy   func()
 }
 
@@ -199,7 +197,7 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 		return
 	}
 	var latestRestores []func()
-	run.disaster = &disaster{restored: restored, watermarkBootCounts: map[replicaKey]int{}, wasDetectable: map[topology.ShardID]bool{}}
+	run.disaster = &disaster{restored: restored, watermarkBootCounts: map[replicaKey]int{}}
 	if restored != nil {
 		run.disaster.keptIndexes = run.findKeptIndexes(ids, restored)
 	}
@@ -215,9 +213,6 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	}
 	for _, id := range ids {
 		run.Start(id)
-	}
-	for _, id := range run.listSiteShards(0) {
-		run.disaster.wasDetectable[id] = restored != nil && run.canDetectLoss(id)
 	}
 	run.disaster.applyRemedy = func() { run.returnLatestDisks(ids, latestRestores) }
 }

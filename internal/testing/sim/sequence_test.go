@@ -169,7 +169,9 @@ func TestFaultSequences(t *testing.T) {
 func TestOracleClassifiesKnownSequences(t *testing.T) {
 	t.Parallel()
 	for text, expected := range map[string]verdict{
-		"cut-site,restart-site":                               verdictServed,
+		"restart-site":                                        verdictServed,
+		"cut-site,kill-0,start-site":                          verdictServed,
+		"cut-site,restart-site":                               verdictPermittedStall,
 		"reboot-site":                                         verdictServed,
 		"cut-site,reboot-site":                                verdictPermittedStall,
 		"power-off-0,reboot-1":                                verdictPermittedStall,
@@ -180,7 +182,7 @@ func TestOracleClassifiesKnownSequences(t *testing.T) {
 		"cut-site,kill-0,REBOOT-AND-RESTORE-SITE":             verdictRemedied,
 		"cut-site,isolate-2,REBOOT-AND-RESTORE-TWO":           verdictPermittedLoss,
 		"move-site,REVERT-MOVE":                               verdictRemedied,
-		"move-site,cut-site,REVERT-MOVE":                      verdictPermittedLoss,
+		"move-site,cut-site,REVERT-MOVE":                      verdictRemedied,
 		"cut-site,back-up,REBOOT-AND-RESTORE-SITE":            verdictPermittedLoss,
 		"power-off-site,replace-remote-machines,RESTORE-SITE": verdictRemedied,
 	} {
