@@ -41,7 +41,13 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 	checkCommandLine(t, "pool create show 11"+urlFlag, true, "pool_exists")
 	stop()
 
-	// The watermark shows that this directory is the wrong one.
+	// After a reboot, only the command's record shows that this directory is the wrong one.
+	stop = startInProcessNode(t, serveLine+" --data-dir unmounted --watermark-dir "+t.TempDir())
+	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
+	checkCommandLine(t, "pool create show 10 --timeout 1s"+urlFlag, true, "")
+	stop()
+
+	// Without one, the watermark does.
 	startInProcessNode(t, serveLine+" --data-dir unmounted")
-	checkCommandLine(t, "cluster bootstrap --timeout 3s"+urlFlag, true, "shardCount=1 shards are pending")
+	checkCommandLine(t, "cluster bootstrap --timeout 3s --config elsewhere/cluster.toml"+urlFlag, true, "shardCount=1 shards are pending")
 }

@@ -80,7 +80,7 @@ func NewHost(config Config) (*Host, error) {
 	for _, r := range h.replicas {
 		r.beginRecovery()
 	}
-	if err := h.saveMarks(); err != nil {
+	if err := errors.Join(h.saveMarks(), h.saveOrigin()); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	if len(h.replicas) > 0 && !slices.ContainsFunc(h.replicas, (*replica).knowsOfCommit) {

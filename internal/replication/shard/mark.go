@@ -58,7 +58,15 @@ type diskMarks struct {
 	isWriting      bool
 }
 
+// loadMarks must precede any change to the directory's files. It blocks.
 func (h *Host) loadMarks() error {
+	if err := h.readMarks(); err != nil {
+		return err
+	}
+	return h.markCopiedDirectory()
+}
+
+func (h *Host) readMarks() error {
 	shardCount := h.config.Cluster.Sites[h.config.Node.GetSiteIndex()].ShardCount
 	h.marks = diskMarks{current: make([]byte, shardCount), saved: make([]byte, shardCount)}
 	stored, err := storage.ReadAtomicFile(h.config.FS, marksName)

@@ -54,6 +54,7 @@ type testNode struct {
 	site         *testSite
 	id           topology.NodeID
 	fs           *disk.MemoryFS
+	births       map[string]int64 // If it is not nil, fs has birth times. See timedFS.
 	watermarks   []byte
 	host         *Host
 	maxDiskDelay time.Duration
@@ -242,8 +243,12 @@ func (n *testNode) getConfig() Config {
 			return attr
 		}})
 	}
+	var fs disk.FS = n.fs
+	if n.births != nil {
+		fs = timedFS{n.fs, n.births}
+	}
 	return Config{
-		Cluster: s.cluster, Node: n.id, FS: n.fs, Executor: n, Random: s.random, Tuning: s.tuning,
+		Cluster: s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
 		Watermarks: n.watermarks, ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
 		Logger: slog.New(handler).With("node", n.id),
 		Send:   func(to topology.NodeID, message []byte) { s.send(n.id, to, message) },

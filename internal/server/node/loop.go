@@ -22,7 +22,7 @@ var packetPool = sync.Pool{New: func() any { return &protocol.Packet{} }}
 func (node *Node) openEngine() (err error) {
 	node.executor = &executor{node: node}
 	node.engine, err = engine.New(engine.Config{
-		DiskWrittenAt: findLastWriteTime(node.config.DataDirectory),
+		DiskWrittenAt: loadLastWriteTime(node.directory, node.config.DataDirectory),
 
 		Cluster: node.GetCluster(), Node: node.config.Node, FS: node.directory, Executor: node.executor, Watermarks: node.watermarks.Bytes,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
@@ -54,6 +54,7 @@ func (node *Node) closeEngine() error {
 func (node *Node) Run(ctx context.Context) error {
 	defer node.close()
 	go node.keepWatermarkFile()
+	go node.removeLastWriteFile()
 	go node.reportMachineLoad()
 	go node.keepReadinessCurrent()
 	for {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -42,15 +41,4 @@ func (node *Node) collectReports() map[topology.NodeID]*protocol.NodeReport {
 		}
 		time.Sleep(surveyPollInterval)
 	}
-}
-
-// findLastWriteTime returns the latest modification time of the files in directory, or zero if it has none.
-func findLastWriteTime(directory string) (latest time.Time) {
-	entries, _ := os.ReadDir(directory) // A missing directory is empty, and opening the node reports any other error.
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && info.Size() > 0 && info.ModTime().After(latest) {
-			latest = info.ModTime()
-		}
-	}
-	return latest
 }

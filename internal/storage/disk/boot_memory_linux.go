@@ -2,6 +2,7 @@ package disk
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -12,29 +13,50 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const birthTimeSize = 8
+
 var bootIDPath = "/proc/sys/kernel/random/boot_id"
 
 // BootMemory is memory that outlives its process but not the boot. It starts zeroed.
 type BootMemory struct {
 	Bytes []byte
-	file  *os.File
+	// mapping is Bytes, followed by the file's birth time. A restored copy of the file has another one.
+	mapping []byte
+	file    *os.File
 }
 
 // OpenBootMemory maps and locks the file for key in directory, which should be on a tmpfs.
 func OpenBootMemory(directory, key string, size int) (*BootMemory, error) {
 	path, endsWithBoot := getBootMemoryPath(directory, key)
-	bytes, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	bytes, err := unix.Mmap(-1, 0, size+birthTimeSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return nil, err
 	}
-	memory := &BootMemory{Bytes: bytes}
+	memory := &BootMemory{Bytes: bytes[:size:size], mapping: bytes}
 	if memory.file, err = openMappedFile(path, bytes); err != nil {
 		return nil, errors.Join(err, unix.Munmap(bytes))
 	}
 	if !endsWithBoot {
 		clear(bytes)
 	}
+	if err := memory.claimFile(); err != nil {
+		return nil, errors.Join(err, memory.Close())
+	}
 	return memory, nil
+}
+
+// claimFile zeroes the contents of a copy, which has missed the stores since it was made.
+func (memory *BootMemory) claimFile() error {
+	times, err := getFileTimes(memory.file.Name())
+	if err != nil {
+		return err
+	}
+	stored := memory.mapping[len(memory.Bytes):]
+	if birth := binary.LittleEndian.Uint64(stored); birth != 0 && birth != uint64(times.Birth) {
+		clear(memory.Bytes)
+	}
+	binary.LittleEndian.PutUint64(stored, uint64(times.Birth))
+	return nil
 }
 
 // RemoveBootMemory deletes the file for key in directory, if there is one.
@@ -64,13 +86,14 @@ func (memory *BootMemory) RestoreFile() (wasDeleted bool, err error) {
 		return false, err
 	}
 	contents, deleted := slices.Clone(memory.Bytes), memory.file
-	file, err := openMappedFile(deleted.Name(), memory.Bytes)
+	file, err := openMappedFile(deleted.Name(), memory.mapping)
 	if err != nil {
 		return true, err
 	}
-	copy(memory.Bytes, contents)
 	memory.file = file
-	return true, deleted.Close()
+	err = memory.claimFile()
+	copy(memory.Bytes, contents)
+	return true, errors.Join(err, deleted.Close())
 }
 
 // openMappedFile creates and locks the file at path, and maps it over the existing mapping bytes.
@@ -112,5 +135,5 @@ func mapFile(file *os.File, bytes []byte) error {
 
 // Close unmaps and unlocks the memory, and keeps its contents.
 func (memory *BootMemory) Close() error {
-	return errors.Join(unix.Munmap(memory.Bytes), memory.file.Close())
+	return errors.Join(unix.Munmap(memory.mapping), memory.file.Close())
 }

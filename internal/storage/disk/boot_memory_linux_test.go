@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestBootMemoryIsLockedAndKeptPerKey(t *testing.T) {
@@ -23,6 +24,24 @@ func TestBootMemoryIsLockedAndKeptPerKey(t *testing.T) {
 			t.Errorf("key=%s has byte=%d, expected %d", key, actual, expected)
 		}
 		_ = memory.Close()
+	}
+}
+
+func TestRestoredCopyOfBootMemoryIsZeroed(t *testing.T) {
+	directory := t.TempDir()
+	first := openMemory(t, directory, "a")
+	first.Bytes[0] = 7
+	path := first.file.Name()
+	backup, readErr := os.ReadFile(path)
+	times, timesErr := getFileTimes(path)
+	time.Sleep(20 * time.Millisecond) // Exceeds the resolution of file times.
+	if err := errors.Join(readErr, timesErr, first.Close(), os.Remove(path), os.WriteFile(path, backup, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	second := openMemory(t, directory, "a")
+	defer second.Close()
+	if isZeroed := second.Bytes[0] == 0; isZeroed != (times.Birth != 0) {
+		t.Errorf("isZeroed=%t with times=%+v, expected a file system with birth times to reveal the copy", isZeroed, times)
 	}
 }
 

@@ -26,6 +26,7 @@ type FS interface {
 	// List returns the file names in ascending order.
 	List() ([]string, error)
 	SyncDirectory() error
+	GetFileTimes(name string) (FileTimes, error)
 }
 
 // File is an open file. A write or truncation is durable only after Sync.

@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+// timedFS gives every file the birth time 1, and the modification time 2, unless births has its name.
+type timedFS struct {
+	*disk.MemoryFS
+	births map[string]int64
+}
+
+func (fs timedFS) GetFileTimes(name string) (disk.FileTimes, error) {
+	return disk.FileTimes{Birth: max(fs.births[name], 1), Modification: 2}, nil
+}
+
+// restoreFiles replaces the node's disk, on which the files that have the prefix are new inodes.
+func (n *testNode) restoreFiles(backup *disk.MemoryFS, prefix string) {
+	n.fs, n.births = backup.Clone(), map[string]int64{}
+	names, _ := n.fs.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) {
+			n.births[name] = int64(n.site.now)
+		}
+	}
+}
+
+func TestSiteOnRestoredFilesElectsNoLeader(t *testing.T) {
+	for tool, prefix := range map[string]string{"cp": "", "rsync": "wal-"} {
+		t.Run(tool, func(t *testing.T) {
+			s := startTimedSite(t)
+			var backups, latestDisks []*disk.MemoryFS
+			for _, node := range s.nodes {
+				backups = append(backups, node.fs.Clone())
+			}
+			s.runFor(time.Second)
+			for index, node := range s.nodes {
+				node.crash()
+				latestDisks = append(latestDisks, node.fs)
+				node.restoreFiles(backups[index], prefix)
+			}
+			for range 2 { // The second start finds the files as the first has left them.
+				s.startAll()
+				s.requireNoLeader(2 * time.Second)
+				if problem := s.nodes[0].host.GetStatus()[0].Problem; !strings.Contains(problem, "the disk of fra-1 is a copy") {
+					t.Errorf("problem=%q does not name the copy", problem)
+				}
+				for _, node := range s.nodes {
+					node.crash()
+				}
+			}
+			for index, node := range s.nodes {
+				node.fs, node.births = latestDisks[index], map[string]int64{}
+			}
+			s.startAll()
+			s.requireSteadyState(3 * time.Second)
+		})
+	}
+}
+
+func TestCurrentCopiesServe(t *testing.T) {
+	s := startTimedSite(t)
+	copyDisks := func(stopNode func(*testNode), nodes ...*testNode) {
+		for _, node := range nodes {
+			stopNode(node)
+			node.restoreFiles(node.fs, "")
+		}
+		s.startAll()
+	}
+	copyDisks((*testNode).kill, s.nodes...) // The watermarks prove them.
+	s.requireSteadyState(3 * time.Second)
+	for _, node := range s.nodes {
+		copyDisks((*testNode).crash, node)
+		s.requireSteadyState(3 * time.Second)
+	}
+	copyDisks((*testNode).crash, s.nodes...)
+	s.requireNoLeader(time.Second)
+	s.nodes[0].requireVouch()
+	s.nodes[1].requireVouch()
+	s.waitForCommit(time.Second, 0)
+}
+
+func startTimedSite(t *testing.T) *testSite {
+	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
+	for _, node := range s.nodes {
+		node.births = map[string]int64{}
+	}
+	s.startAll()
+	s.runFor(2 * time.Second)
+	s.requireSteadyState(0)
+	return s
+}
