@@ -73,11 +73,15 @@ func TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered(t *testing.T) {
 		"missing replica": func(n *testNode) {
 			n.requireNoError(n.fs.Remove(getCheckpointName(0)), storage.RemoveRecordStore(n.fs, records))
 		},
-		"missing record log":        func(n *testNode) { n.requireNoError(n.fs.Remove(records)) },
-		"missing first segment":     func(n *testNode) { n.requireNoError(n.fs.Remove(n.listUsedSegments()[0])) },
-		"missing last segment":      func(n *testNode) { n.requireNoError(n.fs.Remove(slices.Max(n.listUsedSegments()))) },
-		"missing WAL":               func(n *testNode) { n.removeFiles("wal") },
-		"gap in an earlier format":  func(n *testNode) { n.requireNoError(n.fs.Remove(n.listUsedSegments()[0]), n.fs.Remove("wal.bounds")) },
+		"missing record log":    func(n *testNode) { n.requireNoError(n.fs.Remove(records)) },
+		"missing first segment": func(n *testNode) { n.requireNoError(n.fs.Remove(n.listUsedSegments()[0])) },
+		"missing last segment":  func(n *testNode) { n.requireNoError(n.fs.Remove(slices.Max(n.listUsedSegments()))) },
+		"missing WAL":           func(n *testNode) { n.removeFiles("wal") },
+		"gap in an earlier format": func(n *testNode) {
+			for _, name := range append(n.listUsedSegments()[:3], "wal.bounds") { // The checkpoint may cover the first segment.
+				n.requireNoError(n.fs.Remove(name))
+			}
+		},
 		"checkpoint of other shard": func(n *testNode) { n.copyFile(getCheckpointName(1), getCheckpointName(0)) },
 		"unreadable checkpoint":     func(n *testNode) { n.fs.FailReadsAt(getCheckpointName(0), 100) },
 		"unreadable record log":     func(n *testNode) { n.fs.FailReadsAt(records, 100) },

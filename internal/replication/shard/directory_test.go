@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -83,7 +84,7 @@ func TestCorruptRecordStopsTheHost(t *testing.T) {
 	s.runUntilCheckpointed()
 	node := s.nodes[0]
 	node.mayFail = true
-	node.fs.FlipBit(getRecordsName(0), 100, 0)
+	node.fs.FlipBit(getRecordsName(0), int64(bytes.Index(node.readFile(getRecordsName(0)), []byte("id-"))), 0) // A digest is never read.
 	host := node.host
 	node.runOnLoop(host, func() { s.model.getShard(0).checkRecords(node.writers[0].leadership.GetRecord, ^uint64(0), 0) })
 	if !errors.Is(host.err, storage.ErrCorrupt) {

@@ -1,6 +1,11 @@
 package shard
 
-import "github.com/escrowd/escrowd/internal/base/failpoint"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/storage"
+)
 
 // A shard that has served on restored disks has two histories, and a position does not tell them apart: both can have
 // an entry of the same term and index. The record log does. It holds every decided request and a digest of every
@@ -74,4 +79,20 @@ func (r *replica) readRecordPrefix(length int64) recordPrefix {
 	checksum, err := r.state.records.GetChecksum(length)
 	r.host.setError(r.host.wrapShardError(r.shard, err))
 	return recordPrefix{Length: length, Checksum: checksum}
+}
+
+// getLoggedRecordLength includes the unapplied entries, since the commit index lags on disk.
+func (r *replica) getLoggedRecordLength() int64 {
+	length := r.state.recordLength
+	for _, logEntry := range r.log.getEntriesAfter(r.state.applied.Index) {
+		if logEntry.GetType() == raftpb.EntryNormal {
+			_ = rangeOperations(logEntry.Data, func(kind operationKind, key, value []byte) error { // It was validated on receipt.
+				if kind == operationPutRecord {
+					length += int64(len(key) + len(value) + storage.RecordOverhead)
+				}
+				return nil
+			})
+		}
+	}
+	return length
 }

@@ -25,8 +25,9 @@ const (
 	markDamaged diskMark = 1 << iota
 	// markOld: the disk is behind its watermark, or the shard has halted on it.
 	markOld
-	// markHaltedNeighbor: another shard has halted on this data directory.
-	markHaltedNeighbor
+	// markSuspected: another shard has halted on this data directory, or the disk is known to lack only an election.
+	// An idle shard's latest disks do, after it has had a leader on restored ones.
+	markSuspected
 	// markCopied: the files are copies, so the originals may have had later writes.
 	markCopied
 	// markRefilling: the voter began to catch up from an empty log.
@@ -37,15 +38,17 @@ const (
 func (mark diskMark) isKnownLoss() bool { return mark&(markDamaged|markOld) != 0 }
 
 // isProofVoid reports whether the mark outranks a matching watermark, which is stale on a machine that the node had left.
-func (mark diskMark) isProofVoid() bool { return mark&(markOld|markHaltedNeighbor) != 0 }
+func (mark diskMark) isProofVoid() bool { return mark&(markOld|markSuspected) != 0 }
 
 // describeDisk completes "the disk ...".
 func (mark diskMark) describeDisk() string {
 	switch {
 	case mark&markDamaged != 0:
 		return "is damaged"
-	case mark&(markOld|markHaltedNeighbor) != 0:
+	case mark&markOld != 0:
 		return "is old"
+	case mark&markSuspected != 0:
+		return "may be old"
 	case mark&markCopied != 0:
 		return "is a copy"
 	}
@@ -156,17 +159,24 @@ func (r *replica) clearMark() { r.host.marks.current[r.shard.GetIndex()] = 0 }
 
 func (r *replica) hasSavedMark() bool { return r.host.marks.saved[r.shard.GetIndex()] != 0 }
 
+// selectMark returns the mark of a disk that is behind the one which had committed point.
+func (r *replica) selectMark(point commitPoint) diskMark {
+	switch last := r.log.getLast(); {
+	case last.Index == 0:
+		return markRefilling // An empty directory is the operator's way to give a disk up, so a vouch stays possible.
+	case r.recovery.conflict == nil && point.Term > last.Term && point.records.isKnown() && point.records.Length <= r.getLoggedRecordLength():
+		return markSuspected
+	}
+	return markOld
+}
+
 // markHaltedDirectory marks this replica, and those that its halt holds back. A conflict does not show which of the
 // two histories has the old directory, so it marks no other replica.
 func (r *replica) markHaltedDirectory() {
-	if r.log.getLast().Index == 0 {
-		r.distrustDisk(markRefilling) // An empty directory is the operator's way to give a disk up, so a vouch stays possible.
-	} else {
-		r.distrustDisk(markOld)
-	}
+	r.distrustDisk(r.selectMark(r.getEvidence().getPoint()))
 	for _, other := range r.host.replicas {
 		if r.recovery.conflict == nil && other.findHaltedNeighbor() != nil {
-			other.distrustDisk(markHaltedNeighbor)
+			other.distrustDisk(markSuspected)
 		}
 	}
 }

@@ -66,9 +66,7 @@ func (r *replica) beginRecovery() {
 	if r.isBehindWatermark(loaded) {
 		failpoint.Count("disk_behind_watermark")
 		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "committed", loaded.Committed.Index)
-		if r.log.getLast().Index > 0 {
-			r.host.addMark(r.shard, markOld)
-		}
+		r.host.addMark(r.shard, r.selectMark(commitPoint{loaded.Committed, loaded.Records}))
 	}
 	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))
 }

@@ -14,6 +14,10 @@ func (r *replica) describeHalt() string {
 			"the shard has served on old disks, so check its pools against your order records", conflict.Term, conflict.Index)
 	}
 	last := r.log.getLast()
+	if r.getMark()&markDamaged != 0 {
+		return fmt.Sprintf("halted: term=%d index=%d was committed, but no voter holds it, and this node's disk is damaged; "+
+			"keep its data directory, which has the damaged files in quarantine", r.committed.Term, r.committed.Index)
+	}
 	return fmt.Sprintf("halted: term=%d index=%d was committed, but no voter holds it, and this log ends at term=%d index=%d; "+
 		"start the shard's nodes on their latest data directories", r.committed.Term, r.committed.Index, last.Term, last.Index)
 }
@@ -29,15 +33,17 @@ func (r *replica) describeWait() string {
 		return fmt.Sprintf("halted: most voters have lost writes (%s); start them on their latest data directories", r.describeMarks())
 	case r.phase == phasePolling && !r.knowsOfCommit() && !r.getMark().isKnownLoss():
 		return r.describeMissingShard()
+	case r.findHaltedNeighbor() != nil:
+		description = fmt.Sprintf("halted shard=%s shows that this data directory is old; start the nodes on their latest ones",
+			h.config.Cluster.FormatShard(r.findHaltedNeighbor().shard))
+	case r.hasPolledQuorum(r.hasProof) && r.isProven && !r.areProofsConfirmed():
+		description = r.describeWitnessWait() // Another voter that has restarted too would confirm nothing.
 	case len(silent) > 0:
 		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
 	case r.recovery.hasRival:
 		description = "another incarnation of this shard has served; start the nodes on the right data directories"
 	case r.phase != phasePolling:
 		description = fmt.Sprintf("waiting for a voter whose log reaches index=%d; start the nodes on their latest data directories", r.recovery.target.Index)
-	case r.findHaltedNeighbor() != nil:
-		description = fmt.Sprintf("halted shard=%s shows that this data directory is old; start the nodes on their latest ones",
-			h.config.Cluster.FormatShard(r.findHaltedNeighbor().shard))
 	case !r.newest.hasQuorum(r.hasLog):
 		description = r.describeMissingLogs()
 	default:

@@ -72,10 +72,15 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 	switch {
 	case len(reports.replicas) == 0:
 		return api.Finding{Problem: "stopped: no replica responds", Action: "Start the site's unreachable nodes on their own disks.", Runbook: "power-loss"}
+	case hasReplica(func(replica replicaReport) bool { return replica.IsHalted && strings.Contains(replica.Problem, "is damaged") }):
+		return api.Finding{
+			Problem: "stopped: most of the voters' disks are damaged",
+			Action:  "Keep their data directories, and repair the damaged files.", Runbook: "damaged-disks",
+		}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsHalted }):
 		return api.Finding{
 			Problem: "stopped: the voters' disks lack committed entries",
-			Action:  "Stop the site's nodes, and start them all on their latest data directories.", Runbook: "halted-shard",
+			Action:  "Start the site's nodes on their latest data directories, one at a time.", Runbook: "halted-shard",
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsStalled }):
 		return api.Finding{Problem: "stopped: writes do not complete", Action: "Check the voters' disks and links.", Runbook: "shard-that-commits-nothing"}

@@ -223,6 +223,33 @@ func TestReplacedDirectoriesReturnAfterAllLatestOnes(t *testing.T) {
 	})
 }
 
+// Such a shard has only had an election on the copies, so one replaced directory and a vouch resume it.
+func TestIdleShardResumesAfterAllLatestDirectoriesReturn(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutReboots(t, "three sites", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
+		scenario, restoreLatest := startSiteWithOneOldShard(t, 6, stopNode)
+		nodes := scenario.ListSiteNodes(0)
+		restoreReplaced := scenario.stopAndBackUp((*Simulator).Kill, nodes[4:5])
+		for _, restore := range restoreLatest {
+			restore()
+		}
+		scenario.startNodes(nodes)
+		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetHost().IsHalted(3) })
+		restoreReplaced()
+		scenario.Start(4)
+		for range 2 {
+			scenario.RunFor(time.Second)
+			for _, id := range nodes {
+				for _, shard := range scenario.listSiteShards(0) {
+					_ = scenario.Vouch(id, shard) // Not every replica is waiting.
+				}
+			}
+		}
+		scenario.WaitForCommits("an operator has vouched", scenario.listSiteShards(0)...)
+		scenario.finish()
+	})
+}
+
 // startSiteWithOneOldShard restores site 0 from copies that lack one grant of shard 0. Each function that it returns
 // puts one node's latest disk back.
 func startSiteWithOneOldShard(t *testing.T, shardCount int, stopNode func(*Simulator, topology.NodeID)) (scenario *scenario, restoreLatest []func()) {
