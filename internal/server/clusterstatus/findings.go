@@ -72,7 +72,9 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 	switch {
 	case len(reports.replicas) == 0:
 		return api.Finding{Problem: "stopped: no replica responds", Action: "Start the site's unreachable nodes on their own disks.", Runbook: "power-loss"}
-	case hasReplica(func(replica replicaReport) bool { return replica.IsHalted && strings.Contains(replica.Problem, "is damaged") }):
+	case hasReplica(func(replica replicaReport) bool {
+		return replica.IsHalted && strings.Contains(replica.Problem, "is damaged")
+	}):
 		return api.Finding{
 			Problem: "stopped: most of the voters' disks are damaged",
 			Action:  "Keep their data directories, and repair the damaged files.", Runbook: "damaged-disks",

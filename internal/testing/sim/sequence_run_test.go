@@ -46,7 +46,7 @@ type disaster struct {
 	keptIndexes map[topology.ShardID]uint64
 	// watermarkBootCounts holds the boot in which a node's watermark had such a commit.
 	watermarkBootCounts map[replicaKey]int
-	applyRemedy   func()
+	applyRemedy         func()
 }
 
 type replicaKey struct {

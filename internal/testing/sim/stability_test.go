@@ -81,8 +81,9 @@ func TestSlownessCreatesNoPackets(t *testing.T) {
 			scenario := newScenario(t, Config{ShardCounts: []int{12, 12, 12}}, 1)
 			scenario.startSkewedSale(40, test.limit)
 			scenario.RunFor(3 * time.Second)
-			healthy := scenario.countPackets(healthyDuration)
-			t.Logf("healthy for %v: %v", healthyDuration, healthy.byKind)
+			// A shorter baseline would add its own sampling error to the highest ratio of 36 nodes.
+			healthy := scenario.countPackets(test.windowDuration)
+			t.Logf("healthy for %v: %v", test.windowDuration, healthy.byKind)
 			scenario.network.drawQueueingDelay = func(from, to topology.NodeID) time.Duration {
 				if from.GetSiteIndex() == to.GetSiteIndex() && !test.delaysOwnSite {
 					return 0
@@ -92,7 +93,7 @@ func TestSlownessCreatesNoPackets(t *testing.T) {
 			for range slowDuration / test.windowDuration {
 				slow, highestRatio := scenario.countPackets(test.windowDuration), 0.0
 				for node, count := range slow.byNode {
-					highestRatio = max(highestRatio, float64(count)/float64(healthy.byNode[node])*healthyDuration.Seconds()/test.windowDuration.Seconds())
+					highestRatio = max(highestRatio, float64(count)/float64(healthy.byNode[node]))
 				}
 				t.Logf("slow for %v: highestRatio=%.2f %v", test.windowDuration, highestRatio, slow.byKind)
 				if highestRatio > maxRatio {
