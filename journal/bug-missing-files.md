@@ -19,6 +19,6 @@ segment. Writing the bounds at start would give one too, if an operator returns 
 maintain them. They are first written after the first frame.
 
 **Cost.** One more synced block per 100 ms while a replicated node writes, and before it retires segments. No commit waits for it, so the loss
-of only the last 100 ms of a WAL still looks like a torn tail.
+of only the last 100 ms of a WAL still looks like a torn tail. At 2,000 grants/s on three nodes, neither waits nor CPU changed beyond the noise.
 
 **Tests.** `TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered` and `TestWALReportsTheLossOfAnyUsedSegment`.

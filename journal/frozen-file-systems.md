@@ -19,5 +19,5 @@ The p99 did not differ beyond the noise. The cost is probably the [thread wake-u
 
 ## Choice
 
-The commit is reverted. To its peers a frozen node is a paused one, and a node that cannot be scraped raises
+The commit was reverted, and [later restored](bug-frozen-file-system.md). The reason for the revert: To its peers a frozen node is a paused one, and a node that cannot be scraped raises
 `EscrowdNodeDown`. A more specific alert is not worth a third more CPU on every request.

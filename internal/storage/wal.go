@@ -197,7 +197,7 @@ func (w *WAL) computeRetainedSize() (size int64) {
 	return size
 }
 
-// GetSyncCount returns the number of frames written, each with one synchronous write.
+// GetSyncCount returns the number of synchronous writes that flushes have waited for.
 func (w *WAL) GetSyncCount() uint64 { return w.syncCount }
 
 // Close closes the files without flushing. Outstanding flushes fail.

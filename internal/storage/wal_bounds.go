@@ -98,6 +98,9 @@ func (w *WAL) startBoundsWrite() {
 		return
 	}
 	w.bounds.isWriting = true
+	if w.isBoundedPerFlush {
+		w.syncCount++
+	}
 	offset := int64(w.bounds.nextBlock * disk.BlockSize)
 	w.executor.Submit(func() error {
 		block := next.encodeBlock()
