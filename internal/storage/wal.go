@@ -91,13 +91,10 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 		isBoundedPerFlush: !options.KeepValidPrefix,
 		appendSegment:     1,
 	}
-	for _, number := range numbers {
-		scanner.recovery.FirstSegment, w.appendSegment = numbers[0], number+1
-		if err := scanner.scanSegment(fs, number); err != nil {
-			return nil, WALRecovery{}, err
-		}
+	if len(numbers) > 0 {
+		w.appendSegment = numbers[len(numbers)-1] + 1
 	}
-	if err := scanner.checkBounds(fs); err != nil {
+	if err := scanner.scanLog(fs, numbers); err != nil {
 		return nil, WALRecovery{}, err
 	}
 	if options.MustExist && len(numbers) == 0 {

@@ -40,6 +40,12 @@ func (bounds walBounds) encodeBlock() []byte {
 	return block
 }
 
+func (bounds walBounds) replaceFile(fs disk.FS) error {
+	return replaceFile(fs, boundsName, boundsName+temporarySuffix, func(file disk.File) error {
+		return disk.WriteAndSync(file, slices.Repeat(bounds.encodeBlock(), boundsBlockCount), 0)
+	})
+}
+
 // readBounds returns the later of the intact blocks, or the zero value if the file does not exist.
 func readBounds(fs disk.FS) (loaded walBounds, err error) {
 	names, err := fs.List()
@@ -103,17 +109,14 @@ func (w *WAL) startBoundsWrite() {
 	}
 	offset := int64(w.bounds.nextBlock * disk.BlockSize)
 	w.executor.Submit(func() error {
-		block := next.encodeBlock()
 		if saved == (walBounds{}) {
-			return replaceFile(w.fs, boundsName, boundsName+temporarySuffix, func(file disk.File) error {
-				return disk.WriteAndSync(file, slices.Repeat(block, boundsBlockCount), 0)
-			})
+			return next.replaceFile(w.fs)
 		}
 		file, err := w.fs.OpenDirectFile(boundsName)
 		if err != nil {
 			return err
 		}
-		return errors.Join(disk.WriteAndSync(file, block, offset), file.Close())
+		return errors.Join(disk.WriteAndSync(file, next.encodeBlock(), offset), file.Close())
 	}, func(err error) {
 		w.bounds.isWriting = false
 		if w.recordError(err); w.err == nil {

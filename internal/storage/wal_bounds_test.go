@@ -106,3 +106,19 @@ func FuzzReadBounds(f *testing.F) {
 		}
 	})
 }
+
+// A copy in two passes that deletes nothing leaves such segments.
+func TestWALIgnoresSegmentsThatItHadReleased(t *testing.T) {
+	fs, records := createSmallLog(t)
+	leftover, err := readFile(fs, formatSegmentName(1))
+	requireNoError(t, err)
+	log := requireWAL(t, fs, WALOptions{}, records)
+	expected := append(slices.Clone(records[4:]), log.appendRecord([]byte("record")))
+	log.RemoveSegmentsBefore(3)
+	requireNoError(t, log.flushAndWait())
+	writeFile(t, fs, formatSegmentName(1), leftover)
+	requireWAL(t, fs, WALOptions{}, expected)
+	if numbers, _ := listSegments(fs); numbers[0] != 3 {
+		t.Errorf("numbers=%v, expected the first to be 3", numbers)
+	}
+}

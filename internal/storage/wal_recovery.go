@@ -11,7 +11,7 @@ import (
 
 // WALRecovery describes what OpenWAL found.
 type WALRecovery struct {
-	// FirstSegment is the lowest segment on disk, or 0 if there was none.
+	// FirstSegment is the lowest segment on disk that had not been released, or 0 if there was none.
 	FirstSegment uint64
 	// TornTail reports that an incomplete last flush was dropped. Corruption of
 	// a last flush that the file boundsName does not cover is indistinguishable from that.
@@ -25,10 +25,32 @@ type WALRecovery struct {
 type walScanner struct {
 	replay   func(segment uint64, record []byte) error
 	recovery WALRecovery
+	bounds   walBounds
 
 	segments     []*segment // those that hold replayed frames
 	nextSequence uint64     // 0 until a frame is replayed
 	lastContent  []byte     // of the last of segments, up to the end of its replayed frames
+}
+
+// scanLog skips the segments below the bounds. They are obsolete, so neither a gap nor damage among them matters.
+func (s *walScanner) scanLog(fs disk.FS, numbers []uint64) error {
+	bounds, err := readBounds(fs)
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	s.bounds = bounds
+	for _, number := range numbers {
+		if number < bounds.firstSegment {
+			continue
+		}
+		s.recovery.FirstSegment = cmp.Or(s.recovery.FirstSegment, number)
+		if err := s.scanSegment(fs, number); err != nil {
+			return err
+		}
+	}
+	s.recovery.Corruption = cmp.Or(s.recovery.Corruption, err, bounds.checkLog(s.recovery.FirstSegment, max(1, s.nextSequence)-1))
+	s.recovery.TornTail = s.recovery.TornTail && s.recovery.Corruption == nil
+	return nil
 }
 
 func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
@@ -130,22 +152,16 @@ func (s *walScanner) classifyRemainder(number uint64, data []byte, end int) {
 	}
 }
 
-// checkBounds follows the last scanSegment.
-func (s *walScanner) checkBounds(fs disk.FS) error {
-	bounds, err := readBounds(fs)
-	if err == nil {
-		err = bounds.checkLog(s.recovery.FirstSegment, max(1, s.nextSequence)-1)
-	}
-	if errors.Is(err, ErrCorrupt) {
-		s.recovery.Corruption, s.recovery.TornTail, err = cmp.Or(s.recovery.Corruption, err), false, nil
-	}
-	return err
-}
-
 // truncateLog makes the replayed frames durable and erases everything after
 // them, so that no later append can make a stale frame part of the log. It
 // quarantines what follows damage.
 func (s *walScanner) truncateLog(fs disk.FS, numbers []uint64) error {
+	if len(numbers) > 0 && numbers[0] < s.bounds.firstSegment {
+		// The bounds may be readable without being durable, and their predecessor requires that segment.
+		if err := s.bounds.replaceFile(fs); err != nil {
+			return err
+		}
+	}
 	if s.recovery.Corruption == nil {
 		return s.eraseRemainder(fs, numbers, removeDurably)
 	}
