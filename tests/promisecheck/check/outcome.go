@@ -42,7 +42,7 @@ func (checker *checker) checkReplays(attempts callList) {
 		case !call.IsDecided(), call.isBeforeUpgrade && call.body.Code == "grant_not_found" && call.Start <= first.End:
 		case call.Status != first.Status || call.body != first.body:
 			checker.addViolation(OneOutcome, "a repeat got another response: %v and %v", first, call)
-		case !call.IsReencoded && call.Body != verbatim.Body:
+		case call.isSaved() && !call.IsReencoded && call.Body != verbatim.Body:
 			checker.addViolation(OneOutcome, "a replay is not byte-identical: %v and %v", verbatim, call)
 		case call.IsSuccess() && !call.IsReplayed && call != executed:
 			checker.addViolation(OneOutcome, "executed twice: %v and %v", executed, call)

@@ -104,12 +104,20 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
 	run.requireSuccess(err)
 	if scenario.IsUpgrade { // The old binary has no stream.
-		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver)
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, writeOnlyDriver{goDriver})
 	} else {
 		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
 		run.startProxies(filepath.Dir(directory), endpoints, credentials)
 	}
 	run.createPool(probePool, probePoolLimit)
+}
+
+// writeOnlyDriver leaves reads to the other drivers. The Go client reads an id with a slash through a query parameter,
+// which the first release ignores.
+type writeOnlyDriver struct{ traffic.Driver }
+
+func (driver writeOnlyDriver) SupportsOperation(operation record.Operation) bool {
+	return !operation.IsRead() && driver.Driver.SupportsOperation(operation)
 }
 
 func (run *run) releaseResources() {
