@@ -214,6 +214,8 @@ type chunk struct {
 	Data       blob
 	// IsMismatch means that the requester's first Offset bytes are not a prefix of the record log.
 	IsMismatch bool
+	// IsUrgent means that the shard commits nothing until the requester has caught up.
+	IsUrgent bool
 }
 
 // decodeEnvelopes visits the envelopes of message up to the first malformed one.

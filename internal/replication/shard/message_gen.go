@@ -109,8 +109,8 @@ func (z *bootstrapMessage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ImageIndex)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendInt64(o, z.TotalSize)
@@ -120,6 +120,7 @@ func (z *chunk) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsMismatch)
+	o = msgp.AppendBool(o, z.IsUrgent)
 	return
 }
 
@@ -131,8 +132,8 @@ func (z *chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.ImageIndex, bts, err = msgp.ReadUint64Bytes(bts)
@@ -160,13 +161,18 @@ func (z *chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsMismatch")
 		return
 	}
+	z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsUrgent")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunk) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + z.Data.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + z.Data.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

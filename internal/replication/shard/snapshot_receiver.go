@@ -86,6 +86,9 @@ func (r *replica) advanceDownload() {
 	case d.isNearEnd && d.image == nil:
 		r.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.rowCount})
 	default:
+		if d.nextRequestAt == d.requestedAt+chunkTimeout {
+			d.isChunkSmall = true // The last request has timed out, and repeats of a large chunk would congest a slow link.
+		}
 		checksum, err := records.GetChecksum(records.GetLength())
 		r.host.setError(r.host.wrapShardError(r.shard, err))
 		r.requestChunk(&chunkRequest{Offset: records.GetLength(), Checksum: checksum, IsSmall: d.isChunkSmall})
@@ -126,7 +129,11 @@ func (r *replica) receiveRecordChunk(received *chunk) error {
 		return err
 	}
 	missingBytes, chunkBytes := received.TotalSize-records.GetLength(), int64(r.host.config.Tuning.ChunkBytes)
-	d.scheduleRecordChunk(r.host.clock, missingBytes, chunkBytes/(2*smallChunkDivisor))
+	if received.IsUrgent {
+		d.nextRequestAt = 0
+	} else {
+		d.scheduleRecordChunk(r.host.clock, missingBytes, chunkBytes/(2*smallChunkDivisor))
+	}
 	d.isNearEnd = d.isNearEnd || missingBytes <= chunkBytes
 	d.unsyncedChunks++
 	r.syncDownload(d)

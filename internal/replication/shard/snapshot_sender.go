@@ -10,6 +10,9 @@ const uploadTimeout = 2 * time.Second
 // retainedRowsFactor times the size of the rows is added to the log that a leader retains.
 const retainedRowsFactor = 4
 
+// urgentChunkFactor enlarges the chunks for a follower without which the shard commits nothing.
+const urgentChunkFactor = 4
+
 // getMaxRetainedLogSize bounds the log that is kept for a follower that is catching up. The bound grows with the rows,
 // like the duration of a snapshot transfer, which is wasted if the entries of that time are gone.
 func (r *replica) getMaxRetainedLogSize() int {
@@ -34,11 +37,18 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) (err error) 
 	if request.Offset < 0 || !s.replica.state.membership.hasMember(to) {
 		return nil
 	}
+	chunkBytes, isUrgent := s.replica.host.config.Tuning.ChunkBytes, !s.replica.state.membership.hasQuorum(s.canAcknowledge)
+	if isUrgent {
+		chunkBytes *= urgentChunkFactor
+	}
+	if request.IsImage || request.IsSmall { // Rows cost more to encode than records do to read.
+		chunkBytes = max(1, chunkBytes/smallChunkDivisor)
+	}
 	var response *chunk
 	if request.IsImage {
-		response, err = s.readImageChunk(request)
+		response, err = s.readImageChunk(request, chunkBytes)
 	} else {
-		response, err = s.readRecordChunk(request)
+		response, err = s.readRecordChunk(request, chunkBytes)
 	}
 	if err != nil {
 		return err
@@ -46,11 +56,17 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) (err error) 
 	if s.upload != nil {
 		s.upload.deadline = s.replica.host.clock + uploadTimeout
 	}
+	response.IsUrgent = isUrgent
 	s.replica.sendEnvelope(&envelope{To: to, Chunk: response})
 	return nil
 }
 
-func (s *supervisor) readRecordChunk(request *chunkRequest) (*chunk, error) {
+// canAcknowledge reports whether a member is responsive and needs no snapshot.
+func (s *supervisor) canAcknowledge(id memberID) bool {
+	return id == s.replica.id || (s.isResponsive(id) && s.getFollower(id).match >= s.replica.log.compacted.Index)
+}
+
+func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int) (*chunk, error) {
 	records := s.replica.state.records
 	response := &chunk{Offset: request.Offset, TotalSize: records.GetLength()}
 	if request.Offset > response.TotalSize {
@@ -61,17 +77,13 @@ func (s *supervisor) readRecordChunk(request *chunkRequest) (*chunk, error) {
 	if response.IsMismatch = checksum != request.Checksum; err != nil || response.IsMismatch {
 		return response, err
 	}
-	chunkBytes := s.replica.host.config.Tuning.ChunkBytes
-	if request.IsSmall {
-		chunkBytes = max(1, chunkBytes/smallChunkDivisor)
-	}
 	response.Data, err = records.ReadRaw(request.Offset, chunkBytes)
 	return response, err
 }
 
 // readImageChunk returns a copy of the image that has only some of its rows. Offset and TotalSize count rows, so
 // a chunk costs the same however large the image is.
-func (s *supervisor) readImageChunk(request *chunkRequest) (*chunk, error) {
+func (s *supervisor) readImageChunk(request *chunkRequest, chunkBytes int) (*chunk, error) {
 	r := s.replica
 	// An image that the log no longer continues is finished only for a follower that has begun it.
 	if s.upload == nil || (s.upload.index < r.log.compacted.Index && s.upload.index != request.ImageIndex) {
@@ -86,8 +98,7 @@ func (s *supervisor) readImageChunk(request *chunkRequest) (*chunk, error) {
 		response.Offset = min(request.Offset, response.TotalSize)
 	}
 	part := s.upload.image
-	// Rows cost more to encode than records do to read.
-	part.Rows, _ = s.upload.rows.encodePart(nil, int(response.Offset), r.host.config.Tuning.ChunkBytes/smallChunkDivisor)
+	part.Rows, _ = s.upload.rows.encodePart(nil, int(response.Offset), chunkBytes)
 	response.Data = appendEncoding(nil, &part)
 	return response, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // Without that log, a follower with a large image would fetch one snapshot after another.
@@ -57,4 +58,30 @@ func (s *testSite) startBlockedInstall(follower *testNode) *checkpointer {
 	checkpointer := &follower.host.findReplica(0).checkpointer
 	checkpointer.isWriting = true // The install waits as if behind a long checkpoint.
 	return checkpointer
+}
+
+// startOnlyFollowerBehind leaves the leader of shard 0 with one follower, which has missed the writes of downtime.
+func startOnlyFollowerBehind(t *testing.T, downtime time.Duration) *testSite {
+	s := startTestSite(t, 3, 0)
+	s.nodes[2].kill()
+	s.runFor(downtime)
+	s.maxNetworkDelay = 30 * time.Millisecond // Each chunk looks as if it had competed with live traffic.
+	s.nodes[1].kill()
+	s.nodes[2].start()
+	return s
+}
+
+func TestSnapshotThatCommitsWaitForIsNotThrottled(t *testing.T) {
+	s := startOnlyFollowerBehind(t, 20*time.Second)
+	t.Logf("commitDelay=%v", s.waitForCommit(2*time.Second, 0))
+	if s.nodes[2].host.GetCounters().SnapshotsInstalled == 0 {
+		t.Error("node 2 needed no snapshot")
+	}
+}
+
+// A follower takes no entry before it has installed its snapshot, so the wait grows with the shard.
+func TestCommitsDoNotWaitForALargeSnapshot(t *testing.T) {
+	knownbug.ExpectFailure(t, "timeout=2s while waiting until shard=0 commits", func(t *testing.T) {
+		startOnlyFollowerBehind(t, 2*time.Minute).waitForCommit(2*time.Second, 0)
+	})
 }

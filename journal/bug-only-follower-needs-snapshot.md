@@ -1,0 +1,26 @@
+# Nothing commits while the only follower fetches a snapshot
+
+**Found by** seed 24224 of the simulator, and by a model that repeated it on real processes. **It is only partly fixed.**
+
+**Symptom.** One follower is down, and the other has missed more than the leader's log holds. The shard responds with `503` until the snapshot is
+installed: 9 to 17 s with 1.5 million holds, against the documented 2 s. No response is wrong.
+
+**Cause.** A commit needs a second disk, and a follower takes no entry before it has the state that precedes it. The transfer was also throttled to
+protect the shard's sales, although there were none.
+
+**Fix of the throttle.** The leader marks chunks as urgent if it has no quorum without a snapshot. They are four times the size, and have no
+pauses. After a request has timed out, the follower asks for the ordinary size again, so that repeats do not congest a slow link.
+
+| | Before | After |
+| --- | --- | --- |
+| Seed 24224, on the tree of `35de010` with only this change | Fails | Passes |
+| Simulated follower that is 20 s behind, links of up to 30 ms | Over 2 s | 1.1 s |
+| 1.5 million holds, real processes on a saturated machine, two runs | 9.9 and 10.9 s | 10.6 and 10.7 s |
+
+The large transfer gained nothing. Dropping only the pauses gave 9.3 and 11.6 s there, and missed the 2 s in the simulated case.
+
+**What remains.** The follower could save entries while it fetches. That needs a checkpoint with a log but no state, and a voter that holds
+commits which it cannot supply: if the leader then dies, it must block the election of the lagging third voter without being able to lead. That changes
+the recovery rules and their models, and was not attempted for a stall that ends by itself.
+
+**Tests.** `TestSnapshotThatCommitsWaitForIsNotThrottled`. `TestCommitsDoNotWaitForALargeSnapshot` is expected to fail.
