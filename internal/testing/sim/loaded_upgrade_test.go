@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
+)
+
+// storedResponse is what the build that wrote a fixture responded to a repeat of Request.
+type storedResponse struct {
+	Request  protocol.Request
+	Response protocol.Response
+}
+
+// The simulators of commits 0bc6e99, 8ae7aad and 35de010 wrote the fixtures, with checkpoints, and killed every node under
+// load. They hold grants, holds, refusals, confirms, releases, cancels and adjustments, and 200 free units of showPool.
+func TestLoadedDirectoriesReplayEveryResponse(t *testing.T) {
+	for format := 1; format <= 3; format++ {
+		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
+			runSeeds(t, 8, func(t *testing.T, seed uint64) { upgradeAndReplay(t, format, seed) })
+		})
+	}
+}
+
+func upgradeAndReplay(t *testing.T, format int, seed uint64) {
+	const freeUnits = 200
+	archive, err := zip.OpenReader(fmt.Sprintf("testdata/loaded-format-%d.zip", format))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	var responses []storedResponse
+	if data, err := fs.ReadFile(archive, "responses.json"); err != nil || json.Unmarshal(data, &responses) != nil || len(responses) == 0 {
+		t.Fatalf("responses.json is unreadable or empty: err=%v", err)
+	}
+	// The state checks need every shard's history from its start. The checkpoints are due at once, so they are converted too.
+	config := Config{Seed: seed, ShardCounts: []int{3, 3}, SkipsStateChecks: true, Tuning: shard.Tuning{CheckpointBytes: 16 << 10}, Trace: openTrace(t)}
+	scenario := &scenario{Simulator: New(config), t: t}
+	nodes := scenario.GetCluster().ListNodes()
+	for _, node := range nodes {
+		scenario.Kill(node)
+		scenario.nodes[node].fs = loadArchivedDisk(t, archive, scenario.GetCluster().GetNode(node).Name)
+	}
+	for range seed {
+		scenario.interruptConversion()
+	}
+	scenario.startNodes(nodes)
+	for _, stored := range responses {
+		scenario.oversell.recordRequest(stored.Request)
+	}
+	scenario.oversell.recordRequest(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 1200})
+	for range 2 {
+		var calls []*Call
+		for index, stored := range responses {
+			calls = append(calls, scenario.SubmitUntilFinal(index%2, stored.Request, nil))
+		}
+		scenario.WaitForAnswers(calls...)
+		for index, call := range calls {
+			actual, expected := call.Response, responses[index].Response
+			actual.Width, expected.Width = 0, 0
+			scenario.require(actual == expected, "%v has response=%+v, expected %+v", call, actual, expected)
+		}
+		for _, node := range nodes {
+			scenario.require(scenario.nodes[node].process.engine.GetHost().GetCounters().Rebuilds == 0, "node %s found damage", formatID(node))
+			scenario.Crash(node)
+		}
+		scenario.startNodes(nodes)
+	}
+	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeID(0), freeUnits+1))
+	scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), freeUnits))
+}
+
+// interruptConversion kills each node or cuts its power, once in the middle of its start and once soon after it.
+func (scenario *scenario) interruptConversion() {
+	random, nodes := scenario.GetRandom(), scenario.GetCluster().ListNodes()
+	stopNode := drawElement(random, []func(*Simulator, topology.NodeID){(*Simulator).Kill, (*Simulator).Crash})
+	for _, id := range nodes {
+		node := scenario.nodes[id]
+		node.fs.HaltAfter(random.IntN(30))
+		node.process, _ = startProcess(node) // It fails if the disk has halted.
+		node.fs.Restart()
+		stopNode(scenario.Simulator, id)
+	}
+	scenario.startNodes(nodes)
+	scenario.RunFor(drawLogUniform(random, time.Millisecond, time.Second))
+	for _, id := range nodes {
+		stopNode(scenario.Simulator, id)
+	}
+}
