@@ -291,3 +291,20 @@ func TestReplicasMoveWithoutFileOperationsOnTheEventLoop(t *testing.T) {
 	s.setDrained(0, false)
 	s.requireSteadyState(time.Minute)
 }
+
+// An operator is likely to copy the directory off a failing disk first.
+func TestRepairedRecordLogOfACopiedDirectoryKeepsThatMark(t *testing.T) {
+	s := startSiteWithLongLog(t)
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	node, records := s.nodes[0], getRecordsName(0)
+	node.requireNoError(writeMarks(node.fs, []byte{byte(markCopied), 0, 0}))
+	node.copyFile(records, getRepairedName(0))
+	node.copyFile(records+".tail", getRepairedName(0)+".tail")
+	node.fs.FlipBit(records, 100, 0)
+	node.start()
+	if r := node.host.findReplica(0); r.state.recordLength == 0 || r.getMark() != markCopied {
+		t.Errorf("recordLength=%d mark=%b, expected the records and markCopied", r.state.recordLength, r.getMark())
+	}
+}

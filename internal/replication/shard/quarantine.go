@@ -42,7 +42,7 @@ func (h *Host) quarantineReplica(shard topology.ShardID, damage replicaDamage) e
 	h.config.Logger.Error("replica is damaged; rebuilding it from its peers", "shard", h.config.Cluster.FormatShard(shard), "error", damage.cause)
 	h.counters.Rebuilds++
 	fs, r := h.config.FS, h.findReplica(shard)
-	if damage.image != nil && r.getMark() == 0 {
+	if damage.image != nil && r.getMark()&^markCopied == 0 {
 		merged := r.captureCheckpoint(*damage.image, r.log.getEntriesAfter(damage.image.Applied.Index))
 		if err := storage.WriteAtomicFile(fs, getMergedName(shard), encodeForDisk(nil, merged)); err != nil {
 			return err
@@ -73,7 +73,7 @@ func (r *replica) closeRecords() error {
 }
 
 // restoreRepairedReplica undoes quarantineReplica with the operator's record log. The result is the disk as it was
-// before the damage, so it has no mark. It blocks, and the next start repeats it after a crash.
+// before the damage, which was at most a copy. It blocks, and the next start repeats it after a crash.
 func (h *Host) restoreRepairedReplica(shard topology.ShardID) error {
 	fs := h.config.FS
 	merged, err := h.checkRepairedRecords(shard)
@@ -85,7 +85,7 @@ func (h *Host) restoreRepairedReplica(shard topology.ShardID) error {
 	if err := errors.Join(h.findReplica(shard).closeRecords(), storage.WriteAtomicFile(fs, getCheckpointName(shard), encodeForDisk(nil, merged))); err != nil {
 		return err
 	}
-	h.marks.current[shard.GetIndex()] = 0
+	h.marks.current[shard.GetIndex()] &= byte(markCopied)
 	if err := h.saveMarks(); err != nil {
 		return err
 	}
