@@ -23,6 +23,8 @@ type faultInjector struct {
 	backups        map[topology.NodeID]*disk.MemoryFS
 	formerMachines map[topology.NodeID]machine
 	damagedNode    *testNode
+	// damagedIDs holds every node that has been damagedNode.
+	damagedIDs []topology.NodeID
 }
 
 type machine struct {
@@ -71,8 +73,26 @@ func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 	}
 	s.startAll()
 	s.runFor(time.Second) // Delayed duplicates arrive.
+	injector.vouchForLostWitnessRecords()
 	s.requireSteadyState(15 * time.Second)
 	return s.trace.Sum64()
+}
+
+// vouchForLostWitnessRecords ends the only stall that these faults permit: no voter has proof, and every witness has lost
+// its record to a disk fault. No node can tell that from a restore of the site.
+func (f *faultInjector) vouchForLostWitnessRecords() {
+	hasLostRecord := func(id topology.NodeID, shard topology.ShardID) bool {
+		return slices.Contains(f.damagedIDs, id) && f.nodes[id.GetIndex()].host.witness.getEvidence(shard).Committed.Index == 0
+	}
+	for _, node := range f.nodes {
+		for _, r := range node.host.replicas {
+			witnesses := r.selectIndependentWitnesses(r.newest.Voters).listAll()
+			if r.phase == phasePolling && len(witnesses) > 0 && !r.hasPolledQuorum(r.hasProof) && len(r.listSilentVoters()) == 0 &&
+				!slices.ContainsFunc(witnesses, func(id topology.NodeID) bool { return !hasLostRecord(id, r.shard) }) {
+				node.runOnLoop(node.host, func() { f.t.Logf("vouch at node=%d for shard=%d: err=%v", node.id, r.shard, node.host.Vouch(r.shard)) })
+			}
+		}
+	}
 }
 
 func (n *testNode) crashIfHalted() {
@@ -143,7 +163,7 @@ func (f *faultInjector) damageDisk(node *testNode) {
 	if f.damagedNode != nil && f.damagedNode != node && !f.hasRecovered(f.damagedNode) {
 		return
 	}
-	f.damagedNode = node
+	f.damagedNode, f.damagedIDs = node, append(f.damagedIDs, node.id)
 	node.kill()
 	if f.random.IntN(2) == 0 {
 		node.crash()
