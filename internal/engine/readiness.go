@@ -24,8 +24,8 @@ func (engine *Engine) IsReady() bool {
 	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
 	ownRoute := engine.directory.getRoute(ownShard)
 	isReady := ownRoute.hasStarted || engine.probeIsStopped(ownRoute)
-	hasVoter, hasSoundReplica := false, false
-	for _, replica := range engine.getReplicaStatuses() {
+	hasVoter, hasSoundReplica, replicas := false, false, engine.getReplicaStatuses()
+	for _, replica := range replicas {
 		route := engine.directory.getRoute(replica.Shard)
 		if !route.hasStarted {
 			engine.directory.expectReply(route)
@@ -43,6 +43,8 @@ func (engine *Engine) IsReady() bool {
 	if hasVoter {
 		return isReady && hasSoundReplica
 	}
+	// A wiped voter on an added node first takes the founding nodes for the voters.
+	isReady = isReady && !slices.ContainsFunc(replicas, func(replica protocol.ReplicaStatus) bool { return !replica.IsProven })
 	engine.directory.expectReply(ownRoute) // Only probes tell a node without voters that its site has stopped.
 	return isReady && ownRoute.hasStarted && (ownRoute.isHalted || !ownRoute.isUnreachable())
 }

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/engine"
 )
@@ -78,5 +80,26 @@ func TestWipedVoterOfAStoppedShardIsNotReady(t *testing.T) {
 		scenario.WipeDisk(0)
 		scenario.Start(0)
 		scenario.require(scenario.countUnreadyChecks(30*time.Second, 0) == 30, "the node was ready with replicas=%+v", scenario.GetStatus(0).Replicas)
+	})
+}
+
+func TestWipedVoterOnAnAddedNodeIsNotReadyEarly(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		const added = 3
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3}}, 100)
+		scenario.AddSpare(0)
+		scenario.Drain(0)
+		scenario.RunFor(20 * time.Second)
+		scenario.Kill(added)
+		scenario.WipeDisk(added)
+		// While its connections open, the node's probe can get a response before its polls do.
+		scenario.Schedule(time.Duration(seed)*40*time.Millisecond, scenario.Partition([]topology.NodeID{added}))
+		scenario.Start(added)
+		for end := scenario.GetTime() + 3*time.Second; scenario.GetError() == nil && scenario.GetTime() < end; scenario.RunFor(time.Millisecond) {
+			replicas := scenario.GetStatus(added).Replicas
+			isEmpty := len(replicas) > 0 && !slices.ContainsFunc(replicas, func(replica protocol.ReplicaStatus) bool { return replica.IsProven })
+			scenario.require(!scenario.nodes[added].isReady() || !isEmpty, "the node is ready with replicas=%+v", replicas)
+		}
+		scenario.WaitUntilReady()
 	})
 }
