@@ -98,6 +98,7 @@ type Allocator struct {
 
 	// nextExpiriesAt is the earliest time for the next group of expiries.
 	nextExpiriesAt time.Duration
+	nextSweepAt    time.Duration
 
 	registration  registration
 	lastHandoffID uint64
@@ -180,6 +181,7 @@ func (allocator *Allocator) Advance(now Time) error {
 	allocator.advanceRegistration()
 	if allocator.IsServing() {
 		allocator.expireHolds()
+		allocator.sweepHolds()
 		allocator.touchPoolsAwaitingCommit()
 		allocator.resumePools()
 		allocator.advancePools()
@@ -224,7 +226,7 @@ func (allocator *Allocator) GetNextDeadline() time.Duration {
 	if !allocator.outbox.hasRoom(maxPeerBacklog) {
 		return deadline.Never
 	}
-	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline(), allocator.nextResumptionAt)
+	return min(allocator.poolTimers.GetEarliest(), allocator.getExpiryDeadline(), allocator.getSweepDeadline(), allocator.nextResumptionAt)
 }
 
 // Stop sends every unanswered caller to the next leader, which finds out what was committed.

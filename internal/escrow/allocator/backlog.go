@@ -15,10 +15,6 @@ const (
 	maxUnflushedPools = 2048
 )
 
-// maxOpenHolds bounds the only rows that sales add. Every replica keeps them in memory, and with the longest ids
-// they fill an eighth of a checkpoint's 4 GiB.
-const maxOpenHolds = 2_000_000
-
 // hasRoom reports whether the writes and the output that wait for the next proposal are each below maxBacklog.
 func (outbox *outbox) hasRoom(maxBacklog int) bool {
 	return max(outbox.Log.GetOpenBatchSize(), outputItemBytes*outbox.openItemCount) < maxBacklog

@@ -33,7 +33,7 @@ func (allocator *Allocator) executeDecision(current *call) {
 		allocator.completeWithCode(current, protocol.CodePoolNotFound)
 	case current.isRaise():
 		allocator.claimID(current)
-	case request.TTLMillis > 0 && allocator.ledger.CountHolds() >= maxOpenHolds:
+	case request.TTLMillis > 0 && !allocator.hasRoomForHold(account):
 		allocator.completeWithCode(current, protocol.CodeOverloaded)
 	default:
 		if request.Operation == protocol.OperationGrant {

@@ -114,11 +114,21 @@ func TestOpenHoldsAreBounded(t *testing.T) {
 		{protocol.Request{Operation: protocol.OperationConfirm, ID: "0"}, protocol.CodeOK},
 		{makeHold("excess"), protocol.CodeOK},
 		{makeHold("next"), protocol.CodeOverloaded},
+		{protocol.Request{Operation: protocol.OperationCreatePool, Pool: "other", Quantity: 1}, protocol.CodeOK},
+		{protocol.Request{Operation: protocol.OperationGrant, ID: "other", Pool: "other", Quantity: 1, TTLMillis: 3_600_000}, protocol.CodeOK},
+		{protocol.Request{Operation: protocol.OperationDeletePool, Pool: showPool, Query: &protocol.Query{Force: true}}, protocol.CodeOK},
 	} {
 		clear(shard.answerCounts)
 		shard.execute(step.request)
 		if shard.runTurns(1); shard.answerCounts[step.expected] != 1 {
 			t.Errorf("request=%+v got answerCounts=%v, expected code=%d", step.request, shard.answerCounts, step.expected)
 		}
+	}
+	for range 3 * expectedCount / pacedExpiryCount {
+		shard.now.Monotonic += expiryInterval
+		shard.runTurns(1)
+	}
+	if holdCount := shard.allocator.ledger.CountHolds(); holdCount != 1 || shard.allocator.ledger.IsSweepingHolds() {
+		t.Errorf("holdCount=%d after the deletion, expected only the other pool's hold", holdCount)
 	}
 }

@@ -36,6 +36,7 @@ type Ledger struct {
 	holds rowtable.Index
 	// poppedHolds is the set of the row keys that were popped and not yet removed.
 	poppedHolds map[string]struct{}
+	sweep       holdSweep
 	// unfinishedRows is what remains of a copy of unfinishedIndex.
 	unfinishedRows rowtable.Index
 	answers        answerTable

@@ -97,6 +97,9 @@ func (pool *Pool) AddOverdraft(siteIndex int) {
 // SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.
 func (pool *Pool) SetDeleted(isDeleting bool) {
 	row := pool.editRow()
+	if !row.IsDeleted && row.Held > 0 {
+		pool.ledger.sweep.isCurrent = false
+	}
 	row.IsDeleted, row.IsDeleting = true, isDeleting
 }
 
