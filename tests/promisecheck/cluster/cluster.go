@@ -39,6 +39,18 @@ func BackUpDisk(node Node) error { return copyDirectory(node.DataDirectory, node
 // RestoreDisk replaces the data directory of a stopped node with its backup.
 func RestoreDisk(node Node) error { return copyDirectory(node.getBackupPath(), node.DataDirectory) }
 
+// UnmountDisk replaces the data directory of a stopped node with an empty one. Unlike a backup, it keeps the files themselves.
+func UnmountDisk(node Node) error {
+	return errors.Join(os.Rename(node.DataDirectory, node.getUnmountedPath()), WipeDisk(node))
+}
+
+// MountDisk undoes UnmountDisk.
+func MountDisk(node Node) error {
+	return errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(node.getUnmountedPath(), node.DataDirectory))
+}
+
+func (node Node) getUnmountedPath() string { return node.DataDirectory + ".unmounted" }
+
 // SwapDiskWithBackup exchanges the data directory of a stopped node and its backup.
 func SwapDiskWithBackup(node Node) error {
 	return swapDirectories(node.DataDirectory, node.getBackupPath())

@@ -3,6 +3,8 @@ package scenario
 import (
 	"fmt"
 	"time"
+
+	"github.com/escrowd/escrowd/tests/promisecheck/cluster"
 )
 
 // startStaleFormerVoters starts one former voter that never learned of its removal, and two with empty disks.
@@ -85,6 +87,11 @@ func revertSiteMove(run *run) {
 	run.stopNodes(initialVoters...)
 	run.backUpDisks(initialVoters...)
 	swapMachines()
+	run.startStoppedNodes()
+	// Copies of all of a shard's directories need a vouch, unless the file system has no birth times.
+	run.waitUntilListening(initialVoters...)
+	run.sleepFor(2 * time.Second)
+	_ = run.vouchForSite("fra-0") // It fails if no shard is stalled.
 	run.expectRecovery()
 	run.sleepFor(3 * time.Second) // Witnesses learn of a commit within 1 s.
 	run.stopNodes(initialVoters...)
@@ -120,15 +127,14 @@ func startSiteWithoutDisks(run *run, interruptNodes func(...string)) {
 
 // startWithoutDisks starts and interrupts stopped nodes on empty directories, and then puts their own back.
 func (run *run) startWithoutDisks(names []string, startCount int, interruptNodes func(...string)) {
-	run.backUpDisks(names...)
-	run.wipeDisks(names...)
+	run.applyToNodes("unmount the disk of", cluster.UnmountDisk, stopped, names)
 	for range startCount {
 		run.startNodes(names...)
 		run.waitUntilListening(names...)
 		run.sleepFor(2 * time.Second)
 		interruptNodes(names...)
 	}
-	run.restoreDisks(names...)
+	run.applyToNodes("mount the disk of", cluster.MountDisk, stopped, names)
 }
 
 // expectDetectedLoss expects that fra sells nothing, says why, and refuses a vouch.
