@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	// unresponsive node, followed by a call that waits for every site.
 	relayTimeout   = 10 * time.Second
 	relayChunkSize = 16 << 10
+	// callerPollInterval is less than a caller needs for a retry.
+	callerPollInterval = time.Millisecond
 )
 
 var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authenticate", replayedHeader}
@@ -36,6 +39,9 @@ func (relay *Relay) relayRequest(exchange *exchange, route *route, upstream Upst
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	timer := time.AfterFunc(relayTimeout, cancel)
+	if route.method == http.MethodDelete {
+		defer watchCaller(getSocket(exchange.http.Conn()), cancel)()
+	}
 	// The transport may still read the request body after an early response.
 	response, err := upstream.SendRequest(ctx, route.method, exchange.formatTarget(route), header, bytes.Clone(exchange.body.Bytes()))
 	if err != nil {
@@ -48,6 +54,21 @@ func (relay *Relay) relayRequest(exchange *exchange, route *route, upstream Upst
 		timer.Stop()
 		_ = response.Body.Close()
 	})
+}
+
+// watchCaller calls handleClose once the caller has closed socket, unless stop is called first. A node can tell that a
+// deletion was abandoned only if the relay closes its own connection, and sends no further attempt.
+func watchCaller(socket *rawio.Conn, handleClose func()) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(callerPollInterval) {
+			if socket.HasPeerClosed() {
+				handleClose()
+				return
+			}
+		}
+	}()
+	return stop
 }
 
 // formatTarget encodes the path again, because net/http would decode the slashes of one that has other raw bytes.
