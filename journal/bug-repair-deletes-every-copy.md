@@ -29,4 +29,4 @@ fault model. WALs and checkpoints differ between nodes, so if those are damaged 
 
 **Tests.** `TestEveryRecordLogDamaged`, `TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered`, `TestWALRepairDeletesNoFrame` and
 `TestUndecodableCheckpointIsNotRepaired`. On real processes with 45,000 grants, the runbook's steps on two nodes resumed the shard without
-a vouch, and all of 1,950 sampled grants were found.
+a vouch, and all of 1,950 sampled grants were found. With a damaged record log, checkpoint and WAL, one on each node, they and one vouch gave the same result.
