@@ -127,9 +127,14 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, respond responder) *fixture {
+	return startConfiguredFixture(t, Config{}, respond)
+}
+
+func startConfiguredFixture(t *testing.T, config Config, respond responder) *fixture {
 	created := apitest.CreateCredentials(t)
 	node := startNode(t, created.Store, respond)
-	proxy := startProxy(t, Config{Endpoints: []string{node.baseURL}, TLS: created.TLS})
+	config.Endpoints, config.TLS = []string{node.baseURL}, created.TLS
+	proxy := startProxy(t, config)
 	node.client = proxy.client
 	return &fixture{proxy, node, created}
 }

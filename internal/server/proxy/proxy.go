@@ -3,6 +3,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -27,6 +28,9 @@ type Config struct {
 	Logger    *slog.Logger
 	// AllowedHosts are the names with dots that a Host header may hold.
 	AllowedHosts []string
+
+	// itemTimeout replaces callTimeout for grant calls in tests.
+	itemTimeout time.Duration
 }
 
 // Proxy is one running proxy.
@@ -40,6 +44,7 @@ type Proxy struct {
 	readiness   *readiness
 	metrics     *metrics
 	failures    failureLog
+	itemTimeout time.Duration
 	// A batch item costs a goroutine, and a single call also a connection.
 	batchLimiter, callLimiter *siteLimiter
 	// idSite holds the site of the last id, as a string. Only logIDSite uses loggedIDSite.
@@ -56,6 +61,7 @@ type Proxy struct {
 func New(config Config) *Proxy {
 	proxy := &Proxy{endpoints: config.Endpoints, logger: config.Logger, connections: client.NewConnectionPool(config.TLS), monitor: http.NewServeMux()}
 	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
+	proxy.itemTimeout = cmp.Or(config.itemTimeout, callTimeout)
 	proxy.upstreams = newUpstreamSet(proxy)
 	proxy.readiness = newReadiness(proxy.connections, config.Logger)
 	proxy.metrics = newMetrics(proxy)

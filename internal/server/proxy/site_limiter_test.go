@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -15,7 +16,8 @@ import (
 // startCutFixture returns a fixture whose calls for nyc get no response until heal is called.
 func startCutFixture(t *testing.T) (_ *fixture, heal func()) {
 	healed := make(chan struct{})
-	return startFixture(t, func(request protocol.Request) protocol.Response {
+	// With the default timeout and little CPU, waiting calls expire, and the client refuses others that it could not send in a quarter of it.
+	return startConfiguredFixture(t, Config{itemTimeout: 2 * time.Minute}, func(request protocol.Request) protocol.Response {
 		if strings.HasPrefix(request.ID, "@nyc") {
 			<-healed
 		}
@@ -36,8 +38,10 @@ func TestBatchesForUnreachableSiteDoNotBlockLocalOnes(t *testing.T) {
 	}
 	apitest.WaitUntil(t, "the excess is shed", func() bool { return fixture.readMetric(`escrowd_shed_total{reason="request_limit"}`) == 1000 })
 	assertBatchSucceeds := func(site string) {
-		if count := strings.Count(fixture.sendCall("POST /v1/batch", formatCancelBatch(site, 1000), token).Body, `"status":200`); count != 1000 {
-			t.Errorf("got successCount=%d of 1000 items for site=%s", count, site)
+		body := fixture.sendCall("POST /v1/batch", formatCancelBatch(site, 1000), token).Body
+		if count := strings.Count(body, `"status":200`); count != 1000 {
+			_, failure, _ := strings.Cut(body, `"status":503`)
+			t.Errorf("got successCount=%d of 1000 items for site=%s, and failure=%.300s", count, site, failure)
 		}
 	}
 	assertBatchSucceeds("fra")

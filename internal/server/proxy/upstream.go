@@ -156,7 +156,7 @@ func (upstream *upstream) sendItem(item httpapi.Item, site string) (httpapi.Resu
 	inProgress := upstream.proxy.metrics.callsInProgress.WithLabelValues(site)
 	inProgress.Inc()
 	defer inProgress.Dec()
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), upstream.proxy.itemTimeout)
 	defer cancel()
 	response, err := upstream.client.Load().SendItem(ctx, item.GrantID, item.Line)
 	upstream.proxy.recordResult(item.Operation, site, err)
