@@ -8,7 +8,9 @@ the node resumed, and the pool and its name were gone. By reading, a forced `DEL
 **Cause.** A deletion has no id, so its refusal [cannot be saved](bug-write-after-not-found.md): the operator who empties the pool sends the same bytes again, and must succeed.
 
 **Fix.** What distinguishes the old attempt is that its caller has left. A node reads a fence from the origin, checks that the caller is still connected, and sends the deletion
-with that fence. Every refusal advances the fence first. [The specification](../spec/adjustments.md#delayed-deletions) has the argument. The proxy checks its own caller too.
+with that fence. Every refusal advances the fence first. [The specification](../spec/adjustments.md#delayed-deletions) has the argument.
+The proxy at first checked its caller only once. A model that reviewed the fix showed that it then kept its attempt open, and even sent a new one, after the caller had left. It now polls
+the caller's socket, and closes its own (`TestDeletionEndsUpstreamWhenItsCallerLeaves`).
 
 | Option | Verdict |
 | --- | --- |

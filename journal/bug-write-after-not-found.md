@@ -26,6 +26,9 @@ claim, or a concurrent attempt could claim again and mint before the caller had 
 A mistake on the way: the code that guards the late copies of one call (`id_conflict` after an unclaim) would have been saved for the request as a whole,
 and would have replaced the raise's real refusal.
 
+A model that reviewed the fix found a second one: a cancel that met a raise's temporary claim kept its `422` for good, so a later grant of the id could never be cancelled. That
+refusal now closes the id too (`TestIDIsNotGrantedAfterItsCancelConflictedWithARaise`). It also found that the changed checkers excused four wrong histories, which are now among their tests.
+
 **Cost.** A refused request cannot be repeated into a success with the same id. Each write has one more lookup in the record index. A refusal
 writes two records where it wrote one row, which became a record later. `Query` has a new field, under peer protocol 5.
 

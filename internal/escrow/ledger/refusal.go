@@ -24,14 +24,15 @@ func (ledger *Ledger) GetRefusal(request *protocol.Request) (code protocol.Code,
 	return code, isClosed, err
 }
 
-// SaveRefusal saves the code of a request that has none yet. CodeGrantNotFound also closes the id: it must never be granted,
-// because the refused confirm or release could not follow. A read error saves nothing, and the store commits nothing after one.
+// SaveRefusal saves the code of a request that has none yet. CodeGrantNotFound, and any refusal of a cancel, also close the id:
+// it must never be granted, because the refused write could not follow. A read error saves nothing, and the store commits nothing after one.
 func (ledger *Ledger) SaveRefusal(request *protocol.Request, code protocol.Code) {
 	saved, isClosed, err := ledger.GetRefusal(request)
 	if err != nil || saved != 0 {
 		return
 	}
-	ledger.store.PutRecord(refusalRecordPrefix+request.ID, msgp.AppendBool(nil, isClosed || code == protocol.CodeGrantNotFound))
+	isClosed = isClosed || code == protocol.CodeGrantNotFound || request.Operation == protocol.OperationCancel
+	ledger.store.PutRecord(refusalRecordPrefix+request.ID, msgp.AppendBool(nil, isClosed))
 	ledger.store.PutRecord(getRefusalKey(request), []byte{byte(code)})
 }
 

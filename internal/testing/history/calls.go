@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 )
 
 var allowedProblems = [...][]Result{
@@ -42,9 +43,16 @@ func (call *Call) isRefusal() bool {
 		slices.Contains([]Result{ResultIDConflict, ResultReleaseExceedsGrant, ResultLimitTooLarge, ResultGrantNotFound}, call.Result)
 }
 
-// mayCloseID reports whether the call can have found no grant, after which the id is never granted.
-func (call *Call) mayCloseID() bool {
-	return (call.Operation == OperationConfirm || call.Operation == OperationRelease) && (call.Result == ResultGrantNotFound || !call.Result.IsFinal())
+// closesID reports whether the call is a write that found no grant, after which the id is never granted.
+func (call *Call) closesID() bool {
+	return call.isRefusal() && (call.Result == ResultGrantNotFound || call.Operation == OperationCancel)
+}
+
+// mayPreventGrant reports whether the attempts of one request can have cancelled or closed its id by the time end.
+func mayPreventGrant(retries []Call, end time.Duration) bool {
+	first := &retries[0]
+	return first.Start <= end && (first.Operation == OperationCancel || (first.Operation == OperationConfirm || first.Operation == OperationRelease) &&
+		!slices.ContainsFunc(retries, func(call Call) bool { return call.Result.IsFinal() && !call.closesID() }))
 }
 
 // compareRequests orders calls so that the retries of one request compare equal.

@@ -39,7 +39,8 @@ func TestCheck(t *testing.T) {
 	hold.TTL, hashed.BodyHash, otherBody.BodyHash, otherBody.Replayed = 100, 1, 2, true
 	rejectedRaise := makeCall(OperationAdjust, 1, maxLimit, 5, ResultLimitTooLarge)
 	replayedAbsence := makeGrant(1, 8, 30, 40, ResultPoolNotFound)
-	replayedAbsence.Replayed = true
+	replayedConflict := makeGrant(1, 8, 30, 40, ResultIDConflict)
+	replayedAbsence.Replayed, replayedConflict.Replayed = true, true
 	testCases := []struct {
 		name     string
 		calls    []Call
@@ -98,7 +99,12 @@ func TestCheck(t *testing.T) {
 		{name: "conflict without other parameters", calls: []Call{makeGrant(1, 1, 10, 20, ResultIDConflict)}, expected: NoUnexpectedStatus},
 		{name: "conflict after a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 7, 8, ResultIDConflict)}, expected: NoUnexpectedStatus},
 		{name: "conflict during a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 7, 5, 6, ResultIDConflict), granted}},
-		{name: "replay of a conflict with a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultIDConflict), makeGrant(1, 8, 30, 40, ResultIDConflict)}},
+		{name: "replay of a conflict with a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultIDConflict), replayedConflict}},
+		{name: "new conflict long after a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultUnavailable), makeGrant(1, 8, 30, 40, ResultIDConflict)}, expected: NoUnexpectedStatus},
+		{name: "granted after its cancel was refused", calls: []Call{rejectedRaise, makeCall(OperationCancel, 1, 0, 5, ResultIDConflict), granted}, expected: OneOutcome},
+		{name: "cancelled beside a confirm that found an outcome", calls: []Call{
+			makeCall(OperationConfirm, 1, 0, 5, ResultUnanswered), makeGrant(1, 8, 10, 20, ResultCancelled), makeCall(OperationConfirm, 1, 0, 30, ResultCancelled),
+		}, expected: OneOutcome},
 
 		{name: "granted after its conflict", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultIDConflict), granted}, expected: OneOutcome},
 		{name: "granted after pool_not_found", calls: []Call{makeGrant(1, 8, -9, 0, ResultUnanswered), makeGrant(1, 8, -5, -4, ResultPoolNotFound), makeRead(StateConfirmed, 8, 50)}, expected: NothingLost},

@@ -63,7 +63,7 @@ func (summarizer *Summarizer) checkID(calls []Call) {
 	winner := summarizer.checkRequests(calls)
 	// The candidates are the requests that may have decided the id.
 	candidates := make([]*Call, 0, 1)
-	isClosed := slices.ContainsFunc(calls, func(call Call) bool { return call.mayCloseID() && call.Result.IsFinal() })
+	isClosed := slices.ContainsFunc(calls, func(call Call) bool { return call.closesID() })
 	for retries := range groupByRequest(calls) {
 		if claim := &retries[0]; isClosed && claim.Operation == OperationGrant {
 			continue
@@ -75,9 +75,7 @@ func (summarizer *Summarizer) checkID(calls []Call) {
 		summarizer.summary.Verdict.UndecidedIDCount++
 	}
 	if outcome == ResultCancelled {
-		if !slices.ContainsFunc(calls, func(call Call) bool {
-			return (call.Operation == OperationCancel || call.mayCloseID()) && call.Start <= decidedBy
-		}) {
+		if !slices.ContainsFunc(slices.Collect(groupByRequest(calls)), func(retries []Call) bool { return mayPreventGrant(retries, decidedBy) }) {
 			summarizer.reportViolation(OneOutcome, "id=%d has outcome=cancelled at %v without a cancel call or a write that found no grant", calls[0].ID, decidedBy)
 		}
 		return
@@ -139,7 +137,7 @@ func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call)
 	for index := range retries {
 		call := &retries[index]
 		switch {
-		case call.Result == ResultIDConflict && !hasConflictingCall(idCalls, call, retries[0].Start):
+		case call.Result == ResultIDConflict && !hasConflictingCall(idCalls, call, getDecisionStart(retries, call)):
 			summarizer.reportViolation(NoUnexpectedStatus, "%v, but the id has no other parameters", call)
 		case first == nil:
 		case call.isRefusal():
@@ -174,8 +172,16 @@ func (call *Call) hasEffect() bool {
 	return call.Result != ResultCancelled && (call.isClaim() || call.Released > 0)
 }
 
+// getDecisionStart returns the earliest time at which the response to call, one of retries, can have been decided.
+func getDecisionStart(retries []Call, call *Call) time.Duration {
+	if call.Replayed {
+		return retries[0].Start
+	}
+	return call.Start
+}
+
 // hasConflictingCall reports whether the id was sent with other parameters before call ended, in a
-// call that was not rejected before firstStart, when the first attempt of call's request started.
+// call that was not rejected before firstStart.
 func hasConflictingCall(idCalls []Call, call *Call, firstStart time.Duration) bool {
 	return slices.ContainsFunc(idCalls, func(other Call) bool {
 		isRelated := other.Operation == OperationAdjust ||

@@ -26,7 +26,7 @@ type model struct {
 	releases map[releaseKey]modelRelease
 	// refusals is keyed by a call that has only the fields of a request.
 	refusals map[Call]Result
-	// closedIDs holds the ids for which a confirm or a release has found no grant.
+	// closedIDs holds the ids for which a confirm, a release or a cancel has found no grant.
 	closedIDs map[uint64]bool
 }
 
@@ -74,7 +74,7 @@ func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
 	}
 	call.Result = ResultOK
 	if state, call = state.applyUnrefused(limits, call); call.Operation <= OperationAdjust && call.isRefusal() {
-		if state.refusals = copyWithEntry(state.refusals, key, call.Result); call.mayCloseID() {
+		if state.refusals = copyWithEntry(state.refusals, key, call.Result); call.closesID() {
 			state.closedIDs = copyWithEntry(state.closedIDs, call.ID, true)
 		}
 	}

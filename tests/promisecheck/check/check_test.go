@@ -177,6 +177,10 @@ func TestEachPlantedDefectIsReported(t *testing.T) {
 		{Durability, "pool is missing", combineMutations(insertCall(58, makeRequest(record.GetGrant, "sale"), 404, missingPoolBody), insertCall(60, forcedDeletion, 204, ""))},
 		{Deletion, "responds after its deletion", combineMutations(insertCall(58, forcedDeletion, 204, ""), insertSale(60, 1))},
 		{Deletion, "without force while allocated>=4", insertCall(60, unforcedDeletion, 204, "")},
+		{Deletion, "without force while allocated>=4", combineMutations(insertCall(58, unforcedDeletion, 0, ""), insertCall(60, forcedDeletion, 404, missingPoolBody))},
+		{Durability, "pool is missing", insertCall(60, forcedDeletion, 404, missingPoolBody)},
+		{Durability, "pool is missing", combineMutations(
+			insertCall(56, unforcedDeletion, 0, ""), insertCall(58, unforcedDeletion, 409, `{"code":"pool_in_use"}`), insertCall(60, forcedDeletion, 404, missingPoolBody))},
 		{Deletion, "while allocated=0", insertCall(1, unforcedDeletion, 409, `{"code":"pool_in_use"}`)},
 		{Reports, "unbalanced", replaceInBody("audit", `"free":5`, `"free":4`)},
 		{Reports, "allocated=5", replaceInBody("audit", `4,"free":5`, `5,"free":4`)},

@@ -2,6 +2,7 @@ package check
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
@@ -18,20 +19,25 @@ func (checker *checker) indexDeletions() {
 		if pool == nil || call.Operation != record.DeletePool {
 			continue
 		}
-		if pool.deletions = append(pool.deletions, call); call.Status != http.StatusConflict {
-			pool.deletionStart = min(pool.deletionStart, call.Start)
-		}
+		pool.deletions = append(pool.deletions, call)
 		if call.IsSuccess() || call.Status == http.StatusNotFound {
 			pool.deletionEnd = min(pool.deletionEnd, call.End)
 		}
+	}
+	for _, pool := range checker.pools {
+		pool.deletionStart = pool.listEffectiveDeletions().getFirstStart(record.DeletePool)
 	}
 	for _, call := range checker.calls {
 		pool := checker.pools[call.Pool]
 		if call.Pool == "" {
 			pool = poolsByID[call.GrantID]
 		}
+		isMissing := call.body.Code == "pool_not_found" || call.body.Code == "pool_deleted"
+		if pool != nil && pool.deletionProof == nil && (isMissing || call.Operation == record.DeletePool && call.IsSuccess()) {
+			pool.deletionProof = call
+		}
 		switch outcome := call.getOutcome(); {
-		case call.body.Code == "pool_not_found" || call.body.Code == "pool_deleted":
+		case isMissing:
 			if pool == nil || call.End < pool.deletionStart {
 				checker.addViolation(Durability, "a created pool is missing: %v", call)
 			}
@@ -44,20 +50,29 @@ func (checker *checker) indexDeletions() {
 	}
 }
 
+// listEffectiveDeletions returns the attempts that can have deleted the pool. A refusal also holds for the attempts that had ended before it began.
+func (pool *poolHistory) listEffectiveDeletions() callList {
+	return slices.DeleteFunc(slices.Clone(pool.deletions), func(attempt *call) bool {
+		return !attempt.IsSuccess() && (attempt.IsDecided() || slices.ContainsFunc(pool.deletions, func(retry *call) bool {
+			return retry.Request == attempt.Request && retry.Status == http.StatusConflict && retry.Start > attempt.End
+		}))
+	})
+}
+
 // checkDeletions checks that a pool is deleted without force only if it has no allocated unit, and is in use only if it has one.
 func (checker *checker) checkDeletions(pool *poolHistory) {
 	negatedUpper := subtractSeries(nil, pool.allocated.upper)
 	for _, deletion := range pool.deletions {
-		isForced := pool.deletions.findFirst(func(call *call) bool { return call.IsForced && call.Start <= deletion.End }) != nil
-		// No unit can be granted after the deletion, so one that was never returned was allocated then.
-		allocated := max(pool.allocated.lower.getValue(deletion.End), pool.allocated.lower.getValue(never))
-		switch {
-		case deletion.Status == http.StatusConflict:
-			if deletion.IsForced || negatedUpper.getMinimum(deletion.Start, deletion.End) >= 0 {
-				checker.addViolation(Deletion, "pool_in_use with force, or while allocated=0: %v", deletion)
-			}
-		case deletion.IsDecided() && !isForced && allocated > 0:
-			checker.addViolation(Deletion, "deleted without force while allocated>=%d: %v", allocated, deletion)
+		if deletion.Status == http.StatusConflict && (deletion.IsForced || negatedUpper.getMinimum(deletion.Start, deletion.End) >= 0) {
+			checker.addViolation(Deletion, "pool_in_use with force, or while allocated=0: %v", deletion)
 		}
+	}
+	proof := pool.deletionProof
+	if proof == nil || pool.listEffectiveDeletions().findFirst(func(call *call) bool { return call.IsForced && call.Start <= proof.End }) != nil {
+		return
+	}
+	// No unit can be granted after the deletion, so one that was never returned was allocated then.
+	if allocated := max(pool.allocated.lower.getValue(proof.End), pool.allocated.lower.getValue(never)); allocated > 0 {
+		checker.addViolation(Deletion, "pool=%s was deleted without force while allocated>=%d: %v", pool.name, allocated, proof)
 	}
 }

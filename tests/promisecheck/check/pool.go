@@ -20,6 +20,8 @@ type poolHistory struct {
 	deletions        callList
 	// The pool is deleted between these instants, which are never unless a call shows otherwise.
 	deletionStart, deletionEnd record.Time
+	// deletionProof is the first call that shows the pool as deleted, or nil.
+	deletionProof *call
 }
 
 // sumRemaining bounds the units that the matching grants hold.
