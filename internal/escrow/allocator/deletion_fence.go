@@ -22,7 +22,7 @@ func (allocator *Allocator) executeFenceDeletion(current *call) {
 // rejectFencedDeletion reports whether the deletion must not start, and has then completed the call.
 func (allocator *Allocator) rejectFencedDeletion(current *call) bool {
 	request := &current.request
-	if request.Query.Claim == 0 || allocator.ledger.GetPool(request.Pool).IsDeleted() {
+	if account := allocator.ledger.GetPool(request.Pool); request.Query.Claim == 0 || account == nil || account.IsDeleted() {
 		return false
 	}
 	fence, err := allocator.ledger.GetDeletionFence(request)

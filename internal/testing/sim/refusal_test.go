@@ -83,6 +83,15 @@ func TestDelayedDeletionIsFencedByTheRefusalOfItsRetry(t *testing.T) {
 	}
 }
 
+func TestDeletionsOfAMissingPoolFenceEachOtherOnlyOnceItExists(t *testing.T) {
+	scenario := newCheckout(t, 10)
+	deletion := protocol.Request{Operation: protocol.OperationDeletePool, Pool: absentPool, Query: &protocol.Query{Force: true, Claim: 1}}
+	scenario.expectCode(protocol.CodePoolNotFound, 0, deletion)
+	scenario.expectCode(protocol.CodePoolNotFound, 1, deletion)
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: absentPool})
+	scenario.expectCode(protocol.CodeCancelled, 1, deletion)
+}
+
 func TestWaitingDeletionIsFencedByALaterRefusal(t *testing.T) {
 	scenario := newCheckout(t, 6000)
 	origin := scenario.GetLeader(scenario.GetCluster().GetOrigin(showPool))
