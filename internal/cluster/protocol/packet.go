@@ -189,6 +189,8 @@ type Priority struct {
 type PriorityNeed struct {
 	First Priority
 	Units int64
+	// FirstQuantity is the size of a member's first such request.
+	FirstQuantity int64
 }
 
 // PoolNoticeKind selects what a PoolNotice says.

@@ -1644,13 +1644,14 @@ func (z Priority) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PriorityNeed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.First.Sequence)
 	o = msgp.AppendUint32(o, uint32(z.First.Home))
 	o = msgp.AppendInt64(o, z.Units)
+	o = msgp.AppendInt64(o, z.FirstQuantity)
 	return
 }
 
@@ -1662,8 +1663,8 @@ func (z *PriorityNeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1695,13 +1696,18 @@ func (z *PriorityNeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Units")
 		return
 	}
+	z.FirstQuantity, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstQuantity")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PriorityNeed) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -104,12 +104,14 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 				if !keepsPosition {
 					pool.priority, keepsPosition = waiter.priority, true
 				}
-				unitNeed.Priority = protocol.PriorityNeed{First: pool.priority, Units: min(unitNeed.Priority.Units+units, protocol.MaxUnits)}
+				unitNeed.Priority = protocol.PriorityNeed{
+					First: pool.priority, Units: min(unitNeed.Priority.Units+units, protocol.MaxUnits), FirstQuantity: cmp.Or(unitNeed.Priority.FirstQuantity, units),
+				}
 			}
 			proofNeed.RequestsEstimate = proofNeed.RequestsEstimate || age >= gatherTimeout
 			proofNeed.AddRequest(units, waiter.arrivedAt)
 			proofNeed.RequestsCounts = proofNeed.RequestsCounts || isOversized
-			proofNeed.RequestsPause = proofNeed.RequestsPause || (age >= starvationTime && estimate.IsComplete && !estimate.HasUnreachable)
+			proofNeed.RequestsPause = proofNeed.RequestsPause || (waiter.hasPriority && !estimate.HasUnreachable)
 		}
 		return !waiter.isParked
 	})

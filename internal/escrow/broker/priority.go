@@ -30,7 +30,7 @@ func comparePriorities(left, right protocol.Priority) int {
 
 func mergePriorityNeeds(left, right protocol.PriorityNeed) protocol.PriorityNeed {
 	if left.Units == 0 || comparePriorities(right.First, left.First) < 0 {
-		left.First = right.First
+		left.First, left.FirstQuantity = right.First, right.FirstQuantity
 	}
 	left.Units = min(left.Units+right.Units, protocol.MaxUnits)
 	return left
@@ -45,15 +45,13 @@ func (pool *Pool) GetUnprioritizedUnits() int64 {
 	return units
 }
 
-// GetUsableUnits returns the free units that the shard's own requests with priority may take. A recall takes none of
-// those: what a broker sends to a member has already had its turn.
+// GetUsableUnits returns the free units that the shard's own requests with priority may take. Those yield only to a
+// broker's members: units that followed the oldest request from site to site could be neither sold nor proven gone.
 func (pool *Pool) GetUsableUnits(own protocol.Priority) int64 {
 	units := pool.Account.GetFree()
-	for _, current := range pool.listPriorities(protocol.PriorityNeed{First: own, Units: 1}) {
-		if current.demand == nil {
-			break
-		} else if current.demand.Direction != protocol.DirectionDown {
-			units = max(0, units-current.Units)
+	for index := range pool.inbound {
+		if demand := &pool.inbound[index]; demand.isFromMember() && comparePriorities(demand.Priority.First, own) < 0 {
+			units = max(0, units-pool.getLackingPriorityUnits(demand))
 		}
 	}
 	return units
@@ -66,8 +64,7 @@ func (pool *Pool) getLackingPriorityUnits(demand *inboundDemand) int64 {
 	return max(0, demand.Priority.Units-pool.getInFlight(demand))
 }
 
-// listPriorities returns the needs in the order of service. A site's needs share the position of its first, as they
-// do at other sites. Units would otherwise cross a link for each request.
+// listPriorities returns the needs in order.
 func (pool *Pool) listPriorities(own protocol.PriorityNeed) (needs []unmetPriority) {
 	if own.Units > 0 {
 		needs = append(needs, unmetPriority{PriorityNeed: own})
@@ -78,16 +75,7 @@ func (pool *Pool) listPriorities(own protocol.PriorityNeed) (needs []unmetPriori
 			needs = append(needs, unmetPriority{protocol.PriorityNeed{First: demand.Priority.First, Units: units}, demand})
 		}
 	}
-	siteNeed := sumPriorities(needs, (*inboundDemand).isFromMember)
-	getGroupPriority := func(need unmetPriority) protocol.Priority {
-		if need.demand == nil || need.demand.isFromMember() {
-			return siteNeed.First
-		}
-		return need.First
-	}
-	slices.SortStableFunc(needs, func(left, right unmetPriority) int {
-		return cmp.Or(comparePriorities(getGroupPriority(left), getGroupPriority(right)), comparePriorities(left.First, right.First))
-	})
+	slices.SortStableFunc(needs, func(left, right unmetPriority) int { return comparePriorities(left.First, right.First) })
 	return needs
 }
 
@@ -97,6 +85,7 @@ func (demand *inboundDemand) isFromMember() bool { return demand.Direction == pr
 // free units do not cover the first request of own, so later ones get nothing.
 func (pool *Pool) servePriorities(now time.Duration, own protocol.PriorityNeed) []unmetPriority {
 	pool.isGathering = own.Units > 0
+	pool.completeMemberRequests(now, own)
 	unmet := pool.listPriorities(own)
 	for index := range unmet {
 		current := &unmet[index]
@@ -107,6 +96,20 @@ func (pool *Pool) servePriorities(now time.Duration, own protocol.PriorityNeed) 
 		pool.serveDemand(now, current.demand, units)
 	}
 	return slices.DeleteFunc(unmet, func(current unmetPriority) bool { return current.Units == 0 })
+}
+
+// completeMemberRequests serves a broker's members before other sites, while the free units complete the site's first
+// request.
+func (pool *Pool) completeMemberRequests(now time.Duration, own protocol.PriorityNeed) {
+	for _, current := range pool.listPriorities(own) {
+		switch demand := current.demand; {
+		case demand != nil && !demand.isFromMember():
+		case demand == nil || demand.Priority.FirstQuantity > pool.Account.GetFree():
+			return
+		default:
+			pool.serveDemand(now, demand, min(current.Units, pool.Account.GetFree()))
+		}
+	}
 }
 
 // sumPriorities merges the shard's own unmet need with those of the demands that isForwarded accepts.
@@ -131,5 +134,5 @@ func (pool *Pool) getSpareUnits() int64 {
 func (demand *outboundDemand) isPriorityOutdated(deliveredUnits int64) bool {
 	current, sent := demand.current.Priority, demand.sent.Priority
 	knownUnits := max(0, sent.Units-deliveredUnits)
-	return current.Units > 2*knownUnits || (knownUnits > 0 && current.First != sent.First)
+	return current.Units > 2*knownUnits || (knownUnits > 0 && (current.First != sent.First || current.FirstQuantity != sent.FirstQuantity))
 }

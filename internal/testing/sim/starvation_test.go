@@ -245,3 +245,44 @@ func TestShortageDuringCutIsNoTimeout(t *testing.T) {
 		scenario.finish()
 	})
 }
+
+// countTimeoutsUnderExcessDemand raises a pool ten times a second, while orders at all sites ask for ten times as much
+// and are released again.
+func countTimeoutsUnderExcessDemand(t *testing.T, seed uint64, minRoundTrip, maxRoundTrip time.Duration) int {
+	t.Helper()
+	const duration, siteCount = 7 * time.Second, 5
+	scenario := newScenario(t, Config{Seed: seed, ShardCounts: slices.Repeat([]int{3}, siteCount), MinRoundTrip: minRoundTrip, MaxRoundTrip: maxRoundTrip}, 4000)
+	random := scenario.GetRandom()
+	var calls []*Call
+	scenario.scheduleArrivals(100*time.Millisecond, duration, func() {
+		scenario.SubmitUntilFinal(1, makeAdjustment(scenario.MakeID(1), 10_000), nil)
+	})
+	scenario.scheduleArrivals(4*time.Millisecond, duration, func() {
+		calls = append(calls, scenario.submitAtHome(makeGrant(scenario.MakeBareID(), drawUniform[int64](random, 1, 8000)), func(call *Call) {
+			if call.Response.Code == protocol.CodeOK {
+				scenario.Schedule(drawUniform(random, 0, time.Second), func() {
+					scenario.SubmitUntilFinal(call.node.GetSiteIndex(), makeRelease(call.Request.ID, "", 0), nil)
+				})
+			}
+		}))
+	})
+	scenario.RunFor(duration)
+	scenario.WaitForAnswers(calls...)
+	scenario.RunFor(5 * time.Second)
+	scenario.finish()
+	return len(selectCalls(calls, protocol.CodeTimeout))
+}
+
+// Units in flight keep every request from being refused, so they must not keep following the oldest one from site to
+// site. About one seed in a hundred has a timeout anyway: see journal/bug-large-request-starvation.md.
+func TestUnitsDoNotCirculateUnderExcessDemand(t *testing.T) {
+	t.Parallel()
+	const runCount, maxFailedCount = 8, 2
+	failedCount := 0
+	for index := range uint64(runCount) {
+		failedCount += min(1, countTimeoutsUnderExcessDemand(t, *firstSeed+index, 65*time.Millisecond, 330*time.Millisecond))
+	}
+	if failedCount > maxFailedCount {
+		t.Errorf("failedCount=%d of runCount=%d had a timeout, expected at most %d", failedCount, runCount, maxFailedCount)
+	}
+}

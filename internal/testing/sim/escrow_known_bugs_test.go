@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
+)
+
+// See journal/bug-release-waits-for-heal.md.
+func TestKnownBugIDOfHandoffInFlightRespondsDuringCut(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected the grant's state", func(t *testing.T) {
+		resale := newResale(t, 1)
+		id := resale.grantAll(resale.home, 1)[0].Request.ID
+		resale.startBuyers(5 * time.Millisecond)
+		resale.RunFor(time.Second)
+		resale.submitAtHome(makeRelease(id, "", 0), nil)
+		resale.waitForHandoff(false)
+		resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+		resale.isStopped = true
+		read := resale.submitOnce(resale.GetLeader(resale.home), protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
+		resale.require(read.Response.Code == protocol.CodeOK, "%v, expected the grant's state", read)
+	})
+}
+
+// See journal/bug-wrong-clocks.md.
+func TestKnownBugSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
+	knownbug.ExpectFailure(t, "false refusal", func(t *testing.T) {
+		sale := newLeasedSellOut(t, 0)
+		sale.holder = sale.GetCluster().GetBroker(showPool, sale.holder.GetSiteIndex())
+		suspended, suspendedAt := sale.ListSiteNodes(sale.holder.GetSiteIndex()), sale.GetTime()
+		resume := sale.suspendNodes(suspended)
+		sale.RunFor(lease.Duration + time.Second)
+		sale.releaseGrant()
+		sale.Partition(suspended)
+		for _, id := range suspended {
+			sale.SetWallOffset(id, suspendedAt-sale.GetTime())
+		}
+		resume()
+		sale.requireNoRefusalAtHolder()
+	})
+}
+
+// See journal/bug-wrong-clocks.md.
+func TestKnownBugForwardJumpOfWallClockExpiresNoHold(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected allocated=1 held=1", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1)
+		id := scenario.MakeID(0)
+		scenario.expectCode(protocol.CodeOK, 0, makeHold(id, 1, time.Minute))
+		scenario.SetWallOffset(scenario.GetLeader(scenario.getHome(id)), time.Hour)
+		scenario.RunFor(time.Second)
+		scenario.expectUnits(1, 1)
+	})
+}
