@@ -24,6 +24,8 @@ const (
 	waitersPerSlot = 4
 	// An overload is sustained, for a call, once it has lasted for this fraction of the call's timeout.
 	minTimeoutPerOverloadTime = 8
+	// A long queue without a decision for minOutageDuration is the backlog of an outage. A garbage collection is shorter.
+	minOutageDuration = time.Second
 )
 
 // retryQueue limits the retries in progress at one shard. A call that waits for a slot has no timer, and is woken only
@@ -35,6 +37,8 @@ type retryQueue struct {
 	// overloadTime is the time.Duration for which the shard has been deciding calls while many others waited.
 	overloadTime  atomic.Int64
 	decisionCount atomic.Int64
+	// hasOutageBacklog is set from the end of an outage until the queue is short again.
+	hasOutageBacklog atomic.Bool
 
 	mutex         sync.Mutex
 	extraSlots    float64
@@ -93,6 +97,9 @@ func (queue *retryQueue) recordDecision() {
 	}
 	queue.updateSlots(func() {
 		now := readClock()
+		if now-queue.decidedAt >= minOutageDuration {
+			queue.hasOutageBacklog.Store(true)
+		}
 		queue.overloadTime.Add(int64(min(now-queue.decidedAt, slotBackoff))) // A longer gap is an outage.
 		queue.extraSlots, queue.decidedAt = queue.extraSlots+1, now
 	})
@@ -101,6 +108,9 @@ func (queue *retryQueue) recordDecision() {
 // isOverloadSustained tells an overload from a burst, which may end well before the deadline of ctx.
 func (queue *retryQueue) isOverloadSustained(ctx context.Context) bool {
 	overloadTime := time.Duration(queue.overloadTime.Load())
+	if queue.hasOutageBacklog.Load() { // It may drain without failing a call, so it gets the whole timeout.
+		overloadTime /= minTimeoutPerOverloadTime
+	}
 	deadline, hasDeadline := ctx.Deadline()
 	return overloadTime > 0 && hasDeadline && overloadTime > time.Until(deadline)/minTimeoutPerOverloadTime
 }
@@ -130,6 +140,7 @@ func (queue *retryQueue) updateSlots(update func()) {
 	waiterCount := int64(queue.waiters.Len())
 	if queue.waiterCount.Store(waiterCount); waiterCount < queue.getWaiterLimit()/2 {
 		queue.overloadTime.Store(0)
+		queue.hasOutageBacklog.Store(false)
 		queue.decidedAt = readClock()
 	}
 }

@@ -107,21 +107,25 @@ func TestCallJoinsOnlyABacklogThatItsDeadlineAllows(t *testing.T) {
 
 func TestOnlyASustainedOverloadShedsCalls(t *testing.T) {
 	for name, test := range map[string]struct {
-		duration, timeout      time.Duration
-		isDeciding, shouldShed bool
+		duration, timeout time.Duration
+		// The shard decides other calls from outageDuration on.
+		outageDuration time.Duration
+		shouldShed     bool
 	}{
-		"sustained overload": {1500 * time.Millisecond, 2 * time.Second, true, true},
-		"burst":              {250 * time.Millisecond, 2 * time.Second, true, false},
-		"long deadlines":     {1500 * time.Millisecond, time.Minute, true, false},
-		"outage":             {1500 * time.Millisecond, 2 * time.Second, false, false},
+		"sustained overload":   {1500 * time.Millisecond, 2 * time.Second, 0, true},
+		"burst":                {250 * time.Millisecond, 2 * time.Second, 0, false},
+		"long deadlines":       {1500 * time.Millisecond, time.Minute, 0, false},
+		"outage":               {1500 * time.Millisecond, 2 * time.Second, time.Minute, false},
+		"backlog of an outage": {5 * time.Second, 8 * time.Second, 3 * time.Second, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const callCount = 3000
 			client, queue := newBacklog(t).client, newRetryQueue(8)
 			var shedCount atomic.Int64
+			start := time.Now()
 			for range callCount {
 				time.Sleep(test.duration / callCount)
-				if test.isDeciding {
+				if time.Since(start) >= test.outageDuration {
 					_ = client.retry(t.Context(), false, queue, func(int) (int, error) { return 1, nil })
 				}
 				go func() {

@@ -22,6 +22,12 @@ At three times the capacity the old client collapsed in its fifth second in ever
 Every run sold again once the overload had ended. Three further runs also timed the start of each caller's goroutine. It fell behind its schedule while goodput was
 still about 100%, and goodput collapsed once that delay had reached the 2 s of the deadline. Those calls expire before the client gets them: the process lacks the CPU to start them.
 
+**A regression on the way.** A model that reviewed the fix paused two of three nodes for 3 s under 60,000 to 90,000 calls a second. The backlog's drain counted as an overload, and up to 188,000
+calls were refused where the old client mostly lost none. Waiting for the *whole* timeout in every overload refused none, but kept less of the gain: with nine client cores and a capacity of
+about 145,000, its lowest second had 24%, against 66 and 79% with an eighth. So only a queue that has seen 1 s without a decision gets the whole timeout. With that, four such pauses
+lost no call with either client, on a quieter machine. At twice the capacity, the lowest second had 122 (118), 101 (115) and 34 (171), against 138 (97), 37 (150) and 28 (130) before.
+The capacities differ so much between runs that this shows no more than a likely gain.
+
 **Cost.** In such an overload, a call can return `ErrOverloaded` before its context ends, without `ReturnOverload`. Its outcome is unknown, as that of the context's error was.
 
 **Test.** `TestOnlyASustainedOverloadShedsCalls` in `client`.

@@ -11,6 +11,7 @@ the node resumed, and the pool and its name were gone. By reading, a forced `DEL
 with that fence. Every refusal advances the fence first. [The specification](../spec/adjustments.md#delayed-deletions) has the argument.
 The proxy at first checked its caller only once. A model that reviewed the fix showed that it then kept its attempt open, and even sent a new one, after the caller had left. It now polls
 the caller's socket, and closes its own (`TestDeletionEndsUpstreamWhenItsCallerLeaves`).
+HAProxy needed `option abortonclose` for the same reason. A pool that does not exist is not fenced, or concurrent deletions of it would fail each other.
 
 | Option | Verdict |
 | --- | --- |
