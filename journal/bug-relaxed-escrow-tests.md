@@ -1,0 +1,16 @@
+# Tests with relaxed limits, and slow paths, on new seeds
+
+**Found by** a model that read the history for loosened checks. All figures are from the simulator.
+
+| Test | 20 new seeds |
+| --- | --- |
+| `TestSteadyReleasesDoNotStarveRefusals` | 3 miss its p90 of 10 ms, with 317 to 514 ms. Every request is decided within 0.74 s, so no promise is broken. It is unchanged |
+| `TestLeadershipLeavesSlowNode`, `TestUniformlySlowSiteKeepsItsLeaders` | All pass, with today's limits and cases. What was relaxed bounds a latency ratio and a number of elections, which are no promises |
+| `TestRightsFollowConcentratedIDs` | All pass |
+
+Three documented delays were examined, and left:
+
+- **A broker without a quorum makes refusals `503`.** It may have applied releases that nobody else knows of, so `sold_out` would be a guess.
+- **Failover from a hung or mildly slow leader takes over 1 s.** That limit is for stopped nodes. A hung disk is detected after 3 s, within the 10 s that a refusal allows.
+- **Releases at round trips above 400 ms.** In four seeds at 900 ms the longest took 3.1 to 5.1 s, and all finished. At round trips of 530 to 800 ms, a healthy
+  remote shard occasionally counted as unreachable, in `35de010` too. That was not pursued.

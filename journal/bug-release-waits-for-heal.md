@@ -1,0 +1,28 @@
+# A site could not release resold units during a cut
+
+**Found by** a model that listed the documented limits, and showed this one on real processes.
+
+**Cause.** A release that is resold in another site leaves its count at home. The buyer's site then has a grant without a count. Others prove `sold_out`
+by counting an unreachable site as 0, so its count could not go below that, and its release or expiry waited for the origin.
+
+| Option | Why not |
+| --- | --- |
+| No resales across sites | Every such release would be an invalidation, which delays the pool's refusals by a round trip. Not measured |
+| Move the count after the resale | The origin's floor falls before the other rises, so refusals stop meanwhile. If it waits for an idle pool, it never happens in a sold-out show |
+| Every bound needs every site | One stopped broker would end `sold_out` for all pools, also those that it never sold |
+| **An [overdraft](../spec/sold-out.md#overdrafts)** (chosen) | Only that pool's bounds need that site, and no lease is invalidated |
+
+**Cost.** For the rest of the pool's life, `sold_out` needs that site's broker: while it is unreachable the response is `503 rights_unreachable`. That was
+already so if the site counted enough sales of its own. Disk format 4 and peer protocol 5 carry the set of sites.
+
+**Tests.** `TestResoldUnitsAreReleasedDuringCut` fails without the overdraft, and finds a false refusal without the required floor. `TestOverdraftWaitsForEarlierLeases`
+and `spec/overdraft.pml` check the wait. On real processes 0 of 40 releases were blocked. Two tests had used this bug to block expiries, and now stop the origin instead.
+
+## Still open
+
+A handoff that is in flight at a cut, or starts before the cut is suspected, waits for the heal, and so do the reads of its id. The home shard cannot tell
+two executions apart. In one the target has applied the release and resold the unit, so `held` or `confirmed` would show one seat twice, and releasing it at home would
+oversell. In the other the request was lost, the other side rightly responds `sold_out`, and `released` would be false. Reads therefore get `503`.
+
+A cut in the first 2 to 3 s after a site's first resale of a pool precedes the overdraft. Those releases wait too if the origin is across the cut, but their ids can be read.
+The same holds for a member whose broker and origin are both unreachable. `TestKnownBugIDOfHandoffInFlightRespondsDuringCut` shows the first case.
