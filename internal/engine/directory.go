@@ -15,6 +15,10 @@ type route struct {
 	node  topology.NodeID
 	term  uint64
 	routeProbe
+	// deliveredThrough is the send time of the last message that the leader is known to have received.
+	deliveredThrough time.Duration
+	// echoedTime is the value for protocol.Envelope.EchoedTime.
+	echoedTime time.Duration
 	// hasStarted is set once a leader has reported that the shard is serving or halted.
 	hasStarted bool
 	isHalted   bool
@@ -57,9 +61,9 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 			directory.engine.host.ReportLeaderChange()
 		}
 		hasMoved := notice.Node != route.node || route.term != 0
-		route.node, route.term = notice.Node, notice.Term
-		route.clearEvidence()
+		route.node, route.term, route.echoedTime = notice.Node, notice.Term, 0
 		if hasMoved {
+			route.clearEvidence()
 			directory.engine.router.resendCalls(notice.Shard)
 		}
 	}
@@ -67,6 +71,36 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 	route.hasStarted = route.hasStarted || notice.IsHalted
 	if notice.IsServing && notice.Term == route.term && notice.Node == route.node {
 		directory.recordReply(route)
+	}
+}
+
+// recordDelivery reports whether sentAt is news. A time in the future is from an earlier process.
+func (route *route) recordDelivery(now, sentAt time.Duration) bool {
+	if sentAt <= route.deliveredThrough || sentAt > now {
+		return false
+	}
+	route.deliveredThrough, route.roundTrip = sentAt, min(route.roundTrip, now-sentAt)
+	return true
+}
+
+// recordRoundTrip handles a notice in the response to a query that was sent at queriedAt.
+func (directory *directory) recordRoundTrip(notice protocol.LeaderNotice, queriedAt time.Duration) {
+	now, route := directory.engine.now.Monotonic, directory.routes[notice.Shard]
+	if route != nil && notice.IsServing && notice.Node == route.node && route.recordDelivery(now, queriedAt) {
+		route.roundTrip = min(now-queriedAt, maxLeaderRoundTrip)
+		route.roundTripExpiresAt = now + 2*route.roundTrip
+	}
+}
+
+func (directory *directory) handleEnvelope(from topology.NodeID, envelope *protocol.Envelope) {
+	if !directory.engine.config.Cluster.HasShard(envelope.From) {
+		return
+	}
+	route := directory.getRoute(envelope.From)
+	isReply := route.recordDelivery(directory.engine.now.Monotonic, envelope.EchoedTime)
+	directory.handleNotice(protocol.LeaderNotice{Shard: envelope.From, Node: from, Term: envelope.Term, IsServing: isReply})
+	if envelope.Term == route.term {
+		route.echoedTime = envelope.SentAt
 	}
 }
 

@@ -114,6 +114,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 		engine.host.Receive(now.Monotonic, from, message)
 	}
 	for _, notice := range packet.LeaderNotices {
+		engine.directory.recordRoundTrip(notice, packet.EchoedQueryTime)
 		engine.directory.handleNotice(notice)
 		engine.queryLikelyReplica(notice)
 		engine.recordServingShard(notice)
@@ -130,7 +131,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 	}
 	for index := range packet.Envelopes {
 		envelope := &packet.Envelopes[index]
-		engine.directory.handleNotice(protocol.LeaderNotice{Shard: envelope.From, Node: from, Term: envelope.Term, IsServing: envelope.HasReply()})
+		engine.directory.handleEnvelope(from, envelope)
 		if leader := engine.findLeader(envelope.To); leader != nil {
 			leader.Receive(now, envelope)
 		} else {

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/allocator"
@@ -43,6 +45,7 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 		network.directory.expectReply(route)
 	}
 	if route.node != network.config.Node {
+		envelope.SentAt, envelope.EchoedTime = network.now.Monotonic, route.echoedTime
 		network.counters.RebalanceMessages += uint64(envelope.CountItems())
 		packet := network.packets.getPacket(route.node)
 		packet.Envelopes = append(packet.Envelopes, *envelope)
@@ -63,6 +66,16 @@ func (network network) HasResponded(shard topology.ShardID) bool {
 
 func (network network) GetLeaderTerm(shard topology.ShardID) uint64 {
 	return network.directory.getRoute(shard).term
+}
+
+func (network network) ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool {
+	route := network.directory.getRoute(shard)
+	if route.deliveredThrough >= sentAt || network.findLeader(shard) != nil {
+		// A slow leader also needs longer to commit its response.
+		return network.now.Monotonic >= sentAt+min(3*network.directory.getExcessDelay(route), 2*maxLeaderRoundTrip)
+	}
+	network.directory.expectReplySince(route, sentAt)
+	return false
 }
 
 func (network network) ProbeShard(shard topology.ShardID) {

@@ -27,6 +27,8 @@ const (
 	recoveryTokens = 4
 	// verifyInterval limits the probes of a shard that responds to them.
 	verifyInterval = time.Second
+	// maxLeaderRoundTrip ends the allowance for a slow leader within the 2 s after a heal in which progress must resume.
+	maxLeaderRoundTrip = 600 * time.Millisecond
 	// probeLifetime is how long probing continues after the last use of a route.
 	probeLifetime = 10 * time.Second
 )
@@ -61,6 +63,8 @@ type routeProbe struct {
 	confirmedUntil time.Duration
 	// Until replyExpiresAt, the last response is evidence that the shard is serving.
 	replyExpiresAt time.Duration
+	// roundTrip is that of the last awaited response.
+	roundTrip, roundTripExpiresAt time.Duration
 	// probeCount is the number of rounds of evidence against the shard, from its leader or from its whole site.
 	probeCount        int
 	overdueRoundCount int
@@ -105,11 +109,15 @@ func (prober *prober) isReachable(route *route) bool {
 
 // expectReply starts probing unless the shard responds soon.
 func (prober *prober) expectReply(route *route) {
+	prober.expectReplySince(route, prober.engine.now.Monotonic)
+}
+
+func (prober *prober) expectReplySince(route *route, sentAt time.Duration) {
 	now := prober.engine.now.Monotonic
-	route.usedAt, route.awaitingSince = now, min(route.awaitingSince, now)
+	route.usedAt, route.awaitingSince = now, min(route.awaitingSince, sentAt)
 	if !route.isScheduled {
 		route.isScheduled = true
-		prober.rounds.Set(route, now+firstProbeDelay)
+		prober.rounds.Set(route, max(now+1, sentAt+firstProbeDelay))
 	}
 }
 
@@ -150,8 +158,14 @@ func (prober *prober) getSite(route *route) *siteProbe {
 	return &prober.sites[route.shard.GetSiteIndex()]
 }
 
+// getExcessDelay returns the time by which a slow site, or a slow leader, has recently exceeded firstProbeDelay.
 func (prober *prober) getExcessDelay(route *route) time.Duration {
-	return prober.getSite(route).delay.getExcess(prober.engine.now.Monotonic)
+	now := prober.engine.now.Monotonic
+	excess := prober.getSite(route).delay.getExcess(now)
+	if now < route.roundTripExpiresAt {
+		return max(excess, route.roundTrip-firstProbeDelay)
+	}
+	return excess
 }
 
 // advance runs the rounds that are due. The target that was queried least recently has the first claim on the budget.
@@ -161,7 +175,7 @@ func (prober *prober) advance() {
 	var sites []*siteProbe
 	for _, route := range routes {
 		// In the local site too: after restarts, only the shard's replicas may know its leader.
-		if site := prober.getSite(route); route.overdueRoundCount > 0 || prober.getExcessDelay(route) > 0 {
+		if site := prober.getSite(route); route.overdueRoundCount > 0 || site.delay.getExcess(prober.engine.now.Monotonic) > 0 {
 			if site.overdueRoutes = append(site.overdueRoutes, route); len(site.overdueRoutes) == 1 {
 				sites = append(sites, site)
 			}

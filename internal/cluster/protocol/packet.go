@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -94,6 +93,9 @@ type Envelope struct {
 	RequestsPin bool
 	// PinnedIncarnation is the incarnation that the sender has pinned for the receiver, or 0.
 	PinnedIncarnation uint64
+	// SentAt is the sender's clock. EchoedTime is the SentAt of the last envelope that it has had from the receiver.
+	SentAt     time.Duration
+	EchoedTime time.Duration
 
 	Transfers     []Transfer
 	Demands       []Demand
@@ -108,13 +110,6 @@ type Envelope struct {
 func (envelope *Envelope) CountItems() int {
 	return len(envelope.Transfers) + len(envelope.Demands) + len(envelope.PoolNotices) +
 		len(envelope.LeaseRequests) + len(envelope.LeaseGrants) + len(envelope.LeaseAcks) + len(envelope.Handoffs)
-}
-
-// HasReply reports whether the envelope shows that its sender hears the receiver.
-func (envelope *Envelope) HasReply() bool {
-	return len(envelope.LeaseGrants) > 0 || len(envelope.LeaseAcks) > 0 ||
-		slices.ContainsFunc(envelope.Handoffs, func(handoff Handoff) bool { return !handoff.isRequest() }) ||
-		slices.ContainsFunc(envelope.Transfers, func(transfer Transfer) bool { return transfer.IsReply })
 }
 
 // Transfer states the sender's committed totals on one link. Unless it is a reply, it gets one.
@@ -207,6 +202,7 @@ const (
 	PoolNoticeBurnsConfirmed                         // Replies that it has.
 	PoolNoticeOverdraftRequest                       // Asks the origin to let the sending broker's count be negative.
 	PoolNoticeOverdraftGrant                         // Replies that every bound now includes that broker's floor.
+	PoolNoticeUnknown                                // Tells a member that its broker has never heard of the pool.
 )
 
 // PoolNotice is a message about a pool's existence or limit.
@@ -335,6 +331,9 @@ type FailureDetector interface {
 	HasResponded(shard topology.ShardID) bool
 	// GetLeaderTerm returns the newest known term of a shard.
 	GetLeaderTerm(shard topology.ShardID) uint64
+	// ConfirmDelivery reports whether everything that was sent to a shard up to sentAt has arrived or is lost. If that
+	// is unknown, the shard is probed.
+	ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool
 	// ProbeShard makes IsReachable and HasResponded meaningful for a shard that has not been sent anything.
 	ProbeShard(shard topology.ShardID)
 	// FindServingShard returns a shard of another site that has reported that it is serving. It may have failed since.

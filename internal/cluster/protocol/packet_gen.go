@@ -243,14 +243,16 @@ func (z Direction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, uint32(z.From))
 	o = msgp.AppendUint32(o, uint32(z.To))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.RequestsPin)
 	o = msgp.AppendUint64(o, z.PinnedIncarnation)
+	o = msgp.AppendDuration(o, z.SentAt)
+	o = msgp.AppendDuration(o, z.EchoedTime)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
 	for za0001 := range z.Transfers {
 		o, err = z.Transfers[za0001].MarshalMsg(o)
@@ -322,8 +324,8 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	{
@@ -362,6 +364,16 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.PinnedIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "PinnedIncarnation")
+		return
+	}
+	z.SentAt, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SentAt")
+		return
+	}
+	z.EchoedTime, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "EchoedTime")
 		return
 	}
 	var zb0004 uint32
@@ -564,7 +576,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Envelope) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Transfers {
 		s += z.Transfers[za0001].Msgsize()
 	}

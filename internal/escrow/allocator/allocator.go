@@ -142,7 +142,9 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	}
 	for index := range envelope.LeaseRequests {
 		request := &envelope.LeaseRequests[index]
-		allocator.getProof(allocator.touchPool(request.Pool)).HandleRequest(monotonic, from, term, request)
+		pool := allocator.touchPool(request.Pool)
+		allocator.getProof(pool).HandleRequest(monotonic, from, term, request)
+		allocator.reportUnknownPool(pool, from)
 	}
 	for index := range envelope.Demands {
 		demand := &envelope.Demands[index]

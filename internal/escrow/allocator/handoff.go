@@ -73,7 +73,7 @@ func (allocator *Allocator) resumeHandoffs() {
 func (allocator *Allocator) repeatHandoff(pool *pool, current *decrement) {
 	row, target, now := current.handoff, topology.ShardID(current.handoff.Target), allocator.now.Monotonic
 	targetTerm := allocator.outbox.GetLeaderTerm(target)
-	if current.handoffTimer.GetDueTime(retry.Interval, targetTerm) <= now && allocator.outbox.IsReachable(target) {
+	if current.handoffTimer.GetDueTime(now, retry.Interval, allocator.outbox, target) <= now && allocator.outbox.IsReachable(target) {
 		current.handoffTimer.RecordSend(now, targetTerm)
 		allocator.sendHandoff(target, protocol.Handoff{
 			Pool: row.Pool, Kind: protocol.HandoffRequest, ID: row.ID, Units: row.Units,

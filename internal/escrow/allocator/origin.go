@@ -132,6 +132,8 @@ func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *prot
 			allocator.outbox.RequireNewEntry()
 		}
 		allocator.sendPoolNotice(from, reply)
+	case protocol.PoolNoticeUnknown:
+		pool.isUnknownAtBroker = true
 	case protocol.PoolNoticeExists:
 		pool.isKnownToExist = true
 	case protocol.PoolNoticeAbsent:

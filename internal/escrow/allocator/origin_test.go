@@ -25,3 +25,17 @@ func TestWaitingDeletionJoinsForcedOne(t *testing.T) {
 		t.Errorf("code=%v, expected ok", linked.codes[unforcedCallID])
 	}
 }
+
+// A saturated broker would otherwise cause a query to the origin for each request of its members.
+func TestMemberOfSlowBrokerDoesNotQueryOrigin(t *testing.T) {
+	linked := newLinkedShards(t)
+	origin, _, remoteBroker := linked.getRoles()
+	origin.execute(protocol.OperationCreatePool, "", 10)
+	linked.runFor(time.Second)
+	remoteBroker.sendDelay = time.Second
+	member := linked.getShard(linked.cluster.GetPoolShard(linkedPool, remoteBroker.id.GetSiteIndex(), 1))
+	member.requestUnits(1)
+	if linked.runFor(remoteBroker.sendDelay / 2); member.allocator.getPool(linkedPool).queryTimer.IsRunning() {
+		t.Error("the member has queried the origin, although its broker knows the pool")
+	}
+}

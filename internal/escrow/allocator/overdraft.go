@@ -34,8 +34,8 @@ func (allocator *Allocator) requestOverdraft(pool *pool) time.Duration {
 		return deadline.Never
 	}
 	now, origin := allocator.now.Monotonic, allocator.Cluster.GetOrigin(pool.name)
-	if term := allocator.outbox.GetLeaderTerm(origin); allocator.outbox.IsReachable(origin) && pool.overdraft.timer.GetDueTime(retry.Interval, term) <= now {
-		pool.overdraft.timer.RecordSend(now, term)
+	if allocator.outbox.IsReachable(origin) && pool.overdraft.timer.GetDueTime(now, retry.Interval, allocator.outbox, origin) <= now {
+		pool.overdraft.timer.RecordSend(now, allocator.outbox.GetLeaderTerm(origin))
 		allocator.sendPoolNotice(origin, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeOverdraftRequest})
 	}
 	return deadline.AlignUp(now+1, retry.Interval)

@@ -35,9 +35,9 @@ type pool struct {
 	creators []creator
 	deleters []*call
 
-	// isKnownToExist matters only while the shard has no account for the pool.
-	isKnownToExist bool
-	queryTimer     retry.Timer
+	// isKnownToExist and isUnknownAtBroker matter only while the shard has no account for the pool.
+	isKnownToExist, isUnknownAtBroker bool
+	queryTimer                        retry.Timer
 	// tombstone is nil until this leader has started to spread a deletion.
 	tombstone *broadcast
 	// burnPoll is the origin's latest one, or nil.

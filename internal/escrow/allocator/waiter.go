@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/proof"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
@@ -145,9 +146,12 @@ func (allocator *Allocator) queryExistence(pool *pool) {
 	if pool.rights.Account != nil || pool.isKnownToExist || now < pool.waiters[0].arrivedAt+queryDelay {
 		return
 	}
+	if !pool.isUnknownAtBroker && !pool.rights.IsPrimary() && !allocator.outbox.IsSuspected(pool.rights.GetPrimary()) {
+		return // A slow broker would otherwise cause a query for each request.
+	}
 	origin := allocator.Cluster.GetOrigin(pool.name)
 	originTerm := allocator.outbox.GetLeaderTerm(origin)
-	if now < pool.queryTimer.GetDueTime(retry.Interval, originTerm) {
+	if now < pool.queryTimer.GetDueTime(now, retry.Interval, allocator.outbox, origin) {
 		return
 	}
 	pool.queryTimer.RecordSend(now, originTerm)
@@ -155,6 +159,14 @@ func (allocator *Allocator) queryExistence(pool *pool) {
 	envelope.PoolNotices = append(envelope.PoolNotices, protocol.PoolNotice{
 		Pool: pool.name, Kind: protocol.PoolNoticeQuery, QueryTerm: allocator.Log.GetTerm(), QueriedAt: now,
 	})
+}
+
+// reportUnknownPool tells a member to ask the origin, if this shard has no account either.
+func (allocator *Allocator) reportUnknownPool(pool *pool, to topology.ShardID) {
+	if pool.rights.Account == nil && allocator.isInOwnSite(to) {
+		envelope := allocator.outbox.GetEnvelope(to)
+		envelope.PoolNotices = append(envelope.PoolNotices, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeUnknown})
+	}
 }
 
 // failAbsentWaiters answers the waiters during whose call the origin did not have the pool.

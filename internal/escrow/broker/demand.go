@@ -123,7 +123,7 @@ func (pool *Pool) sendDemands(now time.Duration) time.Duration {
 	for _, demand := range pool.outbound {
 		demand.current.Pool, demand.current.Received = pool.name, pool.Account.GetTotals(demand.peer).Received
 		peerTerm := pool.tree.Peers.GetLeaderTerm(demand.peer)
-		if demand.getSendTime(peerTerm) <= now {
+		if demand.getSendTime(now, pool.tree.Peers) <= now {
 			if demand.current.Received != demand.sent.Received || demand.sent.Waiting == 0 || now-demand.sentAt < retry.UrgentInterval {
 				demand.timer.Reset()
 			}
@@ -133,7 +133,7 @@ func (pool *Pool) sendDemands(now time.Duration) time.Duration {
 			demand.sent, demand.sentAt = demand.current, now
 		}
 		// A recall is remembered until it lapses, so that the next shortage does not repeat it.
-		if sendAt := demand.getSendTime(peerTerm); sendAt != deadline.Never || (demand.isRecall() && now < demand.sentAt+retry.Interval) {
+		if sendAt := demand.getSendTime(now, pool.tree.Peers); sendAt != deadline.Never || (demand.isRecall() && now < demand.sentAt+retry.Interval) {
 			earliest = min(earliest, sendAt, deadline.AlignUp(now+1, retry.UrgentInterval)) // No event reports a new term.
 			pool.outbound[keptCount] = demand
 			keptCount++
@@ -150,7 +150,7 @@ func (demand *outboundDemand) isRecall() bool { return demand.sent.Direction == 
 // getSendTime returns when the peer should hear of the current demand. A peer that has sent nothing
 // still holds the request, so it hears again only when the need has doubled. That bounds the
 // messages of a shortage by its logarithm, not by the number of buyers.
-func (demand *outboundDemand) getSendTime(peerTerm uint64) time.Duration {
+func (demand *outboundDemand) getSendTime(now time.Duration, peers retry.Peers) time.Duration {
 	current, sent := &demand.current, &demand.sent
 	delivered := int64(current.Received - sent.Received)
 	knownWaiting, knownPrefetch := sent.Waiting-delivered, sent.Prefetch-delivered
@@ -162,15 +162,15 @@ func (demand *outboundDemand) getSendTime(peerTerm uint64) time.Duration {
 	case current.RequestsCount && !sent.RequestsCount:
 		return demand.sentAt
 	case demand.isRecall() && delivered == 0 && (knownWaiting > 0 || current.Waiting == 0):
-		return demand.timer.GetDueTime(retry.Interval, peerTerm)
+		return demand.timer.GetDueTime(now, retry.Interval, peers, demand.peer)
 	case demand.isRecall() && current.Waiting == 0:
 		return retry.Align(demand.sentAt + retry.Resolution)
 	case current.Waiting > 0 && (current.Waiting > 2*knownWaiting || current.Minimum < sent.Minimum):
 		return demand.sentAt
 	case current.Waiting > 0 && current.Direction == protocol.DirectionAcross:
-		return demand.timer.GetDueTime(retry.Interval, peerTerm)
+		return demand.timer.GetDueTime(now, retry.Interval, peers, demand.peer)
 	case current.Waiting > 0:
-		return demand.timer.GetDueTime(retry.UrgentInterval, peerTerm)
+		return demand.timer.GetDueTime(now, retry.UrgentInterval, peers, demand.peer)
 	case knownWaiting > 0:
 		return demand.sentAt + withdrawalDelay
 	case current.Prefetch <= 0:

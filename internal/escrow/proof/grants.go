@@ -152,7 +152,7 @@ func (pool *Pool) getGrantTime(now time.Duration, subscriber *subscriber, next p
 		grantAt = pushAt
 	} else if obligation.NeedsAck {
 		interval := retry.UrgentInterval + pool.GetRoundTrip(subscriber.Shard.GetSiteIndex())
-		grantAt = max(pool.leader.GetTakeoverEnd(), subscriber.ackTimer.GetDueTime(interval, pool.tree.Peers.GetLeaderTerm(subscriber.Shard)))
+		grantAt = max(pool.leader.GetTakeoverEnd(), subscriber.ackTimer.GetDueTime(now, interval, pool.tree.Peers, subscriber.Shard))
 	}
 	switch {
 	case subscriber.redirectedUnits > 0:

@@ -142,7 +142,7 @@ func (pool *Pool) getRequestTime(now time.Duration, source *source, shortage pro
 	case shortage.Rate > 2*sent.Rate+minReportedRateChange:
 		return retry.GetNextTick(source.requestedAt), false
 	case source.timer.IsRunning():
-		return source.timer.GetDueTime(interval, pool.tree.Peers.GetLeaderTerm(source.shard)), true
+		return source.timer.GetDueTime(now, interval, pool.tree.Peers, source.shard), true
 	}
 	// All pools have the same ticks, so their renewals share one packet per peer.
 	renewAt := expiresAt - pool.GetRoundTrip(siteIndex) - renewalMargin - retry.Interval/2

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const (
@@ -24,8 +25,15 @@ func Align(at time.Duration) time.Duration { return deadline.AlignUp(at, Resolut
 // GetNextTick returns the first aligned time after now.
 func GetNextTick(now time.Duration) time.Duration { return Align(now + 1) }
 
-// Timer doubles the interval between the copies of a message that get no response, so that a slow peer gets
-// fewer messages than a healthy one. A new term of the peer restarts it. Its zero value is due at once.
+// Peers is the part of protocol.FailureDetector that a Timer uses.
+type Peers interface {
+	GetLeaderTerm(shard topology.ShardID) uint64
+	ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool
+}
+
+// Timer schedules the copies of a message that gets no response. The interval doubles, and no copy is sent while the
+// last one may still be in a queue, so a slow peer gets fewer messages than a healthy one. A new term of the peer
+// restarts the timer. Its zero value is due at once.
 type Timer struct {
 	sentAt    time.Duration
 	sendCount int
@@ -48,10 +56,14 @@ func (timer *Timer) Reset() { timer.sendCount = 0 }
 func (timer *Timer) IsRunning() bool { return timer.sendCount > 0 }
 
 // GetDueTime returns when to send the next copy. The first repeat follows after interval.
-func (timer *Timer) GetDueTime(interval time.Duration, peerTerm uint64) time.Duration {
-	if timer.sendCount == 0 || peerTerm != timer.peerTerm {
+func (timer *Timer) GetDueTime(now, interval time.Duration, peers Peers, peer topology.ShardID) time.Duration {
+	if timer.sendCount == 0 || peers.GetLeaderTerm(peer) != timer.peerTerm {
 		return timer.sentAt
 	}
 	const maxDoublingCount = 3
-	return Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), MaxInterval))
+	dueAt := Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), MaxInterval))
+	if dueAt <= now && !peers.ConfirmDelivery(peer, timer.sentAt) {
+		return deadline.AlignUp(now+1, UrgentInterval)
+	}
+	return dueAt
 }

@@ -77,7 +77,7 @@ func (announcer *Announcer) Advance(now time.Duration, account *ledger.Pool, pee
 			continue
 		}
 		peerTerm := peers.GetLeaderTerm(link.Peer)
-		if peers.IsReachable(link.Peer) && pending.timer.GetDueTime(retry.Interval, peerTerm) <= now {
+		if peers.IsReachable(link.Peer) && pending.timer.GetDueTime(now, retry.Interval, peers, link.Peer) <= now {
 			pending.timer.RecordSend(now, peerTerm)
 			sendTotals(account, link, peers, false)
 		}

@@ -111,6 +111,9 @@ func (shard *Shard) HasResponded(peer topology.ShardID) bool { return !shard.Sus
 // GetLeaderTerm implements protocol.Peers.
 func (*Shard) GetLeaderTerm(topology.ShardID) uint64 { return 1 }
 
+// ConfirmDelivery implements protocol.Peers.
+func (*Shard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
+
 // ProbeShard implements protocol.Peers.
 func (*Shard) ProbeShard(topology.ShardID) {}
 
