@@ -54,3 +54,15 @@ func TestKnownBugForwardJumpOfWallClockExpiresNoHold(t *testing.T) {
 		scenario.expectUnits(1, 1)
 	})
 }
+
+// See journal/bug-large-request-starvation.md. About one seed in three fails.
+func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected no timeout", func(t *testing.T) {
+		for seed := range uint64(40) {
+			if timeoutCount := countTimeoutsUnderExcessDemand(t, seed, 330*time.Millisecond, 500*time.Millisecond); timeoutCount > 0 {
+				t.Fatalf("seed=%d: timeoutCount=%d, expected no timeout", seed, timeoutCount)
+			}
+		}
+	})
+}
