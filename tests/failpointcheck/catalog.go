@@ -103,6 +103,7 @@ var failpoints = []entry{
 	{"rows_without_digest", "testing/sim", "TestForkHaltsIfTheLostHistoryOnlyChangedRows"},
 	{"timeout_confirms_watermarks", "testing/sim", "TestMoveRevertedDuringACutSellsNothing"},
 	{"local_witnesses_without_records", "testing/sim", "TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing"},
+	{"witness_record_not_passed_on", "testing/sim", "TestWitnessesThatAreDrainedDuringAnOutagePassTheirRecordsOn"},
 	{"halted_neighbor_ignored", "testing/sim", "TestRemedyForAHaltedShardKeepsTheOtherShards"},
 	{"shard_created_without_bootstrap", "testing/sim", "TestClusterOnEmptyDirectoriesCreatesNoShard"},
 	{"history_identified_by_index", "testing/sim", "TestForkHaltsHoweverLongItHasGrown"},

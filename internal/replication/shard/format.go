@@ -13,8 +13,9 @@ import (
 )
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported
-//msgp:tuple hardState image checkpoint witnessRecord
-//msgp:vartuple logRecord watermark
+//msgp:tuple hardState image checkpoint
+//msgp:vartuple logRecord watermark witnessRecord
+//msgp:replace topology.NodeID with:uint32
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
 
@@ -51,6 +52,9 @@ type logRecord struct {
 type witnessRecord struct {
 	Shard    topology.ShardID
 	Evidence evidence
+	// Selection holds the shard's witnesses in this node's site when this node was last one of them. It is nil once the
+	// record has been passed on. See witness_successor.go.
+	Selection []topology.NodeID
 	// savedAt is a Host.clock value, or 0 for a record that an earlier process saved.
 	savedAt time.Duration `msg:"-"`
 }

@@ -273,12 +273,9 @@ func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnessed)))
 	for za0002 := range z.Witnessed {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, uint32(z.Witnessed[za0002].Shard))
-		o, err = z.Witnessed[za0002].Evidence.MarshalMsg(o)
+		o, err = z.Witnessed[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Witnessed", za0002, "Evidence")
+			err = msgp.WrapError(err, "Witnessed", za0002)
 			return
 		}
 	}
@@ -399,28 +396,9 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Witnessed = make([]witnessRecord, zb0004)
 		}
 		for za0002 := range z.Witnessed {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Witnessed[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Witnessed", za0002)
-				return
-			}
-			if zb0005 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-				return
-			}
-			{
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Witnessed", za0002, "Shard")
-					return
-				}
-				z.Witnessed[za0002].Shard = topology.ShardID(zb0006)
-			}
-			bts, err = z.Witnessed[za0002].Evidence.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Witnessed", za0002, "Evidence")
 				return
 			}
 		}
@@ -461,7 +439,7 @@ func (z *logRecord) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Witnessed {
-		s += 1 + msgp.Uint32Size + z.Witnessed[za0002].Evidence.Msgsize()
+		s += z.Witnessed[za0002].Msgsize()
 	}
 	s += msgp.BoolSize
 	return
@@ -580,13 +558,17 @@ func (z *watermark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Evidence")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Selection)))
+	for za0001 := range z.Selection {
+		o = msgp.AppendUint32(o, uint32(z.Selection[za0001]))
 	}
 	return
 }
@@ -599,23 +581,59 @@ func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Evidence.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "Evidence")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	bts, err = z.Evidence.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Evidence")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selection")
+			return
+		}
+		if cap(z.Selection) >= int(zb0003) {
+			z.Selection = (z.Selection)[:zb0003]
+		} else {
+			z.Selection = make([]topology.NodeID, zb0003)
+		}
+		for za0001 := range z.Selection {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Selection", za0001)
+					return
+				}
+				z.Selection[za0001] = topology.NodeID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -623,6 +641,6 @@ func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *witnessRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Evidence.Msgsize()
+	s = 1 + msgp.Uint32Size + z.Evidence.Msgsize() + msgp.ArrayHeaderSize + (len(z.Selection) * (msgp.Uint32Size))
 	return
 }

@@ -36,6 +36,7 @@ type Host struct {
 	outbox      outbox
 	witness     witness
 	marks       diskMarks
+	discovery   discovery
 	quarantine  quarantine
 	replicas    []*replica // Ordered by shard. Includes the tombstones of removed replicas.
 	leaderships []*Leadership
@@ -80,6 +81,8 @@ func NewHost(config Config) (*Host, error) {
 	for _, r := range h.replicas {
 		r.beginRecovery()
 	}
+	h.planSuccessions() // The next write of a record saves the result.
+	h.beginDiscovery()
 	if err := errors.Join(h.saveMarks(), h.saveOrigin()); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
@@ -126,14 +129,18 @@ func (h *Host) routeEnvelope(from topology.NodeID, received *envelope) {
 func (h *Host) deliverEnvelope(received *envelope) {
 	switch r := h.findReplica(received.Shard); {
 	case r == nil:
-		r = newReplica(h, h.newCheckpoint(received.Shard, received.To))
-		h.insertReplica(r)
-		r.replaceWithEmpty(received.To)
+		h.createMember(received.Shard, received.To)
 	case received.To > r.id && (r.phase == phaseRemoved || failpoint.IsEnabled("higher_member_id_empties_replica")):
 		r.replaceWithEmpty(received.To)
 	default:
 		r.receiveEnvelope(received)
 	}
+}
+
+func (h *Host) createMember(shard topology.ShardID, member memberID) {
+	r := newReplica(h, h.newCheckpoint(shard, member))
+	h.insertReplica(r)
+	r.replaceWithEmpty(member)
 }
 
 func (h *Host) canHostMember(shard topology.ShardID, member memberID) bool {
@@ -163,6 +170,8 @@ func (h *Host) Advance(now time.Duration) error {
 	h.measureFlush()
 	if isTick {
 		h.log.wal.SaveBounds()
+		h.sendSuccessions()
+		h.advanceDiscovery()
 	}
 	h.releaseWitnessResponses()
 	for _, r := range h.replicas {
@@ -174,6 +183,9 @@ func (h *Host) Advance(now time.Duration) error {
 	for _, r := range h.replicas {
 		r.applyCommittedEntries()
 		r.storeCommittedPosition()
+		if r.leadership != nil {
+			r.supervisor.advanceJointMembership()
+		}
 	}
 	h.advanceMarks()
 	h.advanceQuarantine()
@@ -231,6 +243,7 @@ func (h *Host) refreshLeaderships() {
 // SetCluster adopts a layout with added or drained nodes. Its founding layout must be unchanged.
 func (h *Host) SetCluster(cluster *topology.Cluster) {
 	h.config.Cluster = cluster
+	h.saveWitnessRecords(h.planSuccessions())
 	for _, r := range h.replicas {
 		r.witnesses = selectWitnesses(cluster, r.shard, h.config.Node)
 	}

@@ -62,6 +62,21 @@ func (s *supervisor) promoteLearner(learner memberID, placement []topology.NodeI
 	})
 }
 
+// advanceJointMembership does not wait for a tick, since until the change ends, a second failure can stop the shard.
+func (s *supervisor) advanceJointMembership() {
+	r := s.replica
+	if !r.state.membership.isJoint() || s.isBlockingProposals() || r.host.isShuttingDown || r.host.err != nil {
+		return
+	}
+	if s.reportedVersion != r.state.membership.Version {
+		s.reportedVersion = r.state.membership.Version
+		s.reportToWitnesses()
+	}
+	if slices.Contains(r.state.membership.Voters, r.id) { // A leader that leaves hands over first, at a tick.
+		s.leaveJointMembership()
+	}
+}
+
 // leaveJointMembership waits for the witnesses, because from then on the outgoing voters could lose their disks, agree
 // with each other on an old state, and form a second group.
 func (s *supervisor) leaveJointMembership() {

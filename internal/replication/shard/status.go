@@ -213,9 +213,12 @@ func (r *replica) describeProblem() string {
 		return "syncing the recovered log"
 	case !r.state.membership.hasVoter(r.id):
 		return "waiting to be promoted to a voter"
+	case r.newest.isJoint() && r.leader == 0 && r.host.clock-r.election.leaderChangedAt >= leaderlessTimeout:
+		return fmt.Sprintf("no leader: a voter is being replaced, so most of voters=%v and most of former voters=%v must run and reach each other",
+			r.host.listNames(listNodes(r.newest.Voters)), r.host.listNames(listNodes(r.newest.Outgoing)))
 	case r.newest.isJoint() && !slices.Contains(r.newest.Outgoing, r.id) && r.role != raft.StateLeader:
 		return fmt.Sprintf("waiting for most of witnesses=%v to save this promotion; until then the shard also needs two of voters=%v",
-			r.host.listNames(r.selectIndependentWitnesses(r.newest.Outgoing).local), r.host.listNames(listNodes(r.newest.Outgoing)))
+			r.host.listNames(r.selectIndependentWitnesses(r.newest.Outgoing).listAll()), r.host.listNames(listNodes(r.newest.Outgoing)))
 	case r.leader == 0 && r.host.clock-r.election.leaderChangedAt >= leaderlessTimeout:
 		return fmt.Sprintf("no leader: most of voters=%v must run and reach each other", r.host.listNames(listNodes(r.newest.Voters)))
 	}

@@ -36,6 +36,8 @@ type supervisor struct {
 	// pending is the result of the last membership change in the log, which may have been applied since.
 	pending  membership
 	nextPing time.Duration
+	// reportedVersion is that of the last joint membership that was reported without waiting for a tick.
+	reportedVersion uint32
 
 	reporter reporter
 	upload   *upload

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -14,6 +15,10 @@ type witness struct {
 	// writtenOffset is the sharedLog offset after the last write of a record.
 	writtenOffset int
 	responses     []deferredWitnessResponse
+
+	// successors holds the nodes that have yet to confirm a record of this former witness.
+	successors     map[topology.ShardID]topology.NodeID
+	nextSuccession time.Duration // A Host.clock value.
 }
 
 type deferredWitnessResponse struct {
@@ -22,14 +27,16 @@ type deferredWitnessResponse struct {
 	envelope *envelope
 }
 
-func (w *witness) getEvidence(shard topology.ShardID) evidence {
+func (w *witness) getRecord(shard topology.ShardID) witnessRecord {
 	for _, record := range w.records {
 		if record.Shard == shard {
-			return record.Evidence
+			return record
 		}
 	}
-	return evidence{}
+	return witnessRecord{}
 }
+
+func (w *witness) getEvidence(shard topology.ShardID) evidence { return w.getRecord(shard).Evidence }
 
 func (w *witness) restoreRecords(records []witnessRecord) {
 	for _, record := range records {
@@ -45,22 +52,29 @@ func (h *Host) saveWitnessRecords(records []witnessRecord) {
 
 func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
 	switch r := h.findReplica(shard); {
-	case message.IsResponse && r != nil && r.phase <= phaseActive:
+	case !h.config.Cluster.HasShard(shard):
+	case from.GetSiteIndex() == h.config.Node.GetSiteIndex() && shard.GetSiteIndex() != from.GetSiteIndex():
+		h.receiveSuccessionMessage(from, shard, message)
+	case message.IsResponse && r == nil:
+		h.receiveDiscoveryResponse(from, shard, message.Evidence.Membership)
+	case message.IsResponse && r.phase <= phaseActive:
 		r.receiveWitnessResponse(from, message)
-	case message.IsResponse || !h.config.Cluster.HasShard(shard) || shard.GetSiteIndex() != from.GetSiteIndex():
-	default:
+	case !message.IsResponse && shard.GetSiteIndex() == from.GetSiteIndex():
 		h.serveWitnessRequest(from, shard, message)
 	}
 }
 
 // saveEvidence replaces this node's record of shard.
 func (h *Host) saveEvidence(shard topology.ShardID, known evidence) {
-	saved := h.witness.getEvidence(shard)
-	if known.getPoint() != saved.getPoint() || known.Incarnation != saved.Incarnation {
-		changed := []witnessRecord{{Shard: shard, Evidence: known, savedAt: h.clock}}
-		h.witness.restoreRecords(changed)
-		h.saveWitnessRecords(changed)
+	if saved := h.witness.getRecord(shard); known.getPoint() != saved.Evidence.getPoint() || known.Incarnation != saved.Evidence.Incarnation {
+		h.replaceWitnessRecord(witnessRecord{Shard: shard, Evidence: known, Selection: h.selectSiteWitnesses(shard, saved.Selection), savedAt: h.clock})
 	}
+}
+
+func (h *Host) replaceWitnessRecord(record witnessRecord) {
+	changed := []witnessRecord{record}
+	h.witness.restoreRecords(changed)
+	h.saveWitnessRecords(changed)
 }
 
 func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -54,10 +55,30 @@ func (simulator *Simulator) trackDrain(drained topology.NodeID) {
 	for _, id := range simulator.cluster.ListShards() {
 		node.drainIndexes[id] = simulator.getGroup(id).status.AppliedIndex
 	}
+	if node.process == nil {
+		return
+	}
+	// A drained node that stays in contact with its whole site has had the opportunity to pass its records on.
+	tracked, siteNodes := &contact{leader: node.process}, simulator.listUndrainedNodes(drained.GetSiteIndex())
+	for _, id := range siteNodes {
+		if peer := simulator.nodes[id]; peer.process != nil && peer.staleCluster == nil {
+			tracked.peers = append(tracked.peers, peer.process)
+		}
+	}
+	tracked.dropSeparatedPeers()
+	simulator.contacts = append(simulator.contacts, tracked)
+	cluster := simulator.cluster
+	simulator.Schedule(witnessDelay, func() {
+		simulator.contacts = simulator.contacts[1:]
+		if len(tracked.peers) == len(siteNodes) && len(siteNodes) == len(simulator.listUndrainedNodes(drained.GetSiteIndex()))+1 &&
+			len(cluster.ListNodes()) == len(simulator.cluster.ListNodes()) {
+			maps.DeleteFunc(node.drainIndexes, func(id topology.ShardID, _ uint64) bool { return node.isInformed(id, 0) })
+		}
+	})
 }
 
-// countUnreplacedNodes counts a site's nodes that were drained after a shard's last contact with the site. Their
-// successors as witnesses may have no record.
+// countUnreplacedNodes counts a site's nodes that were drained after a shard's last contact with the site, and could
+// not pass their records on. Their successors as witnesses may have none.
 func (simulator *Simulator) countUnreplacedNodes(siteIndex int, id topology.ShardID) int {
 	nodes := simulator.ListSiteNodes(siteIndex)
 	return simulator.countNodes(nodes, func(drained *node) bool {

@@ -310,3 +310,30 @@ func TestRepeatedBootstrapCreatesNoShardOfAWipedSite(t *testing.T) {
 	restoreLatest()
 	scenario.finish()
 }
+
+// No founding member is left, and a reboot has erased the watermarks, so only the witnesses know the voters.
+func TestAddedNodesOnEmptyDirectoriesReportAHalt(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	for _, id := range founders {
+		scenario.AddSpare(0)
+		scenario.Drain(id)
+		scenario.pollUntil("the node holds no replica", time.Minute, func() bool { return len(scenario.GetStatus(id).Replicas) == 0 })
+		scenario.Remove(id)
+	}
+	grant, voters := scenario.grantAtShard(0, 1), scenario.ListSiteNodes(0)[len(founders):]
+	scenario.RunFor(witnessDelay)
+	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, voters)
+	for _, id := range voters {
+		scenario.WipeDisk(id)
+	}
+	scenario.startNodes(voters)
+	scenario.RunFor(5 * time.Second)
+	for _, id := range voters {
+		status, _ := scenario.nodes[id].findReplica(0)
+		scenario.require(status.IsHalted, "node=%d has status=%+v, expected a halted shard", id, status)
+	}
+	restoreLatest()
+	scenario.startNodes(voters)
+	scenario.expectReplay(grant)
+}

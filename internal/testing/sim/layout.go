@@ -59,6 +59,7 @@ func (simulator *Simulator) AddSpare(siteIndex int) {
 	simulator.recordFault("add spare", id)
 	simulator.editSite(siteIndex, simulator.config.appendNode)
 	simulator.addNode(id)
+	simulator.nodes[id].isAdded = true
 }
 
 // Drain makes a node give up its replicas.

@@ -41,6 +41,7 @@ type node struct {
 	// isCorrupted is set from a bit flip until the disk is replaced.
 	isCorrupted     bool
 	hasReplacedDisk bool
+	isAdded         bool
 	// informedIndexes holds the last commit of each shard that the disk has had the opportunity to record.
 	informedIndexes map[topology.ShardID]uint64
 	// drainIndexes holds the last commit of each shard before the node was drained.

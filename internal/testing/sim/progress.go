@@ -32,10 +32,10 @@ func (simulator *Simulator) Heal() {
 }
 
 // vouchForUnconfirmedShards ends the one stall that outlasts a heal: too few witnesses or voters have a record of a
-// shard, because they are new or wiped.
+// shard, because they are new or wiped. Intact disks alone never need an operator.
 func (simulator *Simulator) vouchForUnconfirmedShards() {
 	for _, id := range simulator.cluster.ListShards() {
-		if simulator.config.SkipsStateChecks || simulator.hasLeadership(id) || simulator.hasQuorum(id) {
+		if simulator.config.SkipsStateChecks || simulator.hasLeadership(id) || simulator.hasQuorum(id) || !simulator.mayLackRecord(id) {
 			continue
 		}
 		hasIntactMajority := simulator.hasMajority(id, (*node).isIntact)
@@ -46,6 +46,14 @@ func (simulator *Simulator) vouchForUnconfirmedShards() {
 			}
 		}
 	}
+}
+
+// mayLackRecord reports whether a node that is new, has lost writes or has replaced a drained one may know nothing of a shard.
+func (simulator *Simulator) mayLackRecord(id topology.ShardID) bool {
+	return simulator.countNodes(simulator.cluster.ListNodes(), func(node *node) bool {
+		isNew := node.isAdded || node.hasReplacedDisk || node.isCorrupted
+		return isNew && !node.isInformed(id, 0) || simulator.countUnreplacedNodes(node.id.GetSiteIndex(), id) > 0
+	}) > 0
 }
 
 // healRunningNodes ends every fault, but leaves stopped nodes and hung disks as they are.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,62 +53,75 @@ func TestRebootedSiteServesWhileARemoteNodeIsDown(t *testing.T) {
 	scenario.WaitForCommits("two of three remote witnesses run", 0)
 }
 
-func TestSuccessorsOfDrainedWitnessesConfirmOnlyAfterAReport(t *testing.T) {
+func TestWitnessesThatAreDrainedDuringAnOutagePassTheirRecordsOn(t *testing.T) {
 	t.Parallel()
-	for _, isDownDuringDrain := range []bool{false, true} {
-		scenario := newScenario(t, Config{ShardCounts: []int{3, 5}}, 900)
-		nodes := scenario.ListSiteNodes(0)
-		crashSite := func() {
-			for _, node := range nodes {
-				scenario.Crash(node)
-			}
+	witnesses := []topology.NodeID{topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 1)}
+	for name, drainWitness := range map[string]func(*scenario, topology.NodeID){
+		"running": func(scenario *scenario, id topology.NodeID) { scenario.Drain(id) },
+		"stopped": func(scenario *scenario, id topology.NodeID) {
+			scenario.Crash(id)
+			scenario.Drain(id)
+			scenario.Start(id)
+		},
+	} {
+		for _, delay := range []time.Duration{0, 3 * time.Second} {
+			t.Run(fmt.Sprint(name, delay), func(t *testing.T) {
+				scenario := newScenario(t, Config{ShardCounts: []int{3, 5}}, 900)
+				scenario.RunFor(3 * time.Second)
+				scenario.stopAndBackUp((*Simulator).Crash, founders)
+				for _, id := range witnesses {
+					drainWitness(scenario, id)
+					scenario.RunFor(delay)
+				}
+				scenario.RunFor(3 * time.Second)
+				scenario.stopAndBackUp((*Simulator).Crash, witnesses)
+				scenario.startNodes(founders)
+				scenario.WaitForCommits("the successors have the records", 0)
+			})
 		}
-		scenario.RunFor(3 * time.Second)
-		if isDownDuringDrain {
-			crashSite()
-		}
-		scenario.Drain(topology.MakeNodeID(1, 0))
-		scenario.Drain(topology.MakeNodeID(1, 1))
-		scenario.RunFor(3 * time.Second)
-		crashSite()
-		scenario.startNodes(nodes)
-		if isDownDuringDrain {
-			scenario.RunFor(progressDelay)
-			scenario.require(!scenario.hasLeadership(0) && !scenario.hasQuorum(0), "expected a permitted stall with one of three records")
-			for _, node := range nodes {
-				scenario.require(scenario.Vouch(node, 0) == nil, "node=%d refused the vouch", node)
-			}
-		}
-		scenario.WaitForCommits("the new witnesses have a record, or an operator has vouched", 0)
 	}
 }
 
-// The oracle does not know which nodes are witnesses, so it would permit a stall in the second case.
-func TestDrainsDuringAnOutageNeedNoVouchIfTheWitnessesRemain(t *testing.T) {
+// By then the record may be outdated, so it would confirm restored disks.
+func TestDrainedWitnessPassesItsRecordOnOnlyOnce(t *testing.T) {
 	t.Parallel()
-	for _, testCase := range []struct {
-		nodeIndexes []int
-		isUndrained bool
-	}{{[]int{0, 1}, true}, {[]int{3, 4}, false}} {
-		scenario := newScenario(t, Config{ShardCounts: []int{3, 5}}, 900)
-		nodes := scenario.ListSiteNodes(0)
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 5}}, 900)
+	scenario.RunFor(3 * time.Second)
+	scenario.Drain(topology.MakeNodeID(1, 0))
+	scenario.Drain(topology.MakeNodeID(1, 1))
+	scenario.RunFor(10 * time.Second)
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	for _, index := range []int{3, 4, 0, 1} {
+		id := topology.MakeNodeID(1, index)
+		if scenario.Crash(id); index >= 3 {
+			scenario.WipeDisk(id)
+		}
+		scenario.Start(id)
 		scenario.RunFor(3 * time.Second)
-		for _, node := range nodes {
-			scenario.Crash(node)
-		}
-		for _, index := range testCase.nodeIndexes {
-			scenario.Drain(topology.MakeNodeID(1, index))
-		}
-		scenario.startNodes(nodes)
-		if testCase.isUndrained {
-			scenario.RunFor(progressDelay)
-			scenario.require(!scenario.hasLeadership(0), "expected a stall while two witnesses are drained")
-			for _, index := range testCase.nodeIndexes {
-				scenario.Undrain(topology.MakeNodeID(1, index))
-			}
-		}
-		scenario.WaitForCommits("the witnesses of shard 0 are undrained", 0)
 	}
+	scenario.startNodes(founders)
+	scenario.RunFor(3 * time.Second)
+	scenario.expectStoppedShard(0, "have no record")
+}
+
+// Those witnesses cannot pass their records on.
+func TestUndrainEndsTheStallAfterStoppedWitnessesWereDrained(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 5}}, 900)
+	witnesses := []topology.NodeID{topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 1)}
+	scenario.RunFor(3 * time.Second)
+	scenario.stopAndBackUp((*Simulator).Crash, slices.Concat(founders, witnesses))
+	for _, id := range witnesses {
+		scenario.Drain(id)
+	}
+	scenario.startNodes(founders)
+	scenario.RunFor(progressDelay)
+	scenario.require(!scenario.hasLeadership(0) && !scenario.hasQuorum(0), "expected a permitted stall with one of three records")
+	for _, id := range witnesses {
+		scenario.Undrain(id)
+	}
+	scenario.startNodes(witnesses)
+	scenario.WaitForCommits("the witnesses of shard 0 are back", 0)
 }
 
 func TestRemoteWitnessesEndASwapWhileSparesAreDown(t *testing.T) {
