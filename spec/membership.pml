@@ -15,7 +15,7 @@ mtype = {
   bug_outgoing_voters_not_polled,        /* ONE_REPLACEMENT */
   bug_learner_skips_poll,                /* ONE_REPLACEMENT */
   reach_dead_voter_replaced,             /* ONE_REPLACEMENT */
-  reach_loss_after_witness_wipe,         /* ONE_REPLACEMENT */
+  reach_loss_after_witness_restore,      /* ONE_REPLACEMENT */
   correct_restarts,                      /* RESTARTS */
   correct_two_replacements,              /* TWO_REPLACEMENTS */
   bug_founders_skip_witnesses,           /* TWO_REPLACEMENTS */
@@ -24,7 +24,7 @@ mtype = {
   bug_demoted_leader_continues,          /* FOUNDER_RETURNS */
   correct_delayed_responses,             /* DELAYED_RESPONSES */
   bug_campaign_in_older_membership,      /* DELAYED_RESPONSES */
-  reach_loss_after_overlapping_wipes,    /* DELAYED_RESPONSES */
+  bug_round_spans_a_restart,             /* DELAYED_RESPONSES */
   correct_four_nodes,                    /* FOUR_NODES */
   bug_sole_witness_not_required,         /* FOUR_NODES */
   correct_old_voter_wiped,               /* OLD_VOTER_WIPED */
@@ -124,7 +124,7 @@ mtype = {
 #define NODES 6 /* those without a replica are only witnesses */
 #endif
 #ifndef LOST_RECORDS
-#define LOST_RECORDS is(reach_loss_after_witness_wipe) /* outside each voter set */
+#define LOST_RECORDS is(reach_loss_after_witness_restore) /* rolled back, outside each voter set */
 #endif
 
 #define get_voter_set(index) (VOTER_SETS >> 6 * (index) & 63)
@@ -134,7 +134,7 @@ mtype = {
 typedef Round {
   byte pollers; /* empty, or the one replica whose round this is */
   byte newest_version;
-  byte protected_voters; /* assumed to keep their disks during the round */
+  byte restarted_voters; /* began a run after the round did, and respond in that run */
   byte responders, proven_responders, new_run_responders;
   byte term, pending_version, target, run_table; /* merged from the responses */
   byte witnessed_sets /* the voter sets outside which enough witnesses knew no newer membership */
@@ -214,7 +214,6 @@ inline begin_round() {
   select_value(self.newest_version, entries[committed].version);
   d_step {
     round.pollers = get_bit(_pid);
-    round.protected_voters = (has_bit(lost_nodes & current_voters, _pid) -> current_voters : 0);
     round.newest_version = selection; round.pending_version = selection; selection = 0;
     for (number : 1 .. committed) {
       if
@@ -230,7 +229,7 @@ inline begin_round() {
 }
 
 inline clear_round() {
-  round.protected_voters = 0; round.pollers = 0; round.newest_version = 0; round.witnessed_sets = 0;
+  round.restarted_voters = 0; round.pollers = 0; round.newest_version = 0; round.witnessed_sets = 0;
   round.responders = 0; round.proven_responders = 0; round.new_run_responders = 0;
   round.term = 0; round.pending_version = 0; round.target = 0; round.run_table = 0
 }
@@ -256,7 +255,8 @@ inline evaluate_round() {
 #define is_learner (!has_bit(relevant_voters, _pid))
 #define is_round_complete \
   (is_confirmed && (self.is_proven || is_learner || is(bug_unproven_voter_polls_majority)) || \
-   (relevant_voters & ~round.responders) == 0 && (is_confirmed || has_witnesses) || \
+   (relevant_voters & ~round.responders) == 0 && (is_confirmed || has_witnesses) && \
+     ((relevant_voters & round.restarted_voters) == 0 || is(bug_round_spans_a_restart)) || \
    is(bug_learner_skips_poll) && is_learner || is(bug_proven_voter_skips_poll) && self.is_proven)
 
 inline end_round() {
@@ -324,7 +324,8 @@ inline restart_replica(has_proof) {
   new_run_nodes = new_run_nodes | (self.is_proven -> 0 : moved_nodes & get_bit(_pid));
   if
   :: round.pollers == get_bit(_pid) -> clear_round()
-  :: else
+  :: else ->
+     round.restarted_voters = round.restarted_voters | (round.pollers != 0 && !has_proof) << _pid & ~round.responders
   fi
 }
 
@@ -335,9 +336,7 @@ inline copy_disk(destination, source) {
   destination.newest_version = source.newest_version
 }
 
-#define can_lose_writes \
-  (is_loss_tolerated(lost_nodes | get_bit(_pid), proposed_version) && \
-   (!has_bit(round.protected_voters & ~round.pollers, _pid) || is(reach_loss_after_overlapping_wipes)))
+#define can_lose_writes is_loss_tolerated(lost_nodes | get_bit(_pid), proposed_version)
 
 inline inject_fault() {
   if

@@ -2,15 +2,19 @@
  * Evidence (recovery.md) when any number of a shard's three disks are restored or wiped together.
  *
  * The shard has committed a prefix of a log of LOG_LENGTH entries, so a position is a length. Every
- * replica then restarts on any prefix of its log, with its watermark, a stale one, or none. Each
- * witness has recorded any committed position, or none. The properties are in check_leader.
+ * replica then restarts on any prefix of its log, with its watermark, a stale one, or none. A disk that
+ * has lost writes may be marked, and so may any other. Each witness has recorded any committed position,
+ * or none. The properties are in check_leader.
  */
 mtype = {
   correct,
   correct_one_site, /* ONE_SITE */
   bug_witnesses_not_required,
   bug_proven_quorum_skips_witnesses,
+  bug_timeout_confirms_watermarks,
   bug_missing_record_counted,
+  bug_one_site_without_records, /* ONE_SITE */
+  bug_marked_disk_counted,
   bug_empty_voter_counted,
   bug_evidence_ignored,
   bug_response_omits_evidence,
@@ -31,7 +35,7 @@ mtype = {
 typedef Replica {
   byte last;
   byte evidence; /* starts as the watermark's committed position */
-  bool is_proven, has_polled;
+  bool is_proven, is_marked, has_polled;
   byte target
 };
 
@@ -39,6 +43,8 @@ Replica replicas[REPLICAS];
 byte records[WITNESSES];
 byte committed, watermarked_commit;
 bool has_restarted, has_stale_watermark;
+byte unmarked_voters; /* with a log at the restart */
+bool has_unmarked_loss;
 bool are_witnesses_reachable; /* each responds within the timeout */
 byte selection, synced_length, responders, witness_responders; /* nondeterministic choices; 0 between steps */
 hidden byte i, proven_responders, logged_voters, counted_witnesses, recorded_witnesses, informed_witnesses;
@@ -51,10 +57,12 @@ hidden byte voter_count;
 #define is_electable(voter, position) \
   (voter.has_polled && position >= voter.target && (position >= voter.evidence || is(bug_evidence_ignored)))
 
+#define has_log(voter) (voter.last > 0 && (!voter.is_marked || voter.is_proven || is(bug_marked_disk_counted)))
+
 inline find_records() {
   recorded_witnesses = 0; logged_voters = 0;
   for (i : 0 .. WITNESSES - 1) { recorded_witnesses = recorded_witnesses | (records[i] > 0) << i }
-  for (i : 0 .. REPLICAS - 1) { logged_voters = logged_voters | (replicas[i].last > 0) << i }
+  for (i : 0 .. REPLICAS - 1) { logged_voters = logged_voters | has_log(replicas[i]) << i }
 }
 
 /* Of three, a majority and half (rounded up) are the same. */
@@ -65,7 +73,8 @@ inline find_records() {
 #endif
 #define has_witness_quorum \
   (has_two_bits(counted_witnesses & CONFIRMING_WITNESSES) || is(bug_witnesses_not_required) || \
-   is_one_site && (CONFIRMING_WITNESSES & ~witness_responders) == 0)
+   is_one_site && (CONFIRMING_WITNESSES & ~witness_responders) == 0 && \
+     ((counted_witnesses & CONFIRMING_WITNESSES) != 0 || is(bug_one_site_without_records)))
 #define has_log_quorum (has_two_bits(logged_voters) || is(bug_empty_voter_counted))
 #define has_wait_ended (witness_responders == ALL_WITNESSES || !are_witnesses_reachable)
 
@@ -97,6 +106,7 @@ inline end_round() {
       witness_responders & (is(bug_missing_record_counted) -> ALL_WITNESSES : recorded_witnesses);
     if
     :: has_two_bits(proven_responders) && (self.is_proven || responders == ALL_REPLICAS) &&
+         (has_witness_quorum || is(bug_timeout_confirms_watermarks)) &&
          (has_wait_ended || is(bug_proven_quorum_skips_witnesses)) ||
        responders == ALL_REPLICAS && has_log_quorum && has_witness_quorum && has_wait_ended -> adopt_responses()
     :: else
@@ -114,13 +124,15 @@ inline check_leader() {
   if
   :: self.last < committed ->
      assert(!are_witnesses_reachable || informed_witnesses == 0);
+     assert(has_unmarked_loss); /* So the latest directories can return in any order. */
+     assert((recorded_witnesses & CONFIRMING_WITNESSES) != 0);
+     assert(is_one_site || has_two_bits(recorded_witnesses & CONFIRMING_WITNESSES));
+     assert(!has_two_bits(informed_witnesses & CONFIRMING_WITNESSES));
      if
      :: has_stale_watermark -> assert(!is(reach_loss_with_stale_watermarks))
      :: else -> /* The permitted loss, which looks like a power loss. */
         assert(watermarked_commit <= self.last);
-        assert(has_two_bits(logged_voters));
-        assert(is_one_site || has_two_bits(recorded_witnesses & CONFIRMING_WITNESSES));
-        assert(!has_two_bits(informed_witnesses & CONFIRMING_WITNESSES));
+        assert(has_two_bits(unmarked_voters));
         assert(!is(reach_loss_of_unreported_entry))
      fi
   :: else -> assert(!is(reach_leader_after_restore) || committed < LOG_LENGTH || logged_voters == ALL_REPLICAS)
@@ -165,7 +177,10 @@ inline restart_replica(index) {
   :: 0 < replicas[index].last && replicas[index].last < synced_length -> /* a machine that the node had left */
      replicas[index].is_proven = true; has_stale_watermark = true
   :: true /* a reboot */
-  fi
+  :: replicas[index].is_marked = replicas[index].last > 0
+  fi;
+  unmarked_voters = unmarked_voters | (replicas[index].last > 0 && !replicas[index].is_marked) << index;
+  has_unmarked_loss = has_unmarked_loss || has_bit(unmarked_voters, index) && replicas[index].last < synced_length
 }
 
 inline select_record(index, highest) {

@@ -104,6 +104,7 @@ var failpoints = []entry{
 	{"timeout_confirms_watermarks", "testing/sim", "TestMoveRevertedDuringACutSellsNothing"},
 	{"local_witnesses_without_records", "testing/sim", "TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing"},
 	{"witness_record_not_passed_on", "testing/sim", "TestWitnessesThatAreDrainedDuringAnOutagePassTheirRecordsOn"},
+	{"round_spans_a_restart", "replication/shard", "TestAnswersFromBeforeAnotherVotersRestartEndNoRound"},
 	{"halted_neighbor_ignored", "testing/sim", "TestRemedyForAHaltedShardKeepsTheOtherShards"},
 	{"shard_created_without_bootstrap", "testing/sim", "TestClusterOnEmptyDirectoriesCreatesNoShard"},
 	{"history_identified_by_index", "testing/sim", "TestForkHaltsHoweverLongItHasGrown"},

@@ -171,7 +171,7 @@ func TestCommitAfterTheAnswersHaltsNoShard(t *testing.T) {
 	}
 	s.waitForCommit(time.Second, 0)
 	node.runOnLoop(node.host, func() {
-		r.receiveWitnessResponse(0, &witnessMessage{IsResponse: true, Nonce: r.recovery.nonce, Evidence: s.nodes[0].host.findReplica(0).getEvidence()})
+		r.receiveWitnessResponse(0, &witnessMessage{IsResponse: true, Nonce: r.recovery.witnessNonce, Evidence: s.nodes[0].host.findReplica(0).getEvidence()})
 	})
 	for _, answer := range answers {
 		node.deliverEnvelope(answer)

@@ -10,8 +10,10 @@ import (
 
 // pollRound collects the responses to one nonce, so that only those given after the round began count.
 type pollRound struct {
-	nonce   uint64
-	answers map[memberID]pollResult
+	nonce uint64
+	// witnessNonce differs from nonce once the voters have been polled again.
+	witnessNonce uint64
+	answers      map[memberID]pollResult
 	// witnessHasRecord has a key for each witness that has responded.
 	witnessHasRecord map[topology.NodeID]bool
 	// witnessDeadline is a Host.clock value, or 0 until the round has the responses that it requires.
@@ -19,6 +21,8 @@ type pollRound struct {
 	isComplete      bool
 	// priorCommit is the evidence when the round began. Only that is certain to be older than the answers.
 	priorCommit position
+	// priorRuns holds the runs that were known when the round began.
+	priorRuns runTable
 }
 
 // pollResult is a member's answer in the current round.
@@ -32,8 +36,23 @@ type pollResult struct {
 func (r *replica) beginPollRound() {
 	r.recovery.pollRound = pollRound{
 		nonce: r.host.config.Random.Uint64(), answers: map[memberID]pollResult{}, witnessHasRecord: map[topology.NodeID]bool{},
-		priorCommit: r.committed.position,
+		priorCommit: r.committed.position, priorRuns: r.runs,
 	}
+	r.recovery.witnessNonce = r.recovery.nonce
+}
+
+// hasNewRun reports whether the latest run of id may have begun after the round did. Its disk may then have
+// lost a write that another voter acknowledged after its own answer.
+func (r *replica) hasNewRun(id memberID) bool {
+	return r.runs.getID(id) > r.recovery.priorRuns.getID(id) && !failpoint.IsEnabled("round_spans_a_restart")
+}
+
+// pollVotersAgain keeps the witnesses' responses.
+func (r *replica) pollVotersAgain() {
+	previous := r.recovery.pollRound
+	r.beginPollRound()
+	r.recovery.witnessNonce, r.recovery.witnessHasRecord, r.recovery.witnessDeadline = previous.witnessNonce, previous.witnessHasRecord, previous.witnessDeadline
+	r.sendVoterPolls()
 }
 
 // repeatPoll runs at each election timeout.
@@ -51,9 +70,9 @@ func (r *replica) repeatPoll() {
 	r.completePollRound()
 }
 
-// sendPolls also repeats the request to members that have answered, since they may know a newer
+// sendVoterPolls also repeats the request to members that have answered, since they may know a newer
 // membership by now.
-func (r *replica) sendPolls() {
+func (r *replica) sendVoterPolls() {
 	recipients := r.listPolledVoters()
 	if sender := r.recovery.lastSender; sender != 0 {
 		recipients = insertMember(recipients, sender)
@@ -61,6 +80,10 @@ func (r *replica) sendPolls() {
 	for _, member := range recipients {
 		r.sendEnvelope(&envelope{To: member, PollRequest: &pollRequest{Nonce: r.recovery.nonce, Newest: r.newest}})
 	}
+}
+
+func (r *replica) sendPolls() {
+	r.sendVoterPolls()
 	if r.phase == phaseActive {
 		return
 	}
@@ -77,7 +100,7 @@ func (r *replica) sendPolls() {
 }
 
 func (r *replica) sendWitnessRequest(to topology.NodeID, request witnessMessage) {
-	request.Nonce = r.recovery.nonce
+	request.Nonce = r.recovery.witnessNonce
 	r.host.sendEnvelope(to, &envelope{Shard: r.shard, Witness: &request})
 }
 
@@ -128,7 +151,7 @@ func (r *replica) receivePollAnswer(received *envelope) {
 }
 
 func (r *replica) receiveWitnessResponse(from topology.NodeID, response *witnessMessage) {
-	if response.Nonce != r.recovery.nonce && !failpoint.IsEnabled("witness_poll_without_nonce") {
+	if response.Nonce != r.recovery.witnessNonce && !failpoint.IsEnabled("witness_poll_without_nonce") {
 		return
 	}
 	if !response.IsDeselected || !slices.Contains(r.witnesses.remote, from) {

@@ -77,6 +77,8 @@ func (r *replica) completePollRound() {
 	r.restartSupersededRun()
 	switch {
 	case r.phase > phaseCatchingUp || r.recovery.isComplete || !r.newest.hasMember(r.id):
+	case len(r.listSilentVoters()) == 0 && slices.ContainsFunc(r.listPolledVoters(), r.hasNewRun):
+		r.pollVotersAgain()
 	case r.isPollComplete():
 		r.adoptAnswers(r.findLongestLog(r.hasAnswered))
 	case len(r.listSilentVoters()) == 0 || r.hasPolledQuorum(r.hasProof) || (!r.isHalted() && slices.ContainsFunc(r.listPolledVoters(), r.isHaltedResponder)):
@@ -219,8 +221,7 @@ func (r *replica) checkForLostLog(longest position) {
 	isCertain := r.recovery.conflict != nil || (!longest.reaches(prior) && !r.log.getLast().reaches(prior) && r.committed.reaches(prior))
 	r.recovery.isLogLost = isLacking && (isCertain || failpoint.IsEnabled("halt_on_later_evidence"))
 	if isLacking && !r.recovery.isLogLost {
-		r.beginPollRound()
-		r.sendPolls()
+		r.pollVotersAgain()
 	}
 	if r.isHalted() && !wasHalted {
 		failpoint.Count("committed_entries_lost")

@@ -246,3 +246,22 @@ func TestRestoredFollowerOfAnIdleShardCatchesUp(t *testing.T) {
 	s.nodes[1].restartWith(oldDisk)
 	s.waitUntil(2*time.Second, "node 1 has caught up", func() bool { return s.nodes[1].host.GetStatus()[0].Problem == "" })
 }
+
+// Node 2 answers, and then acknowledges a batch that node 0 commits and loses before its own answer.
+func TestAnswersFromBeforeAnotherVotersRestartEndNoRound(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	oldDisk, poller := s.nodes[0].fs.Clone(), s.nodes[1]
+	s.isDropped = func(from, to topology.NodeID, _ *envelope) bool { return from == 0 && to == 1 }
+	poller.restartWith(poller.fs)
+	r := poller.host.findReplica(0)
+	s.waitUntil(time.Second, "node 2 has answered", func() bool { return r.hasAnswered(makeMemberID(0, 2)) })
+	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == 1 }
+	s.waitForCommit(time.Second, 0)
+	s.isDropped = func(from, to topology.NodeID, _ *envelope) bool { return from == 2 || to == 2 }
+	s.nodes[0].restartWith(oldDisk)
+	if s.runFor(3 * time.Second); r.phase != phasePolling {
+		t.Fatalf("phase=%d and target=%v, expected the poll to wait for node 2", r.phase, r.recovery.target)
+	}
+	s.isDropped = nil
+	s.requireSteadyState(5 * time.Second)
+}

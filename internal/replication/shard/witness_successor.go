@@ -30,6 +30,9 @@ func (h *Host) planSuccessions() (changed []witnessRecord) {
 			record.Selection = selection
 			changed = append(changed, *record)
 		}
+		if len(record.Selection) == 0 {
+			continue
+		}
 		current := selectRemoteWitnesses(h.config.Cluster, record.Shard, h.config.Node.GetSiteIndex())
 		leaving, joining := subtractNodes(record.Selection, current), subtractNodes(current, record.Selection)
 		if rank := slices.Index(leaving, h.config.Node); rank >= 0 && rank < len(joining) && !failpoint.IsEnabled("witness_record_not_passed_on") {

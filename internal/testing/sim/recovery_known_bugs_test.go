@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
+)
+
+// Each TestKnownBug here is one of the README's known issues. journal/bug-undetectable-losses.md and journal/bug-necessary-stalls.md
+// have the executions that no node can tell apart from these.
+
+const (
+	lossSymptom  = "an acknowledged grant is lost"
+	stallSymptom = "has committed nothing"
+)
+
+// requireNoLoss accepts a retryable response.
+func (scenario *scenario) requireNoLoss(node topology.NodeID, grant *Call) {
+	scenario.t.Helper()
+	scenario.RunFor(3 * time.Second)
+	read := scenario.submitOnce(node, protocol.Request{Operation: protocol.OperationGetGrant, ID: grant.Request.ID})
+	scenario.require(read.Response.Code != protocol.CodeGrantNotFound, "%s: %v", lossSymptom, read)
+}
+
+func expectScenarioFailure(t *testing.T, symptom string, shardCounts []int, run func(*scenario)) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, symptom, func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: shardCounts, SkipsStateChecks: symptom == lossSymptom}, 9000)
+		scenario.RunFor(3 * time.Second)
+		run(scenario)
+	})
+}
+
+func TestKnownBugVolumeRestoreAfterACut(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3, 3, 3}, func(scenario *scenario) {
+		restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(founders)
+		grant := scenario.grantAtShard(0, 5)
+		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		restoreOld()
+		heal()
+		scenario.startNodes(founders)
+		scenario.requireNoLoss(0, grant)
+	})
+}
+
+// The remote witnesses have not heard of the new voters, which are down.
+func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
+		for range founders {
+			scenario.AddSpare(0)
+		}
+		nodes := scenario.ListSiteNodes(0)
+		restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(nodes)
+		for _, id := range founders {
+			scenario.Drain(id)
+			scenario.pollUntil("the node holds no replica", time.Minute, func() bool { return len(scenario.GetStatus(id).Replicas) == 0 })
+		}
+		grant := scenario.grantAtShard(0, 5)
+		scenario.stopAndBackUp((*Simulator).Crash, nodes)
+		restoreOld()
+		heal()
+		scenario.startNodes(founders)
+		scenario.requireNoLoss(0, grant)
+	})
+}
+
+// A snapshot of the memory restores the watermark with the disk.
+func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
+		restoreOld, watermarks := scenario.BackUpDisk(1), slices.Clone(scenario.nodes[1].watermarks)
+		scenario.Partition(founders)
+		reconnect := scenario.Partition(founders[2:])
+		grant := scenario.grantAtShard(0, 5)
+		scenario.Kill(0)
+		restoreOld()
+		scenario.nodes[1].watermarks = watermarks
+		reconnect()
+		scenario.Start(1)
+		scenario.requireNoLoss(1, grant)
+	})
+}
+
+func TestKnownBugRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
+		var moveBacks []func()
+		for _, id := range founders {
+			moveBacks = append(moveBacks, scenario.MoveToNewMachine(id))
+		}
+		scenario.startNodes(founders)
+		grant := scenario.grantAtShard(0, 5)
+		for _, moveBack := range moveBacks {
+			moveBack()
+		}
+		scenario.startNodes(founders)
+		scenario.requireNoLoss(0, grant)
+	})
+}
+
+func TestKnownBugVouchAfterTwoDeadMachines(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
+		scenario.Kill(2)
+		grant := scenario.grantAtShard(0, 5)
+		for _, id := range founders[:2] {
+			scenario.Crash(id)
+			scenario.WipeDisk(id)
+		}
+		scenario.startNodes(founders)
+		scenario.RunFor(time.Second)
+		for _, id := range founders {
+			_ = scenario.Vouch(id, 0) // A refusal would lose nothing.
+		}
+		scenario.requireNoLoss(2, grant)
+	})
+}
+
+func TestKnownBugDestroyedSiteLosesItsOutcomes(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected a replay", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 9000)
+		grant := scenario.grantAtShard(0, 1)
+		scenario.RunFor(witnessDelay)
+		for _, id := range founders {
+			scenario.Crash(id)
+			scenario.WipeDisk(id)
+		}
+		scenario.startNodes(founders)
+		scenario.RunFor(10 * time.Second)
+		retry := scenario.submitOnce(topology.MakeNodeID(1, 0), grant.Request)
+		scenario.require(retry.Response.Replayed, "%v, expected a replay", retry)
+	})
+}
+
+func TestKnownBugRebootWhileAVoterIsDown(t *testing.T) {
+	expectScenarioFailure(t, stallSymptom, []int{3, 3, 3}, func(scenario *scenario) {
+		scenario.Kill(2)
+		scenario.RunFor(20 * time.Second)
+		scenario.Crash(1)
+		scenario.Start(1)
+		scenario.WaitForCommits("two voters run on intact disks", 0)
+	})
+}
+
+func TestKnownBugTwoRebootsDuringACut(t *testing.T) {
+	expectScenarioFailure(t, stallSymptom, []int{3, 3, 3}, func(scenario *scenario) {
+		scenario.Partition(founders)
+		scenario.stopAndBackUp((*Simulator).Crash, founders[1:])
+		scenario.startNodes(founders)
+		scenario.WaitForCommits("every voter runs on an intact disk", 0)
+	})
+}
+
+func TestKnownBugSecondFailureDuringAJointMembership(t *testing.T) {
+	expectScenarioFailure(t, stallSymptom, []int{3, 3, 3}, func(scenario *scenario) {
+		scenario.crashSecondVoterAfterPromotion(0)
+	})
+}
+
+// The joint membership used to last until the leader's next tick.
+func TestJointMembershipEndsWithinOneCommit(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 9000)
+		scenario.crashSecondVoterAfterPromotion(15 * time.Millisecond)
+	})
+}
+
+func (scenario *scenario) crashSecondVoterAfterPromotion(delay time.Duration) {
+	scenario.AddSpare(0)
+	scenario.Kill(2)
+	scenario.WaitUntil("the spare is a voter", time.Minute, func() bool { return slices.Contains(scenario.getGroup(0).status.Voters, 3) })
+	scenario.RunFor(delay)
+	scenario.Kill(1)
+	scenario.WaitForCommits("two of the three new voters run", 0)
+}
