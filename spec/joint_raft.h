@@ -88,8 +88,7 @@ hidden byte node, number, possible_voters, unspent_voters, next_position;
   (!has_two_bits((nodes) & (current_voters | get_incoming_voters(proposed))))
 #define is_voter has_bit(get_voters(self.applied_version), _pid)
 #define can_campaign \
-  (self.phase == CAUGHT_UP && is_voter && \
-   (self.applied_version == self.newest_version || is(bug_campaign_in_older_membership)))
+  (self.phase == CAUGHT_UP && is_voter && self.applied_version == self.newest_version)
 #define is_demoted(sender, sender_version, receiver) \
   (sender_version < receiver.newest_version && !has_bit(get_voters(receiver.newest_version), sender))
 #define can_vote_for(voter, index, position) \

@@ -23,7 +23,6 @@ mtype = {
   correct_founder_returns,               /* FOUNDER_RETURNS */
   bug_demoted_leader_continues,          /* FOUNDER_RETURNS */
   correct_delayed_responses,             /* DELAYED_RESPONSES */
-  bug_campaign_in_older_membership,      /* DELAYED_RESPONSES */
   bug_round_spans_a_restart,             /* DELAYED_RESPONSES */
   correct_four_nodes,                    /* FOUR_NODES */
   bug_sole_witness_not_required,         /* FOUR_NODES */

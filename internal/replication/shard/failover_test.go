@@ -227,3 +227,15 @@ func TestBackoffOfAVoterEndsWhenItsCandidateRestarts(t *testing.T) {
 	s.nodes[1].restartWith(s.nodes[1].fs) // It polls, but cannot campaign while node 0 is silent.
 	s.waitUntil(time.Second, "node 2 starts a pre-vote", func() bool { return voter.role == raft.StatePreCandidate })
 }
+
+// Its caller would otherwise acknowledge the batch once the previous one has committed.
+func TestDroppedProposalStopsTheHost(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	host := s.nodes[0].host
+	r := host.findReplica(0)
+	r.raft.TransferLeader(uint64(makeMemberID(0, 1))) // The library drops proposals meanwhile, and the supervisor does not know.
+	r.leadership.PutRow("row", nil)
+	if r.leadership.Propose(); host.err == nil {
+		t.Error("err=nil, expected the dropped proposal to stop the host")
+	}
+}

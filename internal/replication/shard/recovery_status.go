@@ -24,7 +24,7 @@ func (r *replica) describeHalt() string {
 
 // describeWait says what a recovering replica lacks, and what the operator can do.
 func (r *replica) describeWait() string {
-	h, silent := r.host, r.listSilentVoters()
+	h, silent, haltedNeighbor := r.host, r.listSilentVoters(), r.findHaltedNeighbor()
 	var description string
 	switch foreign := r.recovery.foreignSender; {
 	case slices.Contains(silent, foreign):
@@ -33,9 +33,9 @@ func (r *replica) describeWait() string {
 		return fmt.Sprintf("halted: most voters have lost writes (%s); start them on their latest data directories", r.describeMarks())
 	case r.phase == phasePolling && !r.knowsOfCommit() && !r.getMark().isKnownLoss():
 		return r.describeMissingShard()
-	case r.findHaltedNeighbor() != nil:
+	case haltedNeighbor != nil:
 		description = fmt.Sprintf("halted shard=%s shows that this data directory is old; start the nodes on their latest ones",
-			h.config.Cluster.FormatShard(r.findHaltedNeighbor().shard))
+			h.config.Cluster.FormatShard(haltedNeighbor.shard))
 	case r.hasPolledQuorum(r.hasProof) && r.isProven && !r.areProofsConfirmed():
 		description = r.describeWitnessWait() // Another voter that has restarted too would confirm nothing.
 	case len(silent) > 0:

@@ -1,0 +1,13 @@
+# A site of added nodes did not halt on empty directories
+
+**Found by** a model that tested the operator's procedures.
+
+**How it showed.** After all founding nodes had been replaced, the site rebooted on unmounted directories. No alert fired, and the status advised starting nodes that were running.
+
+**Cause.** An empty directory creates only founding members, and any other is created by a peer's message. No replica existed to ask the witnesses.
+
+**Fix.** A node that starts without replicas asks each shard's witnesses after 2 s, and creates the voter that their membership names. That halts like a founding one.
+
+**Cost.** One query per shard and witness at each start of an unused spare.
+
+**Test.** `TestAddedNodesOnEmptyDirectoriesReportAHalt`.

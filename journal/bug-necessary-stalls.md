@@ -1,0 +1,21 @@
+# Stalls on intact disks
+
+Models that tested the running system reported these. Each has an expected failure in `internal/testing/sim/recovery_known_bugs_test.go`.
+
+## A reboot while another voter is down
+
+Voter 1 reboots intact while 2 is down. Or 0 was paused, 1 and 2 committed, 2 stopped, and 1 was restored from a volume snapshot. Voters 0 and 1 see the same,
+and the second execution has only one old disk, so it must lose nothing. Two reboots during a cut are the [restored volumes](bug-undetectable-losses.md), and end at the heal.
+
+If voter 2 has long been down, the stall is not necessary: 0 and 1 could commit that it is absent, and it could then need the witnesses to rejoin. That is a new membership
+rule, and no model of it was written, so it was not built.
+
+## A second failure during a replacement
+
+A spare replaces a dead voter, and a second voter fails during the joint membership. Two of the three new voters run, but only one of the old.
+
+The leader used to leave the joint membership at its next tick, up to 100 ms later. It now does so as soon as it has applied it and the witnesses have saved it, which the model already allows.
+`TestJointMembershipEndsWithinOneCommit` stops the second voter 15 ms after the promotion. The status of the stalled shard listed no witnesses; it now names both sets of voters.
+
+Before the joint entry commits, two failed voters look like a partitioned majority. Afterwards the new voters could continue, if a replica applied the leaving entry when it appends it.
+That departs from the Raft library and needs a new model, so the window of one commit remains.

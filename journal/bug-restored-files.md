@@ -1,0 +1,24 @@
+# Restored files looked like a power loss
+
+**Found by** a model that analysed the documented losses, on real processes.
+
+**How it showed.** A site rebooted on copies from before a cut, or from before its last second. No witness knew better, and 9,020 of 9,000 units were sold.
+
+**Cause.** Recovery compared only bytes. A restored file is a new inode, and its birth time cannot be copied.
+
+**Fix.** The file `origin` holds the birth time of `identity`. If that has changed, the replicas are [marked](bug-damaged-disks-counted-as-logs.md).
+`rsync` leaves the unchanged `identity` alone, but gives each WAL segment a birth time after its modification time, which no file that the node wrote has. That marks them too.
+A watermark file holds its own birth time, and a copy of it is zeroed, so a restore that includes `--watermark-dir` proves nothing.
+
+| Rejected | Why |
+| --- | --- |
+| The inode number | Some file systems change it at a mount, and a power loss must not need an operator |
+| The change time | `chown -R` at each start changes it |
+| Refusing a `--watermark-dir` outside a tmpfs | It would turn every restart there into a reboot |
+
+**Cost.** Copying two of a shard's directories to new machines at once needs a vouch; one at a time, or on the same boot, does not. A wall clock that is set back by
+more than the age of a WAL segment can look like `rsync`.
+
+**Not covered:** snapshots of volumes, files that are overwritten in place, file systems without birth times, and copies from before this version. See [undetectable losses](bug-undetectable-losses.md).
+
+**Tests.** `TestSiteOnRestoredFilesElectsNoLeader`, `TestCurrentCopiesServe` and `TestRestoredCopyOfBootMemoryIsZeroed`. Both restores of files get `503` on real processes.

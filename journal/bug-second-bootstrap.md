@@ -1,0 +1,12 @@
+# A second bootstrap on unmounted directories created a second cluster
+
+**Found by** reading; the documentation warned of it.
+
+**Cause.** If every node has rebooted on an empty directory, no node has any evidence. The operator's machine could have kept some.
+
+**Fix.** `cluster bootstrap` writes the cluster's id to the file `bootstrapped` beside the configuration. With that record it creates nothing, and only waits for the shards.
+A flag in `cluster.toml` was rejected: nodes would obey it only after the next copy of the files.
+
+**Not covered:** a command that runs elsewhere, and a direct call of the API. Nothing there differs from a new cluster.
+
+**Test.** `TestBootstrapCreatesTheShardsOnce`.

@@ -1,0 +1,24 @@
+# Losses that no node can notice
+
+A model that analysed the known losses gave these arguments, and the author of the recovery rules checked them. Each row has two executions in which every node sees the same.
+The first must keep selling. Each has an expected failure in `internal/testing/sim/recovery_known_bugs_test.go`.
+
+| Case | Correct execution | Faulty execution |
+| --- | --- | --- |
+| Restored volumes | The site is cut off, sells nothing, and loses power | It is cut off, sells, and its volumes are rolled back. With healthy links, the cut is the second before the next report |
+| A reverted move without witnesses: three nodes in all, or `replicas = 1` during a cut | The processes restart | The nodes sell on other machines, and return to the first ones, which never rebooted |
+| A memory snapshot, or a `--watermark-dir` that is rolled back with its volume | A voter pauses or restarts, and nothing commits | It acknowledges a grant that the third voter lacks, is rolled back, and the leader stops |
+| A vouch after two dead machines | Two voters die before a grant | They commit it without the third, and die |
+| A destroyed site | It is destroyed before a sale, or is only cut off | It is destroyed after the sale |
+
+[Restored files](bug-restored-files.md) were in the first row, and are now noticed. What else was considered:
+
+| Idea | Why not |
+| --- | --- |
+| Every power loss waits for a vouch | A site on intact disks must resume without an operator |
+| Each commit waits for a remote witness | A cut-off site must keep selling |
+| An idle leader commits every few seconds | It exposes only copies that precede the cut by that long, and no idle cluster would stop writing |
+| A record of a clean stop | Neither execution has one |
+| Polling again after a jump of the wall clock | The run id and the watermark are rolled back too, so no voter can contradict them. A paused site would stall during a cut |
+| A vouch freezes the shard's units until the operator enters the true count | It avoids the oversell but not the loss, and is a new procedure |
+| Shipping record logs to another site | A new feature, which still loses the last outcomes |
