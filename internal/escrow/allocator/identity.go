@@ -21,7 +21,7 @@ import (
 type registration struct {
 	pendingRegistrars []topology.ShardID
 	// conflict is a contrary pin that a registered shard has received. Either side may be on the wrong disks, so it halts
-	// the shard only for this term.
+	// the shard only until a later leader has the confirmation of the sender.
 	conflict string
 	retryAt  time.Duration
 }
@@ -48,6 +48,9 @@ func (allocator *Allocator) startRegistration() {
 		allocator.logHalt()
 	} else if !identity.IsRegistered {
 		allocator.registration = registration{pendingRegistrars: listRegistrars(allocator.Cluster, allocator.shard), retryAt: allocator.now.Monotonic}
+	} else if len(identity.Disputers) > 0 {
+		conflict := fmt.Sprintf("another incarnation has served: shard=%s knew another one; correct the data directories", allocator.Cluster.FormatShard(identity.Disputers[0]))
+		allocator.registration = registration{pendingRegistrars: slices.Clone(identity.Disputers), conflict: conflict, retryAt: allocator.now.Monotonic}
 	}
 }
 
@@ -58,7 +61,7 @@ func (allocator *Allocator) advanceRegistration() {
 	}
 	if len(registration.pendingRegistrars) == 0 {
 		identity := allocator.ledger.GetIdentity()
-		identity.IsRegistered, registration.retryAt = true, deadline.Never
+		identity.IsRegistered, identity.Disputers, registration.conflict, registration.retryAt = true, nil, "", deadline.Never
 		allocator.ledger.SetIdentity(identity)
 	} else if allocator.now.Monotonic >= registration.retryAt {
 		registration.retryAt = allocator.now.Monotonic + retry.Interval
@@ -101,6 +104,8 @@ func (allocator *Allocator) handleContraryPin(envelope *protocol.Envelope) {
 	if !identity.IsRegistered {
 		allocator.halt("every copy was lost: " + conflict)
 	} else if allocator.IsServing() {
+		identity.Disputers = []topology.ShardID{envelope.From}
+		allocator.ledger.SetIdentity(identity)
 		allocator.registration.conflict = "another incarnation has served: " + conflict + "; correct the data directories, and restart this node"
 		allocator.logHalt()
 		allocator.redirectParkedCalls()

@@ -7,8 +7,8 @@ import (
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:replace protocol.Operation with:uint8
-//msgp:tuple HandoffRow Identity LeaseHolder AnswerRow Record ReleaseRecord
-//msgp:vartuple PoolRow LinkRow
+//msgp:tuple HandoffRow LeaseHolder AnswerRow Record ReleaseRecord
+//msgp:vartuple Identity PoolRow LinkRow
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.SiteSet with:uint64
 //msgp:replace protocol.State with:uint8
@@ -49,6 +49,8 @@ type Identity struct {
 	IsRegistered bool
 	// HaltReason is set, permanently, when the shard finds that it has lost committed state.
 	HaltReason string
+	// Disputers know another incarnation of this registered shard. It serves again once they confirm this one.
+	Disputers []topology.ShardID
 }
 
 // PoolRow is a shard's durable part of a pool, links aside.

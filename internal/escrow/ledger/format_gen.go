@@ -152,12 +152,16 @@ func (z *HandoffRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt(o, z.FormatVersion)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.IsRegistered)
 	o = msgp.AppendString(o, z.HaltReason)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Disputers)))
+	for za0001 := range z.Disputers {
+		o = msgp.AppendUint32(o, uint32(z.Disputers[za0001]))
+	}
 	return
 }
 
@@ -169,29 +173,75 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.FormatVersion, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FormatVersion")
-		return
-	}
-	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.IsRegistered, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsRegistered")
-		return
-	}
-	z.HaltReason, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HaltReason")
-		return
+	for zb0001 > 0 {
+		z.FormatVersion, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormatVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRegistered, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRegistered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HaltReason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HaltReason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disputers")
+			return
+		}
+		if zb0002 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Disputers) >= int(zb0002) {
+			z.Disputers = (z.Disputers)[:zb0002]
+		} else {
+			z.Disputers = make([]topology.ShardID, zb0002)
+		}
+		for za0001 := range z.Disputers {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disputers", za0001)
+					return
+				}
+				z.Disputers[za0001] = topology.ShardID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -199,7 +249,7 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Identity) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason)
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason) + msgp.ArrayHeaderSize + (len(z.Disputers) * (msgp.Uint32Size))
 	return
 }
 
