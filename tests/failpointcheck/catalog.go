@@ -94,7 +94,7 @@ var failpoints = []entry{
 	{"membership_without_runs", "replication/shard", "TestMembershipNamesTheRunsOfItsMembers"},
 	{"evidence_ignored", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"recovery_without_witnesses", "replication/shard", "TestFormerFoundersFormNoSecondGroup"},
-	{"witnesses_not_awaited", "testing/sim", "TestRevertedMoveSellsNothing"},
+	{"witnesses_not_awaited", "testing/sim", "TestRestoredSiteWithStaleWitnesses"},
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"empty_witness_counted", "testing/sim", "TestSiteRestoredAfterWitnessReplacementSellsNothing"},
 	{"disk_not_marked", "replication/shard", "TestTwoDamagedDisksElectNoLaggingVoter"},

@@ -31,9 +31,14 @@ func TestLongPauseIsReplacedAndRestored(t *testing.T) {
 	s.requireSteadyState(3 * time.Second)
 }
 
+// waitForJointMembership takes small steps, because that membership lasts for one commit.
 func (s *testSite) waitForJointMembership() {
 	s.t.Helper()
-	s.waitUntil(2*time.Second, "shard 0 has a joint membership", func() bool { return s.nodes[0].host.findReplica(0).state.membership.isJoint() })
+	for deadline := s.now + 2*time.Second; !s.nodes[0].host.findReplica(0).state.membership.isJoint(); s.runFor(10 * time.Microsecond) {
+		if s.now > deadline {
+			s.t.Fatalf("shard 0 has no joint membership\n%s", s.describe())
+		}
+	}
 }
 
 func TestFollowerWithHungDiskIsReportedAndReplaced(t *testing.T) {

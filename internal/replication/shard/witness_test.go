@@ -122,9 +122,11 @@ func TestWipedWitnessesDoNotConfirmWipedVoters(t *testing.T) {
 func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
 	s := newTestSite(t, 1, newTestCluster(6, 0, 3))
 	var staleResponses []func()
-	s.isDropped = func(from, to topology.NodeID, sent *envelope) bool {
-		if node := s.nodes[to]; sent.Witness != nil && sent.Witness.IsResponse && sent.Shard == 0 && sent.Witness.Evidence.Committed.Index == 0 {
-			staleResponses = append(staleResponses, func() { node.deliverFrom(from, sent) })
+	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
+		if sent.Witness != nil && sent.Witness.IsResponse && sent.Shard == 0 && s.now < 2*time.Second {
+			for _, node := range s.nodes[:3] { // Any of them could have led.
+				staleResponses = append(staleResponses, func() { node.deliverFrom(from, sent) })
+			}
 		}
 		return false
 	}

@@ -118,7 +118,7 @@ func TestTwoEmptyVotersDoNotElectALaggingOne(t *testing.T) {
 	scenario.expectReplay(grant)
 }
 
-// The other sites replace every witness by a documented procedure, which keeps their own shards but not their records.
+// The other sites replace every witness by a documented procedure. A drained one passes its records on, and a wiped one loses them.
 func TestSiteRestoredAfterWitnessReplacementSellsNothing(t *testing.T) {
 	t.Parallel()
 	for name, replaceNode := range map[string]func(*scenario, topology.NodeID){
@@ -148,6 +148,13 @@ func TestSiteRestoredAfterWitnessReplacementSellsNothing(t *testing.T) {
 			restoreOld()
 			scenario.startNodes(founders)
 			scenario.RunFor(10 * time.Second)
+			if name != "empty directory" {
+				scenario.expectStoppedShard(0, "halted")
+				restoreLatest()
+				scenario.startNodes(founders)
+				scenario.expectReplay(grant)
+				return
+			}
 			scenario.expectStoppedShard(0, "have no record")
 
 			restoreLatest()
