@@ -6,7 +6,7 @@
 
 **Cause.** An empty directory creates only founding members, and any other is created by a peer's message. No replica existed to ask the witnesses.
 
-**Fix.** A node that starts without replicas asks each shard's witnesses after 2 s, and creates the voter that their membership names. That halts like a founding one.
+**Fix.** A node that starts without replicas asks each shard's witnesses, and creates the voter that their membership names. That halts like a founding one.
 
 **Cost.** One query per shard and witness at each start of an unused spare.
 

@@ -16,4 +16,7 @@ no longer a permitted loss. `TestElectionFollowsTheWaitForAStoppedWitnessAtOnce`
 A watermark that counts alone while it is recent would avoid the stall, but "no oversell" would then depend on clocks. `replicas = 1` is exempt, because one restart during a
 cut must not stop a shard. A site without witnesses [stays open](bug-undetectable-losses.md).
 
+The first version accepted only a voter that was caught up. A model that reviewed it paused that voter for 2 s: it then learned of a commit that it lacked, and the two waited for
+each other (`TestLaggingVoterThatKeptRunningConfirmsAWatermark`).
+
 **Tests.** `TestMoveRevertedDuringACutSellsNothing` fails under `timeout_confirms_watermarks`, and `restore.pml` under the variant of that name.

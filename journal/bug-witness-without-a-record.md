@@ -8,8 +8,17 @@
 
 **Fix.** At least one of them must have a record.
 
-**Cost: a new stall.** A power loss that also destroys the disk of a shard's only witness needs a vouch. So does one before a site's first spare has had a report.
+**Cost: a new stall.** A power loss that also destroys the disk of a shard's only witness needs a vouch.
 The voters' disks and every response are the same as after a restore. `TestWholeSiteRestarts` expected four nodes to serve in that case; it now has five, and
 `TestPowerLossThatDestroysTheOnlyWitnessNeedsAVouch` covers four.
 
 **Tests.** `TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing` fails under `local_witnesses_without_records`, and `restore.pml` under `bug_one_site_without_records`.
+
+## Regressions that a review found
+
+A model that reviewed the change on real processes found two stalls on intact disks.
+
+- **A new spare.** Three nodes stopped, a first spare was added, and all four started. A replica now saves how many nodes its site had when a read quorum last had records, and
+  later nodes need none: the shard served without them (`TestSpareThatIsAddedDuringAStopNeedsNoRecord`). A restore from before the spare, whose disk is wiped too, looks the same.
+- **A replaced witness.** An idle shard reported to it only after up to 30 s, and a power loss meanwhile needed a vouch. A node without records now queries the site,
+  and a leader reports again to any node that queries it (`TestIdleLeaderReportsToAWipedWitness`).

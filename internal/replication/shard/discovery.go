@@ -8,11 +8,12 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// discoveryInterval also delays the first query, which the messages of a running shard make unnecessary.
-const discoveryInterval = 2 * time.Second
+// discoveryInterval also delays the first query, until the node has connected.
+const discoveryInterval = 500 * time.Millisecond
 
 // discovery lets a node that has started without replicas ask the witnesses whether it is a voter. If a site's voters
 // are all added nodes and their directories are empty, no replica exists that could tell them, or report the halt.
+// In a cluster of one site, a node without witness records asks too, which makes even an idle leader report to it.
 type discovery struct {
 	// pendingShards holds the shards about which each witness is to be asked, until it responds.
 	pendingShards map[topology.NodeID][]topology.ShardID
@@ -20,7 +21,8 @@ type discovery struct {
 }
 
 func (h *Host) beginDiscovery() {
-	if len(h.replicas) > 0 || !h.isReplicated() {
+	lacksRecords := len(h.config.Cluster.Sites) == 1 && len(h.witness.records) == 0
+	if (len(h.replicas) > 0 && !lacksRecords) || !h.isReplicated() {
 		return
 	}
 	h.discovery = discovery{pendingShards: map[topology.NodeID][]topology.ShardID{}, nextQuery: discoveryInterval}

@@ -44,8 +44,9 @@ type logRecord struct {
 	Newest *membership
 	// Witnessed is set, with no other field, in a record that belongs to no replica.
 	Witnessed []witnessRecord
-	// IsUnwitnessed is meaningful only beside Runs.
-	IsUnwitnessed bool
+	// These two are meaningful only beside Runs.
+	IsUnwitnessed      bool
+	WitnessedNodeCount int
 }
 
 // witnessRecord is what a shard's leaders have reported to this node.

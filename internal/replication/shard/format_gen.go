@@ -240,8 +240,8 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
 	// array header, size 3
@@ -280,6 +280,7 @@ func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsUnwitnessed)
+	o = msgp.AppendInt(o, z.WitnessedNodeCount)
 	return
 }
 
@@ -413,6 +414,14 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WitnessedNodeCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WitnessedNodeCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -441,7 +450,7 @@ func (z *logRecord) Msgsize() (s int) {
 	for za0002 := range z.Witnessed {
 		s += z.Witnessed[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.IntSize
 	return
 }
 

@@ -43,7 +43,7 @@ type envelope struct {
 	// These five are the sender's. Incarnation is 0 while its rows have none.
 	Incarnation, RunID uint64
 	IsProven           bool
-	IsWitnessed        bool
+	WitnessedNodeCount int // 0 while recovery.isUnwitnessed is set.
 	Runs               runTable
 
 	Raft         *raftMessage
@@ -186,9 +186,9 @@ type pollAnswer struct {
 	Mark diskMark
 	// IsHalted means that the sender has found that no voter's log reaches the evidence.
 	IsHalted bool
-	// IsActive is set once the sender's process has finished its own recovery.
-	IsActive bool
-	Evidence evidence
+	// HasPassedPoll is set once the sender's process has ended its own poll, and IsActive while it is caught up too.
+	HasPassedPoll, IsActive bool
+	Evidence                evidence
 	// Pending lists the results of the unapplied changes in the sender's log.
 	Pending []membership
 }

@@ -396,7 +396,7 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.RunID)
 	o = msgp.AppendBool(o, z.IsProven)
-	o = msgp.AppendBool(o, z.IsWitnessed)
+	o = msgp.AppendInt(o, z.WitnessedNodeCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0002 := range z.Runs {
 		// array header, size 2
@@ -621,9 +621,9 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsProven")
 		return
 	}
-	z.IsWitnessed, bts, err = msgp.ReadBoolBytes(bts)
+	z.WitnessedNodeCount, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "IsWitnessed")
+		err = msgp.WrapError(err, "WitnessedNodeCount")
 		return
 	}
 	var zb0009 uint32
@@ -798,7 +798,7 @@ func (z *envelope) Msgsize() (s int) {
 			s += 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Bootstrap.States[za0001].Problem)
 		}
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	if z.Raft == nil {
 		s += msgp.NilSize
 	} else {
@@ -1299,8 +1299,8 @@ func (z *nodeHealth) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
@@ -1311,6 +1311,7 @@ func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsProven)
 	o = msgp.AppendUint8(o, uint8(z.Mark))
 	o = msgp.AppendBool(o, z.IsHalted)
+	o = msgp.AppendBool(o, z.HasPassedPoll)
 	o = msgp.AppendBool(o, z.IsActive)
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
@@ -1336,8 +1337,8 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1394,6 +1395,11 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsHalted")
 		return
 	}
+	z.HasPassedPoll, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasPassedPoll")
+		return
+	}
 	z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsActive")
@@ -1432,7 +1438,7 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pollAnswer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}

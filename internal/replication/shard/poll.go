@@ -116,16 +116,17 @@ func (r *replica) answerPoll(from memberID, request *pollRequest) {
 		}
 	}
 	answer := &envelope{To: from, PollAnswer: &pollAnswer{
-		Nonce:    request.Nonce,
-		Term:     r.hardState.Term,
-		Last:     r.log.getLast(),
-		IsVoter:  r.state.membership.hasVoter(r.id),
-		IsProven: r.isProven,
-		Mark:     r.getMark(),
-		IsHalted: r.isHalted(),
-		IsActive: r.phase == phaseActive,
-		Evidence: r.getEvidence(),
-		Pending:  r.listPendingMemberships(),
+		Nonce:         request.Nonce,
+		Term:          r.hardState.Term,
+		Last:          r.log.getLast(),
+		IsVoter:       r.state.membership.hasVoter(r.id),
+		IsProven:      r.isProven,
+		Mark:          r.getMark(),
+		IsHalted:      r.isHalted(),
+		HasPassedPoll: r.phase == phaseCatchingUp || r.phase == phaseActive,
+		IsActive:      r.phase == phaseActive,
+		Evidence:      r.getEvidence(),
+		Pending:       r.listPendingMemberships(),
 	}}
 	if failpoint.IsEnabled("poll_answered_before_fsync") {
 		r.sendEnvelope(answer)

@@ -24,9 +24,7 @@ func (r *replica) receiveEnvelope(received *envelope) {
 		r.adoptIncarnation(received.Incarnation)
 	}
 	r.learnRuns(received.Runs)
-	if received.IsWitnessed {
-		r.recordWitnessed()
-	}
+	r.recordWitnessed(received.WitnessedNodeCount)
 	switch {
 	case r.isSuperseded(received) && received.PollRequest == nil:
 		// The sender may be a paused process whose node has since recovered elsewhere. Its next poll tells it so.

@@ -39,6 +39,8 @@ type recovery struct {
 	// isUnwitnessed is set until a leader has seen records on a read quorum of witnesses, which a new shard and one of
 	// disk format 1 do not have. It is saved with the runs, and envelopes spread its end.
 	isUnwitnessed bool
+	// witnessedNodeCount is the number of the site's nodes when a leader last saw that. It is saved and spread likewise.
+	witnessedNodeCount int
 
 	// lastSender is polled as well. It may be the only member that an empty or a removed replica knows of.
 	lastSender memberID
@@ -116,7 +118,9 @@ func (r *replica) isPollComplete() bool {
 // the whole quorum has left and returned to. A voter that is past its own poll has heard of every later run. Otherwise
 // only a witness can tell. A single replica is exempt, since one restart during a cut must not stop it.
 func (r *replica) areProofsConfirmed() bool {
-	hasPassedPoll := r.phase != phasePolling || slices.ContainsFunc(r.listPolledVoters(), r.isActiveResponder)
+	hasPassedPoll := r.phase != phasePolling || slices.ContainsFunc(r.listPolledVoters(), func(id memberID) bool {
+		return r.hasAnswered(id) && r.recovery.answers[id].HasPassedPoll
+	})
 	return hasPassedPoll || !r.host.isReplicated() || r.hasWitnessQuorum() || failpoint.IsEnabled("timeout_confirms_watermarks")
 }
 
@@ -161,15 +165,21 @@ func (r *replica) haveAllWitnessesResponded() bool {
 // hasWitnessQuorum reports whether enough witnesses could have contradicted the voters. One without a record could
 // not: it may be new or wiped.
 func (r *replica) hasWitnessQuorum() bool {
-	isCounted := func(id topology.NodeID) bool {
-		if failpoint.IsEnabled("empty_witness_counted") {
-			return r.hasWitnessResponded(id)
-		}
-		return r.recovery.witnessHasRecord[id] || (r.recovery.isUnwitnessed && r.hasWitnessResponded(id))
-	}
 	return !slices.ContainsFunc(r.listPolledMemberships(), func(polled membership) bool {
-		return !r.selectIndependentWitnesses(polled.Voters).hasReadQuorum(isCounted, r.hasWitnessResponded)
+		witnesses := r.selectIndependentWitnesses(polled.Voters)
+		hasRecord := func(id topology.NodeID) bool { return r.recovery.witnessHasRecord[id] }
+		if !slices.ContainsFunc(witnesses.listConfirming(), r.shouldHaveRecord) || failpoint.IsEnabled("empty_witness_counted") {
+			hasRecord = r.hasWitnessResponded
+		}
+		return !witnesses.hasReadQuorum(hasRecord, r.hasWitnessResponded)
 	})
+}
+
+// shouldHaveRecord is false for a spare of the shard's site that is newer than this disk. The shard served without it.
+func (r *replica) shouldHaveRecord(id topology.NodeID) bool {
+	siteIndex := r.shard.GetSiteIndex()
+	isNew := id.GetSiteIndex() == siteIndex && id.GetIndex() >= max(r.recovery.witnessedNodeCount, r.host.config.Cluster.Sites[siteIndex].ShardCount)
+	return !r.recovery.isUnwitnessed && !isNew
 }
 
 // selectIndependentWitnesses omits the nodes of voters, and drained nodes, which may have been switched off.

@@ -66,7 +66,7 @@ type replica struct {
 	isProven  bool
 	watermark watermark // The last one stored in this run, or zero.
 	runs      runTable
-	// hasUnsavedMembers is set while the WAL lacks a change to runs, newest or recovery.isUnwitnessed.
+	// hasUnsavedMembers is set while the WAL lacks a change to runs, newest or recovery.witnessedNodeCount.
 	hasUnsavedMembers bool
 	witnesses         witnessSet
 
@@ -235,7 +235,9 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 func (r *replica) sendEnvelope(message *envelope) {
 	message.Shard, message.From, message.MembershipVersion = r.shard, r.id, r.state.membership.Version
 	message.Incarnation, message.RunID, message.IsProven, message.Runs = r.rowIncarnation, r.recovery.runID, r.isProven, r.runs
-	message.IsWitnessed = !r.recovery.isUnwitnessed
+	if !r.recovery.isUnwitnessed {
+		message.WitnessedNodeCount = max(r.recovery.witnessedNodeCount, 1) // Earlier formats saved no count.
+	}
 	r.host.sendEnvelope(message.To.getNode(), message)
 }
 

@@ -113,7 +113,8 @@ func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
 	r.sequence++
 	record := logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries)}
 	if r.hasUnsavedMembers {
-		record.Runs, record.Newest, record.IsUnwitnessed, r.hasUnsavedMembers = r.runs, &r.newest, r.recovery.isUnwitnessed, false
+		record.Runs, record.Newest, r.hasUnsavedMembers = r.runs, &r.newest, false
+		record.IsUnwitnessed, record.WitnessedNodeCount = r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount
 	}
 	r.writtenOffset = r.host.log.appendRecord(&record)
 	r.deferWatermark()

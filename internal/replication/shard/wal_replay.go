@@ -92,7 +92,7 @@ func (r *replica) replayRecord(record *logRecord) error {
 		r.learnMembership(*record.Newest)
 	}
 	if len(record.Runs) > 0 {
-		r.runs, r.recovery.isUnwitnessed = record.Runs, record.IsUnwitnessed
+		r.runs, r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount = record.Runs, record.IsUnwitnessed, record.WitnessedNodeCount
 	}
 	r.log.appendEntries(decodeEntries(record.Entries))
 	// A record that was written during a snapshot install has an older commit index than the snapshot.

@@ -29,8 +29,9 @@ func (s *supervisor) getWitnesses() witnessSet {
 func (s *supervisor) reportToWitnesses() {
 	r, reporter := s.replica, &s.reporter
 	hasSaved := func(node topology.NodeID) bool { return reporter.savedIndexes[node] > 0 }
-	if r.recovery.isUnwitnessed && r.selectIndependentWitnesses(r.newest.Voters).hasReadQuorum(hasSaved, hasSaved) {
-		r.recordWitnessed()
+	nodeCount := len(r.host.config.Cluster.Sites[r.shard.GetSiteIndex()].Nodes)
+	if nodeCount > r.recovery.witnessedNodeCount && r.selectIndependentWitnesses(r.newest.Voters).hasReadQuorum(hasSaved, hasSaved) {
+		r.recordWitnessed(nodeCount)
 	}
 	if r.host.clock >= reporter.nextRefresh {
 		reporter.nextRefresh, reporter.savedIndexes = r.host.clock+reportRefreshInterval, map[topology.NodeID]uint64{}
@@ -46,10 +47,11 @@ func (s *supervisor) reportToWitnesses() {
 	}
 }
 
-// recordWitnessed ends the time in which a witness without a record counts.
-func (r *replica) recordWitnessed() {
-	if r.recovery.isUnwitnessed && r.phase <= phaseActive {
-		r.recovery.isUnwitnessed, r.hasUnsavedMembers = false, true
+// recordWitnessed ends the time in which a witness without a record counts, for the site's first nodeCount nodes and
+// for all remote ones.
+func (r *replica) recordWitnessed(nodeCount int) {
+	if nodeCount > r.recovery.witnessedNodeCount && r.phase <= phaseActive {
+		r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount, r.hasUnsavedMembers = false, nodeCount, true
 		r.writeLogRecord(nil)
 	}
 }

@@ -344,3 +344,41 @@ func TestElectionFollowsTheWaitForAStoppedWitnessAtOnce(t *testing.T) {
 	s.nodes[2].start()
 	s.waitForCommit(witnessTimeout+electionTimeout, 0)
 }
+
+// The same three disks would serve without that spare, so its lack of a record is no evidence.
+func TestSpareThatIsAddedDuringAStopNeedsNoRecord(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	s.editNodes(func([]topology.Node) []topology.Node { return newTestCluster(3, 1, 3).Sites[0].Nodes })
+	spare := s.addNode(3)
+	s.startAll()
+	s.requireSteadyState(2 * time.Second)
+
+	s.runFor(2 * reportInterval)
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	spare.fs = disk.NewMemoryFS()
+	s.startAll()
+	s.requireNoLeader(2 * time.Second)
+}
+
+func TestIdleLeaderReportsToAWipedWitness(t *testing.T) {
+	s := startTestSite(t, 4, 0)
+	s.writeInterval = 0
+	s.runFor(3 * reportInterval)
+	witness := s.nodes[3]
+	witness.restartWith(disk.NewMemoryFS())
+	s.waitUntil(2*time.Second, "node 3 has a record", func() bool { return witness.host.witness.getEvidence(0).Committed.Index > 0 })
+}
+
+// Node 2 learns of a commit that it lacks, but it has heard of every later run all the same.
+func TestLaggingVoterThatKeptRunningConfirmsAWatermark(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[3].kill()
+	s.commitWithoutNode2()
+	s.nodes[1].start()
+	s.waitForCommit(witnessTimeout+2*electionTimeout, 0)
+}
