@@ -7,6 +7,7 @@
 **Fix.** `cluster bootstrap` writes the cluster's id to the file `bootstrapped` beside the configuration. With that record it creates nothing, and only waits for the shards.
 A flag in `cluster.toml` was rejected: nodes would obey it only after the next copy of the files.
 
-**Not covered:** a command that runs elsewhere, and a direct call of the API. Nothing there differs from a new cluster.
+**Not covered:** a command that runs elsewhere, and a direct call of the API. Nothing there differs from a new cluster. A model that reviewed the change oversold in that way,
+and after an upgrade, which leaves no record. The command now says when it records nothing, and the upgrade steps run it once.
 
 **Test.** `TestBootstrapCreatesTheShardsOnce`.

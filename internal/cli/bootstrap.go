@@ -58,10 +58,14 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	if status, err = remote.Bootstrap(ctx); err != nil {
 		return status, err
 	}
-	if file, loadErr := config.Load(configPath); loadErr == nil && file.Cluster.ID == cluster.ID {
-		if writeErr := os.WriteFile(recordPath, []byte(cluster.ID), 0o600); writeErr != nil {
-			remote.command.PrintErrf("Cannot record the bootstrap, so do not repeat it: %v\n", writeErr)
-		}
+	file, recordErr := config.Load(configPath)
+	if recordErr == nil && file.Cluster.ID != cluster.ID {
+		recordErr = fmt.Errorf("--config=%q describes another cluster", configPath)
+	} else if recordErr == nil {
+		recordErr = os.WriteFile(recordPath, []byte(cluster.ID), 0o600)
+	}
+	if recordErr != nil && !remote.isJSON {
+		remote.command.PrintErrf("The bootstrap is not recorded, so never repeat it on unmounted directories: %v\n", recordErr)
 	}
 	return status, nil
 }

@@ -10,6 +10,8 @@ import (
 // The rates are packets per second. The bursts cover the failure of a host or of every link at full speed.
 // See journal/probe-budget.md.
 const (
+	// overdueQueryRate is lower, because a site that is only slow exhausts it.
+	overdueQueryRate     = 6
 	leaderQueryRate      = 10
 	siteQueryRatePerSite = 2
 	repeatRate           = 5
@@ -37,7 +39,7 @@ type packetBudget struct {
 
 func newPacketBudget(siteCount int) packetBudget {
 	return packetBudget{
-		leaderQueries:   tokenBucket{rate: leaderQueryRate},
+		leaderQueries:   tokenBucket{rate: overdueQueryRate},
 		recoveryQueries: tokenBucket{rate: leaderQueryRate},
 		replicaQueries:  tokenBucket{rate: leaderQueryRate},
 		siteQueries:     tokenBucket{rate: float64(siteQueryRatePerSite * siteCount)},

@@ -147,6 +147,9 @@ type witnessMessage struct {
 	// IsDeselected marks the response of a node that is no witness of the shard in its own configuration. Its record
 	// may be frozen, so it can contradict a disk, but not confirm one.
 	IsDeselected bool
+	// HasNoRecord marks the response of a node whose own disk knows nothing of the shard. It may have its Evidence from
+	// the poller, so that too can contradict a disk, but not confirm one.
+	HasNoRecord bool
 	Nonce        uint64
 	Evidence     evidence
 	// Checked and CheckedRecords name the witness's record that the leader has found its own history to cover. A report

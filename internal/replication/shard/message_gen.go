@@ -1881,10 +1881,11 @@ func (z runTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.IsResponse)
 	o = msgp.AppendBool(o, z.IsDeselected)
+	o = msgp.AppendBool(o, z.HasNoRecord)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
@@ -1910,8 +1911,8 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
@@ -1922,6 +1923,11 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.IsDeselected, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsDeselected")
+		return
+	}
+	z.HasNoRecord, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasNoRecord")
 		return
 	}
 	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1980,6 +1986,6 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *witnessMessage) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Uint32Size
 	return
 }

@@ -156,7 +156,7 @@ func (r *replica) receiveWitnessResponse(from topology.NodeID, response *witness
 		return
 	}
 	if !response.IsDeselected || !slices.Contains(r.witnesses.remote, from) {
-		r.recovery.witnessHasRecord[from] = response.Evidence.Committed.Index > 0
+		r.recovery.witnessHasRecord[from] = response.Evidence.Committed.Index > 0 && !response.HasNoRecord
 	}
 	previous := r.recovery.witnessRecords[from]
 	r.recovery.witnessRecords[from] = response.Evidence.omitMembership()

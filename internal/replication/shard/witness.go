@@ -87,13 +87,15 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 		known = request.Evidence
 		h.saveEvidence(shard, known)
 	}
+	hasRecord := known.Committed.Index > 0
 	if r := h.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
+		hasRecord = hasRecord || r.hasLog(r.id)
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
 		if r.supervisor != nil {
 			delete(r.supervisor.reporter.savedIndexes, from) // The sender has started, and may have lost its record.
 		}
 	}
-	response := &envelope{Shard: shard, Witness: &witnessMessage{IsResponse: true, Nonce: request.Nonce, Evidence: known}}
+	response := &envelope{Shard: shard, Witness: &witnessMessage{IsResponse: true, HasNoRecord: !hasRecord, Nonce: request.Nonce, Evidence: known}}
 	if self := h.config.Node; self.GetSiteIndex() != shard.GetSiteIndex() {
 		response.Witness.IsDeselected = !slices.Contains(selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex()), self)
 	}

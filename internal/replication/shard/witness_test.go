@@ -382,3 +382,24 @@ func TestLaggingVoterThatKeptRunningConfirmsAWatermark(t *testing.T) {
 	s.nodes[1].start()
 	s.waitForCommit(witnessTimeout+2*electionTimeout, 0)
 }
+
+// The wiped founder polls the restored voters, and so knows their last commit.
+func TestWipedFounderDoesNotEchoTheVotersAsTheirWitness(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[2].crash()
+	s.waitForVoters(20*time.Second, 0, 1, 3)
+	s.runFor(2 * reportInterval)
+	voters := []*testNode{s.nodes[0], s.nodes[1], s.nodes[3]}
+	var oldDisks []*disk.MemoryFS
+	for _, node := range voters {
+		oldDisks = append(oldDisks, node.fs.Clone())
+	}
+	s.runFor(time.Second)
+	for index, node := range voters {
+		node.crash()
+		node.fs = oldDisks[index]
+	}
+	s.nodes[2].fs = disk.NewMemoryFS()
+	s.startAll()
+	s.requireNoLeader(5 * time.Second)
+}
