@@ -155,6 +155,9 @@ func (r *replica) replaceWithEmpty(successor memberID) {
 	if r.phase == phaseRetiring {
 		return
 	}
+	if r.hasLog(r.id) && r.host.witness.getEvidence(r.shard).Committed.Index == 0 {
+		r.host.saveEvidence(r.shard, r.getEvidence()) // The node is a witness now, and no report may have reached it yet.
+	}
 	r.stopRaft()
 	r.phase, r.checkpointer.successor = phaseRetiring, successor
 	r.deferred, r.download = nil, nil
