@@ -44,11 +44,12 @@ func (allocator *Allocator) startRegistration() {
 		allocator.ledger.SetIdentity(identity)
 	}
 	allocator.registration.retryAt = deadline.Never
-	if identity.HaltReason != "" {
+	switch {
+	case identity.HaltReason != "":
 		allocator.logHalt()
-	} else if !identity.IsRegistered {
+	case !identity.IsRegistered:
 		allocator.registration = registration{pendingRegistrars: listRegistrars(allocator.Cluster, allocator.shard), retryAt: allocator.now.Monotonic}
-	} else if len(identity.Disputers) > 0 {
+	case len(identity.Disputers) > 0:
 		conflict := fmt.Sprintf("another incarnation has served: shard=%s knew another one; correct the data directories", allocator.Cluster.FormatShard(identity.Disputers[0]))
 		allocator.registration = registration{pendingRegistrars: slices.Clone(identity.Disputers), conflict: conflict, retryAt: allocator.now.Monotonic}
 	}

@@ -150,8 +150,8 @@ type witnessMessage struct {
 	// HasNoRecord marks the response of a node whose own disk knows nothing of the shard. It may have its Evidence from
 	// the poller, so that too can contradict a disk, but not confirm one.
 	HasNoRecord bool
-	Nonce        uint64
-	Evidence     evidence
+	Nonce       uint64
+	Evidence    evidence
 	// Checked and CheckedRecords name the witness's record that the leader has found its own history to cover. A report
 	// replaces no other, so a fork cannot erase the evidence against it.
 	Checked        position
