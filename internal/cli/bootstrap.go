@@ -30,7 +30,7 @@ func addBootstrapCommand(group *cobra.Command, flags *remoteFlags) {
 	})
 	command.Long = `Create the shards of a new cluster. A node on an empty directory only joins shards that exist.
 
-The command waits up to --timeout for every node of the configuration, and returns when all shards serve. It needs to
+The command waits up to --timeout for every node of the configuration, and returns when all shards have been created. It needs to
 reach only one node. On a cluster that has been bootstrapped it changes nothing.
 
 It records its success in the file "` + bootstrapRecordName + `" beside --config, and from then on only waits for the shards. Where it
