@@ -12,8 +12,13 @@ a proxy's readiness check failed too, since it gave up before nginx's 2 s connec
 
 **A bug that the fix spread.** The same tester then had a pool deleted after its only `DELETE` got `409 pool_in_use`. The balancer had repeated the call, and the
 first copy ran when its node resumed. nginx had always done that, and HAProxy did with `response-timeout`. Neither repeats a deletion or a vouch now, so the caller
-gets a `502` or `504`, and knows that the outcome is open. `TestBalancersDoNotRepeatADeletion` shows it.
+gets a `502` or `504`, and knows that the outcome is open. `TestBalancersDoNotRepeatADeletion` shows it. A reviewer then found that HAProxy kept the node's
+connection open after the caller had left, so the node could not drop the deletion. `option abortonclose` ends that (`TestAbandonedDeletionIsClosedAtItsNode`).
 
 **Cost.** A node that takes over 6 s causes up to two more copies of the request. A handshake that takes over 750 ms moves to another node.
+
+**Not fixed.** On a busy machine, 2,000 callers that connected at once saturated a balancer with one core, probably with TLS handshakes. HAProxy's own health checks then
+failed, and it granted almost nothing while they kept retrying. nginx gave some `504`s with the shorter connect timeout. A `maxconn` per server helped in two runs of three,
+and would also count streams, so it was not adopted. The manual says to size the balancer for that burst.
 
 **Test.** `TestRequestsLeaveASilentNode`. Before the fix, batches reached the test's 10 s timeout behind both balancers.

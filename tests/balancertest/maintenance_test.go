@@ -3,8 +3,13 @@
 package balancertest
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -221,4 +226,90 @@ func TestBalancersDoNotRepeatADeletion(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAbandonedDeletionIsClosedAtItsNode(t *testing.T) {
+	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
+		t.Run(configName, func(t *testing.T) {
+			fixture := startNodes(t)
+			fixture.startBalancer("../../deploy/"+configName, terminationHost)
+			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "10"))
+			sendAll := func(method string, timeout time.Duration) {
+				var calls sync.WaitGroup
+				for range 12 {
+					calls.Go(func() {
+						request, _ := http.NewRequestWithContext(t.Context(), method, fixture.balancerURL+"/v1/pools/show", nil) // The URL is valid.
+						request.Header.Set("Authorization", "Bearer "+fixture.token)
+						if response, err := (&http.Client{Transport: fixture.http.Transport, Timeout: timeout}).Do(request); err == nil {
+							_ = response.Body.Close()
+						}
+					})
+				}
+				calls.Wait()
+			}
+			sendAll(http.MethodGet, callTimeout) // This opens connections to every node.
+			nodes := fixture.deployment.ListNodes()
+			for _, node := range nodes {
+				requireNoError(t, fixture.deployment.PauseNode(node))
+			}
+			sendAll(http.MethodDelete, 500*time.Millisecond)
+			time.Sleep(time.Second) // The balancer passes the closes on.
+			for _, node := range nodes {
+				requireNoError(t, fixture.deployment.ResumeNode(node))
+			}
+			time.Sleep(3 * time.Second)
+			requireNoError(t, fixture.runCLI(t.Context(), "grant", "create", "show", "1"))
+		})
+	}
+}
+
+// The timeouts are scaled from 130 s to 4 s, and the reader's rate with them. The released files' 60 s are scaled alike.
+func TestSteadyReaderGetsAWholeExport(t *testing.T) {
+	const grantCount, batchSize = 40_000, 400
+	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
+		t.Run(configName, func(t *testing.T) {
+			fixture := startNodes(t)
+			path := filepath.Join(t.TempDir(), configName)
+			content := strings.NewReplacer("send_timeout 130s", "send_timeout 4s", "client 130s", "client 4s", "client 60s", "client 2s").Replace(readFile(t, "../../deploy/"+configName))
+			if !strings.Contains(content, " send_timeout") {
+				content = strings.Replace(content, "\nhttp {", "\nhttp {\nsend_timeout 2s;", 1)
+			}
+			requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+			fixture.startBalancer(path, terminationHost)
+			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
+			for first := 0; first < grantCount; {
+				var items []string
+				for index := range batchSize {
+					items = append(items, fmt.Sprintf(`{"op":"grant","id":"%0200d","pool":"show","quantity":1}`, first+index))
+				}
+				_, body, err := fixture.sendRequest(http.MethodPost, fixture.deployment.ListNodes()[0].URL+"/v1/batch", `{"requests":[`+strings.Join(items, ",")+"]}")
+				if requireNoError(t, err); strings.Count(body, `"granted"`) == batchSize {
+					first += batchSize
+				}
+			}
+			fixture.http.CloseIdleConnections()
+			fixture.http.Timeout = time.Minute
+			fixture.http.Transport.(*http.Transport).DialContext = (&net.Dialer{Control: limitReceiveBuffer}).DialContext
+			response, err := fixture.openResponse(http.MethodGet, fixture.balancerURL+"/v1/pools/show/grants", "")
+			requireNoError(t, err)
+			defer response.Body.Close()
+			lines, lineCount := bufio.NewScanner(response.Body), 0
+			for slowUntil := time.Now().Add(6 * time.Second); lines.Scan(); lineCount++ {
+				if lineCount%10 == 0 && time.Now().Before(slowUntil) {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+			if lineCount != grantCount || lines.Err() != nil {
+				t.Errorf("lineCount=%d error=%v, expected %d lines", lineCount, lines.Err(), grantCount)
+			}
+		})
+	}
+}
+
+// limitReceiveBuffer keeps the reader's kernel from hiding its progress, so that only the balancer's buffer can.
+func limitReceiveBuffer(_, _ string, conn syscall.RawConn) (err error) {
+	controlErr := conn.Control(func(descriptor uintptr) {
+		err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 64<<10)
+	})
+	return errors.Join(controlErr, err)
 }
