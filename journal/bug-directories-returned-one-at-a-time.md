@@ -19,8 +19,13 @@ Returning all at once halts such a shard instead.
   A poll's answer now says that its sender has halted.
 - A model that tested the operator's procedures returned all directories at once. The idle shards' latest disks were marked as old, and refused the vouch, although they
   lacked only an election. Such a disk now gets a mark that a vouch overrides. The comparison includes unapplied entries, since an idle shard's last commit index is not on disk.
+- The sequences of depth 10 found that an idle shard's copies advance the watermark with records of runs alone, which marked its latest disks as old. A watermark now says whether
+  its log ended at its commit (`TestLatestDisksOfAnIdleShardAreNotOlderThanItsCopies`).
+- Seed 436 found that a marked disk with the longest log refused a vouch, while the other two waited for that log. It now accepts one beside two unmarked disks
+  (`TestMarkedDiskBesideTwoUnmarkedOnesAcceptsAVouch`).
 
-**Cost.** After all directories have returned at once, the shards that a halted one held back need a vouch.
+**Cost: a new stall.** A lagging voter's intact disk is marked too if a shard halts on it, since it has the bytes of a restored one. If a second voter lagged in another shard, or had lost
+its disk, the remedy ends with a vouch. The sequences' oracle permits that only after such a fault, and counts it. After all directories have returned at once, the shards that a halted one held back need a vouch.
 
 **Tests.** `TestLatestDirectoriesReturnInAnyOrder` fails under `disk_not_marked`. `TestShardThatServedOnTheCopiesKeepsItsGrants`, `TestReplacedDirectoriesReturnAfterAllLatestOnes`
 and `TestIdleShardResumesAfterAllLatestDirectoriesReturn` follow the runbook's two paths.

@@ -19,6 +19,8 @@ A watermark file holds its own birth time, and a copy of it is zeroed, so a rest
 **Cost.** Copying two of a shard's directories to new machines at once needs a vouch; one at a time, or on the same boot, does not. A wall clock that is set back by
 more than the age of a WAL segment can look like `rsync`.
 
+`escrowd dev` deletes `origin` at its start, because a copy of its whole directory would otherwise never become ready.
+
 **Not covered:** snapshots of volumes, files that are overwritten in place, file systems without birth times, and copies from before this version. See [undetectable losses](bug-undetectable-losses.md).
 
 **Tests.** `TestSiteOnRestoredFilesElectsNoLeader`, `TestCurrentCopiesServe` and `TestRestoredCopyOfBootMemoryIsZeroed`. Both restores of files get `503` on real processes.

@@ -18,7 +18,8 @@ would give the same node id to different nodes.`
 Keep it running until it holds no replica; until then, stopping it is one failure for its shards.`
 	undrainRisk = `The node may receive replicas again, which loads its site's disks and network while they are copied.`
 	replaceRisk = `The node keeps its name and its votes, and gets addresses on HOST. Start it there on its old data
-directory if that survives, and otherwise on an empty one. The old machine must stay off.`
+directory if that survives, and otherwise on an empty one. The old machine must stay off. With replicas=1, or if
+two voters of a shard move at once, copies of their directories need "escrowd cluster vouch".`
 )
 
 func newNodeCommand() *cobra.Command {
@@ -38,7 +39,7 @@ func drainNode(cluster *topology.Cluster, id topology.NodeID) error {
 	node := cluster.GetNode(id)
 	if cluster.ReplicaCount == 1 && cluster.HasShard(topology.ShardID(id)) {
 		return fmt.Errorf("node=%s holds the only copy of its shard, and with replicas=1 nothing is moved; "+
-			"stop it, copy its data directory, and use `escrowd node replace`", node.Name)
+			"stop it, copy its data directory, use `escrowd node replace`, and vouch for the copy", node.Name)
 	}
 	node.Drained = true
 	return nil

@@ -68,6 +68,8 @@ type watermark struct {
 	RunID, Sequence uint64
 	Committed       position
 	Records         recordPrefix
+	// EndsAtCommit means that the log had no entry after Committed.
+	EndsAtCommit bool
 }
 
 // image is a replica's applied state, apart from the contents of the record log.

@@ -457,8 +457,8 @@ func (z *logRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *watermark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.HasServed)
 	o = msgp.AppendUint64(o, uint64(z.Member))
@@ -474,6 +474,7 @@ func (z *watermark) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Records")
 		return
 	}
+	o = msgp.AppendBool(o, z.EndsAtCommit)
 	return
 }
 
@@ -546,6 +547,14 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EndsAtCommit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndsAtCommit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -560,7 +569,7 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *watermark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Committed.Msgsize() + z.Records.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Committed.Msgsize() + z.Records.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -181,4 +182,49 @@ func TestCommitAfterTheAnswersHaltsNoShard(t *testing.T) {
 	}
 	s.isDropped = nil
 	s.requireSteadyState(3 * time.Second)
+}
+
+// The copies match the watermarks, and advance them without an entry.
+func TestLatestDisksOfAnIdleShardAreNotOlderThanItsCopies(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	s.runFor(time.Second)
+	var latestDisks []*disk.MemoryFS
+	for _, node := range s.nodes {
+		node.kill()
+		latestDisks, node.fs = append(latestDisks, node.fs), node.fs.Clone()
+	}
+	s.isDropped = func(topology.NodeID, topology.NodeID, *envelope) bool { return true }
+	s.startAll()
+	for _, node := range s.nodes {
+		node.runOnLoop(node.host, func() { node.host.findReplica(0).writeLogRecord(nil) })
+	}
+	s.runFor(time.Second)
+	for index, node := range s.nodes {
+		node.kill()
+		node.fs = latestDisks[index]
+	}
+	s.isDropped, s.writeInterval = nil, 10*time.Millisecond
+	s.startAll()
+	s.requireSteadyState(3 * time.Second)
+}
+
+// The other two wait for its log, and hold whatever it has lost.
+func TestMarkedDiskBesideTwoUnmarkedOnesAcceptsAVouch(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.isDropped = func(from, _ topology.NodeID, _ *envelope) bool { return from == 0 }
+	s.runFor(tickInterval) // Node 0 appends entries that no other voter has.
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	s.isDropped = nil
+	s.nodes[0].requireNoError(storage.WriteAtomicFile(s.nodes[0].fs, marksName, []byte{byte(markDamaged), 0, 0}))
+	for _, node := range s.nodes[:3] {
+		node.start()
+	}
+	s.requireNoLeader(time.Second)
+	for _, node := range s.nodes[:3] {
+		node.requireVouch()
+	}
+	s.waitForCommit(time.Second, 0)
 }

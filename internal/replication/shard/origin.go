@@ -10,8 +10,8 @@ import (
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
-// originName is the file that holds the fileOrigin as of the last start.
-const originName = "origin"
+// OriginFileName is the file that holds the fileOrigin as of the last start. Without it, a copy counts as the original.
+const OriginFileName = "origin"
 
 // fileOrigin tells a data directory from a copy of its files, which has the same bytes but other birth times. It cannot
 // see a snapshot of the volume, or files that were overwritten in place. Each field is 0 if it is unknown.
@@ -51,7 +51,7 @@ func (h *Host) findOrigin() (origin fileOrigin, err error) {
 
 // loadOrigin returns the zero value for a new directory, one of an earlier format, and a damaged file.
 func (h *Host) loadOrigin() (saved fileOrigin, err error) {
-	data, err := storage.ReadAtomicFile(h.config.FS, originName)
+	data, err := storage.ReadAtomicFile(h.config.FS, OriginFileName)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
 		return saved, nil
 	}
@@ -89,5 +89,5 @@ func (h *Host) saveOrigin() error {
 	if err != nil {
 		return err
 	}
-	return storage.WriteAtomicFile(h.config.FS, originName, data)
+	return storage.WriteAtomicFile(h.config.FS, OriginFileName, data)
 }

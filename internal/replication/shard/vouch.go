@@ -50,7 +50,8 @@ func (r *replica) checkVouch() error {
 		return errors.New("every responding voter has an empty disk")
 	case !longest.reaches(r.getEvidence().Committed):
 		return fmt.Errorf("the longest log of the responding voters ends at index=%d, but index=%d was committed", longest.Index, r.getEvidence().Committed.Index)
-	case r.getMark().isKnownLoss():
+	case r.getMark().isKnownLoss() && !r.hasPolledQuorum(func(id memberID) bool { return r.isResponding(id) && r.hasLog(id) }):
+		// Beside two unmarked disks it is safe, and its log may be the longest, which the others wait for.
 		return fmt.Errorf("this node's disk %s, and has not caught up since", r.getMark().describeDisk())
 	case slices.ContainsFunc(r.listMembershipsKnownTo(r.isResponding), func(known membership) bool { return !known.hasQuorum(r.mayBeVouchedFor) }):
 		return fmt.Errorf("the other responding voters refuse a vouch: %s", r.describeMarks())

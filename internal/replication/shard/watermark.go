@@ -45,12 +45,14 @@ func (r *replica) matchesWatermark(loaded watermark) bool {
 		(r.sequence >= loaded.Sequence || failpoint.IsEnabled("watermark_matches_old_disk"))
 }
 
-// isBehindWatermark reports whether the disk is older than the one that loaded describes. A disk with a later run has
+// isBehindWatermark reports whether the disk may lack entries of the one that loaded describes. A disk with a later run has
 // been on another machine since, and one with more records supersedes a fork that has decided nothing.
 func (r *replica) isBehindWatermark(loaded watermark) bool {
 	switch runID := r.runs.getID(r.id); {
 	case loaded.Member != r.id || areDifferentIncarnations(loaded.Incarnation, r.incarnation) || loaded.RunID < runID:
 		return false
+	case loaded.EndsAtCommit && r.log.getLast().reaches(loaded.Committed):
+		return false // It lacks no entry. An idle shard's copy has written only runs and votes, which the poll supplies.
 	case loaded.RunID == runID:
 		return r.sequence < loaded.Sequence
 	}
@@ -74,6 +76,7 @@ func (r *replica) storeCommittedPosition() {
 func (r *replica) storeWatermark(next watermark) {
 	point := commitPoint{r.watermark.Committed, r.watermark.Records}.extendTo(r.getAppliedPoint())
 	next.Incarnation, next.HasServed, next.Committed, next.Records = r.incarnation, r.hasServed, point.position, point.records
+	next.EndsAtCommit = r.log.getLast().Index <= point.Index
 	r.watermark = next
 	r.host.writeWatermark(r.shard, &r.watermark)
 }
@@ -85,6 +88,10 @@ func (h *Host) writeWatermark(shard topology.ShardID, next *watermark) {
 	if len(h.log.buffer) > len(payload) {
 		next.Records = recordPrefix{} // It may not fit beside counters above 2^32. The position then stands alone.
 		h.log.buffer = appendEncoding(h.log.buffer[:0], next)
+	}
+	if len(h.log.buffer) > len(payload) {
+		next.EndsAtCommit = false
+		h.log.buffer[0]-- // Shortens the tuple by that last field, which does not fit if every counter is above 2^32.
 	}
 	copy(payload, h.log.buffer)
 	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))

@@ -23,6 +23,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
 	server "github.com/escrowd/escrowd/internal/server/node"
 	"github.com/escrowd/escrowd/internal/server/transport/emulation"
 )
@@ -107,6 +108,10 @@ func (cluster *Cluster) launchNodes(ctx context.Context, options Options) (err e
 	cluster.environment = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...)
 
 	for _, node := range cluster.nodes {
+		// A dev directory is copied as a whole, so its nodes' files are as current as each other's.
+		if err := os.Remove(filepath.Join(node.dataDirectory, shard.OriginFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 		if err := cluster.StartNode(node.name); err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ const (
 	verdictViolation      verdict = "violation"
 
 	remedyStatistic = "event: remedy for a disaster"
+	vouchStatistic  = "event: vouch in a remedy"
 )
 
 // forkPattern matches the violations with which the state checks report a second history of a shard in site 0.

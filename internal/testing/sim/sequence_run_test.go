@@ -46,7 +46,9 @@ type disaster struct {
 	keptIndexes map[topology.ShardID]uint64
 	// watermarkBootCounts holds the boot in which a node's watermark had such a commit.
 	watermarkBootCounts map[replicaKey]int
-	applyRemedy         func()
+	// hadOutdatedDisk means that a voter was lagging or had lost its disk before the disaster, or the only witness had.
+	hadOutdatedDisk bool
+	applyRemedy     func()
 }
 
 type replicaKey struct {
@@ -198,6 +200,15 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	}
 	var latestRestores []func()
 	run.disaster = &disaster{restored: restored, watermarkBootCounts: map[replicaKey]int{}}
+	run.disaster.hadOutdatedDisk = slices.ContainsFunc(run.listSiteShards(0), func(id topology.ShardID) bool {
+		return run.countNodes(run.ListSiteNodes(0), func(node *node) bool {
+			committed, record := run.getGroup(id).status, node.replicas[id]
+			if slices.Contains(committed.Voters, node.id) {
+				return !node.isIntact(id) || record == nil || record.appliedIndex < committed.AppliedIndex
+			}
+			return len(run.cluster.Sites) == 1 && !node.isIntact(id) && !node.isInformed(id, 0)
+		}) > 0
+	})
 	if restored != nil {
 		run.disaster.keptIndexes = run.findKeptIndexes(ids, restored)
 	}
@@ -228,6 +239,35 @@ func (run *sequenceRun) returnLatestDisks(ids []topology.NodeID, latestRestores 
 		latestRestores[index]()
 		run.Start(ids[index])
 		run.runGrantStep(false)
+	}
+	if run.disaster.hadOutdatedDisk {
+		run.vouchForLatestDisks()
+	}
+}
+
+// vouchForLatestDisks is the runbook's next step. A lagging voter's latest disk is intact, but if its shard halts on it,
+// no node can tell it from a restored one.
+func (run *sequenceRun) vouchForLatestDisks() {
+	vouchForStalledShards := func() {
+		for _, id := range run.listSiteShards(0) {
+			for _, node := range run.ListSiteNodes(0) {
+				if !run.hasLeadership(id) && run.Vouch(node, id) == nil {
+					run.statistics[vouchStatistic]++
+				}
+			}
+		}
+		run.RunFor(progressDelay)
+	}
+	vouchForStalledShards()
+	for _, id := range run.listSiteShards(0) {
+		for _, voter := range run.getGroup(id).status.Voters {
+			if !run.hasLeadership(id) && !run.nodes[voter].isIntact(id) { // It refuses a vouch until its directory is empty.
+				run.WipeDisk(voter)
+				run.Start(voter)
+				run.RunFor(progressDelay)
+				vouchForStalledShards()
+			}
+		}
 	}
 }
 

@@ -147,6 +147,9 @@ func TestFaultSequences(t *testing.T) {
 			totals := runOnAllCores(uint64(len(sequences)), func(index uint64) (Statistics, bool) {
 				run, result := layout.runSequence(sequences[index], trace)
 				counts := Statistics{"sequences": 1, string(result): 1}
+				if run.statistics[vouchStatistic] > 0 {
+					counts["remedies that needed a vouch, because a disk was outdated before the disaster"]++
+				}
 				if run.hasOmittedAction {
 					counts["sequences without an action that would damage a further disk"]++
 				}
