@@ -23,4 +23,4 @@ The large transfer gained nothing. Dropping only the pauses gave 9.3 and 11.6 s 
 commits which it cannot supply: if the leader then dies, it must block the election of the lagging third voter without being able to lead. That changes
 the recovery rules and their models, and was not attempted for a stall that ends by itself.
 
-**Tests.** `TestSnapshotThatCommitsWaitForIsNotThrottled`. `TestCommitsDoNotWaitForALargeSnapshot` is expected to fail.
+**Tests.** `TestSnapshotThatCommitsWaitForIsNotThrottled`. `TestKnownBugCommitsWaitForALargeSnapshot` is expected to fail.

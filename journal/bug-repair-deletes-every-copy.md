@@ -24,6 +24,7 @@ that damage explains no longer counts against them.
 
 **Not done.** Nodes could fetch damaged blocks from each other. That needs a new protocol and a new replica state, for a case outside the
 fault model. WALs and checkpoints differ between nodes, so if those are damaged on every replica, their files are kept but nothing merges them.
+`TestKnownBugDifferentDamageToEveryWALHaltsTheSite` is expected to fail.
 
 **Cost.** A rebuild needs space for a second record log, and sometimes a second WAL.
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func (n *testNode) requireNoError(errs ...error) {
@@ -307,4 +308,20 @@ func TestRepairedRecordLogOfACopiedDirectoryKeepsThatMark(t *testing.T) {
 	if r := node.host.findReplica(0); r.state.recordLength == 0 || r.getMark() != markCopied {
 		t.Errorf("recordLength=%d mark=%b, expected the records and markCopied", r.state.recordLength, r.getMark())
 	}
+}
+
+// Each entry is intact in two of the WALs, but nothing merges them.
+func TestKnownBugDifferentDamageToEveryWALHaltsTheSite(t *testing.T) {
+	knownbug.ExpectFailure(t, "while waiting until shard=0 commits", func(t *testing.T) {
+		s := startSiteWithLongLog(t)
+		for _, node := range s.nodes {
+			node.kill()
+		}
+		for index, node := range s.nodes {
+			segments := node.listUsedSegments()
+			node.fs.FlipBit(segments[(index+1)*len(segments)/4], disk.BlockSize+40, 0)
+		}
+		s.startAll()
+		s.waitForCommit(10*time.Second, 0)
+	})
 }

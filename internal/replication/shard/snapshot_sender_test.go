@@ -80,7 +80,7 @@ func TestSnapshotThatCommitsWaitForIsNotThrottled(t *testing.T) {
 }
 
 // A follower takes no entry before it has installed its snapshot, so the wait grows with the shard.
-func TestCommitsDoNotWaitForALargeSnapshot(t *testing.T) {
+func TestKnownBugCommitsWaitForALargeSnapshot(t *testing.T) {
 	knownbug.ExpectFailure(t, "timeout=2s while waiting until shard=0 commits", func(t *testing.T) {
 		startOnlyFollowerBehind(t, 2*time.Minute).waitForCommit(2*time.Second, 0)
 	})
