@@ -21,7 +21,7 @@ HAProxy needed `option abortonclose` for the same reason. A pool that does not e
 | An optional `Idempotency-Key` | Sound, but it protects no existing program |
 
 **What remains.** If a node cannot see that its caller has left, because the closing packet is lost or an intermediary keeps the connection, the old attempt is identical to
-a new request in everything that the cluster can observe. No fix is possible without an id. The Go client, the proxy and the commands report such a retry as undecided.
+a new request in everything that the cluster can observe. No fix is possible without an id, and `TestKnownBugDeletionWhoseCloseIsLostFollowsTheRefusalOfItsRetry` shows it. The Go client, the proxy and the commands report such a retry as undecided.
 A creation needs none of this: its refusals are permanent.
 
 **Cost.** One more round trip to the origin for each deletion, and one record for each refusal. An unforced deletion's `409` now needs the origin's commit. A caller that closes

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // The first attempt waits in a paused node, the retry is refused, and then the reason for the refusal ends.
@@ -101,4 +102,22 @@ func TestWaitingDeletionIsFencedByALaterRefusal(t *testing.T) {
 	scenario.WaitForAnswers(waiting)
 	scenario.require(waiting.Response.Code == protocol.CodeCancelled, "%v, expected cancelled", waiting)
 	scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), 1))
+}
+
+// The node of the first attempt resumes before it has read the fence, and has not seen its caller's close.
+func TestKnownBugDeletionWhoseCloseIsLostFollowsTheRefusalOfItsRetry(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected the pool to exist", func(t *testing.T) {
+		scenario := newCheckout(t, 10)
+		id := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 1)).Request.ID
+		pausedNode := scenario.ListSiteNodes(1)[0]
+		scenario.Pause(pausedNode)
+		fence := scenario.Submit(pausedNode, protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: showPool, Query: &protocol.Query{}}, nil)
+		scenario.expectCode(protocol.CodePoolInUse, 0, makeDeletion(false))
+		scenario.expectCode(protocol.CodeOK, 0, makeRelease(id, "", 0))
+		scenario.Resume(pausedNode)
+		scenario.WaitForAnswers(fence)
+		scenario.Execute(1, protocol.Request{Operation: protocol.OperationDeletePool, Pool: showPool, Query: &protocol.Query{Claim: fence.Response.Claim}})
+		grant := scenario.Execute(0, makeGrant(scenario.MakeID(0), 1))
+		scenario.require(grant.Response.Code == protocol.CodeOK, "%v, expected the pool to exist", grant)
+	})
 }
