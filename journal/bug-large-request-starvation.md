@@ -23,18 +23,19 @@ Under 450 ms nothing changes, so an on-sale is unaffected.
 | Strict order over all requests | At a round trip of 900 ms, 3 of 4 seeds had a request without a decision for 20 s. Timeouts moved each site's first position, so each yielded to the other's outdated one | A shard's requests share one position, which outlasts a timeout |
 | Keeping units without reporting the count | **A regression**, found by a model that tested the change: a member that was never emptied kept its sales out of the bound. Its request could not be refused, and one pool gave `503` for 200 s | A gathering member reports its count |
 | Arriving units move on to an older request | **A regression**, found by the same model: with raises and excess demand, units stayed in flight, where they prevent every refusal. 7 of 16 pools had timeouts, and now 0 | Units complete a site's own requests with priority first |
+| A round of priority for every request beside a fallback broker | **A regression**, found by a model that reviewed the change: five excessive orders a second kept one shard first for ever. Orders of 1 unit took 2 s, and 10% timed out | Only a timeout keeps a shard's position. For 2 s after a failed round, larger requests than it gathered get none |
 | Regaining priority as soon as the estimate allows | The estimate counts moving units twice, so during a cut they circulated | The estimate must allow it for 400 ms |
 | Serving smaller requests past the first while yielding; starting all paused invalidations together | The median and p90 of the longest wait hardly moved in 100 seeds | Dropped |
 
 The first property test failed on only 1 of 64 seeds of the old code, because several donors each send the whole shortfall. With mostly one donor it fails on 7.
-It missed both regressions, which needed a backlog of requests with priority.
+It missed the regressions, which needed a backlog of requests with priority.
 
 ## Cost
 
 A starving request waits about 450 ms and a round trip. Other buyers of its pool can wait for that round trip. While a broker is down, `rights_unreachable` takes 450 ms longer.
 
 Three alternating runs on an idle machine of 32 cores, `escrowd bench WORKLOAD --driver client --summary`, p99 in ms. `fbc2b8d` also has this release's other
-fixes up to then, and lacks the last change of the table above. The CPU time was not attributed; [the WAL's fix](bug-frozen-file-system.md) is known to cost some.
+fixes up to then, and lacks the fixes of the later regressions. The CPU time was not attributed; [the WAL's fix](bug-frozen-file-system.md) is known to cost some.
 
 | Workload | Build | Grants | Refusals | Releases into sold-out pools | CPU per response, µs |
 | --- | --- | --- | --- | --- | --- |
@@ -51,5 +52,5 @@ the origin kept invalidating although a pause was requested; the cause is not es
 
 ## Tests
 
-`TestNoRequestStarves`, `TestNoRequestStarvesDuringCut`, `TestRequestIsGatheredThroughFallbackBroker`, `TestGatheringDoesNotHideShortage` and
-`TestUnitsDoNotCirculateUnderExcessDemand`. Each failed without its change.
+`TestNoRequestStarves`, `TestNoRequestStarvesDuringCut`, `TestRequestIsGatheredThroughFallbackBroker`, `TestGatheringDoesNotHideShortage`,
+`TestExcessiveRequestsBesideFallbackBrokerBlockNobody` and `TestUnitsDoNotCirculateUnderExcessDemand`. Each failed without its change.

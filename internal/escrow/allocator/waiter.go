@@ -21,6 +21,8 @@ const (
 	gatherTimeout = 400 * time.Millisecond
 	// starvationTime is how long a request waits before it gets priority, and asks for a pause in invalidations.
 	starvationTime = 450 * time.Millisecond
+	// gatheredUnitsLifetime keeps the rounds for excessive requests, each of which delays the others, to a small part of the time.
+	gatheredUnitsLifetime = 2 * time.Second
 	// queryDelay gives the broker time to send rights, which also proves that the pool exists.
 	queryDelay = 20 * time.Millisecond
 )
@@ -77,29 +79,31 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 		estimate = pool.proof.GetEstimate(now)
 	}
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
-		switch units, age := waiter.getUnits(), now-waiter.arrivedAt; {
+		units, age := waiter.getUnits(), now-waiter.arrivedAt
+		ownsPosition := waiter.hasPriority && unitNeed.Priority.Units == 0
+		switch {
 		case waiter.isReserved && len(pool.decrements) > 0, waiter.expectsRelease && age < maxReservationTime:
 			failpoint.Count("grant_waits_for_pending_release")
 		case pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units):
 			allocator.refuse(waiter)
-			keepsPosition = keepsPosition && (!waiter.hasPriority || unitNeed.Priority.Units > 0)
 		case exceedsReachableUnits(now, estimate, waiter) && age < callTimeout && estimate.ValidAt < waiter.arrivedAt:
 			proofNeed.AddRequest(units, waiter.arrivedAt) // A release may have followed the estimate.
 			waiter.hasPriority = false
 		case exceedsReachableUnits(now, estimate, waiter), age >= callTimeout && estimate.HasUnreachable && waiter.lastShortageAt != 0:
 			allocator.completeWithCode(waiter, protocol.CodeRightsUnreachable)
+			if waiter.hasPriority {
+				pool.gatheredUnits, pool.gatheredUntil = estimate.FreeUnits, now+gatheredUnitsLifetime
+			}
 		case age >= callTimeout:
 			allocator.completeWithCode(waiter, protocol.CodeTimeout)
+			ownsPosition = false
 		default:
 			isOversized := pool.rights.IsOversized(units)
 			if !isOversized || estimate.HasCounts || age >= gatherTimeout {
 				unitNeed.Add(units, units)
 			}
-			// A request that the reachable units cannot cover would only block the others. The estimate counts moving
-			// units twice, so it must have covered the request for a whole round.
 			if age >= starvationTime && estimate.IsComplete {
-				waiter.hasPriority = !estimate.HasUnreachable || estimate.HasFallback || waiter.lastShortageAt == 0 ||
-					now-waiter.lastShortageAt >= gatherTimeout
+				waiter.hasPriority = pool.mayCoverWaiter(now, estimate, waiter)
 			}
 			if waiter.hasPriority {
 				if !keepsPosition {
@@ -114,6 +118,9 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 			proofNeed.RequestsCounts = proofNeed.RequestsCounts || isOversized
 			proofNeed.RequestsPause = proofNeed.RequestsPause || (waiter.hasPriority && !estimate.HasUnreachable)
 		}
+		if ownsPosition && (!waiter.isParked || !waiter.hasPriority) {
+			keepsPosition = false
+		}
 		return !waiter.isParked
 	})
 	if pool.isGathering = unitNeed.Priority.Units > 0; len(pool.waiters) == 0 {
@@ -123,6 +130,15 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 	pool.isKnownToExist = pool.isKnownToExist || estimate.MaxUnallocated != protocol.NoBound
 	allocator.queryExistence(pool)
 	return unitNeed, proofNeed, retry.GetNextTick(now)
+}
+
+// mayCoverWaiter is false for a request whose priority would only block the others. The estimate counts moving units
+// twice, so it must have covered the request for a whole round. Beside a fallback broker, only a round can tell.
+func (pool *pool) mayCoverWaiter(now time.Duration, estimate proof.Estimate, waiter *call) bool {
+	if !estimate.HasUnreachable || waiter.lastShortageAt == 0 || now-waiter.lastShortageAt >= gatherTimeout {
+		return true
+	}
+	return estimate.HasFallback && (now >= pool.gatheredUntil || waiter.getUnits() <= pool.gatheredUnits)
 }
 
 // exceedsReachableUnits reports whether the reachable shards have too few units for a waiter. Their reports

@@ -115,3 +115,24 @@ func TestRequestIsGatheredThroughFallbackBroker(t *testing.T) {
 		scenario.finish()
 	})
 }
+
+// Beside a fallback broker, only a round of priority shows that a request is too large. One must do for those that follow.
+func TestExcessiveRequestsBesideFallbackBrokerBlockNobody(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		const limit, duration, maxMedianWait = 6000, 8 * time.Second, 300 * time.Millisecond
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{4, 4, 4}, ReplicaCount: 1}, limit)
+		scenario.waitForQuiescence()
+		cluster, random := scenario.GetCluster(), scenario.GetRandom()
+		scenario.Kill(cluster.GetBroker(showPool, 2).GetPreferredNode())
+		home := cluster.GetPoolShard(showPool, 0, int(seed%2))
+		scenario.scheduleArrivals(70*time.Millisecond, duration, func() { scenario.submitAtHome(makeGrant(scenario.MakeShardID(home), limit-100), nil) })
+		scenario.RunFor(2 * time.Second)
+		calls := scenario.runArrivals(100*time.Millisecond, duration-3*time.Second, func() *Call {
+			return scenario.submitAtHome(makeGrant(scenario.MakeID(random.IntN(2)), 1), nil)
+		})
+		grantCount, medianWait := len(selectCalls(calls, protocol.CodeOK)), getWaitQuantile(calls, 0.5)
+		scenario.require(grantCount == len(calls) && medianWait < maxMedianWait,
+			"grantCount=%d of %d with medianWait=%v, expected all with under %v", grantCount, len(calls), medianWait, maxMedianWait)
+		scenario.finish()
+	})
+}
