@@ -16,8 +16,10 @@ A watermark file holds its own birth time, and a copy of it is zeroed, so a rest
 | The change time | `chown -R` at each start changes it |
 | Refusing a `--watermark-dir` outside a tmpfs | It would turn every restart there into a reboot |
 
-**Cost.** Copying two of a shard's directories to new machines at once needs a vouch; one at a time, or on the same boot, does not. A wall clock that is set back by
-more than the age of a WAL segment can look like `rsync`.
+**Cost.** Copying two of a shard's directories to new machines at once needs a vouch; one at a time, or on the same boot, does not.
+
+The first version took a wall clock that had been set back for `rsync`, as a model that reviewed it pointed out. Such a write lowers the change time too, which a copy cannot,
+so that is now compared (`TestPowerLossAfterTheClockWasSetBackNeedsNoVouch`).
 
 `escrowd dev` deletes `origin` at its start, because a copy of its whole directory would otherwise never become ready.
 

@@ -14,7 +14,7 @@ A new shard has the same exemption, so a power loss just after the bootstrap nee
 | Test | Without this change | Resolution |
 | --- | --- | --- |
 | `TestLastRunningShardOfASiteTransfersItsRights` | Failed on 9 of 660 seeds | A real defect in the choice of a fallback broker, now fixed; 660 of 660 pass |
-| `TestLeadershipLeavesSlowNode`, stops of 300 ms | Passed 60 seeds; with the change, 59 | The node resumed between a follower's pre-vote and vote, and won again. Letting it wait instead left the shard without a leader for 560 ms. The test now restarts its count in that one case |
+| `TestLeadershipLeavesSlowNode`, stops of 300 ms | Passed 60 seeds; with the change, 59 | The node resumed between a follower's pre-vote and vote, and won again. Letting it wait instead left the shard without a leader for 560 ms. The test was loosened for that case, and restored after a review. Later changes have shifted its seed off the race, which remains |
 | `TestSlownessCreatesNoPackets`, fast sites | Ratios of 1.20 to 1.31 on 8 seeds, against a limit of 1.25 | The baseline was a third as long as the window. With equal lengths and the same limit: 1.18 to 1.22, and up to 1.26 on later commits. Most probes leave in the first 4 s, so a lower priority and longer waits in slow sites changed nothing. Six leader queries a second instead of ten took the test's seed to 1.20; the margin is still thin |
 
 **Tests.** `TestRestartsDuringTheUpgradeFromFormat1NeedNoVouch` and `TestPowerLossBeforeTheFirstReportNeedsNoVouch`.

@@ -42,7 +42,7 @@ func (h *Host) findOrigin() (origin fileOrigin, err error) {
 			return origin, err
 		case name == identityName:
 			origin.IdentityBirth = times.Birth
-		case times.Birth > times.Modification:
+		case times.Birth > times.Modification && times.Change >= times.Birth: // A clock that is set back lowers both.
 			origin.SegmentBirth = max(origin.SegmentBirth, times.Birth)
 		}
 	}

@@ -9,13 +9,17 @@ import (
 )
 
 // timedFS gives every file the birth time 1, and the modification time 2, unless births has its name.
+// A negative value is a birth before the clock was set back.
 type timedFS struct {
 	*disk.MemoryFS
 	births map[string]int64
 }
 
 func (fs timedFS) GetFileTimes(name string) (disk.FileTimes, error) {
-	return disk.FileTimes{Birth: max(fs.births[name], 1), Modification: 2}, nil
+	if birth := fs.births[name]; birth < 0 {
+		return disk.FileTimes{Birth: -birth, Modification: 2, Change: 2}, nil
+	}
+	return disk.FileTimes{Birth: max(fs.births[name], 1), Modification: 2, Change: max(fs.births[name], 2)}, nil
 }
 
 // restoreFiles replaces the node's disk, on which the files that have the prefix are new inodes.
@@ -82,6 +86,18 @@ func TestCurrentCopiesServe(t *testing.T) {
 	s.nodes[0].requireVouch()
 	s.nodes[1].requireVouch()
 	s.waitForCommit(time.Second, 0)
+}
+
+func TestPowerLossAfterTheClockWasSetBackNeedsNoVouch(t *testing.T) {
+	s := startTimedSite(t)
+	for _, node := range s.nodes {
+		node.crash()
+		for _, name := range node.listFiles("wal-") {
+			node.births[name] = -100
+		}
+	}
+	s.startAll()
+	s.requireSteadyState(3 * time.Second)
 }
 
 func startTimedSite(t *testing.T) *testSite {

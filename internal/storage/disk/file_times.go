@@ -1,9 +1,11 @@
 package disk
 
-// FileTimes holds Unix times in nanoseconds. Both are 0 if the file system stores no birth time.
+// FileTimes holds Unix times in nanoseconds. All are 0 if the file system stores no birth time.
 type FileTimes struct {
 	// Birth is when the inode was created. No tool can copy it, and only a snapshot of the volume keeps it.
-	Birth, Modification int64
+	Birth int64
+	// A copy can have its original's Modification, but Change is always set from the clock.
+	Modification, Change int64
 }
 
 // GetFileTimes implements FS. A MemoryFS has no birth times, so its Clone is like a snapshot of a volume.

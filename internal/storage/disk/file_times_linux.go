@@ -16,7 +16,7 @@ func (d *Directory) GetFileTimes(name string) (FileTimes, error) {
 
 func getFileTimes(path string) (FileTimes, error) {
 	var status unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &status)
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME|unix.STATX_CTIME, &status)
 	switch {
 	case errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM): // An old kernel, or a seccomp filter.
 		return FileTimes{}, nil
@@ -26,5 +26,5 @@ func getFileTimes(path string) (FileTimes, error) {
 		return FileTimes{}, nil
 	}
 	toNanoseconds := func(at unix.StatxTimestamp) int64 { return time.Unix(at.Sec, int64(at.Nsec)).UnixNano() }
-	return FileTimes{Birth: toNanoseconds(status.Btime), Modification: toNanoseconds(status.Mtime)}, nil
+	return FileTimes{Birth: toNanoseconds(status.Btime), Modification: toNanoseconds(status.Mtime), Change: toNanoseconds(status.Ctime)}, nil
 }

@@ -72,14 +72,16 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 
 // canConfirmDisks reports whether voters without proof can reach enough nodes that have been in contact with their
 // shard: half of the other sites in full, or all of their nodes but one. In a cluster of one site, it takes most of
-// the nodes that are not voters, or all of them if one has had that contact.
+// the nodes that are not voters, or all of them, unless those that had contact have lost their disks or been drained.
 func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
 		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.isInformed(id, 0) }
 		if len(simulator.cluster.Sites) == 1 {
 			others := slices.DeleteFunc(simulator.listUndrainedNodes(0), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
 			confirmingCount, areAllAvailable := simulator.countNodes(others, canConfirm), simulator.countNodes(others, (*node).isAvailable) == len(others)
-			return len(others) > 0 && 2*confirmingCount <= len(others) && (confirmingCount == 0 || !areAllAvailable)
+			mayHaveLostRecord := simulator.countNodes(others, func(node *node) bool { return node.hasReplacedDisk || node.isCorrupted }) > 0 ||
+				len(simulator.listUndrainedNodes(0)) < len(simulator.ListSiteNodes(0))
+			return len(others) > 0 && 2*confirmingCount <= len(others) && (!areAllAvailable || confirmingCount == 0 && mayHaveLostRecord)
 		}
 		var fullSiteCount, confirmingCount, missingCount int
 		for siteIndex := range simulator.cluster.Sites {

@@ -84,13 +84,6 @@ func TestLeadershipLeavesSlowNode(t *testing.T) {
 		slowNode, electionCount := scenario.drawSiteNode(0), scenario.countElections()
 		slowDown(scenario, slowNode)
 		scenario.Schedule(2*time.Second, func() { scenario.require(!scenario.isLeader(slowNode), "slow node=%d still leads", slowNode) })
-		// A stop can end just after a follower's election timeout. If the slow node then deposes that candidate and keeps
-		// the shard, its yield is still to come, so the count starts again.
-		scenario.Schedule(500*time.Millisecond, func() {
-			if stopDuration := scenario.nodes[slowNode].stalls.stopDuration; stopDuration >= 250*time.Millisecond && scenario.isLeader(slowNode) {
-				electionCount = scenario.countElections()
-			}
-		})
 		scenario.runHashedGrants(2 * time.Second)
 		slowP99 := getWaitQuantile(scenario.runHashedGrants(6*time.Second), 0.99) // Outlasts the first backoff.
 		electionCount = scenario.countElections() - electionCount

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/cluster"
@@ -91,7 +92,9 @@ func revertSiteMove(run *run) {
 	// Copies of all of a shard's directories need a vouch, unless the file system has no birth times.
 	run.waitUntilListening(initialVoters...)
 	run.sleepFor(2 * time.Second)
-	_ = run.vouchForSite("fra-0") // It fails if no shard is stalled.
+	if err := run.vouchForSite("fra-0"); err != nil && !strings.Contains(err.Error(), "no shard needed a vouch") {
+		run.requireSuccess(err)
+	}
 	run.expectRecovery()
 	run.sleepFor(3 * time.Second) // Witnesses learn of a commit within 1 s.
 	run.stopNodes(initialVoters...)
