@@ -25,3 +25,8 @@ A model that reviewed the change on real processes found two stalls on intact di
   later nodes need none: the shard served without them (`TestSpareThatIsAddedDuringAStopNeedsNoRecord`). A restore from before the spare, whose disk is wiped too, looks the same.
 - **A replaced witness.** An idle shard reported to it only after up to 30 s, and a power loss meanwhile needed a vouch. A node without records now queries the site,
   and a leader reports again to any node that queries it (`TestIdleLeaderReportsToAWipedWitness`).
+
+A second review found that a disk of an earlier format, which has no such count, took every spare for new, and oversold again. It now takes none for new
+(`TestSpareIsNotNewToADiskOfAnEarlierFormat`), so a first spare that is added during the upgrade's own stop needs a vouch.
+
+The prompt report covers one site only: in a large cluster every new node would query every site. With two sites, the gap of 30 s remains (`TestKnownBugPowerLossSoonAfterRemoteDisksWereReplaced`).

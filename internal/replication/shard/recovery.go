@@ -176,9 +176,10 @@ func (r *replica) hasWitnessQuorum() bool {
 }
 
 // shouldHaveRecord is false for a spare of the shard's site that is newer than this disk. The shard served without it.
+// A disk of an earlier format has a lower count than any site has nodes, and so cannot show that.
 func (r *replica) shouldHaveRecord(id topology.NodeID) bool {
-	siteIndex := r.shard.GetSiteIndex()
-	isNew := id.GetSiteIndex() == siteIndex && id.GetIndex() >= max(r.recovery.witnessedNodeCount, r.host.config.Cluster.Sites[siteIndex].ShardCount)
+	nodeCount := r.recovery.witnessedNodeCount
+	isNew := nodeCount >= r.host.config.Cluster.ReplicaCount && id.GetSiteIndex() == r.shard.GetSiteIndex() && id.GetIndex() >= nodeCount
 	return !r.recovery.isUnwitnessed && !isNew
 }
 

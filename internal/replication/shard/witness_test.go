@@ -403,3 +403,18 @@ func TestWipedFounderDoesNotEchoTheVotersAsTheirWitness(t *testing.T) {
 	s.startAll()
 	s.requireNoLeader(5 * time.Second)
 }
+
+func TestSpareIsNotNewToADiskOfAnEarlierFormat(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	s.nodes[3].fs = disk.NewMemoryFS()
+	s.isDropped = func(topology.NodeID, topology.NodeID, *envelope) bool { return true }
+	s.startAll()
+	for _, node := range s.nodes[:3] {
+		node.host.findReplica(0).recovery.witnessedNodeCount = 0 // As loaded from format 3.
+	}
+	s.isDropped = nil
+	s.requireNoLeader(3 * time.Second)
+}

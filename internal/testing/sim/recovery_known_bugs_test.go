@@ -68,6 +68,42 @@ func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 	})
 }
 
+// The undrained witnesses keep the records that they had when they were drained.
+func TestKnownBugVolumeRestoreAfterWitnessesWereUndrained(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3, 5}, func(scenario *scenario) {
+		remoteNodes := scenario.ListSiteNodes(1)
+		for _, id := range remoteNodes[:2] {
+			scenario.Drain(id)
+		}
+		scenario.RunFor(10 * time.Second)
+		restoreOld, grant := scenario.BackUpDisks(founders), scenario.grantAtShard(0, 5)
+		scenario.RunFor(witnessDelay)
+		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		for _, id := range remoteNodes[:2] {
+			scenario.Undrain(id)
+		}
+		scenario.RunFor(8 * time.Second)
+		scenario.stopAndBackUp((*Simulator).Kill, remoteNodes[2:])
+		restoreOld()
+		scenario.startNodes(founders)
+		scenario.requireNoLoss(0, grant)
+	})
+}
+
+// An idle shard reports to a wiped witness in another site only every 30 s.
+func TestKnownBugPowerLossSoonAfterRemoteDisksWereReplaced(t *testing.T) {
+	expectScenarioFailure(t, stallSymptom, []int{3, 3}, func(scenario *scenario) {
+		for _, id := range scenario.ListSiteNodes(1)[:2] {
+			scenario.WipeDisk(id)
+			scenario.Start(id)
+			scenario.RunFor(5 * time.Second)
+		}
+		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		scenario.startNodes(founders)
+		scenario.WaitForCommits("every node runs, and the site's disks are intact", 0)
+	})
+}
+
 // A snapshot of the memory restores the watermark with the disk.
 func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
