@@ -325,3 +325,29 @@ func TestKnownBugDifferentDamageToEveryWALHaltsTheSite(t *testing.T) {
 		s.waitForCommit(10*time.Second, 0)
 	})
 }
+
+// Without its checkpoint the node first creates the founding member, which then learns that it was removed.
+func TestMemberThatHasReturnedKeepsItsDamageMark(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	node := s.nodes[1]
+	s.setDrained(1, true)
+	s.waitUntil(time.Minute, "node 1 has no record log", func() bool { return len(node.listFiles(".records")) == 0 })
+	s.setDrained(1, false)
+	s.requireSteadyState(time.Minute)
+	member := node.host.findReplica(0).id
+	for _, stopped := range s.nodes {
+		stopped.crash()
+	}
+	node.requireNoError(node.fs.Remove(getCheckpointName(0)))
+	node.start()
+	s.nodes[2].start()
+	s.runFor(3 * time.Second)
+	if r := node.host.findReplica(0); r.id != member || r.getMark()&markDamaged == 0 || len(node.listFiles("shard-0.records.quarantine")) == 0 {
+		t.Fatalf("member=%d mark=%b files=%q, expected member=%d, markDamaged and quarantined files", r.id, r.getMark(), node.listFiles("shard-0"), member)
+	}
+	s.startAll()
+	s.requireSteadyState(15 * time.Second)
+	s.waitUntil(time.Second, "the quarantined files and the marks are deleted", func() bool {
+		return len(node.listFiles(storage.QuarantineInfix))+len(node.listFiles(marksName)) == 0
+	})
+}

@@ -129,8 +129,10 @@ func writeMarks(fs disk.FS, marks []byte) error {
 // advanceMarks ends the marks of the replicas whose recovered logs are durable, and saves any change.
 func (h *Host) advanceMarks() {
 	for _, r := range h.replicas {
-		if r.watermark.Member != 0 || r.phase == phaseRemoved {
+		if r.watermark.Member != 0 {
 			r.clearMark()
+		} else if r.phase == phaseRemoved {
+			h.marks.current[r.shard.GetIndex()] &= byte(markDamaged) // A lost checkpoint may have been that of a later member.
 		}
 	}
 	if h.err != nil || h.marks.isWriting || slices.Equal(h.marks.current, h.marks.saved) {

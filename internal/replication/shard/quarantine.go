@@ -147,8 +147,9 @@ func (h *Host) advanceQuarantine() {
 func (h *Host) hasRecovered(shard topology.ShardID) bool {
 	r := h.findReplica(shard)
 	if r != nil && r.phase == phaseRemoved {
-		_, isMember := r.newest.findMember(h.config.Node) // A lost checkpoint may have been that of a later member.
-		return !isMember
+		// A founding member also stands in for a lost checkpoint, which may be that of a member that no responding peer knows.
+		_, isMember := r.newest.findMember(h.config.Node)
+		return !isMember && (r.id.getGeneration() > 0 || !slices.Contains(h.quarantine.shards, shard))
 	}
 	return r != nil && r.phase == phaseActive && r.watermark.Member != 0
 }
