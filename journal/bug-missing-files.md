@@ -16,8 +16,8 @@ checkpointed, and without its last ones like a shorter one. Records that did not
 
 **A hole in the first fix**, found by a model that reviewed it on real processes. On a node that had been drained and undrained, the missing checkpoint was
 replaced by the founding member. That learned of its removal, and a tombstone cleared every mark, so the vouch succeeded again. A tombstone now keeps the damage mark until a
-successor has caught up. A founding member's tombstone keeps the quarantined files too, so if the shard really has left the node, an operator deletes them.
-`TestMemberThatHasReturnedKeepsItsDamageMark` shows it.
+successor has caught up. A tombstone keeps the quarantined files too: the same model showed that one lagging peer could otherwise have them deleted. So if the shard really has left the node, an operator deletes them.
+`TestMemberThatHasReturnedKeepsItsDamageMark` and `TestTombstoneKeepsQuarantinedFiles` show it.
 
 **Rejected.** A first segment number in each checkpoint gives false alarms, because a start deletes empty segments, and it misses a lost last
 segment. Writing the bounds at start would give one too, if an operator returns an unconverted node to the previous build, which does not

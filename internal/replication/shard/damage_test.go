@@ -351,3 +351,26 @@ func TestMemberThatHasReturnedKeepsItsDamageMark(t *testing.T) {
 		return len(node.listFiles(storage.QuarantineInfix))+len(node.listFiles(marksName)) == 0
 	})
 }
+
+// Node 2 knows that the founding member was removed, but not that node 1 has returned since.
+func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	node := s.nodes[1]
+	s.setDrained(1, true)
+	s.waitUntil(time.Minute, "node 1 has no record log", func() bool { return len(node.listFiles(".records")) == 0 })
+	s.runFor(time.Second)
+	s.nodes[2].crash()
+	s.setDrained(1, false)
+	s.waitUntil(time.Minute, "node 1 is a voter", func() bool { r := node.host.findReplica(0); return r.phase == phaseActive && r.newest.hasVoter(r.id) })
+	for _, stopped := range s.nodes {
+		stopped.crash()
+	}
+	node.removeFiles("wal") // With its witness records.
+	node.requireNoError(node.fs.Remove(getCheckpointName(0)))
+	node.start()
+	s.nodes[2].start()
+	s.runFor(3 * time.Second)
+	if r := node.host.findReplica(0); r.phase != phaseRemoved || len(node.listFiles("shard-0.records.quarantine")) == 0 {
+		t.Fatalf("phase=%d files=%q, expected a tombstone beside quarantined files", r.phase, node.listFiles("shard-0"))
+	}
+}

@@ -143,13 +143,12 @@ func (h *Host) advanceQuarantine() {
 	})
 }
 
-// hasRecovered reports whether this disk holds all that the node has promised to shard, or the shard has left the node.
+// hasRecovered reports whether this disk holds all that the node has promised to shard, or has nothing of it.
 func (h *Host) hasRecovered(shard topology.ShardID) bool {
 	r := h.findReplica(shard)
 	if r != nil && r.phase == phaseRemoved {
-		// A founding member also stands in for a lost checkpoint, which may be that of a member that no responding peer knows.
-		_, isMember := r.newest.findMember(h.config.Node)
-		return !isMember && (r.id.getGeneration() > 0 || !slices.Contains(h.quarantine.shards, shard))
+		// Its files stay, because a lost checkpoint may be that of a later member which no responding peer knows.
+		return !slices.Contains(h.quarantine.shards, shard)
 	}
 	return r != nil && r.phase == phaseActive && r.watermark.Member != 0
 }
