@@ -24,6 +24,7 @@ Under 450 ms nothing changes, so an on-sale is unaffected.
 | Keeping units without reporting the count | **A regression**, found by a model that tested the change: a member that was never emptied kept its sales out of the bound. Its request could not be refused, and one pool gave `503` for 200 s | A gathering member reports its count |
 | Arriving units move on to an older request | **A regression**, found by the same model: with raises and excess demand, units stayed in flight, where they prevent every refusal. 7 of 16 pools had timeouts, and now 0 | Units complete a site's own requests with priority first |
 | A round of priority for every request beside a fallback broker | **A regression**, found by a model that reviewed the change: five excessive orders a second kept one shard first for ever. Orders of 1 unit took 2 s, and 10% timed out | Only a timeout keeps a shard's position. For 2 s after a failed round, larger requests than it gathered get none |
+| Such rounds in the fallback broker's own site | **A regression**, found by the same reviewer: no estimate includes the units that its members keep, so 7% of the orders of 1 unit got a false `rights_unreachable` | That site's shards get no such round. 0 of 630 failed on real processes |
 | Regaining priority as soon as the estimate allows | The estimate counts moving units twice, so during a cut they circulated | The estimate must allow it for 400 ms |
 | Serving smaller requests past the first while yielding; starting all paused invalidations together | The median and p90 of the longest wait hardly moved in 100 seeds | Dropped |
 
@@ -50,7 +51,11 @@ With ten raises a second, orders for ten times as much, and their releases, inva
 Seeds with a timeout, of 12, before and after the fix: none at round trips up to 150 ms, 3 and 1 up to 330 ms, 2 and 4 up to 500 ms. In the one seed that was traced,
 the origin kept invalidating although a pause was requested; the cause is not established. `TestKnownBugExcessDemandOnSlowLinksIsDecided` shows it.
 
+While a broker has no quorum, the estimate omits most of its site. A large request in that site can then get a false `rights_unreachable` amid small ones, which
+`TestKnownBugLargeRequestInFallbackSiteIsGranted` shows. If excessive orders also keep arriving at many shards, their rounds delay small ones by a median of 0.6 to 0.8 s, against
+65 ms in `35de010`, and in 1 of 100 seeds a small one got that false response. A fix needs an estimate that includes the fallback broker's members.
+
 ## Tests
 
 `TestNoRequestStarves`, `TestNoRequestStarvesDuringCut`, `TestRequestIsGatheredThroughFallbackBroker`, `TestGatheringDoesNotHideShortage`,
-`TestExcessiveRequestsBesideFallbackBrokerBlockNobody` and `TestUnitsDoNotCirculateUnderExcessDemand`. Each failed without its change.
+`TestExcessiveRequestsBesideFallbackBrokerBlockNobody`, `TestExcessiveRequestsInFallbackSiteHideNoUnits` and `TestUnitsDoNotCirculateUnderExcessDemand`. Each failed without its change.

@@ -103,7 +103,7 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 				unitNeed.Add(units, units)
 			}
 			if age >= starvationTime && estimate.IsComplete {
-				waiter.hasPriority = pool.mayCoverWaiter(now, estimate, waiter)
+				waiter.hasPriority = allocator.mayCoverWaiter(pool, estimate, waiter)
 			}
 			if waiter.hasPriority {
 				if !keepsPosition {
@@ -134,11 +134,14 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 
 // mayCoverWaiter is false for a request whose priority would only block the others. The estimate counts moving units
 // twice, so it must have covered the request for a whole round. Beside a fallback broker, only a round can tell.
-func (pool *pool) mayCoverWaiter(now time.Duration, estimate proof.Estimate, waiter *call) bool {
+// The shards of that broker's own site get none: no estimate would include the units that they keep.
+func (allocator *Allocator) mayCoverWaiter(pool *pool, estimate proof.Estimate, waiter *call) bool {
+	now := allocator.now.Monotonic
 	if !estimate.HasUnreachable || waiter.lastShortageAt == 0 || now-waiter.lastShortageAt >= gatherTimeout {
 		return true
 	}
-	return estimate.HasFallback && (now >= pool.gatheredUntil || waiter.getUnits() <= pool.gatheredUnits)
+	return estimate.HasFallback && !allocator.outbox.IsSuspected(pool.rights.GetPrimary()) &&
+		(now >= pool.gatheredUntil || waiter.getUnits() <= pool.gatheredUnits)
 }
 
 // exceedsReachableUnits reports whether the reachable shards have too few units for a waiter. Their reports

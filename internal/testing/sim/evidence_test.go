@@ -136,3 +136,24 @@ func TestExcessiveRequestsBesideFallbackBrokerBlockNobody(t *testing.T) {
 		scenario.finish()
 	})
 }
+
+// No estimate includes the units that a member of a fallback broker keeps for an excessive request.
+func TestExcessiveRequestsInFallbackSiteHideNoUnits(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		const limit, duration = 6000, 8 * time.Second
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{6, 6, 6}, ReplicaCount: 1}, limit)
+		scenario.waitForQuiescence()
+		cluster, random := scenario.GetCluster(), scenario.GetRandom()
+		scenario.Kill(cluster.GetBroker(showPool, 2).GetPreferredNode())
+		scenario.scheduleArrivals(70*time.Millisecond, duration, func() {
+			scenario.submitAtHome(makeGrant(scenario.MakeShardID(cluster.GetPoolShard(showPool, scenario.drawSite(), drawUniform(random, 1, 5))), limit-100), nil)
+		})
+		scenario.RunFor(2 * time.Second)
+		for _, call := range scenario.runArrivals(50*time.Millisecond, duration-3*time.Second, func() *Call {
+			return scenario.submitAtHome(makeGrant(scenario.MakeID(random.IntN(2)), 1), nil)
+		}) {
+			scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected a grant", call)
+		}
+		scenario.finish()
+	})
+}
