@@ -211,3 +211,20 @@ func (scenario *scenario) crashSecondVoterAfterPromotion(delay time.Duration) {
 	scenario.Kill(1)
 	scenario.WaitForCommits("two of the three new voters run", 0)
 }
+
+// Only the record beside the operator's configuration stops this, and a command that runs elsewhere lacks it.
+func TestKnownBugSecondBootstrapOnEmptyDirectories(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
+		grant := scenario.grantAtShard(0, 5)
+		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		for _, id := range founders {
+			scenario.WipeDisk(id)
+		}
+		scenario.startNodes(founders)
+		for range 10 {
+			scenario.Bootstrap(0)
+			scenario.RunFor(300 * time.Millisecond)
+		}
+		scenario.requireNoLoss(0, grant)
+	})
+}
