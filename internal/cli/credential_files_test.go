@@ -3,9 +3,11 @@ package cli
 import (
 	"bytes"
 	"crypto/x509"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/text/encoding"
@@ -74,6 +76,24 @@ func TestEditsFollowSymbolicLinks(t *testing.T) {
 		checkCommandLine(t, line, false, "")
 		if bytes.Equal(before, readTestFile(t, target)) {
 			t.Errorf("line=%q did not change the target of path=%s", line, path)
+		}
+	}
+}
+
+// A node reads its key as its own user, also after an operator has renewed it as root.
+func TestEditsKeepTheOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file to another user")
+	}
+	initializeSecuredCluster(t)
+	const userID, groupID = 65532, 65531
+	for path, line := range map[string]string{tokensPath: "token revoke sell", "cluster.toml": "node add fra d", "credentials/nodes/fra-0.pem": "cert issue"} {
+		requireNoError(t, errors.Join(os.Chown(path, userID, groupID), os.Chmod(path, 0o640)))
+		checkCommandLine(t, line, false, "")
+		var status syscall.Stat_t
+		requireNoError(t, syscall.Stat(path, &status))
+		if status.Uid != userID || status.Gid != groupID || status.Mode&0o777 != 0o640 {
+			t.Errorf("line=%q left path=%s with uid=%d gid=%d mode=%o", line, path, status.Uid, status.Gid, status.Mode)
 		}
 	}
 }

@@ -1,9 +1,11 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -27,9 +29,25 @@ func decodeText(content []byte) ([]byte, error) {
 	return text, err
 }
 
-// ReplaceFile replaces the file at path, or the target of a symbolic link, atomically. An existing file keeps its permissions.
+// ReplaceFile replaces the file at path, or the target of a symbolic link, atomically. An existing file keeps its
+// permissions and its owner, or a node could not read what root has edited.
 func ReplaceFile(path string, content []byte, mode os.FileMode) error {
-	return renameio.WriteFile(resolveLinks(path), content, mode)
+	path = resolveLinks(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after an error.
+	if previous := new(syscall.Stat_t); syscall.Stat(path, previous) == nil {
+		// Only root may give a file away, and only to a user of its namespace (EINVAL).
+		if err := file.Chown(int(previous.Uid), int(previous.Gid)); err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }
 
 // resolveLinks returns path itself if no file is there yet.
