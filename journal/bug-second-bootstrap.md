@@ -10,4 +10,7 @@ A flag in `cluster.toml` was rejected: nodes would obey it only after the next c
 **Not covered:** a command that runs elsewhere, and a direct call of the API. Nothing there differs from a new cluster. A model that reviewed the change oversold in that way,
 and after an upgrade, which leaves no record. The command now says when it records nothing, and the upgrade steps run it once.
 
+The first version compared the record byte for byte, so a line end that an editor or a deployment tool added made it bootstrap again. It also wrote the record
+without a sync, and dropped the warning under `--json`. A model that reread the change found all three.
+
 **Test.** `TestBootstrapCreatesTheShardsOnce`.

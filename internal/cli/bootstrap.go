@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,11 +46,11 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 		return status, err
 	}
 	recordPath := filepath.Join(filepath.Dir(configPath), bootstrapRecordName)
-	recordedID, err := os.ReadFile(recordPath)
+	recordedID, err := config.ReadText(recordPath)
 	switch {
 	case err != nil && !errors.Is(err, os.ErrNotExist):
 		return status, err
-	case string(recordedID) == cluster.ID:
+	case strings.TrimSpace(string(recordedID)) == cluster.ID:
 		if status, err = waitForShards(ctx, remote); err != nil {
 			err = fmt.Errorf("file=%q shows that the cluster exists, so no shard was created; mount the data directories: %w", recordPath, err)
 		}
@@ -62,9 +63,9 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	if recordErr == nil && file.Cluster.ID != cluster.ID {
 		recordErr = fmt.Errorf("--config=%q describes another cluster", configPath)
 	} else if recordErr == nil {
-		recordErr = os.WriteFile(recordPath, []byte(cluster.ID), 0o600)
+		recordErr = config.ReplaceFile(recordPath, []byte(cluster.ID), 0o644)
 	}
-	if recordErr != nil && !remote.isJSON {
+	if recordErr != nil {
 		remote.command.PrintErrf("The bootstrap is not recorded, so never repeat it on unmounted directories: %v\n", recordErr)
 	}
 	return status, nil

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -43,6 +45,9 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 
 	// After a reboot, only the command's record shows that this directory is the wrong one.
 	stop = startInProcessNode(t, serveLine+" --data-dir unmounted --watermark-dir "+t.TempDir())
+	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
+	// An editor or a deployment tool may have saved the record again.
+	requireNoError(t, os.WriteFile(bootstrapRecordName, fmt.Appendf(nil, "\ufeff%s\r\n", readTestFile(t, bootstrapRecordName)), 0o600))
 	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
 	checkCommandLine(t, "pool create show 10 --timeout 1s"+urlFlag, true, "")
 	stop()
