@@ -20,11 +20,22 @@ HAProxy needed `option abortonclose` for the same reason. A pool that does not e
 | Let every attempt supersede all earlier ones | Concurrent deletions would fail each other. Only a refusal has to |
 | An optional `Idempotency-Key` | Sound, but it protects no existing program |
 
-**What remains.** If a node cannot see that its caller has left, because the closing packet is lost or an intermediary keeps the connection, the old attempt is identical to
-a new request in everything that the cluster can observe. No fix is possible without an id, and `TestKnownBugDeletionWhoseCloseIsLostFollowsTheRefusalOfItsRetry` shows it. The Go client, the proxy and the commands report such a retry as undecided.
+**The close can be lost.** The first fix called that case impossible without an id, which was a wrong guess: the kernel of a paused node knows when the request arrived.
+On real processes, a `DELETE` whose connection stayed open deleted the pool after its repeat's `409` or `404` in six trials of six. It now gets `503` in all six.
+A refusal advances the fence 500 ms after its request arrived, and a deletion uses no fence that may have advanced over 450 ms after its own arrival.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a deletion that has waited longer than a fixed time | A short timeout of the caller defeats it, and an origin with a slow disk could never delete |
+| Compare the request's age with the fence's, without the refusal's delay | The node does not know when in the round trip the origin was read. A new `DELETE` just after a refusal would get `503` |
+| Require a token from an earlier read | It fails every existing program, and an optional one protects none |
+
+**What remains.** The network, an intermediary or a paused virtual machine can deliver the first attempt *after* its retry, and without the close. Take two executions: in one the caller
+sends attempts 1 and 2, and attempt 1 is delayed. In the other it sends only attempt 2, gets `409`, empties the pool and sends a new `DELETE`, which must succeed. Every node receives
+the same bytes at the same times in both, so no rule can refuse one and serve the other. `TestKnownBugDeletionThatArrivesAfterTheRefusalOfItsRetry` shows it. The Go client, the proxy and the commands report such a retry as undecided.
 A creation needs none of this: its refusals are permanent.
 
-**Cost.** One more round trip to the origin for each deletion, and one record for each refusal. An unforced deletion's `409` now needs the origin's commit. A caller that closes
+**Cost.** One more round trip to the origin for each deletion, and one record for each refusal. A `409`, and the `404` of a pool that never existed, take 0.5 s instead of about 20 ms. Of two racing deletions, one can get `503`. An unforced deletion's `409` now needs the origin's commit. A caller that closes
 its sending half before the response, as `nc -N` does, gets `408`. Every `DELETE` is now logged, also one that the audit refuses.
 
-**Tests.** `TestAbandonedDeletionIsNotSubmitted` and its neighbors in `httpapi`; `TestDelayedDeletionIsFencedByTheRefusalOfItsRetry` and `TestWaitingDeletionIsFencedByALaterRefusal` in the simulator.
+**Tests.** `TestAbandonedDeletionIsNotSubmitted`, `TestDeletionThatArrivedBeforeARefusalHasNoEffect` and their neighbors in `httpapi`; `TestDelayedDeletionIsFencedByTheRefusalOfItsRetry` and `TestWaitingDeletionIsFencedByALaterRefusal` in the simulator.

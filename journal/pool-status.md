@@ -43,7 +43,7 @@ export of 60,000 grants 428, 410 and 409 ms. Their effect on concurrent sales wa
 - A new pool read as `503` while its origin's site was marked as failing, although the origin had just
   answered. The origin's own report now stands in for its site.
 - Shards are read at different instants, so a unit that is released at one and granted at another can
-  be counted twice, which would look like an oversell. Status clamps `allocated` to `limit`. The audit
+  be counted twice, which would look like an oversell. Status clamps `allocated` to `limit`, [unless the excess is proven](bug-status-hides-oversell.md). The audit
   does not clamp; it reads again each sender whose total is below what a peer has received.
 - Summing `sent - received` alone cannot detect a transfer that was credited twice: the equation still
   holds, with a negative `in_flight`. `balanced` checks each link.

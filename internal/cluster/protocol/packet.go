@@ -137,6 +137,8 @@ type LimitReport struct {
 	// Change is the sum of the pool's adjustments at Version, the newest that the sender has.
 	Version uint64
 	Change  int64
+	// IncludedBurns is the other shards' burns that are part of Change.
+	IncludedBurns []BurnTotal
 	// These are the sender's totals on the link. BurnsSent is 0 except to the origin.
 	BurnsSent     uint64
 	BurnsReceived uint64

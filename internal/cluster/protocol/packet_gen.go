@@ -1176,10 +1176,18 @@ func (z *LeaseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LimitReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendInt64(o, z.Change)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedBurns)))
+	for za0001 := range z.IncludedBurns {
+		o, err = z.IncludedBurns[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludedBurns", za0001)
+			return
+		}
+	}
 	o = msgp.AppendUint64(o, z.BurnsSent)
 	o = msgp.AppendUint64(o, z.BurnsReceived)
 	o = msgp.AppendInt64(o, z.CountedBurns)
@@ -1194,8 +1202,8 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1207,6 +1215,28 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
 		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IncludedBurns")
+		return
+	}
+	if zb0002 > z578d7aaclimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.IncludedBurns) >= int(zb0002) {
+		z.IncludedBurns = (z.IncludedBurns)[:zb0002]
+	} else {
+		z.IncludedBurns = make([]BurnTotal, zb0002)
+	}
+	for za0001 := range z.IncludedBurns {
+		bts, err = z.IncludedBurns[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludedBurns", za0001)
+			return
+		}
 	}
 	z.BurnsSent, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -1229,7 +1259,11 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LimitReport) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.IncludedBurns {
+		s += z.IncludedBurns[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

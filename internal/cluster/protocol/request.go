@@ -1,10 +1,14 @@
 // Package protocol defines the requests that shards execute and the messages that nodes exchange.
 package protocol
 
-import "github.com/escrowd/escrowd/internal/cluster/topology"
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
 
 //go:generate go tool msgp -file request.go -io=false -tests=false
-//msgp:tuple Request Query Response Report Grant PoolCounters KnownLimit LinkCounters
+//msgp:tuple Request Query Response Report Grant PoolCounters LinkCounters
 //msgp:tuple AuditSum LinkBalance ShardUnits
 //msgp:replace topology.ShardID with:uint32
 //msgp:limit arrays:16777216
@@ -150,7 +154,8 @@ type Report struct {
 	Grants []Grant
 	// NextCursor is "" on the last page.
 	NextCursor string
-	// AgeMillis and Incomplete describe the cached sums in an answer to OperationReadSite.
+	// AgeMillis and Incomplete describe the cached sums in an answer to OperationReadSite. In an answer to
+	// OperationFenceDeletion, AgeMillis is a time for which no node has reported a refusal.
 	AgeMillis  int64
 	Incomplete bool
 	// PendingSites is set only by a deletion that is saved but unfinished. It names the sites that may still sell.
@@ -210,32 +215,12 @@ type PoolCounters struct {
 	Links      []LinkCounters
 	// HasOverdraft is set if the shard has given or received an overdraft, so its count may be negative.
 	HasOverdraft bool
+	// HasRecentCredit is set unless the shard is known to have received no rights for RecentCreditInterval.
+	HasRecentCredit bool
 }
 
-// KnownLimit is what one or more shards know of the whole pool's limit.
-type KnownLimit struct {
-	// Limit is the limit that the origin announced with Version.
-	Version uint64
-	Limit   int64
-	// UnconfirmedBurns is the shards' own decreases that the origin has not confirmed.
-	UnconfirmedBurns int64
-}
-
-// Merge combines the knowledge of two disjoint sets of shards. It drops the burns beside an older
-// version, because the newer one may include them.
-func (known KnownLimit) Merge(other KnownLimit) KnownLimit {
-	switch {
-	case other.Version > known.Version:
-		return other
-	case other.Version == known.Version:
-		return KnownLimit{known.Version, max(known.Limit, other.Limit), known.UnconfirmedBurns + other.UnconfirmedBurns}
-	default:
-		return known
-	}
-}
-
-// GetLimit returns the last known limit.
-func (known KnownLimit) GetLimit() int64 { return max(known.Limit-known.UnconfirmedBurns, 0) }
+// RecentCreditInterval exceeds the usual time between the first and the last reading in a sum of PoolCounters.
+const RecentCreditInterval = 3 * time.Second
 
 // LinkCounters holds the cumulative transfers between a shard and one peer. The totals wrap around
 // at 2^64; only their differences have meaning.

@@ -294,54 +294,6 @@ func (z *Grant) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z KnownLimit) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Version)
-	o = msgp.AppendInt64(o, z.Limit)
-	o = msgp.AppendInt64(o, z.UnconfirmedBurns)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *KnownLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	z.UnconfirmedBurns, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "UnconfirmedBurns")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z KnownLimit) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z LinkBalance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -508,8 +460,8 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Burned)
@@ -518,11 +470,11 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Held)
 	o = msgp.AppendInt64(o, z.Free)
 	o = msgp.AppendBool(o, z.Deleted)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.KnownLimit.Version)
-	o = msgp.AppendInt64(o, z.KnownLimit.Limit)
-	o = msgp.AppendInt64(o, z.KnownLimit.UnconfirmedBurns)
+	o, err = z.KnownLimit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownLimit")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Links)))
 	for za0001 := range z.Links {
 		// array header, size 3
@@ -532,6 +484,7 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Links[za0001].Received)
 	}
 	o = msgp.AppendBool(o, z.HasOverdraft)
+	o = msgp.AppendBool(o, z.HasRecentCredit)
 	return
 }
 
@@ -543,8 +496,8 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -587,65 +540,45 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Deleted")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.KnownLimit.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "KnownLimit")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.KnownLimit.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KnownLimit", "Version")
-		return
-	}
-	z.KnownLimit.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KnownLimit", "Limit")
-		return
-	}
-	z.KnownLimit.UnconfirmedBurns, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KnownLimit", "UnconfirmedBurns")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Links")
 		return
 	}
-	if zb0003 > za023cff4limitArrays {
+	if zb0002 > za023cff4limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Links) >= int(zb0003) {
-		z.Links = (z.Links)[:zb0003]
+	if cap(z.Links) >= int(zb0002) {
+		z.Links = (z.Links)[:zb0002]
 	} else {
-		z.Links = make([]LinkCounters, zb0003)
+		z.Links = make([]LinkCounters, zb0002)
 	}
 	for za0001 := range z.Links {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Links", za0001)
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 			return
 		}
 		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Links", za0001, "Peer")
 				return
 			}
-			z.Links[za0001].Peer = topology.ShardID(zb0005)
+			z.Links[za0001].Peer = topology.ShardID(zb0004)
 		}
 		z.Links[za0001].Sent, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
@@ -663,13 +596,18 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasOverdraft")
 		return
 	}
+	z.HasRecentCredit, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasRecentCredit")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolCounters) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.KnownLimit.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -102,6 +102,10 @@ type Allocator struct {
 
 	registration  registration
 	lastHandoffID uint64
+
+	termStartedAt time.Duration
+	// fenceAdvancedAt is no earlier than the last refusal that a node has reported for any pool's deletion.
+	fenceAdvancedAt time.Duration
 }
 
 // New starts a term. Its cost does not depend on the number of pools or holds.
@@ -114,6 +118,7 @@ func New(now Time, config Config) (*Allocator, error) {
 	allocator := &Allocator{
 		Config: config, shard: shard, now: now, ledger: loaded,
 		pools: map[string]*pool{}, parkedByID: map[string]*call{}, slots: newParkingSlots(),
+		termStartedAt: now.Monotonic, fenceAdvancedAt: now.Monotonic,
 	}
 	allocator.outbox = newOutbox(config, loaded)
 	allocator.tree = &broker.Tree{Cluster: config.Cluster, Shard: shard, Peers: allocator.outbox, Counters: config.Counters}
@@ -172,6 +177,7 @@ func (allocator *Allocator) handleTransfer(from topology.ShardID, transfer *prot
 	if err != nil {
 		allocator.halt(fmt.Sprintf("transfer from shard=%s: %v", allocator.Cluster.FormatShard(from), err))
 	} else if credited > 0 {
+		pool.rights.Account.CreditedAt = allocator.now.Monotonic
 		allocator.grantWaiters(pool) // Before newer requests can take the units.
 	}
 }

@@ -8,8 +8,10 @@ func (allocator *Allocator) executeFenceDeletion(current *call) {
 	request := &current.request
 	if request.Query.Rejection != 0 {
 		allocator.ledger.AdvanceDeletionFence(request)
+		allocator.fenceAdvancedAt = allocator.now.Monotonic
 	}
-	response := protocol.Response{Code: protocol.CodeOK}
+	age := allocator.now.Monotonic - allocator.fenceAdvancedAt
+	response := protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{AgeMillis: age.Milliseconds()}}
 	if allocator.ledger.GetPool(request.Pool).IsDeleted() {
 		response.Code = protocol.CodePoolDeleted
 	}

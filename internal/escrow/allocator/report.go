@@ -30,7 +30,10 @@ func (allocator *Allocator) executeReadPools(current *call) {
 	}
 	report.Pools = make([]protocol.PoolCounters, len(accounts))
 	for index, account := range accounts {
-		report.Pools[index] = account.GetCounters(query.IncludeLinks)
+		counters := account.GetCounters(query.IncludeLinks)
+		counters.KnownLimit = account.DescribeLimit(allocator.shard)
+		counters.HasRecentCredit = allocator.now.Monotonic-max(account.CreditedAt, allocator.termStartedAt) < protocol.RecentCreditInterval
+		report.Pools[index] = counters
 	}
 	allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
 }

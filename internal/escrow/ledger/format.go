@@ -91,6 +91,9 @@ type PoolRow struct {
 	// OverdraftSites holds, at the origin, the sites whose floors every bound must include. At another broker it holds
 	// that broker's site, once its count may be negative.
 	OverdraftSites protocol.SiteSet
+	// IncludedBurns is the burns outside the origin that are part of LimitChange. It is replaced, and never modified.
+	// It is empty beside a LimitVersion from an earlier format.
+	IncludedBurns []protocol.BurnTotal
 }
 
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.

@@ -463,8 +463,8 @@ func (z *LinkRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -484,6 +484,14 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.LeaseHolders[za0001].Term)
 	}
 	o = msgp.AppendUint64(o, uint64(z.OverdraftSites))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedBurns)))
+	for za0002 := range z.IncludedBurns {
+		o, err = z.IncludedBurns[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludedBurns", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -640,6 +648,31 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludedBurns")
+			return
+		}
+		if zb0006 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.IncludedBurns) >= int(zb0006) {
+			z.IncludedBurns = (z.IncludedBurns)[:zb0006]
+		} else {
+			z.IncludedBurns = make([]protocol.BurnTotal, zb0006)
+		}
+		for za0002 := range z.IncludedBurns {
+			bts, err = z.IncludedBurns[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncludedBurns", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -654,7 +687,10 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolRow) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.IncludedBurns {
+		s += z.IncludedBurns[za0002].Msgsize()
+	}
 	return
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -20,12 +21,18 @@ func (pool *Pool) AdjustAtOrigin(delta int64) {
 }
 
 func (pool *Pool) addLimitVersion(delta int64) {
-	pool.setLimitVersion(pool.row.LimitVersion+1, pool.row.LimitChange+delta)
+	var includedBurns []protocol.BurnTotal
+	for _, link := range pool.links {
+		if link.row.BurnsReceived != 0 {
+			includedBurns = append(includedBurns, protocol.BurnTotal{Shard: link.Peer, Units: link.row.BurnsReceived})
+		}
+	}
+	pool.setLimitVersion(pool.row.LimitVersion+1, pool.row.LimitChange+delta, includedBurns)
 }
 
-func (pool *Pool) setLimitVersion(version uint64, change int64) {
+func (pool *Pool) setLimitVersion(version uint64, change int64, includedBurns []protocol.BurnTotal) {
 	row := pool.editRow()
-	row.LimitVersion, row.LimitChange = version, change
+	row.LimitVersion, row.LimitChange, row.IncludedBurns = version, change, includedBurns
 	for _, link := range pool.GetLinks() {
 		link.editRow().IsPeerLimitStale = true
 	}
@@ -40,7 +47,7 @@ func (link *Link) Burn(units int64) {
 // GetLimitReport returns what the peer needs to know about the limit.
 func (link *Link) GetLimitReport() protocol.LimitReport {
 	return protocol.LimitReport{
-		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange,
+		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange, IncludedBurns: link.pool.row.IncludedBurns,
 		BurnsSent: link.row.BurnsSent, BurnsReceived: link.row.BurnsReceived, CountedBurns: link.row.CountedBurns,
 	}
 }
@@ -57,7 +64,7 @@ func (link *Link) MergeLimitReport(report *protocol.LimitReport) error {
 		link.editRow().BurnsConfirmed = report.BurnsReceived
 	}
 	if report.Version > pool.row.LimitVersion {
-		pool.setLimitVersion(report.Version, report.Change)
+		pool.setLimitVersion(report.Version, report.Change, slices.Clone(report.IncludedBurns))
 	}
 	if isStale := report.Version < pool.row.LimitVersion; isStale != link.row.IsPeerLimitStale {
 		link.editRow().IsPeerLimitStale = isStale
@@ -87,12 +94,22 @@ func (row *LinkRow) getUnconfirmedBurns() int64 { return int64(row.BurnsSent - r
 // getBalance returns the link's part of the shard's free units.
 func (row *LinkRow) getBalance() int64 { return int64(row.Received-row.Sent) - row.getBurned() }
 
+// DescribeLimit returns what this shard, which is shard, knows of the whole pool's limit.
+func (pool *Pool) DescribeLimit(shard topology.ShardID) protocol.KnownLimit {
+	known := protocol.KnownLimit{Version: pool.row.LimitVersion, Limit: pool.GetKnownLimit(), IncludedBurns: pool.row.IncludedBurns}
+	for _, link := range pool.links {
+		if units := link.row.getUnconfirmedBurns(); units != 0 {
+			total := protocol.BurnTotal{Shard: shard, Units: link.row.BurnsSent}
+			known.UnconfirmedBurns = append(known.UnconfirmedBurns, protocol.UnconfirmedBurns{Total: total, Units: units})
+		}
+	}
+	return known
+}
+
 // addLimitCounters completes counters, whose Limit is the row's.
 func (pool *Pool) addLimitCounters(counters *protocol.PoolCounters) {
-	counters.KnownLimit = protocol.KnownLimit{Version: pool.row.LimitVersion, Limit: pool.GetKnownLimit()}
 	for _, link := range pool.links {
 		counters.Burned += link.row.getBurned()
-		counters.KnownLimit.UnconfirmedBurns += link.row.getUnconfirmedBurns()
 	}
 	counters.Limit -= counters.Burned
 }

@@ -57,7 +57,7 @@ func TestLimitReportsConverge(t *testing.T) {
 			"reload":  func(t *rapid.T) { reloadShard(shards.Draw(t, "shard")) },
 			"": func(t *rapid.T) {
 				first, second := getPool(origin).GetCounters(false), getPool(member).GetCounters(false)
-				if first.Limit+second.Limit != limit || first.Free+second.Free != limit || first.KnownLimit.Limit < limit ||
+				if first.Limit+second.Limit != limit || first.Free+second.Free != limit || getPool(origin).GetKnownLimit() < limit ||
 					-getPool(origin).GetCount()-getPool(member).GetCount() < limit {
 					t.Fatalf("origin=%+v and member=%+v do not match limit=%d", first, second, limit)
 				}
@@ -75,5 +75,61 @@ func TestLimitReportsConverge(t *testing.T) {
 		if count := getPool(origin).GetCount() + getPool(member).GetCount(); count != -limit {
 			t.Fatalf("count=%d, expected %d", count, -limit)
 		}
+	})
+}
+
+// TestKnownLimitCountsEachDecreaseOnce links two members to the origin and to each other, and reads any of them.
+func TestKnownLimitCountsEachDecreaseOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const origin, createdLimit = 0, 3_000_000
+		var ledgers [3]*Ledger
+		getPool := func(shard topology.ShardID) *Pool { return ledgers[shard].GetPool(poolName) }
+		for shard := range ledgers {
+			ledgers[shard] = loadLedger(t, newMemoryStore())
+			ledgers[shard].AddPool(poolName, createdLimit).AdjustLimit(createdLimit / 3)
+		}
+		// versions holds the sum of each shard's adjustments that the origin knew at each version.
+		var adjustments [3]int64
+		versions := map[uint64][3]int64{}
+		shards := rapid.SampledFrom([]topology.ShardID{0, 1, 2})
+		t.Repeat(map[string]func(*rapid.T){
+			"adjust": func(t *rapid.T) {
+				shard, units := shards.Draw(t, "shard"), rapid.Int64Range(1, 3).Draw(t, "units")
+				if adjustments[shard] -= units; shard == origin {
+					getPool(origin).AdjustAtOrigin(-units)
+				} else {
+					getPool(shard).OpenLink(origin).Burn(units)
+				}
+			},
+			"deliver": func(t *rapid.T) {
+				from := shards.Draw(t, "from")
+				to := (from + topology.ShardID(rapid.IntRange(1, 2).Draw(t, "offset"))) % 3
+				if err := getPool(to).OpenLink(from).MergeLimitReport(new(getPool(from).OpenLink(to).GetLimitReport())); err != nil {
+					t.Fatal(err)
+				}
+			},
+			"reload": func(t *rapid.T) {
+				shard := shards.Draw(t, "shard")
+				ledgers[shard].Flush()
+				ledgers[shard] = loadLedger(t, ledgers[shard].store)
+			},
+			"": func(t *rapid.T) {
+				account := getPool(origin)
+				versions[account.GetRow().LimitVersion] = [3]int64{adjustments[origin], -int64(account.GetTotals(1).BurnsReceived), -int64(account.GetTotals(2).BurnsReceived)}
+				for _, responders := range [][]topology.ShardID{{0}, {1}, {2}, {0, 1}, {1, 2}, {2, 1}, {2, 0, 1}} {
+					var known protocol.KnownLimit
+					for _, shard := range responders {
+						known = known.Merge(getPool(shard).DescribeLimit(shard))
+					}
+					visible := versions[known.Version]
+					for _, shard := range responders {
+						visible[shard] = adjustments[shard]
+					}
+					if expected := createdLimit + visible[0] + visible[1] + visible[2]; known.GetLimit() != expected {
+						t.Fatalf("responders=%v have known=%+v and limit=%d, expected %d", responders, known, known.GetLimit(), expected)
+					}
+				}
+			},
+		})
 	})
 }

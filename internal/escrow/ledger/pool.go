@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -9,7 +10,10 @@ import (
 
 // Pool is one shard's part of a pool.
 type Pool struct {
-	Name   string
+	Name string
+	// CreditedAt is the monotonic time at which rights last arrived in this term, or 0. The leader sets it, and it is not stored.
+	CreditedAt time.Duration
+
 	ledger *Ledger
 	row    PoolRow
 	// free is row.Limit - row.Allocated + the links' balances. It is derived, never stored.

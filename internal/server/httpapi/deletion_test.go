@@ -5,8 +5,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,11 +56,91 @@ func TestDeletionIsRepeatedWithANewFence(t *testing.T) {
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
 		switch {
 		case !isDeletion(request):
-			return protocol.Response{Code: protocol.CodeOK, Claim: fence.Add(1)}
+			return protocol.Response{Code: protocol.CodeOK, Claim: fence.Add(1), Report: &protocol.Report{AgeMillis: time.Hour.Milliseconds()}}
 		case request.Query.Claim == 2:
 			return protocol.Response{Code: protocol.CodeOK}
 		}
 		return protocol.Response{Code: protocol.CodeCancelled}
+	})
+	fixture.sendCall("DELETE /v1/pools/show?force=true", "").assertContains(t, http.StatusNoContent, "")
+}
+
+// fencingOrigin follows "Delayed deletions" in spec/adjustments.md for a pool that is missing until isCreated is set.
+type fencingOrigin struct {
+	mutex        sync.Mutex
+	refusalCount uint32
+	refusedAt    time.Time
+	isCreated    bool
+	isDeleted    atomic.Bool
+}
+
+func (origin *fencingOrigin) respond(request protocol.Request) protocol.Response {
+	origin.mutex.Lock()
+	defer origin.mutex.Unlock()
+	switch {
+	case request.Operation == protocol.OperationGetGrant:
+		return answerSuccess(request)
+	case !isDeletion(request):
+		if request.Query.Rejection != 0 {
+			origin.refusalCount, origin.refusedAt = origin.refusalCount+1, time.Now()
+		}
+		return protocol.Response{Code: protocol.CodeOK, Claim: origin.refusalCount + 1, Report: &protocol.Report{AgeMillis: time.Since(origin.refusedAt).Milliseconds()}}
+	case !origin.isCreated:
+		origin.refusalCount++
+		return protocol.Response{Code: protocol.CodePoolNotFound}
+	case request.Query.Claim != origin.refusalCount+1:
+		return protocol.Response{Code: protocol.CodeCancelled}
+	}
+	origin.isDeleted.Store(true)
+	return protocol.Response{Code: protocol.CodeOK}
+}
+
+// The first attempt's connection stays open, as it does for a node that the close has not reached.
+func TestDeletionThatArrivedBeforeARefusalHasNoEffect(t *testing.T) {
+	const call = "DELETE /v1/pools/show?force=true"
+	for _, delay := range []string{"in the socket", "before the fence", "after the fence"} {
+		t.Run(delay, func(t *testing.T) {
+			if delay == "in the socket" && runtime.GOOS != "linux" {
+				t.Skip("only Linux reports a request's wait")
+			}
+			t.Parallel()
+			origin, paused, resumed := &fencingOrigin{}, make(chan struct{}), make(chan struct{})
+			pause := sync.OnceFunc(func() { close(paused); <-resumed })
+			delayed := startFixture(t, func(request protocol.Request) protocol.Response {
+				if isDeletion(request) || delay != "after the fence" {
+					pause()
+				}
+				return origin.respond(request)
+			})
+			conn := dialAndSend(t, delayed.address, "")
+			text := call + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+			if delay == "in the socket" { // The node reads a connection's next request only after this one.
+				text = "GET /v1/grants/order HTTP/1.1\r\nHost: localhost\r\n\r\n" + text
+			}
+			fmt.Fprint(conn, text)
+			<-paused
+
+			other := startFixture(t, origin.respond)
+			other.sendCall(call, "").assertContains(t, http.StatusNotFound, "pool_not_found")
+			origin.mutex.Lock()
+			origin.isCreated = true
+			origin.mutex.Unlock()
+			close(resumed)
+			if response, _ := io.ReadAll(conn); !strings.Contains(string(response), "HTTP/1.1 503") {
+				t.Errorf("the delayed attempt got response=%q, expected 503", response)
+			}
+			if origin.isDeleted.Load() {
+				t.Error("the pool was deleted after the retry's 404")
+			}
+		})
+	}
+}
+
+func TestSlowDeletionSucceedsAfterAnEarlierRefusal(t *testing.T) {
+	origin := &fencingOrigin{refusalCount: 1, refusedAt: time.Now().Add(-time.Minute), isCreated: true}
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+		time.Sleep(deletionRefusalDelay)
+		return origin.respond(request)
 	})
 	fixture.sendCall("DELETE /v1/pools/show?force=true", "").assertContains(t, http.StatusNoContent, "")
 }

@@ -626,7 +626,7 @@ components:
         held: {$ref: "#/components/schemas/Units"}
         available:
           allOf: [{$ref: "#/components/schemas/Units"}]
-          description: limit - allocated if complete is true. Otherwise only the units of the shards that answer.
+          description: limit - allocated, but at least 0, if complete is true. Otherwise only the units of the shards that answer.
         complete: {type: boolean, description: False if some shards' figures are missing or old.}
     Audit:
       type: object

@@ -6,13 +6,20 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
-// maxDeletionFenceCount bounds the repeats of a deletion while those of other callers are refused.
-const maxDeletionFenceCount = 8
+const (
+	// maxDeletionFenceCount bounds the repeats of a deletion while those of other callers are refused.
+	maxDeletionFenceCount = 8
+	// A refusal advances the fence deletionRefusalDelay after its request arrived, and no deletion uses a fence that may have
+	// advanced over maxFenceLag after its own arrival. The difference covers the resolution of the kernel's arrival times.
+	deletionRefusalDelay = 500 * time.Millisecond
+	maxFenceLag          = 450 * time.Millisecond
+)
 
 func (server *Server) handleCreatePool(exchange *exchange) {
 	request := parsePoolCreation(exchange.parseBody(), exchange.parameter, server.backend.GetCluster())
@@ -60,11 +67,18 @@ func (server *Server) handleDeletePool(exchange *exchange) {
 	}
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: exchange.parameter, Query: &protocol.Query{Force: force}}
 	defer server.logPoolChange(exchange, request.Pool, "pool deletion", "force", force)
+	arrivedAt := time.Now().Add(-getSocket(exchange.http.Conn()).GetSilence()) // The request may have waited while this process was paused.
+	var rejection protocol.Code
 	for range maxDeletionFenceCount {
-		if !server.fenceDeletion(exchange, &request) {
+		if !server.fenceDeletion(exchange, &request, rejection, arrivedAt) {
 			return
 		}
-		if response := server.execute(exchange, request); response.Code != protocol.CodeCancelled {
+		switch response := server.execute(exchange, request); {
+		case response.Code == protocol.CodeCancelled:
+			rejection = 0
+		case response.Code == protocol.CodePoolInUse || response.Code == protocol.CodePoolNotFound && !response.Replayed:
+			rejection = response.Code
+		default:
 			if response.Code == protocol.CodeOK {
 				server.view.RecordDeletion(request.Pool)
 			}
@@ -76,10 +90,11 @@ func (server *Server) handleDeletePool(exchange *exchange) {
 	exchange.writePoolRefusal(protocol.CodeTimeout)
 }
 
-// fenceDeletion gives request the origin's fence, or responds and reports false. See "Delayed deletions" in spec/adjustments.md.
-func (server *Server) fenceDeletion(exchange *exchange, request *protocol.Request) bool {
-	query := &protocol.Query{Force: request.Query.Force}
-	if !query.Force {
+// fenceDeletion gives request the origin's fence, or responds and reports false. rejection is the origin's refusal of
+// request, or 0. See "Delayed deletions" in spec/adjustments.md.
+func (server *Server) fenceDeletion(exchange *exchange, request *protocol.Request, rejection protocol.Code, arrivedAt time.Time) bool {
+	query := &protocol.Query{Force: request.Query.Force, Rejection: rejection}
+	if !query.Force && rejection == 0 {
 		if code := server.checkDeletion(request.Pool); code.IsRetryable() {
 			server.refusePoolRead(exchange, code)
 			return false
@@ -87,17 +102,28 @@ func (server *Server) fenceDeletion(exchange *exchange, request *protocol.Reques
 			query.Rejection = code
 		}
 	}
-	switch fence := server.execute(exchange, protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: request.Pool, Query: query}); {
-	case fence.Code.IsRetryable():
-		server.metrics.countAnswer(request.Operation, fence)
-		exchange.writeAnswer(request, fence)
-	case query.Rejection != 0 && fence.Code != protocol.CodePoolDeleted:
-		exchange.writePoolRefusal(query.Rejection)
-	case !server.rejectAbandonedDeletion(exchange):
-		request.Query = &protocol.Query{Force: query.Force, Claim: fence.Claim}
-		return true
+	if query.Rejection != 0 {
+		time.Sleep(time.Until(arrivedAt.Add(deletionRefusalDelay)))
 	}
+	response := server.execute(exchange, protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: request.Pool, Query: query})
+	switch {
+	case response.Code.IsRetryable():
+	case response.Code != protocol.CodePoolDeleted && query.Rejection != 0:
+		response = &protocol.Response{Code: query.Rejection}
+	case response.Code != protocol.CodePoolDeleted && mayFenceFollowRetry(response, arrivedAt):
+		response = &protocol.Response{Code: protocol.CodeTimeout}
+	default:
+		request.Query = &protocol.Query{Force: query.Force, Claim: response.Claim}
+		return !server.rejectAbandonedDeletion(exchange)
+	}
+	server.metrics.countAnswer(request.Operation, response)
+	exchange.writeAnswer(request, response)
 	return false
+}
+
+// mayFenceFollowRetry reports whether fence may count the refusal of a request that arrived after arrivedAt.
+func mayFenceFollowRetry(fence *protocol.Response, arrivedAt time.Time) bool {
+	return fence.Claim > 1 && time.Since(arrivedAt)-time.Duration(fence.Report.AgeMillis)*time.Millisecond > maxFenceLag
 }
 
 // rejectAbandonedDeletion reports whether the caller has left. Its retry may since have been told that nothing was deleted.

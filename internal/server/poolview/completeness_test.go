@@ -172,3 +172,38 @@ func TestAuditNeverShowsMoreHeldThanAllocated(t *testing.T) {
 		}
 	})
 }
+
+// After a recent credit, the same counters can be those of a correct pool that has resold 3 units between two reads.
+func TestStatusExceedsTheLimitOnlyForAProvenOversell(t *testing.T) {
+	for name, read := range readers {
+		for hasRecentCredit, allocated := range map[bool]int64{false: 13, true: 10} {
+			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+				cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{Pool: "show", Limit: 10, Allocated: 10})
+				cluster.setCounters(cluster.selectRemoteShard("show", 0), protocol.PoolCounters{Pool: "show", Allocated: 3, HasRecentCredit: hasRecentCredit})
+				if status := read(New(cluster.makeBackend(0))); status != (PoolStatus{Name: "show", Limit: 10, Allocated: allocated, Complete: true}) {
+					t.Errorf("%s, has_recent_credit=%t: got status=%+v, expected allocated=%d", name, hasRecentCredit, status, allocated)
+				}
+			})
+		}
+	}
+}
+
+// Each page of the receiver takes 0.9 s, so its credit is no longer recent when the last one is read.
+func TestSlowListShowsNoFalseOversell(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+		receiver := cluster.selectRemoteShard("show", 0)
+		for index := range 4 * testPageSize {
+			cluster.setCounters(receiver, protocol.PoolCounters{Pool: fmt.Sprint("a-", index)})
+		}
+		cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{Pool: "show", Limit: 10, Allocated: 10})
+		cluster.setCounters(receiver, protocol.PoolCounters{Pool: "show", Allocated: 3})
+		cluster.beforeShardRead = func(query *protocol.Query) {
+			if query.Shard == receiver {
+				time.Sleep(900 * time.Millisecond)
+			}
+		}
+		if pools, complete := New(cluster.makeBackend(0)).ListPools(); !complete || pools[len(pools)-1].Allocated != 10 {
+			t.Errorf("got complete=%t and status=%+v, expected allocated=10", complete, pools[len(pools)-1])
+		}
+	})
+}

@@ -122,7 +122,7 @@ func (list *poolList) makeStatuses() (pools []PoolStatus, complete bool) {
 	pools = make([]PoolStatus, 0, len(list.pools))
 	for _, sum := range list.pools {
 		if !sum.Deleted {
-			pools = append(pools, makePoolStatus(sum, sum.Free, list.complete))
+			pools = append(pools, makePoolStatus(sum, sum.Free, list.complete, list.endedAt.Sub(list.readAt)))
 		}
 	}
 	return pools, list.complete

@@ -120,6 +120,8 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		Free:       sum.Free + counters.Free,
 		Deleted:    sum.Deleted || counters.Deleted,
 		KnownLimit: sum.KnownLimit.Merge(counters.KnownLimit),
+
+		HasRecentCredit: sum.HasRecentCredit || counters.HasRecentCredit,
 	}
 }
 

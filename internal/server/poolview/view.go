@@ -24,7 +24,7 @@ type PoolStatus struct {
 	Limit     int64
 	Allocated int64
 	Held      int64
-	// Available is Limit - Allocated if Complete is set, and otherwise the rights of the shards that answer.
+	// Available is Limit - Allocated, but at least 0, if Complete is set, and otherwise the rights of the shards that answer.
 	Available int64
 	// Complete is false if some shards' figures are missing or more than one second old.
 	Complete bool
@@ -107,7 +107,7 @@ func sumReadings(readings []reading, notBefore time.Time) (PoolStatus, protocol.
 	case sum.Pool == "":
 		return PoolStatus{}, protocol.CodeHomeUnreachable
 	}
-	return makePoolStatus(sum, currentFree, complete), protocol.CodeOK
+	return makePoolStatus(sum, currentFree, complete, time.Since(notBefore)), protocol.CodeOK
 }
 
 // readSites appends one reading per site.
@@ -127,14 +127,16 @@ func (view *View) readSites(readings []reading, pool string, notBefore time.Time
 	return readings
 }
 
-// makePoolStatus keeps 0 <= held <= allocated <= limit. The raw sums can break that order: a unit
-// that is released at one shard and granted at another between their reads is counted twice, and a
-// shard's allocated count can be negative.
+// makePoolStatus keeps 0 <= held <= allocated <= limit, unless the pool is proven to be oversold. The raw sums can break
+// that order: a shard's allocated count can be negative, and a unit that is released at one shard and granted at another
+// between their reads is counted twice. That takes a credit during readDuration, which spans all the reads.
 // currentFree is the part of sum.Free that is not stale.
-func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool) PoolStatus {
+func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool, readDuration time.Duration) PoolStatus {
 	limit, allocated := max(getLimit(&sum, complete), 0), max(sum.Allocated, 0)
-	allocated = min(allocated, limit)
-	available := limit - allocated
+	if isConsistent := complete && !sum.HasRecentCredit && readDuration < protocol.RecentCreditInterval; !isConsistent {
+		allocated = min(allocated, limit)
+	}
+	available := max(limit-allocated, 0)
 	if !complete {
 		// The silent shards may have sold all their rights, or have freed units that the others count as allocated.
 		available = min(currentFree, limit)

@@ -193,3 +193,23 @@ func TestDecreaseIsNoMatchForRelease(t *testing.T) {
 	scenario.require(matchedCount == 0, "matchedCount=%d, expected 0", matchedCount)
 	scenario.finish()
 }
+
+func TestCreditIsRecentAfterATransferOrALeaderChange(t *testing.T) {
+	scenario := newCheckout(t, 60_000)
+	member := scenario.selectRemoteMember()
+	expectRecentCredit := func(expected bool) {
+		t.Helper()
+		counters := scenario.expectCode(protocol.CodeOK, member.GetSiteIndex(), protocol.Request{
+			Operation: protocol.OperationReadPools, Query: &protocol.Query{Shard: member, Pools: []string{showPool}},
+		}).Response.Report.Pools[0]
+		scenario.require(counters.HasRecentCredit == expected, "counters=%+v, expected HasRecentCredit=%t", counters, expected)
+	}
+	scenario.RunFor(time.Minute)
+	expectRecentCredit(false)
+	scenario.expectAdjustment(protocol.CodeOK, member, -50_000)
+	expectRecentCredit(true)
+	scenario.RunFor(time.Minute)
+	expectRecentCredit(false)
+	scenario.Crash(scenario.GetLeader(member))
+	expectRecentCredit(true)
+}

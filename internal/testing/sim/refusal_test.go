@@ -104,18 +104,31 @@ func TestWaitingDeletionIsFencedByALaterRefusal(t *testing.T) {
 	scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), 1))
 }
 
-// The node of the first attempt resumes before it has read the fence, and has not seen its caller's close.
-func TestKnownBugDeletionWhoseCloseIsLostFollowsTheRefusalOfItsRetry(t *testing.T) {
+func TestFenceIsNoOlderThanTheLastRefusalOrTheLeader(t *testing.T) {
+	scenario := newCheckout(t, 10)
+	expectAge := func(rejection protocol.Code, minAge, maxAge time.Duration) {
+		t.Helper()
+		request := protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: showPool, Query: &protocol.Query{Rejection: rejection}}
+		age := time.Duration(scenario.expectCode(protocol.CodeOK, 0, request).Response.Report.AgeMillis) * time.Millisecond
+		scenario.require(minAge <= age && age <= maxAge, "age=%v, expected %v to %v", age, minAge, maxAge)
+	}
+	scenario.RunFor(time.Minute)
+	expectAge(protocol.CodePoolInUse, 0, 0)
+	scenario.RunFor(time.Minute)
+	expectAge(0, time.Minute, time.Minute+time.Second)
+	scenario.Crash(scenario.GetLeader(scenario.GetCluster().GetOrigin(showPool)))
+	scenario.RunFor(15 * time.Second)
+	expectAge(0, 0, 16*time.Second)
+}
+
+// The network or an intermediary delivers the first attempt after its retry was refused, and without its caller's close.
+func TestKnownBugDeletionThatArrivesAfterTheRefusalOfItsRetry(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected the pool to exist", func(t *testing.T) {
 		scenario := newCheckout(t, 10)
 		id := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 1)).Request.ID
-		pausedNode := scenario.ListSiteNodes(1)[0]
-		scenario.Pause(pausedNode)
-		fence := scenario.Submit(pausedNode, protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: showPool, Query: &protocol.Query{}}, nil)
 		scenario.expectCode(protocol.CodePoolInUse, 0, makeDeletion(false))
 		scenario.expectCode(protocol.CodeOK, 0, makeRelease(id, "", 0))
-		scenario.Resume(pausedNode)
-		scenario.WaitForAnswers(fence)
+		fence := scenario.Execute(1, protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: showPool, Query: &protocol.Query{}})
 		scenario.Execute(1, protocol.Request{Operation: protocol.OperationDeletePool, Pool: showPool, Query: &protocol.Query{Claim: fence.Response.Claim}})
 		grant := scenario.Execute(0, makeGrant(scenario.MakeID(0), 1))
 		scenario.require(grant.Response.Code == protocol.CodeOK, "%v, expected the pool to exist", grant)
