@@ -42,7 +42,7 @@ type connectResult struct {
 
 // needsConnection requires the mutex.
 func (peer *peer) needsConnection(now time.Duration) bool {
-	return !peer.isClosed && now < peer.demandDeadline && (peer.current == nil || peer.hasConnectionFailed(redialDelay))
+	return !peer.isClosed && now < peer.demandDeadline && (peer.current == nil || peer.needsRedial())
 }
 
 // startDialling starts the peer's only dialling goroutine if it is needed. It requires the mutex.

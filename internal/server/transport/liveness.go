@@ -24,9 +24,12 @@ const (
 	// use until it is replaced or disconnected, because a peer that is short of CPU looks the same.
 	redialDelay     = 250 * time.Millisecond
 	disconnectDelay = 2 * time.Second
-	// slowPeerDelay is added to both while a local peer's kernel acknowledges the data: a handshake with every node of
-	// the site would only slow that peer further. It is finite, because a TCP proxy on the path acknowledges too.
+	// slowPeerDelay is added to disconnectDelay while a local peer's kernel acknowledges the data. It is finite, because a
+	// TCP proxy on the path acknowledges too.
 	slowPeerDelay = 8 * time.Second
+	// redialDelayPerNode is added to redialDelay in that case, for each node of the site and up to slowPeerDelay. It bounds
+	// the rate of the handshakes that a site starts with a slow peer, which would only slow it further.
+	redialDelayPerNode = 40 * time.Millisecond
 	// handshakeRoundTrips covers the TCP, TLS and hello exchanges.
 	handshakeRoundTrips = 3
 	// assumedRoundTrip applies to another site until it has been measured.
@@ -132,10 +135,17 @@ func (peer *peer) getSilenceTimeout() time.Duration {
 	return silenceAllowance + roundTrip
 }
 
-// hasConnectionFailed reports whether the current connection is still silent delay after its timeout. It requires the mutex.
-func (peer *peer) hasConnectionFailed(delay time.Duration) bool {
+// needsRedial requires the mutex and a current connection.
+func (peer *peer) needsRedial() bool {
+	nodeCount := len(peer.transport.layout.Load().peers[peer.site.index])
+	return peer.hasConnectionFailed(redialDelay, min(slowPeerDelay, time.Duration(nodeCount)*redialDelayPerNode))
+}
+
+// hasConnectionFailed reports whether the current connection is still silent delay after its timeout, and for
+// acknowledgedDelay more if it leads to a local peer whose kernel acknowledges the data. It requires the mutex.
+func (peer *peer) hasConnectionFailed(delay, acknowledgedDelay time.Duration) bool {
 	excess := peer.silence - peer.getSilenceTimeout() - delay
-	return excess > slowPeerDelay || excess > 0 && (peer.site != peer.transport.ownSite || peer.isCutByEmulator() || !peer.current.socket.isAcknowledged())
+	return excess > acknowledgedDelay || excess > 0 && (peer.site != peer.transport.ownSite || peer.isCutByEmulator() || !peer.current.socket.isAcknowledged())
 }
 
 // isCutByEmulator reports whether a local peer's link is cut above TCP, where the kernel does not see it.
@@ -172,7 +182,7 @@ func (peer *peer) advanceTimers(now time.Duration) {
 func (peer *peer) advanceSilence() {
 	peer.silence += tickInterval
 	timeout := peer.getSilenceTimeout()
-	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay) {
+	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay, slowPeerDelay) {
 		peer.closeConnections((*connection).discardAndClose)
 	}
 	if peer.silence <= timeout || peer.isSilent.Swap(true) {

@@ -12,6 +12,9 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
+// largestSiteSize is that of the runs in which prompt redials stopped all sales. See journal/probe-budget.md.
+const largestSiteSize = 200
+
 // cuttableWriter discards everything from the first write during a cut, as a TCP proxy whose far side is in backoff does.
 type cuttableWriter struct {
 	io.Writer
@@ -51,7 +54,7 @@ func (network *testNetwork) startProxy(target string, isCut *atomic.Bool) string
 	return listener.Addr().String()
 }
 
-// startProxiedPair starts every node. Only the link between localNode and other goes through proxies.
+// startProxiedPair starts localNode and other, whose link goes through proxies.
 func startProxiedPair(t *testing.T, options networkOptions, other topology.NodeID) (*testNetwork, *atomic.Bool) {
 	network, isCut := newTestNetwork(t, options), &atomic.Bool{}
 	for from, to := range map[topology.NodeID]topology.NodeID{localNode: other, other: localNode} {
@@ -62,7 +65,7 @@ func startProxiedPair(t *testing.T, options networkOptions, other topology.NodeI
 		cluster.GetNode(to).PeerAddress = network.startProxy(cluster.GetNode(to).PeerAddress, isCut)
 		network.startNode(from, func(nodeConfig *Config) { nodeConfig.Cluster = &cluster })
 	}
-	network.startAllNodes().requireResponse(localNode, other, testTimeout)
+	network.requireResponse(localNode, other, testTimeout)
 	return network, isCut
 }
 
@@ -81,10 +84,16 @@ func TestLinkBetweenSitesHealsBehindProxy(t *testing.T) {
 	checkHealBehindProxy(t, networkOptions{siteCount: 2, nodesPerSite: 1, useTLS: true}, remoteNode)
 }
 
-func TestKnownBugOnlyLinkInsideASiteHealsLateBehindProxy(t *testing.T) {
+func TestOnlyLinkInsideASiteHealsBehindProxy(t *testing.T) {
+	t.Parallel()
+	checkHealBehindProxy(t, networkOptions{siteCount: 1, nodesPerSite: 2, useTLS: true}, localNode+1)
+}
+
+// The other nodes do not run, so none relays.
+func TestKnownBugOnlyLinkInsideALargeSiteHealsLateBehindProxy(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "got no response", func(t *testing.T) {
-		checkHealBehindProxy(t, networkOptions{siteCount: 1, nodesPerSite: 2, useTLS: true}, localNode+1)
+		checkHealBehindProxy(t, networkOptions{siteCount: 1, nodesPerSite: largestSiteSize}, localNode+1)
 	})
 }
 
@@ -92,6 +101,7 @@ func TestFailedLinkInsideASiteIsRelayed(t *testing.T) {
 	t.Parallel()
 	other := localNode + 1
 	network, isCut := startProxiedPair(t, networkOptions{siteCount: 1, nodesPerSite: 4, useTLS: true}, other)
+	network.startAllNodes()
 	isCut.Store(true)
 	for range 3 {
 		t.Log("response:", network.requireResponse(localNode, other, healLimit))

@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,15 +28,48 @@ func newConnectedPair(t *testing.T) (*testNetwork, *peer) {
 	return network, network.nodes[localNode+1].getPeer(localNode)
 }
 
-func TestSlowPeerKeepsItsConnection(t *testing.T) {
-	network, remoteEnd := newConnectedPair(t)
-	dialCount := network.nodes[localNode].GetCounters().Dials
+// countingListener counts the connections that it has accepted.
+type countingListener struct {
+	net.Listener
+	count atomic.Int64
+}
+
+func (listener *countingListener) Accept() (net.Conn, error) {
+	defer listener.count.Add(1)
+	return listener.Listener.Accept()
+}
+
+// countDialsToSlowPeer returns the dials that one node makes to a local peer which is slow for duration.
+func countDialsToSlowPeer(t *testing.T, siteSize int, duration time.Duration) int64 {
+	t.Parallel()
+	network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: siteSize})
+	listener := &countingListener{Listener: network.listeners[localNode+1]}
+	network.listeners[localNode+1] = listener
+	network.startNode(localNode)
+	remoteEnd := network.startNode(localNode + 1).getPeer(localNode)
+	network.requireResponse(localNode, localNode+1, testTimeout)
+	initialCount := listener.count.Load()
 	remoteEnd.mutex.Lock() // Stops its reader and its timers, as a lack of CPU does.
-	network.sendFor(3*time.Second, localNode+1)
+	network.sendFor(duration, localNode+1)
 	remoteEnd.mutex.Unlock()
 	network.requireResponse(localNode, localNode+1, healLimit)
-	if dialCount = network.nodes[localNode].GetCounters().Dials - dialCount; dialCount != 0 {
+	return listener.count.Load() - initialCount
+}
+
+func TestSlowPeerKeepsItsConnection(t *testing.T) {
+	if dialCount := countDialsToSlowPeer(t, largestSiteSize, 3*time.Second); dialCount != 0 {
 		t.Errorf("dialCount=%d, expected 0", dialCount)
+	}
+}
+
+func TestSlowPeerGetsFewDialsFromItsSite(t *testing.T) {
+	const seconds, maxSiteRate = 3, 25
+	for _, siteSize := range []int{3, 20, 40} {
+		t.Run(fmt.Sprint(siteSize), func(t *testing.T) {
+			if dialCount := countDialsToSlowPeer(t, siteSize, seconds*time.Second); int(dialCount)*(siteSize-1) > seconds*maxSiteRate {
+				t.Errorf("dialCount=%d from each node, expected at most %d a second from all", dialCount, maxSiteRate)
+			}
+		})
 	}
 }
 
