@@ -13,7 +13,6 @@ const discoveryInterval = 500 * time.Millisecond
 
 // discovery lets a node that has started without replicas ask the witnesses whether it is a voter. If a site's voters
 // are all added nodes and their directories are empty, no replica exists that could tell them, or report the halt.
-// In a cluster of one site, a node without witness records asks too, which makes even an idle leader report to it.
 type discovery struct {
 	// pendingShards holds the shards about which each witness is to be asked, until it responds.
 	pendingShards map[topology.NodeID][]topology.ShardID
@@ -21,8 +20,7 @@ type discovery struct {
 }
 
 func (h *Host) beginDiscovery() {
-	lacksRecords := len(h.config.Cluster.Sites) == 1 && len(h.witness.records) == 0
-	if (len(h.replicas) > 0 && !lacksRecords) || !h.isReplicated() {
+	if len(h.replicas) > 0 || !h.isReplicated() {
 		return
 	}
 	h.discovery = discovery{pendingShards: map[topology.NodeID][]topology.ShardID{}, nextQuery: discoveryInterval}

@@ -91,9 +91,6 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 	if r := h.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
 		hasRecord = hasRecord || r.hasLog(r.id)
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
-		if r.supervisor != nil {
-			delete(r.supervisor.reporter.savedIndexes, from) // The sender has started, and may have lost its record.
-		}
 	}
 	response := &envelope{Shard: shard, Witness: &witnessMessage{IsResponse: true, HasNoRecord: !hasRecord, Nonce: request.Nonce, Evidence: known}}
 	if self := h.config.Node; self.GetSiteIndex() != shard.GetSiteIndex() {

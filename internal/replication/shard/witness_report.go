@@ -9,8 +9,9 @@ import (
 const (
 	// reportInterval bounds what a restored shard can lose without a witness knowing.
 	reportInterval = time.Second
-	// reportRefreshInterval is the period at which even an idle shard reports, for witnesses that have lost their disks.
-	reportRefreshInterval = 30 * time.Second
+	// idleReportsPerInterval bounds the rate at which a leader repeats its report to remote witnesses, for those that
+	// have lost their disks. With more witnesses each waits longer, but more must lose their disks to cause a stall.
+	idleReportsPerInterval = 4
 )
 
 // reporter is the state of a leader's reports to its witnesses. Times are Host.clock values.
@@ -33,15 +34,22 @@ func (s *supervisor) reportToWitnesses() {
 	if nodeCount > r.recovery.witnessedNodeCount && r.selectIndependentWitnesses(r.newest.Voters).hasReadQuorum(hasSaved, hasSaved) {
 		r.recordWitnessed(nodeCount)
 	}
-	if r.host.clock >= reporter.nextRefresh {
-		reporter.nextRefresh, reporter.savedIndexes = r.host.clock+reportRefreshInterval, map[topology.NodeID]uint64{}
+	if reporter.savedIndexes == nil {
+		reporter.savedIndexes = map[topology.NodeID]uint64{}
 	}
 	if r.host.clock < reporter.nextReport && !r.state.membership.isJoint() && !r.host.isShuttingDown {
 		return
 	}
+	isRefresh := r.host.clock >= reporter.nextRefresh
+	if isRefresh {
+		reporter.nextRefresh = r.host.clock + reportInterval*time.Duration(max(1, len(r.witnesses.remote)/idleReportsPerInterval))
+	}
 	for _, node := range s.getWitnesses().listAll() {
-		if reporter.savedIndexes[node] < r.state.applied.Index {
+		isBehind := reporter.savedIndexes[node] < r.state.applied.Index
+		if isBehind {
 			reporter.nextReport = r.host.clock + reportInterval
+		}
+		if isBehind || isRefresh {
 			s.sendReport(node)
 		}
 	}
@@ -72,14 +80,17 @@ func (r *replica) mayReplaceRecord(record evidence) bool {
 	return r.compareHistory(record.getPoint()) == relationCovered
 }
 
-// handleWitnessResponse repeats a report at once if the witness has refused it for a record that was not known yet.
+// handleWitnessResponse repeats a report at once if the witness has refused it for a record that was not known yet, such
+// as an earlier one after a restore or damage.
 func (s *supervisor) handleWitnessResponse(from topology.NodeID, previous commitPoint) {
 	r := s.replica
 	switch record := r.recovery.witnessRecords[from]; {
 	case s.reporter.savedIndexes == nil:
-	case record.Committed.Term == r.hardState.Term && record.Committed.Index <= r.state.applied.Index:
-		s.reporter.savedIndexes[from] = max(s.reporter.savedIndexes[from], record.Committed.Index)
+	case record.Committed.Term == r.hardState.Term && record.Committed.Index <= r.state.applied.Index &&
+		record.Committed.Index >= s.reporter.savedIndexes[from]:
+		s.reporter.savedIndexes[from] = record.Committed.Index
 	case record.getPoint() != previous:
+		delete(s.reporter.savedIndexes, from)
 		s.sendReport(from)
 	}
 }

@@ -90,20 +90,6 @@ func TestKnownBugVolumeRestoreAfterWitnessesWereUndrained(t *testing.T) {
 	})
 }
 
-// An idle shard reports to a wiped witness in another site only every 30 s.
-func TestKnownBugPowerLossSoonAfterRemoteDisksWereReplaced(t *testing.T) {
-	expectScenarioFailure(t, stallSymptom, []int{3, 3}, func(scenario *scenario) {
-		for _, id := range scenario.ListSiteNodes(1)[:2] {
-			scenario.WipeDisk(id)
-			scenario.Start(id)
-			scenario.RunFor(5 * time.Second)
-		}
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
-		scenario.startNodes(founders)
-		scenario.WaitForCommits("every node runs, and the site's disks are intact", 0)
-	})
-}
-
 // A snapshot of the memory restores the watermark with the disk.
 func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {

@@ -80,6 +80,10 @@ func (run *sequenceRun) runGrantStep(isShort bool) {
 	delayBefore, delayAfter := grantDelay, witnessDelay+pollInterval
 	if isShort {
 		delayBefore, delayAfter = drawLogUniform(run.random, time.Millisecond, grantDelay), drawLogUniform(run.random, time.Millisecond, 50*time.Millisecond)
+	} else {
+		for _, id := range run.cluster.ListShards() { // An idle shard must report to a replaced disk too.
+			run.trackCommit(id, run.getGroup(id).status.AppliedIndex)
+		}
 	}
 	run.RunFor(delayBefore)
 	run.applyToSite(0, func(id topology.NodeID) {
@@ -277,9 +281,10 @@ func (run *sequenceRun) keepLatestDisk(node *node) (restore func()) {
 	isIntact := !slices.ContainsFunc(run.listSiteShards(node.id.GetSiteIndex()), func(id topology.ShardID) bool {
 		return slices.Contains(run.getGroup(id).status.Voters, node.id) && !node.isIntact(id)
 	})
+	wasReplaced := node.hasReplacedDisk
 	return func() {
 		restoreFiles()
-		node.hasReplacedDisk = !isIntact
+		node.hasReplacedDisk, node.wasEverReplaced = !isIntact, wasReplaced
 	}
 }
 

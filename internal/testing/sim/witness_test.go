@@ -215,3 +215,39 @@ func TestDrainedWitnessesHaltASiteThatIsRestoredAfterTheirReplacement(t *testing
 	status, _ := scenario.nodes[nodes[0]].findReplica(0)
 	scenario.require(status.IsHalted, "status=%+v, expected a halted shard", status)
 }
+
+func TestPowerLossSoonAfterRemoteDisksWereReplaced(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	scenario.RunFor(3 * time.Second)
+	for _, id := range scenario.ListSiteNodes(1) {
+		scenario.WipeDisk(id)
+		scenario.Start(id)
+		scenario.RunFor(witnessDelay)
+	}
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.startNodes(founders)
+	scenario.WaitForCommits("every node runs, and the site's disks are intact", 0)
+}
+
+// A damaged WAL leaves a witness with an earlier record too.
+func TestIdleLeaderReportsToRestoredWitnesses(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 900)
+	scenario.RunFor(3 * time.Second)
+	restoreSite, witnessRestores := scenario.BackUpDisks(founders), map[topology.NodeID]func(){}
+	for _, id := range scenario.ListSiteNodes(1) {
+		witnessRestores[id] = scenario.BackUpDisk(id)
+	}
+	grant := scenario.grantAtShard(0, 5)
+	scenario.RunFor(3 * time.Second)
+	for _, id := range scenario.ListSiteNodes(1) {
+		witnessRestores[id]()
+		scenario.Start(id)
+		scenario.RunFor(witnessDelay)
+	}
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	restoreSite()
+	scenario.startNodes(founders)
+	scenario.requireNoLoss(0, grant)
+}
