@@ -1,19 +1,31 @@
-# Four fault sequences of depth 3 stall (open)
+# A power loss soon after the other site's disks were replaced needed a vouch
 
-**Found by** a model that ran `TestFaultSequences -depth 3` at `64eabef`. Layout `4` passed. Layout `3,3` was stopped before its end, so there may be more.
+**Found by** a model that ran `TestFaultSequences -depth 3` on layout `3,3`.
 
-| Sequence on layout `3,3` |
-| --- |
-| `wipe-0,wipe-1,REBOOT-AND-WIPE-CLUSTER` |
-| `wipe-1,wipe-0,REBOOT-AND-WIPE-CLUSTER` |
-| `power-off-site,replace-remote-machines,REBOOT-AND-WIPE-CLUSTER` |
-| `back-up-and-idle,replace-remote-machines,REBOOT-AND-WIPE-CLUSTER` |
+**How it showed.** After the latest directories had returned, a site sold nothing, and said that too many witnesses had no record. There were two causes.
 
-**Symptom.** After the latest directories have returned, a site sells nothing. Nothing was reported as lost. In the first two, its status says that too many witnesses
-have no record of the shard.
+## An idle shard reported only every 30 s
 
-**Likely cause, by reading only.** Each sequence empties two disks of one site, and then reboots the other before its idle shards have reported to them again. That is the
-README's known issue of a power loss within 30 s of two replacements, which `TestKnownBugPowerLossSoonAfterRemoteDisksWereReplaced` shows. The release before passed these
-sequences, but its simulator vouched by itself at each heal.
+`wipe-0,wipe-1,REBOOT-AND-WIPE-CLUSTER`, its mirror image and `back-up-and-idle,replace-remote-machines,REBOOT-AND-WIPE-CLUSTER` empty two witnesses of an idle shard, and reboot it before its next report.
+For the same time, a witness with a restored disk or a damaged WAL kept an earlier record, and confirmed a restore that it should have exposed.
 
-**Not tried.** A witness that starts on an empty disk could ask for reports at once. The oracle was not changed to permit the stall.
+**Fix.** A leader repeats its report every second, and at once to a witness whose record has gone back. That replaces the query with which a wiped witness asked for a report in a cluster of one site.
+A query from another site would have had to find each leader, and a witness cannot know that its record is an earlier one.
+
+**Cost.** An idle shard sends its witnesses a message a second, and no disk is written. With 8 or more remote witnesses, which takes 9 sites, the period grows by a second for every four.
+
+**Tests.** `TestPowerLossSoonAfterRemoteDisksWereReplaced` and `TestIdleLeaderReportsToRestoredWitnesses` fail without the fix. The oracle of the sequences is stricter: it now expects an idle shard
+to have informed every node that it has reached for 1.5 s.
+
+## Every witness is replaced while the site is down
+
+`power-off-site,replace-remote-machines,REBOOT-AND-WIPE-CLUSTER` leaves no record of site 0 anywhere else.
+
+| Correct execution | Faulty execution |
+| --- | --- |
+| The site loses power, the other site's machines are replaced, and the site starts | The site sells and loses power, the other site's machines are replaced, and the site starts on snapshots from before the sale |
+
+Every disk and response is the same, so serving could lose data. The guarantees list this stall, and the oracle permitted it, with one vouch, in the same sequence without the disaster. It failed here only because
+the test forgot that a directory which it set aside and put back had been a replacement. It now remembers that.
+
+**Rejected.** A replaced witness could copy its record from the other two. That would end this stall, but after replacements during a cut the copies would confirm restored volumes, which today stop.

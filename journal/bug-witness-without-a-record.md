@@ -23,10 +23,8 @@ A model that reviewed the change on real processes found two stalls on intact di
   A removed voter saves one before it deletes its log; without that, seed 19 of `TestRandomFaults` stalled on intact disks.
 - **A new spare.** Three nodes stopped, a first spare was added, and all four started. A replica now saves how many nodes its site had when a read quorum last had records, and
   later nodes need none: the shard served without them (`TestSpareThatIsAddedDuringAStopNeedsNoRecord`). A restore from before the spare, whose disk is wiped too, looks the same.
-- **A replaced witness.** An idle shard reported to it only after up to 30 s, and a power loss meanwhile needed a vouch. A node without records now queries the site,
-  and a leader reports again to any node that queries it (`TestIdleLeaderReportsToAWipedWitness`).
+- **A replaced witness.** An idle shard reported to it only after up to 30 s, and a power loss meanwhile needed a vouch. It now [repeats its report](bug-stalls-at-depth-three.md)
+  every second (`TestIdleLeaderReportsToAWipedWitness`).
 
 A second review found that a disk of an earlier format, which has no such count, took every spare for new, and oversold again. It now takes none for new
 (`TestSpareIsNotNewToADiskOfAnEarlierFormat`), so a first spare that is added during the upgrade's own stop needs a vouch.
-
-The prompt report covers one site only: in a large cluster every new node would query every site. With two sites, the gap of 30 s remains (`TestKnownBugPowerLossSoonAfterRemoteDisksWereReplaced`).

@@ -142,6 +142,16 @@ func TestHaltedShard(t *testing.T) {
 	f.verifyRecovery()
 }
 
+func TestHaltRemedyWaitsForAStoppedNode(t *testing.T) {
+	f := startFixture(t)
+	f.load.isOutage.Store(true)
+	condition := regexp.MustCompile(`while (.*); do sleep`).FindStringSubmatch(f.getBlock("Halted shard"))[1]
+	script := "if " + condition + "; then echo waiting; else echo continuing; fi"
+	f.waitForResult(script, 0, "continuing")
+	f.stopProcesses(syscall.SIGKILL, "fra-2")
+	f.waitForResult(script, 0, "waiting")
+}
+
 func TestCutOffSite(t *testing.T) {
 	f := startFixture(t)
 	f.load.isOutage.Store(true)
