@@ -17,10 +17,7 @@ func (client *Client) AuditPool(ctx context.Context, name string) (Audit, error)
 // AuditPools audits every pool whose name begins with prefix, which may be "". A thousand pools cost as many
 // messages as one AuditPool. A pool that was created in the last second can be missing.
 func (client *Client) AuditPools(ctx context.Context, prefix string) (AuditList, error) {
-	list, query := AuditList{Audits: []Audit{}, Complete: true}, url.Values{}
-	if prefix != "" {
-		query.Set("prefix", prefix)
-	}
+	list, query := AuditList{Audits: []Audit{}, Complete: true}, url.Values{"prefix": {prefix}}
 	for {
 		var page AuditList
 		// The node may wait for an unreachable site twice: for the names, and for the counters.

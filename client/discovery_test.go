@@ -22,6 +22,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func respondWithSuccess(_ topology.NodeID, request protocol.Request) protocol.Response {
@@ -236,4 +237,15 @@ func TestNonzeroTTLNeverMakesAPermanentGrant(t *testing.T) {
 			t.Errorf("TTL=%v: got err=%v, expected %v", ttl, err, expected)
 		}
 	}
+}
+
+func TestKnownBugComputedTTLOfZeroMakesAPermanentGrant(t *testing.T) {
+	knownbug.ExpectFailure(t, "state=confirmed", func(t *testing.T) {
+		connected := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response { return responseOK }).client
+		var settings struct{ holdDuration time.Duration }
+		grant, err := connected.Grant(makeContext(t), client.GrantRequest{ID: "a", Pool: "show", Quantity: 1, TTL: settings.holdDuration})
+		if !errors.Is(err, client.ErrInvalidRequest) {
+			t.Errorf("got state=%s and err=%v, expected ErrInvalidRequest", grant.State, err)
+		}
+	})
 }

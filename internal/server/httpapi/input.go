@@ -83,7 +83,7 @@ func (exchange *exchange) parseQuery(route *route) (err error) {
 			return fmt.Errorf("unknown query parameter %.*s=%.*q", maxExcerptLength, name, maxExcerptLength, values[0])
 		case len(values) > 1:
 			return fmt.Errorf("duplicate query parameter %s=%.*q", name, maxExcerptLength, values[1])
-		case values[0] == "":
+		case values[0] == "" && name != "prefix": // Every name begins with the empty prefix.
 			return fmt.Errorf("query parameter %s=\"\" has 0 bytes: give it a value or omit it", name)
 		}
 	}

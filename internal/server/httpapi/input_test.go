@@ -123,7 +123,7 @@ func TestBodyOfUnknownLengthIsRejected(t *testing.T) {
 
 func TestEmptyQueryParameterIsRejected(t *testing.T) {
 	fixture := startFixture(t, answerSuccess)
-	for _, query := range []string{"prefix=", "cursor=", "limit=", "prefix=a&cursor"} {
+	for _, query := range []string{"cursor=", "limit=", "prefix=a&cursor"} {
 		fixture.sendCall("GET /v1/audits?"+query, "").assertContains(t, 400, "0 bytes")
 	}
 }

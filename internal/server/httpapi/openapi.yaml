@@ -288,7 +288,7 @@ paths:
       operationId: auditPools
       summary: Check the conservation of many pools on every shard (role read)
       parameters:
-        - {name: prefix, in: query, description: Audit only the pools whose names begin with this., schema: {type: string, minLength: 1}}
+        - {name: prefix, in: query, description: Audit only the pools whose names begin with this., schema: {type: string}}
         - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string, minLength: 1}}
         - {name: limit, in: query, description: The most pools in the page., schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
       responses:
