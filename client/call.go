@@ -56,26 +56,30 @@ type callResult struct {
 }
 
 // retryHTTP retries attempt at baseURL, or at one node after another if that is "".
-// attempt must send its request with requestContext.
+// attempt must send its request with requestContext. It sets isUnavailable if it returns a 503 as its result.
 func (client *Client) retryHTTP(ctx context.Context, isRead bool, baseURL string,
-	attempt func(requestContext context.Context, baseURL string, attemptCount int) error,
+	attempt func(requestContext context.Context, baseURL string, attemptCount int) (isUnavailable bool, err error),
 ) error {
+	route := httpRoute{client: client}
 	return client.retry(ctx, isRead, client.httpRetries, func(attemptCount int) (sendCount int, err error) {
 		requestContext := countSends(ctx, &sendCount)
 		if baseURL != "" {
-			err = attempt(requestContext, baseURL, attemptCount)
+			_, err = attempt(requestContext, baseURL, attemptCount)
 			return sendCount, err
 		}
-		target := client.httpTarget.Load()
-		if err = attempt(requestContext, target.url, attemptCount); ctx.Err() == nil {
-			client.recordHTTPResult(target, err)
+		target := route.getCursor().Load()
+		isUnavailable, err := attempt(requestContext, target.url, attemptCount)
+		if isUnavailable {
+			route.recordResult(target, errNodeUnavailable)
+		} else if ctx.Err() == nil {
+			route.recordResult(target, err)
 		}
 		return sendCount, err
 	})
 }
 
 func (client *Client) executeCall(ctx context.Context, call call) (result callResult, err error) {
-	err = client.retryHTTP(ctx, call.method == http.MethodGet, call.baseURL, func(requestContext context.Context, baseURL string, attemptCount int) (err error) {
+	err = client.retryHTTP(ctx, call.method == http.MethodGet, call.baseURL, func(requestContext context.Context, baseURL string, attemptCount int) (_ bool, err error) {
 		attemptContext, cancel := context.WithTimeout(requestContext, doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
 		defer cancel()
 		defer context.AfterFunc(client.lifetime, cancel)()
@@ -83,7 +87,7 @@ func (client *Client) executeCall(ctx context.Context, call call) (result callRe
 			defer client.startProbes(ctx, baseURL, attemptCount, cancel)()
 		}
 		result, err = client.exchangeJSON(attemptContext, baseURL, call)
-		return err
+		return false, err
 	})
 	return result, err
 }
@@ -133,8 +137,8 @@ func (client *Client) SendRequest(ctx context.Context, method, target string, he
 		if err != nil {
 			return nil, err
 		}
-		if response.StatusCode == http.StatusServiceUnavailable && attemptCount == 0 {
-			return nil, errors.Join(fmt.Errorf("escrowd: url=%s responded with status=%d", baseURL, response.StatusCode), response.Body.Close())
+		if response.StatusCode == http.StatusServiceUnavailable && attemptCount == 0 && hasContentType(response, contentTypeProblem) {
+			return nil, errors.Join(fmt.Errorf("escrowd: url=%s %w", baseURL, errNodeUnavailable), response.Body.Close())
 		}
 		// A load balancer's error page is no response.
 		if response.StatusCode >= http.StatusInternalServerError && !hasContentType(response, contentTypeProblem) {
@@ -168,7 +172,7 @@ func bufferRefusal(response *http.Response) (*http.Response, error) {
 func (client *Client) openResponse(ctx context.Context, isRead bool, minTimeout time.Duration,
 	send func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error),
 ) (response *http.Response, err error) {
-	err = client.retryHTTP(ctx, isRead, "", func(requestContext context.Context, baseURL string, attemptCount int) (err error) {
+	err = client.retryHTTP(ctx, isRead, "", func(requestContext context.Context, baseURL string, attemptCount int) (_ bool, err error) {
 		attemptContext, cancel := context.WithCancel(requestContext)
 		stopWatching := context.AfterFunc(client.lifetime, cancel)
 		release := func() { stopWatching(); cancel() }
@@ -176,10 +180,10 @@ func (client *Client) openResponse(ctx context.Context, isRead bool, minTimeout 
 		defer client.startProbes(ctx, baseURL, attemptCount, cancel)()
 		if response, err = send(attemptContext, baseURL, attemptCount); err != nil { //nolint:bodyclose // The caller closes it.
 			release()
-			return err
+			return false, err
 		}
 		response.Body = releasingBody{response.Body, release}
-		return nil
+		return response.StatusCode == http.StatusServiceUnavailable, nil
 	})
 	return response, err
 }

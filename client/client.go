@@ -62,6 +62,7 @@ type Client struct {
 	connections     *ConnectionPool
 	ownsConnections bool
 	httpTarget      atomic.Pointer[httpTarget]
+	httpFallback    atomic.Pointer[httpTarget]
 	httpRetries     *retryQueue
 
 	// lifetime ends at Close.

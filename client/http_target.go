@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 )
 
 // httpTarget is the node for the calls that do not use a stream. It is immutable. Failures move it through a cycle: the
@@ -16,11 +17,40 @@ type httpTarget struct {
 	cycleIndex int
 }
 
-// recordHTTPResult leaves target if it gave no response, is full, or may be cut off from its peers.
-func (client *Client) recordHTTPResult(target *httpTarget, err error) {
+// errNodeUnavailable stands for a 503 whose document was not read.
+var errNodeUnavailable = errors.New("responded with status=503")
+
+// httpRoute selects the nodes of one call. A node that gives it 503 may be full or cut off from its peers, but every other
+// may give the same, or be silent. So the call continues at Client.httpFallback, and other calls follow only once that decides it.
+type httpRoute struct {
+	client *Client
+	// refused is the target that gave the call's first 503, or nil.
+	refused *httpTarget
+}
+
+func (route *httpRoute) getCursor() *atomic.Pointer[httpTarget] {
+	if route.refused == nil {
+		return &route.client.httpTarget
+	}
+	return &route.client.httpFallback
+}
+
+// recordResult follows an attempt at target, which came from getCursor.
+func (route *httpRoute) recordResult(target *httpTarget, err error) {
+	client := route.client
 	problem, isProblem := errors.AsType[*Error](err)
-	if err != nil && (!isProblem || problem.Is(ErrUnexpectedResponse) || problem.Is(ErrUnavailable)) {
-		client.httpTarget.CompareAndSwap(target, client.selectNextTarget(target))
+	isRefused := errors.Is(err, errNodeUnavailable) || isProblem && problem.Is(ErrUnavailable)
+	hasNoRetry := client.returnsOverload && errors.Is(err, ErrOverloaded)
+	switch {
+	case isRefused && route.refused == nil && !hasNoRetry:
+		route.refused = target
+		if fallback := client.httpFallback.Load(); fallback == nil || fallback.url == target.url {
+			client.httpFallback.CompareAndSwap(fallback, client.selectNextTarget(target))
+		}
+	case isRefused || err != nil && (!isProblem || problem.Is(ErrUnexpectedResponse)):
+		route.getCursor().CompareAndSwap(target, client.selectNextTarget(target))
+	case route.refused != nil:
+		client.httpTarget.CompareAndSwap(route.refused, target)
 	}
 }
 
