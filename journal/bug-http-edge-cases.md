@@ -8,4 +8,4 @@
 | A frame length with its top bit set closed a stream without status 1002 | The library's error is not a `ProtocolError` | It is handled like one | `TestFrameLengthWithItsTopBitSetClosesStreamWithItsStatus` |
 | A balancer reported `502` in place of a `431` or `400` | Closing a socket with unread input resets it | The node ends its output, and discards input for up to 0.5 s | `TestUnreadableRequestGetsItsResponseWithoutAReset` |
 
-**Cost.** The Go client itself sent the empty `prefix=`, so earlier builds of `AuditPools` and `pool audit-all` need a prefix or an upgrade.
+**Cost.** Refusing the empty `prefix` broke the released client, so [it is accepted again](bug-empty-audit-prefix.md).

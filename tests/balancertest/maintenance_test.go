@@ -265,7 +265,7 @@ func TestAbandonedDeletionIsClosedAtItsNode(t *testing.T) {
 
 // The timeouts are scaled from 130 s to 4 s, and the reader's rate with them. The released files' 60 s are scaled alike.
 func TestSteadyReaderGetsAWholeExport(t *testing.T) {
-	const grantCount, batchSize = 40_000, 400
+	const grantCount = 40_000
 	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
 		t.Run(configName, func(t *testing.T) {
 			fixture := startNodes(t)
@@ -276,17 +276,7 @@ func TestSteadyReaderGetsAWholeExport(t *testing.T) {
 			}
 			requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 			fixture.startBalancer(path, terminationHost)
-			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
-			for first := 0; first < grantCount; {
-				var items []string
-				for index := range batchSize {
-					items = append(items, fmt.Sprintf(`{"op":"grant","id":"%0200d","pool":"show","quantity":1}`, first+index))
-				}
-				_, body, err := fixture.sendRequest(http.MethodPost, fixture.deployment.ListNodes()[0].URL+"/v1/batch", `{"requests":[`+strings.Join(items, ",")+"]}")
-				if requireNoError(t, err); strings.Count(body, `"granted"`) == batchSize {
-					first += batchSize
-				}
-			}
+			fixture.fillPool(grantCount)
 			fixture.http.CloseIdleConnections()
 			fixture.http.Timeout = time.Minute
 			fixture.http.Transport.(*http.Transport).DialContext = (&net.Dialer{Control: limitReceiveBuffer}).DialContext
@@ -303,6 +293,23 @@ func TestSteadyReaderGetsAWholeExport(t *testing.T) {
 				t.Errorf("lineCount=%d error=%v, expected %d lines", lineCount, lines.Err(), grantCount)
 			}
 		})
+	}
+}
+
+// fillPool creates the pool "show" with grantCount grants, whose ids have 200 bytes.
+func (fixture *fixture) fillPool(grantCount int) {
+	const batchSize = 400
+	t := fixture.t
+	requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
+	for first := 0; first < grantCount; {
+		var items []string
+		for index := range batchSize {
+			items = append(items, fmt.Sprintf(`{"op":"grant","id":"%0200d","pool":"show","quantity":1}`, first+index))
+		}
+		_, body, err := fixture.sendRequest(http.MethodPost, fixture.deployment.ListNodes()[0].URL+"/v1/batch", `{"requests":[`+strings.Join(items, ",")+"]}")
+		if requireNoError(t, err); strings.Count(body, `"granted"`) == batchSize {
+			first += batchSize
+		}
 	}
 }
 
