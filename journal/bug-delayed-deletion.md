@@ -30,6 +30,9 @@ A refusal advances the fence 500 ms after its request arrived, and a deletion us
 | Compare the request's age with the fence's, without the refusal's delay | The node does not know when in the round trip the origin was read. A new `DELETE` just after a refusal would get `503` |
 | Require a token from an earlier read | It fails every existing program, and an optional one protects none |
 
+The first version kept one age for all fences of a shard. A model that reviewed it showed that, at round trips of 300 ms, a job's refusals of other pools then kept empty pools from being deleted.
+Each deletion now has its own (`TestFenceIsNoOlderThanTheLastRefusalOrTheLeader`).
+
 **What remains.** The network, an intermediary or a paused virtual machine can deliver the first attempt *after* its retry, and without the close. Take two executions: in one the caller
 sends attempts 1 and 2, and attempt 1 is delayed. In the other it sends only attempt 2, gets `409`, empties the pool and sends a new `DELETE`, which must succeed. Every node receives
 the same bytes at the same times in both, so no rule can refuse one and serve the other. `TestKnownBugDeletionThatArrivesAfterTheRefusalOfItsRetry` shows it. The Go client, the proxy and the commands report such a retry as undecided.

@@ -104,8 +104,8 @@ type Allocator struct {
 	lastHandoffID uint64
 
 	termStartedAt time.Duration
-	// fenceAdvancedAt is no earlier than the last refusal that a node has reported for any pool's deletion.
-	fenceAdvancedAt time.Duration
+	// fenceAdvancedAt holds the time of the last refusal of each deletion that a node has reported in this term.
+	fenceAdvancedAt map[deletionKey]time.Duration
 }
 
 // New starts a term. Its cost does not depend on the number of pools or holds.
@@ -118,7 +118,7 @@ func New(now Time, config Config) (*Allocator, error) {
 	allocator := &Allocator{
 		Config: config, shard: shard, now: now, ledger: loaded,
 		pools: map[string]*pool{}, parkedByID: map[string]*call{}, slots: newParkingSlots(),
-		termStartedAt: now.Monotonic, fenceAdvancedAt: now.Monotonic,
+		termStartedAt: now.Monotonic, fenceAdvancedAt: map[deletionKey]time.Duration{},
 	}
 	allocator.outbox = newOutbox(config, loaded)
 	allocator.tree = &broker.Tree{Cluster: config.Cluster, Shard: shard, Peers: allocator.outbox, Counters: config.Counters}

@@ -1,16 +1,26 @@
 package allocator
 
-import "github.com/escrowd/escrowd/internal/cluster/protocol"
+import (
+	"strings"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
 
 // The origin's part of "Delayed deletions" in spec/adjustments.md.
 
+type deletionKey struct {
+	pool  string
+	force bool
+}
+
 func (allocator *Allocator) executeFenceDeletion(current *call) {
 	request := &current.request
+	key := deletionKey{strings.Clone(request.Pool), request.Query.Force}
 	if request.Query.Rejection != 0 {
 		allocator.ledger.AdvanceDeletionFence(request)
-		allocator.fenceAdvancedAt = allocator.now.Monotonic
+		allocator.fenceAdvancedAt[key] = allocator.now.Monotonic
 	}
-	age := allocator.now.Monotonic - allocator.fenceAdvancedAt
+	age := allocator.now.Monotonic - max(allocator.fenceAdvancedAt[key], allocator.termStartedAt)
 	response := protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{AgeMillis: age.Milliseconds()}}
 	if allocator.ledger.GetPool(request.Pool).IsDeleted() {
 		response.Code = protocol.CodePoolDeleted

@@ -115,6 +115,9 @@ func TestFenceIsNoOlderThanTheLastRefusalOrTheLeader(t *testing.T) {
 	scenario.RunFor(time.Minute)
 	expectAge(protocol.CodePoolInUse, 0, 0)
 	scenario.RunFor(time.Minute)
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{ // Another deletion, at the same origin.
+		Operation: protocol.OperationFenceDeletion, Pool: showPool, Query: &protocol.Query{Force: true, Rejection: protocol.CodePoolNotFound},
+	})
 	expectAge(0, time.Minute, time.Minute+time.Second)
 	scenario.Crash(scenario.GetLeader(scenario.GetCluster().GetOrigin(showPool)))
 	scenario.RunFor(15 * time.Second)
