@@ -97,6 +97,21 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	}
 }
 
+// Behind a balancer, each poll of the page can reach a node that has read no report lately.
+func TestFirstOverviewHasRates(t *testing.T) {
+	cluster := apitest.NewCluster(1, "fra")
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(output http.ResponseWriter, _ *http.Request) {
+		_ = json.MarshalWrite(output, Report{Node: "fra-0", Links: make([]LinkSummary, 1), Counters: Counters{UptimeSeconds: float64(requestCount.Add(1))}})
+	}))
+	defer server.Close()
+	cluster.Sites[0].Nodes[0].ClientAddress = server.Listener.Addr().String()
+	overview := New(Config{GetCluster: func() *topology.Cluster { return cluster }}).GetOverview("fra-0", "")
+	if overview.MeasuredNodeCount != 1 {
+		t.Errorf("got MeasuredNodeCount=%d: expected 1", overview.MeasuredNodeCount)
+	}
+}
+
 func TestRatesNeedTwoRecentReportsOfOneProcess(t *testing.T) {
 	now := time.Now()
 	current := &Report{Counters: Counters{StartedAtMillis: 1, UptimeSeconds: 100}}

@@ -62,6 +62,11 @@ type observation struct {
 // observeNodes returns an observation for each node name. authorization is the caller's verified
 // header, which every node of the cluster accepts.
 func (cache *reportCache) observeNodes(cluster *topology.Cluster, authorization string) map[string]observation {
+	// Behind a balancer each poll reaches another node, which then has no base for rates.
+	if !cache.hasRecentRound() {
+		cache.startRound(cluster, authorization)
+		time.Sleep(minRoundInterval)
+	}
 	select {
 	case <-cache.startRound(cluster, authorization):
 	case <-time.After(roundTimeout):
@@ -73,6 +78,12 @@ func (cache *reportCache) observeNodes(cluster *topology.Cluster, authorization 
 		observations[name] = source.getObservation(time.Now())
 	}
 	return observations
+}
+
+func (cache *reportCache) hasRecentRound() bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return time.Since(cache.roundStartedAt) < maxRateInterval-roundTimeout
 }
 
 // startRound returns a channel that closes when the requests that it started have ended.
