@@ -34,15 +34,15 @@ func formatLargeBatch(batchIndex, size int) string {
 
 func TestLargeBatchesAreRepeatedWhenPausedNodeIsKilled(t *testing.T) {
 	for configName, maxSize := range map[string]int{"nginx.conf": 1 << 20, "haproxy.cfg": 125_000} {
-		t.Run(configName, func(t *testing.T) { checkBatchesAreRepeated(t, configName, maxSize) })
+		t.Run(configName, func(t *testing.T) { checkBatchesAreRepeated(t, configName, 20<<10, 60<<10, maxSize) })
 	}
 }
 
 func TestKnownBugHAProxyDoesNotRepeatTheLargestBatches(t *testing.T) {
-	knownbug.ExpectFailure(t, "a batch of size=1048576 got", func(t *testing.T) { checkBatchesAreRepeated(t, "haproxy.cfg", 1<<20) })
+	knownbug.ExpectFailure(t, "a batch of size=262144 got", func(t *testing.T) { checkBatchesAreRepeated(t, "haproxy.cfg", 256<<10) })
 }
 
-func checkBatchesAreRepeated(t *testing.T, configName string, maxSize int) {
+func checkBatchesAreRepeated(t *testing.T, configName string, sizes ...int) {
 	fixture := startNodes(t)
 	fixture.startBalancer("../../deploy/"+configName, terminationHost)
 	requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
@@ -50,7 +50,7 @@ func checkBatchesAreRepeated(t *testing.T, configName string, maxSize int) {
 	startBatches := func() {
 		for index := range 30 {
 			calls.Go(func() {
-				size := []int{20 << 10, 60 << 10, maxSize}[index/10]
+				size := sizes[index*len(sizes)/30]
 				if status, body, err := fixture.sendRequest(http.MethodPost, fixture.balancerURL+"/v1/batch", formatLargeBatch(index, size)); status != http.StatusOK || err != nil {
 					t.Errorf("a batch of size=%d got status=%d body=%.80q error=%v", size, status, body, err)
 				}
@@ -145,6 +145,41 @@ func TestBalancerServesDuringQuickRollingRestart(t *testing.T) {
 				fixture.waitUntilReady(node.URL)
 			}
 		})
+	}
+}
+
+// The first node is listed eight times, and so stands for the nodes of one machine.
+func TestBalancersServeWhenAMachineDies(t *testing.T) {
+	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
+		for _, host := range []string{terminationHost, passthroughHost} {
+			t.Run(configName+" at "+host, func(t *testing.T) {
+				fixture := startNodes(t)
+				path := filepath.Join(t.TempDir(), configName)
+				content := regexp.MustCompile(`(?m)^ *server .*127\.0\.1\.1:.*\n`).ReplaceAllStringFunc(readFile(t, "../../deploy/"+configName), func(line string) (lines string) {
+					for index := range 8 {
+						lines += strings.Replace(line, "fra-0", fmt.Sprintf("copy-%d", index), 1)
+					}
+					return lines
+				})
+				requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+				fixture.startBalancer(path, host)
+				for range 20 { // Open connections make the healthy nodes the busiest.
+					goClient, err := client.Connect(t.Context(), client.Config{Endpoints: []string{fixture.balancerURL}, Token: fixture.token, TLS: fixture.tlsConfig})
+					requireNoError(t, err)
+					defer goClient.Close()
+					if _, err = goClient.GetGrant(t.Context(), "unknown"); !errors.Is(err, client.ErrGrantNotFound) {
+						t.Fatalf("got error=%v, expected ErrGrantNotFound", err)
+					}
+				}
+				requireNoError(t, fixture.deployment.KillNode(fixture.deployment.ListNodes()[0]))
+				for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+					fixture.http.CloseIdleConnections()
+					if status, body, err := fixture.sendRequest(http.MethodGet, fixture.balancerURL+"/healthz", ""); status != http.StatusOK {
+						t.Fatalf("got status=%d body=%.80q error=%v", status, body, err)
+					}
+				}
+			})
+		}
 	}
 }
 

@@ -1,0 +1,17 @@
+# The balancers refused callers when a machine with several nodes died
+
+**Found by** a model that tested the connectors.
+
+**Symptom.** After all nodes of one machine were killed, callers got the balancer's own `502` or `503`, although the site's other nodes served.
+
+**Cause.** Both files allowed three or four attempts, and a machine's nodes are neighbors in the list, so every attempt could reach a dead one.
+HAProxy's `leastconn` made that certain: a dead node has no connections.
+
+**Fix.** HAProxy uses `roundrobin`, and both make up to 9 attempts.
+
+**Rejected.** `observe layer4` with `mark-down`: nodes that shed handshakes would all be marked down. Unlimited attempts in nginx: one invalid
+request would visit every node.
+
+**Test.** `TestBalancersServeWhenAMachineDies`. Three of its four cases failed before the fix.
+
+**Cost.** A request that fails everywhere is sent 9 times. HAProxy no longer prefers a restarted node for new connections.
