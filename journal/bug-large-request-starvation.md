@@ -51,9 +51,7 @@ With ten raises a second, orders for ten times as much, and their releases, inva
 Seeds with a timeout, of 12, before and after the fix: none at round trips up to 150 ms, 3 and 1 up to 330 ms, 2 and 4 up to 500 ms. In the one seed that was traced,
 the origin kept invalidating although a pause was requested; the cause is not established. `TestKnownBugExcessDemandOnSlowLinksIsDecided` shows it.
 
-While a broker has no quorum, the estimate omits most of its site. A large request in that site can then get a false `rights_unreachable` amid small ones, which
-`TestKnownBugLargeRequestInFallbackSiteIsGranted` shows. If excessive orders also keep arriving at many shards, their rounds delay small ones by a median of 0.6 to 0.8 s, against
-65 ms in `35de010`, and in 1 of 100 seeds a small one got that false response. A fix needs an estimate that includes the fallback broker's members.
+The rules for a fallback broker above were later replaced by [a poll of its members](bug-fallback-broker-estimate.md).
 
 ## Tests
 

@@ -205,15 +205,19 @@ const (
 	PoolNoticeOverdraftRequest                       // Asks the origin to let the sending broker's count be negative.
 	PoolNoticeOverdraftGrant                         // Replies that every bound now includes that broker's floor.
 	PoolNoticeUnknown                                // Tells a member that its broker has never heard of the pool.
+	PoolNoticeUnitsQuery                             // Asks a shard of a fallback broker's site for its units.
+	PoolNoticeUnitsReport                            // Replies with PoolNotice.Units.
 )
 
-// PoolNotice is a message about a pool's existence or limit.
+// PoolNotice is a message about a pool's existence, limit or units.
 type PoolNotice struct {
 	Pool string
 	Kind PoolNoticeKind
 	// QueryTerm and QueriedAt are the querying leader's term and clock. The answer echoes them.
 	QueryTerm uint64
 	QueriedAt time.Duration
+	// Units is a hint in a PoolNoticeUnitsReport: the sender's units, without its transfers to and from the receiver.
+	Units int64
 }
 
 // HandoffKind selects what a Handoff says.
@@ -285,7 +289,7 @@ type Availability struct {
 	// IsComplete is set if every reachable site has contributed.
 	IsComplete     bool
 	HasUnreachable bool
-	// HasFallback is set if a fallback broker has contributed. FreeUnits then omits the other shards of its site.
+	// HasFallback is set if a fallback broker has contributed. FreeUnits can then omit the latest releases in its site.
 	HasFallback bool
 	// FreeUnits estimates the units that reachable shards hold or are sending to each other.
 	FreeUnits int64

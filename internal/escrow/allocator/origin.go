@@ -157,5 +157,9 @@ func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *prot
 		allocator.handleOverdraftRequest(pool, from)
 	case protocol.PoolNoticeOverdraftGrant:
 		allocator.handleOverdraftGrant(pool)
+	case protocol.PoolNoticeUnitsQuery:
+		allocator.prover.HandleUnitsQuery(pool.name, pool.rights.Account, from)
+	case protocol.PoolNoticeUnitsReport:
+		allocator.getProof(pool).HandleUnitsReport(allocator.now.Monotonic, from, notice.Units)
 	}
 }

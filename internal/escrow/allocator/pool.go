@@ -27,9 +27,6 @@ type pool struct {
 	// if all sites' positions kept moving, each would yield to the outdated position of another.
 	priority   protocol.Priority
 	decrements []*decrement
-	// gatheredUnits is what the last request that had priority and still failed could reach. It applies until gatheredUntil.
-	gatheredUnits int64
-	gatheredUntil time.Duration
 	// neededSlack is the uncovered units of the decrements that are invalidating leases.
 	neededSlack int64
 	// deferredExpiries are the ids of overdue holds whose expiries found no slot.

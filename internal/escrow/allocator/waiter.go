@@ -21,8 +21,6 @@ const (
 	gatherTimeout = 400 * time.Millisecond
 	// starvationTime is how long a request waits before it gets priority, and asks for a pause in invalidations.
 	starvationTime = 450 * time.Millisecond
-	// gatheredUnitsLifetime keeps the rounds for excessive requests, each of which delays the others, to a small part of the time.
-	gatheredUnitsLifetime = 2 * time.Second
 	// queryDelay gives the broker time to send rights, which also proves that the pool exists.
 	queryDelay = 20 * time.Millisecond
 )
@@ -91,19 +89,17 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 			waiter.hasPriority = false
 		case exceedsReachableUnits(now, estimate, waiter), age >= callTimeout && estimate.HasUnreachable && waiter.lastShortageAt != 0:
 			allocator.completeWithCode(waiter, protocol.CodeRightsUnreachable)
-			if waiter.hasPriority {
-				pool.gatheredUnits, pool.gatheredUntil = estimate.FreeUnits, now+gatheredUnitsLifetime
-			}
 		case age >= callTimeout:
 			allocator.completeWithCode(waiter, protocol.CodeTimeout)
 			ownsPosition = false
 		default:
 			isOversized := pool.rights.IsOversized(units)
-			if !isOversized || estimate.HasCounts || age >= gatherTimeout {
+			// One that the reachable units cannot cover would only move them back and forth, past the other requests.
+			if !isOversized || (estimate.HasCounts || age >= gatherTimeout) && waiter.shortageSince == 0 {
 				unitNeed.Add(units, units)
 			}
 			if age >= starvationTime && estimate.IsComplete {
-				waiter.hasPriority = allocator.mayCoverWaiter(pool, estimate, waiter)
+				waiter.hasPriority = mayCoverWaiter(now, estimate, waiter)
 			}
 			if waiter.hasPriority {
 				if !keepsPosition {
@@ -133,15 +129,9 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 }
 
 // mayCoverWaiter is false for a request whose priority would only block the others. The estimate counts moving units
-// twice, so it must have covered the request for a whole round. Beside a fallback broker, only a round can tell.
-// The shards of that broker's own site get none: no estimate would include the units that they keep.
-func (allocator *Allocator) mayCoverWaiter(pool *pool, estimate proof.Estimate, waiter *call) bool {
-	now := allocator.now.Monotonic
-	if !estimate.HasUnreachable || waiter.lastShortageAt == 0 || now-waiter.lastShortageAt >= gatherTimeout {
-		return true
-	}
-	return estimate.HasFallback && !allocator.outbox.IsSuspected(pool.rights.GetPrimary()) &&
-		(now >= pool.gatheredUntil || waiter.getUnits() <= pool.gatheredUnits)
+// twice, so it must have covered the request for a whole round.
+func mayCoverWaiter(now time.Duration, estimate proof.Estimate, waiter *call) bool {
+	return !estimate.HasUnreachable || waiter.lastShortageAt == 0 || now-waiter.lastShortageAt >= gatherTimeout
 }
 
 // exceedsReachableUnits reports whether the reachable shards have too few units for a waiter. Their reports
@@ -152,7 +142,7 @@ func exceedsReachableUnits(now time.Duration, estimate proof.Estimate, waiter *c
 		return false
 	}
 	if estimate.HasFallback {
-		// Only this request's own recall shows what that site holds, once newer requests cannot take the units.
+		// No release invalidates a poll, so only a later one shows what that site held when the request arrived.
 		estimate.ChangedAt = max(now, waiter.arrivedAt+starvationTime)
 	}
 	waiter.shortageSince, waiter.lastShortageAt = cmp.Or(waiter.shortageSince, estimate.ChangedAt), now

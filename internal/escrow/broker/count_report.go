@@ -54,7 +54,7 @@ func (pool *Pool) sendCountReport(link *ledger.Link, count int64) {
 // link with each of them, so a small pool involves few shards. A fallback broker must assume all.
 func (pool *Pool) listNonEmptyMembers() (members []topology.ShardID) {
 	if !pool.IsPrimary() {
-		return pool.tree.listSitePeers()
+		return pool.tree.ListSitePeers()
 	}
 	for _, link := range pool.Account.GetLinks() {
 		if link.Peer.GetSiteIndex() == pool.tree.GetSiteIndex() && !link.IsMemberEmpty() {

@@ -66,7 +66,8 @@ func (tree *Tree) getSiteShardCount() int {
 	return tree.Cluster.Sites[tree.GetSiteIndex()].ShardCount
 }
 
-func (tree *Tree) listSitePeers() []topology.ShardID {
+// ListSitePeers returns the other shards of the shard's own site.
+func (tree *Tree) ListSitePeers() []topology.ShardID {
 	var peers []topology.ShardID
 	for index := range tree.getSiteShardCount() {
 		if peer := topology.MakeShardID(tree.GetSiteIndex(), index); peer != tree.Shard {

@@ -64,16 +64,20 @@ func (pool *Pool) getRecentBound(now time.Duration) protocol.LeaseGrant {
 	return protocol.LeaseGrant{}
 }
 
-// getOwnAvailability describes this shard's site, as far as its links show it.
+// getOwnAvailability describes this shard's site, as far as its links or its polls show it.
 func (pool *Pool) getOwnAvailability(now time.Duration) protocol.Availability {
 	isFallback := !pool.tree.IsPrimary(pool.name, pool.tree.Shard)
 	availability := protocol.Availability{
 		IsComplete: true, HasUnreachable: isFallback, HasFallback: isFallback, FreeUnits: pool.account.GetFree() + pool.need.Slack,
 	}
+	if isFallback {
+		memberUnits, isComplete := pool.sumPolledUnits(now)
+		availability.FreeUnits, availability.IsComplete = availability.FreeUnits+memberUnits, isComplete
+	}
 	for _, link := range pool.account.GetLinks() {
-		isMember := !isFallback && link.Peer.GetSiteIndex() == pool.tree.GetSiteIndex()
+		isMember := link.Peer.GetSiteIndex() == pool.tree.GetSiteIndex()
 		switch {
-		case isMember && link.IsMemberEmpty(), !isMember && link.GetUnconfirmed() == 0:
+		case isMember && isFallback, isMember && link.IsMemberEmpty(), !isMember && link.GetUnconfirmed() == 0:
 		case !pool.tree.Peers.IsReachable(link.Peer):
 			availability.HasUnreachable = true
 		case isMember:

@@ -50,6 +50,8 @@ type Pool struct {
 	// sources is indexed by site.
 	sources     []source
 	subscribers []*subscriber
+	// members is empty until the shard acts as a fallback broker.
+	members []polledMember
 	// countsDueAt is when the members have had time to report their counts, or deadline.Never if nobody asks for those.
 	countsDueAt time.Duration
 	estimate    Estimate
@@ -120,7 +122,7 @@ func (pool *Pool) Advance(now time.Duration, need Need) time.Duration {
 	if pool.wakeAt = pool.leases.Advance(now); pool.wakeAt != deadline.Never {
 		pool.wakeAt = retry.Align(pool.wakeAt)
 	}
-	pool.wakeAt = min(pool.wakeAt, pool.sendRequests(now), pool.sendGrants(now))
+	pool.wakeAt = min(pool.wakeAt, pool.sendRequests(now), pool.pollMembers(now), pool.sendGrants(now))
 	pool.isDirty = pool.IsAwaitingCommit() || need.Slack > 0 // No event reports that a holder has stalled.
 	return pool.wakeAt
 }

@@ -66,28 +66,3 @@ func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
 		}
 	})
 }
-
-// See journal/bug-large-request-starvation.md.
-func TestKnownBugLargeRequestInFallbackSiteIsGranted(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "rights_unreachable replayed=false, expected a grant", func(t *testing.T) {
-		for seed := range uint64(100) {
-			const duration = 5 * time.Second
-			scenario := newEmptyScenario(t, Config{Seed: seed, ShardCounts: []int{2, 3}, ReplicaCount: 1})
-			scenario.expectCode(protocol.CodeOK, 0, protocol.Request{
-				Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 60_000, Query: &protocol.Query{SiteWeights: []int64{0, 1}},
-			})
-			scenario.waitForQuiescence()
-			cluster := scenario.GetCluster()
-			scenario.Kill(cluster.GetBroker(showPool, 1).GetPreferredNode())
-			home := cluster.GetPoolShard(showPool, 1, 1+int(seed%2))
-			scenario.scheduleArrivals(time.Millisecond, duration, func() {
-				scenario.submitAtHome(makeGrant(scenario.MakeShardID(cluster.GetPoolShard(showPool, 1, 1)), 1), nil)
-			})
-			scenario.RunFor(duration / 2)
-			call := scenario.submitAtHome(makeGrant(scenario.MakeShardID(home), 12_000), nil)
-			scenario.RunFor(duration)
-			scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected a grant", call)
-		}
-	})
-}

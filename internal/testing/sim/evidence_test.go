@@ -95,7 +95,7 @@ func TestEstimateFromBeforeReleaseRefusesNothing(t *testing.T) {
 	scenario.finish()
 }
 
-// A fallback broker does not know its site's units, so only the recall of a request with priority shows a shortage.
+// The units of a fallback broker's members count for a request in another site.
 func TestRequestIsGatheredThroughFallbackBroker(t *testing.T) {
 	runSeeds(t, 100, func(t *testing.T, seed uint64) {
 		const duration = 5 * time.Second
@@ -116,7 +116,7 @@ func TestRequestIsGatheredThroughFallbackBroker(t *testing.T) {
 	})
 }
 
-// Beside a fallback broker, only a round of priority shows that a request is too large. One must do for those that follow.
+// Beside a fallback broker too, a request that the reachable units cannot cover gets no priority.
 func TestExcessiveRequestsBesideFallbackBrokerBlockNobody(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		const limit, duration, maxMedianWait = 6000, 8 * time.Second, 300 * time.Millisecond
@@ -137,10 +137,10 @@ func TestExcessiveRequestsBesideFallbackBrokerBlockNobody(t *testing.T) {
 	})
 }
 
-// No estimate includes the units that a member of a fallback broker keeps for an excessive request.
+// Excessive requests at the members of all sites must neither hide the units nor keep them moving.
 func TestExcessiveRequestsInFallbackSiteHideNoUnits(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
-		const limit, duration = 6000, 8 * time.Second
+		const limit, duration, maxMedianWait = 6000, 8 * time.Second, 300 * time.Millisecond
 		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{6, 6, 6}, ReplicaCount: 1}, limit)
 		scenario.waitForQuiescence()
 		cluster, random := scenario.GetCluster(), scenario.GetRandom()
@@ -149,11 +149,36 @@ func TestExcessiveRequestsInFallbackSiteHideNoUnits(t *testing.T) {
 			scenario.submitAtHome(makeGrant(scenario.MakeShardID(cluster.GetPoolShard(showPool, scenario.drawSite(), drawUniform(random, 1, 5))), limit-100), nil)
 		})
 		scenario.RunFor(2 * time.Second)
-		for _, call := range scenario.runArrivals(50*time.Millisecond, duration-3*time.Second, func() *Call {
+		calls := scenario.runArrivals(50*time.Millisecond, duration-3*time.Second, func() *Call {
 			return scenario.submitAtHome(makeGrant(scenario.MakeID(random.IntN(2)), 1), nil)
-		}) {
+		})
+		for _, call := range calls {
 			scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected a grant", call)
 		}
+		medianWait := getWaitQuantile(calls, 0.5)
+		scenario.require(medianWait < maxMedianWait, "medianWait=%v, expected under %v", medianWait, maxMedianWait)
 		scenario.finish()
+	})
+}
+
+// A large request gets priority over the small ones in a fallback broker's own site.
+func TestLargeRequestInFallbackSiteIsGranted(t *testing.T) {
+	runSeeds(t, 100, func(t *testing.T, seed uint64) {
+		const duration = 5 * time.Second
+		scenario := newEmptyScenario(t, Config{Seed: seed, ShardCounts: []int{2, 3}, ReplicaCount: 1})
+		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{
+			Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 60_000, Query: &protocol.Query{SiteWeights: []int64{0, 1}},
+		})
+		scenario.waitForQuiescence()
+		cluster := scenario.GetCluster()
+		scenario.Kill(cluster.GetBroker(showPool, 1).GetPreferredNode())
+		home := cluster.GetPoolShard(showPool, 1, 1+int(seed%2))
+		scenario.scheduleArrivals(time.Millisecond, duration, func() {
+			scenario.submitAtHome(makeGrant(scenario.MakeShardID(cluster.GetPoolShard(showPool, 1, 1)), 1), nil)
+		})
+		scenario.RunFor(duration / 2)
+		call := scenario.submitAtHome(makeGrant(scenario.MakeShardID(home), 12_000), nil)
+		scenario.RunFor(duration)
+		scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected a grant", call)
 	})
 }
