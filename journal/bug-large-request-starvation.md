@@ -45,12 +45,9 @@ fixes up to then, and lacks the fixes of the later regressions. The CPU time was
 | `resale-churn` | `35de010` | 60–61 | 40–56 | 234–237 | 652–670 |
 | | `fbc2b8d` | 58–65 | 42–53 | 233–240 | 798–816 |
 
-## Still open
+## Later changes
 
-With ten raises a second, orders for ten times as much, and their releases, invalidations can keep a request from being refused until its timeout. Its retry is decided.
-Seeds with a timeout, of 12, before and after the fix: none at round trips up to 150 ms, 3 and 1 up to 330 ms, 2 and 4 up to 500 ms. In the one seed that was traced,
-the origin kept invalidating although a pause was requested; the cause is not established. `TestKnownBugExcessDemandOnSlowLinksIsDecided` shows it.
-
+On slow links, invalidations could still keep a request from being refused until [its timeout](bug-timeouts-under-excess-demand.md).
 The rules for a fallback broker above were later replaced by [a poll of its members](bug-fallback-broker-estimate.md).
 
 ## Tests

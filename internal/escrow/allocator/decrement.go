@@ -47,6 +47,14 @@ func (decrement *decrement) isMint() bool {
 	return decrement.call.request.Operation == protocol.OperationMint
 }
 
+// getNeededSlack returns the units by which the decrement is lowering the floors.
+func (decrement *decrement) getNeededSlack() int64 {
+	if decrement.stage != stageInvalidating {
+		return 0
+	}
+	return decrement.uncoveredUnits
+}
+
 // getMinCount returns how far the shard's count may fall at once.
 func (allocator *Allocator) getMinCount(pool *pool) int64 {
 	minCount := pool.proof.GetMinCount(allocator.now.Monotonic)

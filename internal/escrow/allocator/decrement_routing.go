@@ -37,6 +37,7 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 		case !isCovered:
 			wakeAt = min(wakeAt, allocator.handOffShortfall(pool, current))
 		case current.stage == stageSearching && (!isPaused || current.lateness+now-current.call.arrivedAt >= maxInvalidationPause):
+			isPaused = false // One at a time, the postponed decrements would be a stream again, only a later one.
 			current.stage, current.isCombining = stageInvalidating, !current.isMint()
 			allocator.Counters.InvalidatingReleases++
 		}

@@ -41,26 +41,36 @@ func (allocator *Allocator) applyDecrements(pool *pool) bool {
 	}
 	requests, minCount := newMatching(pool.waiters, func(*call) bool { return true }), allocator.getMinCount(pool)
 	var group []*decrement
-	var olderSlack int64 // A later decrement must not take the slack that an invalidation gains for an earlier one.
+	// An invalidation whose slack another decrement takes must go on, and no pause could end it.
+	var olderSlack, neededSlack int64
+	for _, current := range pool.decrements {
+		neededSlack += current.getNeededSlack()
+	}
 	for index, current := range pool.decrements {
-		if current.stage == stageHandedOff || allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+olderSlack) {
+		reservedSlack := neededSlack
+		if current.stage == stageInvalidating {
+			reservedSlack = olderSlack
+		}
+		if current.stage == stageHandedOff {
 			continue
 		}
-		if current.stage == stageInvalidating {
-			olderSlack += current.uncoveredUnits
+		if allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+reservedSlack) {
+			neededSlack -= current.getNeededSlack()
+			continue
 		}
+		olderSlack += current.getNeededSlack()
 		if current.isMint() || len(requests.requests) == 0 {
 			continue
 		}
 		if group = append(group, current); len(group) == maxGroupSize {
-			if !allocator.applyGroup(pool, group, requests, minCount) {
+			if !allocator.applyGroup(pool, group, requests, minCount+neededSlack) {
 				requests = matching{}
 			}
 			group = group[:0]
 		}
 	}
 	if len(group) > 1 {
-		allocator.applyGroup(pool, group, requests, minCount)
+		allocator.applyGroup(pool, group, requests, minCount+neededSlack)
 	}
 	pool.dropFinishedCalls()
 	return len(pool.decrements) < decrementCount
@@ -115,9 +125,7 @@ func (allocator *Allocator) reserveWaiters(pool *pool) {
 			}
 			current.uncoveredUnits -= units
 		}
-		if current.stage == stageInvalidating {
-			pool.neededSlack += current.uncoveredUnits
-		}
+		pool.neededSlack += current.getNeededSlack()
 	}
 }
 

@@ -33,7 +33,7 @@ func (pool *pool) getSpareUnits() int64 {
 	return pool.rights.GetUnprioritizedUnits()
 }
 
-// grantWaiters serves the waiters with priority in strict order and then, oldest first, every other one that the free
+// grantWaiters serves the waiters with priority in order and then, oldest first, every other one that the free
 // units cover. It reports whether there was one.
 func (allocator *Allocator) grantWaiters(pool *pool) bool {
 	if pool.isGathering {
@@ -50,22 +50,26 @@ func (allocator *Allocator) grantWaiters(pool *pool) bool {
 	return len(pool.waiters) < waiterCount
 }
 
+// grantPriorityWaiters keeps strict order while the shard keeps its units. Those that it is about to send away go to any
+// waiter that they cover, because units in flight prevent every refusal.
 func (allocator *Allocator) grantPriorityWaiters(pool *pool) {
-	usableUnits, hasGranted := pool.rights.GetUsableUnits(pool.priority), false
+	usableUnits, hasGranted, hasSkipped := pool.rights.GetUsableUnits(pool.priority), false, false
 	for _, waiter := range pool.waiters {
-		if !waiter.hasPriority {
-			continue
-		}
-		if usableUnits -= waiter.getUnits(); usableUnits < 0 {
-			if hasGranted {
+		switch units := waiter.getUnits(); {
+		case !waiter.hasPriority:
+		case units <= usableUnits:
+			allocator.consumeUnits(pool, waiter)
+			usableUnits, hasGranted = usableUnits-units, true
+		case !hasSkipped:
+			if hasSkipped = true; hasGranted {
 				pool.priority = waiter.priority
 			}
-			return
+			if !pool.rights.IsYielding(pool.priority) {
+				return
+			}
 		}
-		allocator.consumeUnits(pool, waiter)
-		hasGranted = true
 	}
-	pool.isGathering = false
+	pool.isGathering = hasSkipped
 }
 
 // resolveWaiters responds to the waiters that cannot be served. It returns what the others need, and the next deadline.

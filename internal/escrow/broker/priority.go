@@ -57,6 +57,13 @@ func (pool *Pool) GetUsableUnits(own protocol.Priority) int64 {
 	return units
 }
 
+// IsYielding reports whether the free units will go to a request of another shard that precedes own.
+func (pool *Pool) IsYielding(own protocol.Priority) bool {
+	return slices.ContainsFunc(pool.inbound, func(demand inboundDemand) bool {
+		return comparePriorities(demand.Priority.First, own) < 0 && pool.getLackingPriorityUnits(&demand) > 0
+	})
+}
+
 func (pool *Pool) getLackingPriorityUnits(demand *inboundDemand) int64 {
 	if demand.Priority.Units <= 0 || !pool.tree.Peers.IsReachable(demand.peer) {
 		return 0
@@ -134,5 +141,6 @@ func (pool *Pool) getSpareUnits() int64 {
 func (demand *outboundDemand) isPriorityOutdated(deliveredUnits int64) bool {
 	current, sent := demand.current.Priority, demand.sent.Priority
 	knownUnits := max(0, sent.Units-deliveredUnits)
-	return current.Units > 2*knownUnits || (knownUnits > 0 && (current.First != sent.First || current.FirstQuantity != sent.FirstQuantity))
+	return current.Units > 2*knownUnits || (current.Units > knownUnits && deliveredUnits > 0) ||
+		(knownUnits > 0 && (current.First != sent.First || current.FirstQuantity != sent.FirstQuantity))
 }

@@ -55,11 +55,11 @@ func TestKnownBugForwardJumpOfWallClockExpiresNoHold(t *testing.T) {
 	})
 }
 
-// See journal/bug-large-request-starvation.md. About one seed in three fails.
+// See journal/bug-timeouts-under-excess-demand.md. About one seed in seven fails.
 func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "expected no timeout", func(t *testing.T) {
-		for seed := range uint64(40) {
+		for seed := range uint64(100) {
 			if timeoutCount := countTimeoutsUnderExcessDemand(t, seed, 330*time.Millisecond, 500*time.Millisecond); timeoutCount > 0 {
 				t.Fatalf("seed=%d: timeoutCount=%d, expected no timeout", seed, timeoutCount)
 			}

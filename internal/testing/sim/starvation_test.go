@@ -274,7 +274,7 @@ func countTimeoutsUnderExcessDemand(t *testing.T, seed uint64, minRoundTrip, max
 }
 
 // Units in flight keep every request from being refused, so they must not keep following the oldest one from site to
-// site. About one seed in a hundred has a timeout anyway: see journal/bug-large-request-starvation.md.
+// site. See journal/bug-large-request-starvation.md.
 func TestUnitsDoNotCirculateUnderExcessDemand(t *testing.T) {
 	t.Parallel()
 	const runCount, maxFailedCount = 8, 2
@@ -284,5 +284,19 @@ func TestUnitsDoNotCirculateUnderExcessDemand(t *testing.T) {
 	}
 	if failedCount > maxFailedCount {
 		t.Errorf("failedCount=%d of runCount=%d had a timeout, expected at most %d", failedCount, runCount, maxFailedCount)
+	}
+}
+
+// A pause must end all invalidations, and the postponed ones must then run together. Otherwise no request is refused for
+// as long as the raises continue, and a run has 80 timeouts on average. See journal/bug-timeouts-under-excess-demand.md.
+func TestPauseEndsInvalidationsOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	const runCount, maxTimeoutCount = 16, 200
+	timeoutCount := 0
+	for index := range uint64(runCount) {
+		timeoutCount += countTimeoutsUnderExcessDemand(t, *firstSeed+index, 330*time.Millisecond, 500*time.Millisecond)
+	}
+	if timeoutCount > maxTimeoutCount {
+		t.Errorf("timeoutCount=%d in runCount=%d, expected at most %d", timeoutCount, runCount, maxTimeoutCount)
 	}
 }
