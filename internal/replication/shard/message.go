@@ -206,6 +206,8 @@ type chunkRequest struct {
 	Checksum uint32
 	// IsSmall asks for a chunk of records that is smallChunkDivisor times smaller.
 	IsSmall bool
+	// SizeShift is the number of times to halve the chunk, for a slow link.
+	SizeShift uint8
 }
 
 // chunk answers a chunkRequest. Offsets and sizes count bytes in the record log, and rows in an image.

@@ -179,13 +179,14 @@ func (z *chunk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBool(o, z.IsImage)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendUint64(o, z.ImageIndex)
 	o = msgp.AppendUint32(o, z.Checksum)
 	o = msgp.AppendBool(o, z.IsSmall)
+	o = msgp.AppendUint8(o, z.SizeShift)
 	return
 }
 
@@ -197,8 +198,8 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.IsImage, bts, err = msgp.ReadBoolBytes(bts)
@@ -226,13 +227,18 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsSmall")
 		return
 	}
+	z.SizeShift, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SizeShift")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunkRequest) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 

@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	// chunkTimeout is the time after which a chunk request is repeated.
+	// chunkTimeout is the time after which a chunk request is repeated. It is also the longest that a chunk should
+	// delay the heartbeats behind it.
 	chunkTimeout = 2 * tickInterval
+	// maxSizeShift takes the largest chunk to the smallest.
+	maxSizeShift = 6
 	// A chunk that takes longer than idleChunkLatency has competed with live traffic. The follower then
 	// pauses for chunkPauseFactor times the excess, up to maxChunkPause, and asks for a small chunk.
 	idleChunkLatency  = 20 * time.Millisecond
@@ -43,6 +46,7 @@ type download struct {
 	// missingBytes is how far the record log was behind the leader's at the last pause.
 	missingBytes int64
 	isChunkSmall bool
+	sizeShift    uint8
 
 	isNearEnd  bool
 	imageIndex uint64
@@ -65,9 +69,9 @@ type decodedImage struct {
 func (r *replica) acceptSnapshotOffer(leader memberID, term uint64) {
 	if r.download == nil {
 		r.logger.Info("fetching a snapshot", "from", r.host.getName(leader.getNode()), "last", r.log.getLast().Index)
-	}
-	if r.download == nil || r.download.leaderTerm != term {
 		r.download = &download{leader: leader, leaderTerm: term}
+	} else if r.download.leaderTerm != term { // A chunk that was too large may have caused the election.
+		r.download = &download{leader: leader, leaderTerm: term, sizeShift: r.download.sizeShift}
 	}
 }
 
@@ -82,13 +86,12 @@ func (r *replica) advanceDownload() {
 		// A large image takes longer than uploadTimeout to decode and install. This request fetches nothing,
 		// but makes the leader retain the log after the image.
 		r.requestChunk(&chunkRequest{Offset: math.MaxInt64})
+	case d.nextRequestAt == d.requestedAt+chunkTimeout && r.election.lastContact < d.nextRequestAt:
+		// Only a later message of the leader shows that the chunk is lost. Repeats would congest a slow link.
 	case records.IsBacklogged() || d.unsyncedChunks >= maxUnsyncedChunks:
 	case d.isNearEnd && d.image == nil:
 		r.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.rowCount})
 	default:
-		if d.nextRequestAt == d.requestedAt+chunkTimeout {
-			d.isChunkSmall = true // The last request has timed out, and repeats of a large chunk would congest a slow link.
-		}
 		checksum, err := records.GetChecksum(records.GetLength())
 		r.host.setError(r.host.wrapShardError(r.shard, err))
 		r.requestChunk(&chunkRequest{Offset: records.GetLength(), Checksum: checksum, IsSmall: d.isChunkSmall})
@@ -98,7 +101,19 @@ func (r *replica) advanceDownload() {
 func (r *replica) requestChunk(request *chunkRequest) {
 	d := r.download
 	d.requestedAt, d.nextRequestAt = r.host.clock, r.host.clock+chunkTimeout
+	request.SizeShift = d.sizeShift
 	r.sendEnvelope(&envelope{To: d.leader, ChunkRequest: request})
+}
+
+// adaptChunkSize follows the arrival of a chunk. It aims at a latency just below chunkTimeout.
+func (d *download) adaptChunkSize(now time.Duration) {
+	latency := now - d.requestedAt
+	if latency < chunkTimeout/2 && d.sizeShift > 0 {
+		d.sizeShift--
+	}
+	for ; latency >= chunkTimeout && d.sizeShift < maxSizeShift; latency /= 2 {
+		d.sizeShift++
+	}
 }
 
 // receiveChunk ignores a chunk that does not continue the transfer, so duplicates cause no requests.
@@ -128,6 +143,7 @@ func (r *replica) receiveRecordChunk(received *chunk) error {
 	} else if err != nil {
 		return err
 	}
+	d.adaptChunkSize(r.host.clock)
 	missingBytes, chunkBytes := received.TotalSize-records.GetLength(), int64(r.host.config.Tuning.ChunkBytes)
 	if received.IsUrgent {
 		d.nextRequestAt = 0
@@ -184,6 +200,7 @@ func (r *replica) receiveImageChunk(received *chunk) {
 		r.dropMalformedImage(err)
 		return
 	}
+	d.adaptChunkSize(r.host.clock)
 	d.imageParts = append(d.imageParts, part)
 	if d.rowCount += rowCount; d.rowCount < received.TotalSize {
 		d.nextRequestAt = 0

@@ -42,8 +42,9 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) (err error) 
 		chunkBytes *= urgentChunkFactor
 	}
 	if request.IsImage || request.IsSmall { // Rows cost more to encode than records do to read.
-		chunkBytes = max(1, chunkBytes/smallChunkDivisor)
+		chunkBytes /= smallChunkDivisor
 	}
+	chunkBytes = max(1, chunkBytes>>request.SizeShift, s.replica.host.config.Tuning.ChunkBytes*urgentChunkFactor>>maxSizeShift)
 	var response *chunk
 	if request.IsImage {
 		response, err = s.readImageChunk(request, chunkBytes)

@@ -79,6 +79,33 @@ func TestSnapshotThatCommitsWaitForIsNotThrottled(t *testing.T) {
 	}
 }
 
+// A snapshot would take time in proportion to the shard's rows, however brief the restart was.
+func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	stopped := s.nodes[2] // It follows shards 0 and 1, and leads shard 2.
+	stopped.kill()
+	s.runFor(time.Second)
+	for _, shard := range s.cluster.ListShards() {
+		if size := s.findLeader(shard).host.findReplica(shard).log.size; size <= 4*testTuning.LogCacheBytes {
+			t.Errorf("shard=%d has logSize=%d, expected several times the cache", shard, size)
+		}
+	}
+	stopped.start()
+	s.requireSteadyState(5 * time.Second)
+	if count := stopped.host.GetCounters().SnapshotsInstalled; count > 0 {
+		t.Errorf("snapshotCount=%d, expected 0", count)
+	}
+}
+
+func TestLeaderDropsTheLogOfAFollowerThatStaysDown(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.nodes[2].kill()
+	s.runFor(15 * time.Second)
+	if size := s.nodes[0].host.findReplica(0).log.size; size > 2*testTuning.LogCacheBytes {
+		t.Errorf("logSize=%d, expected about LogCacheBytes=%d", size, testTuning.LogCacheBytes)
+	}
+}
+
 // A follower takes no entry before it has installed its snapshot, so the wait grows with the shard.
 func TestKnownBugCommitsWaitForALargeSnapshot(t *testing.T) {
 	knownbug.ExpectFailure(t, "timeout=2s while waiting until shard=0 commits", func(t *testing.T) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -56,6 +57,8 @@ type follower struct {
 	isProven     bool
 	nextProbe    time.Duration
 	match        uint64
+	// assumedMatch replaces match until the follower has acknowledged an entry in this term.
+	assumedMatch uint64
 	isDeclining  bool
 	// currentTicks counts the consecutive ticks at which the follower was responsive and had the
 	// entries that were committed one tick earlier.
@@ -83,7 +86,7 @@ func (s *supervisor) findPendingChange() {
 // getFollower starts a member's timeouts at the first call for it.
 func (s *supervisor) getFollower(id memberID) *follower {
 	if s.followers[id] == nil {
-		s.followers[id] = &follower{lastResponse: s.replica.host.clock, lastProgress: s.replica.host.clock}
+		s.followers[id] = &follower{lastResponse: s.replica.host.clock, lastProgress: s.replica.host.clock, assumedMatch: s.replica.log.compacted.Index}
 		s.followerList = append(s.followerList, s.followers[id])
 	}
 	return s.followers[id]
@@ -180,13 +183,17 @@ func (s *supervisor) isBlockingProposals() bool {
 	return s.handOverTarget != 0 || s.isChangingMembership()
 }
 
-// getRetainedIndex returns the index above which responsive followers still need the log.
+// getRetainedIndex returns the index above which followers still need the log. A fixed amount is kept even for a silent
+// one: after a restart it then fetches what it has missed, and not every row of the shard.
 func (s *supervisor) getRetainedIndex() uint64 {
 	retained := uint64(math.MaxUint64)
 	compacted := s.replica.log.compacted.Index
+	isLogShort := s.replica.log.size <= retainedLogFactor*s.replica.host.config.Tuning.LogCacheBytes
 	for id, member := range s.followers { // Computes a minimum, so the order is irrelevant.
 		if member.match >= compacted && s.isResponsive(id) {
 			retained = min(retained, member.match)
+		} else if match := cmp.Or(member.match, member.assumedMatch); match >= compacted && isLogShort && s.replica.state.membership.hasMember(id) {
+			retained = min(retained, match)
 		}
 	}
 	if s.upload != nil && s.upload.index >= compacted {

@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// limitBandwidth queues what the running process of n sends to target, in order and with the transport's bound.
+func (n *testNode) limitBandwidth(target topology.NodeID, bytesPerSecond int) {
+	const maxBacklogBytes = 8 << 20
+	s := n.site
+	var idleAt time.Duration
+	getDuration := func(byteCount int) time.Duration {
+		return time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
+	}
+	n.host.outbox.send = func(to topology.NodeID, message []byte) {
+		if to != target {
+			s.send(n.id, to, message)
+		} else if idleAt-s.now < getDuration(maxBacklogBytes) {
+			idleAt, message = max(idleAt, s.now)+getDuration(len(message)), slices.Clone(message)
+			s.schedule(idleAt-s.now, func() { s.send(n.id, to, message) })
+		}
+	}
+}
+
+func TestSnapshotCrossesASlowLink(t *testing.T) {
+	const valueBytes, valueCount = 32 << 10, 256 // Of the rows, and of the records.
+	for _, megabitsPerSecond := range []int{2, 20} {
+		for _, isUrgent := range []bool{false, true} {
+			t.Run(fmt.Sprintf("megabitsPerSecond=%d isUrgent=%t", megabitsPerSecond, isUrgent), func(t *testing.T) {
+				t.Parallel()
+				s := newTestSite(t, 1, newTestCluster(3, 0, 3))
+				s.tuning, s.writeInterval = Tuning{LogCacheBytes: 64 << 10}, 100*time.Millisecond
+				s.model.isDivergenceAllowed = true // Skips a hash of all rows at each entry.
+				s.startAll()
+				s.requireSteadyState(5 * time.Second)
+				leader, follower := s.nodes[0], s.nodes[2]
+				follower.kill()
+				for index := range valueCount {
+					leader.runOnLoop(leader.host, func() {
+						leader.host.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, valueBytes))
+						leader.host.findReplica(0).leadership.PutRecord(fmt.Sprint("hold-", index), make([]byte, valueBytes))
+					})
+					s.runFor(20 * time.Millisecond)
+				}
+				s.runFor(time.Second)
+				if isUrgent {
+					s.nodes[1].kill()
+				}
+				bytesPerSecond := megabitsPerSecond * 1_000_000 / 8
+				leader.limitBandwidth(follower.id, bytesPerSecond)
+				follower.start()
+				idealDuration := 2 * valueBytes * valueCount * time.Second / time.Duration(bytesPerSecond)
+				duration := s.waitUntil(2*idealDuration, "node 2 has the rows", func() bool {
+					return follower.host.findReplica(0).state.rows.CountRows() >= valueCount
+				})
+				t.Logf("duration=%v idealDuration=%v", duration, idealDuration)
+				s.waitForCommit(2*time.Second, 0)
+			})
+		}
+	}
+}
