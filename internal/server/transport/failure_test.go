@@ -96,6 +96,22 @@ func TestFailedLinkIsRelayedUntilItHeals(t *testing.T) {
 	}
 }
 
+// The peer's frames arrive directly until it closes the connection, and only later does it count as silent.
+func TestOneWayCutIsReportedAsRelayedThroughout(t *testing.T) {
+	network := newWideAreaNetwork(t, 3).startAllNodes()
+	network.requireDirectPath(localNode, remoteNode)
+	network.links.SetCut(0, 1, true)
+	for range 3 {
+		network.requireResponse(localNode, remoteNode, testTimeout)
+	}
+	for startTime := time.Now(); time.Since(startTime) < 2*disconnectDelay; {
+		network.requireResponse(localNode, remoteNode, testTimeout)
+		if link := network.getLink(localNode, remoteNode); !link.Relayed {
+			t.Errorf("link=%+v at elapsed=%v, expected a relayed link", link, time.Since(startTime))
+		}
+	}
+}
+
 func TestFailedRelayIsReplaced(t *testing.T) {
 	network := newWideAreaNetwork(t, 3).startAllNodes()
 	network.cutLink(0, 1)

@@ -44,6 +44,8 @@ type liveness struct {
 
 	owesAck, isAckDue bool
 	freshEchoDeadline time.Duration
+	// hasFreshEcho is set if the peer's last direct frame showed that it receives those of this node.
+	hasFreshEcho bool
 	// clockOffset is the peer's last timestamp minus the local time of its arrival.
 	clockOffset uint32
 	// roundTrip is 0 until it has been measured.
@@ -79,7 +81,7 @@ func (peer *peer) beginDelivery(now time.Duration, source *connection, header fr
 	peer.clockOffset = header.timestamp - toTimestamp(now)
 	peer.freshEchoDeadline = now + freshEchoLifetime
 	peer.owesAck = peer.owesAck || header.flags&flagAck == 0
-	if header.flags&flagFreshEcho != 0 {
+	if peer.hasFreshEcho = header.flags&flagFreshEcho != 0; peer.hasFreshEcho {
 		peer.site.confirmLink()
 		peer.recordRoundTrip(now, time.Duration(toTimestamp(now)-header.echo)*time.Microsecond)
 	}
@@ -197,8 +199,10 @@ func (peer *peer) advanceSilence() {
 func (peer *peer) getStatus(now time.Duration) (status protocol.LinkStatus, isKnown bool) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	isDirect := peer.hasWorkingConnection()
+	// If only the outgoing direction has failed, the peer is not silent, but its site asks for a relay.
+	isOutgoingCut := !peer.hasFreshEcho && int64(now) < peer.site.relayRequestedUntil.Load()
+	isDirect := peer.hasWorkingConnection() && !isOutgoingCut
 	isRelayed := !isDirect && (now < peer.forwardedUntil || int64(now) < peer.site.relayedUntil.Load())
 	status = protocol.LinkStatus{Peer: peer.id, Reachable: isDirect || isRelayed, Relayed: isRelayed, RoundTrip: peer.roundTrip}
-	return status, isDirect || (peer.isSilent.Load() && now < peer.demandDeadline)
+	return status, peer.hasWorkingConnection() || ((peer.isSilent.Load() || isOutgoingCut) && now < peer.demandDeadline)
 }
