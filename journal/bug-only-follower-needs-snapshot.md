@@ -19,8 +19,21 @@ pauses. After a request has timed out, the follower asks for the ordinary size a
 
 The large transfer gained nothing. Dropping only the pauses gave 9.3 and 11.6 s there, and missed the 2 s in the simulated case.
 
+**Fix for brief restarts.** A leader kept only 2 MiB of log for a silent follower, so after any restart under load that fetched every row of the shard. The leader now keeps
+up to 64 MiB for it, the amount that it already kept for a slow one, and drops them once the follower has missed more. Real processes on a busy machine, two alternating runs each:
+
+| | Before | After |
+| --- | --- | --- |
+| 1.5 million holds, and the follower misses 50,000 more: from its start to a grant | 3.3 and 3.8 s | 0.50 and 0.45 s, without a snapshot |
+| The follower misses all 1.5 million, as in the first report | 5.6 and 6.3 s | 5.9 and 6.1 s |
+| **Cost:** the leader's peak memory while a follower misses 1.2 million grants | 116 and 113 MiB | 208 and 175 MiB, reached within the first 300,000 |
+
+That cost is per shard that a node leads. A bound in proportion to the rows would cover the second case only by doubling the memory of the largest shards. A new leader
+has just the 2 MiB that it kept as a follower.
+
 **What remains.** The follower could save entries while it fetches. That needs a checkpoint with a log but no state, and a voter that holds
 commits which it cannot supply: if the leader then dies, it must block the election of the lagging third voter without being able to lead. That changes
 the recovery rules and their models, and was not attempted for a stall that ends by itself.
 
-**Tests.** `TestSnapshotThatCommitsWaitForIsNotThrottled`. `TestKnownBugCommitsWaitForALargeSnapshot` is expected to fail.
+**Tests.** `TestSnapshotThatCommitsWaitForIsNotThrottled` and `TestBrieflyStoppedFollowerNeedsNoSnapshot` fail without their fixes. `TestLeaderDropsTheLogOfAFollowerThatStaysDown`
+checks the bound, and seed 24224 passes on today's code. `TestKnownBugCommitsWaitForALargeSnapshot` is expected to fail.

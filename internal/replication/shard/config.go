@@ -40,8 +40,8 @@ type Config struct {
 type Tuning struct {
 	// CheckpointBytes is the WAL growth that triggers a checkpoint at once. The default is 32 MiB.
 	CheckpointBytes int
-	// LogCacheBytes is the size of the applied entries that a replica keeps in memory. A follower
-	// that is further behind needs a snapshot. The default is 2 MiB.
+	// LogCacheBytes is the size of the applied entries that a replica keeps in memory. A leader keeps
+	// more for a follower that is behind: see getRetainedIndex. The default is 2 MiB.
 	LogCacheBytes int
 	// ChunkBytes is the size of one snapshot message. The default is 1 MiB.
 	ChunkBytes int

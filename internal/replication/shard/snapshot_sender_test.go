@@ -100,8 +100,14 @@ func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
 func TestLeaderDropsTheLogOfAFollowerThatStaysDown(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.nodes[2].kill()
-	s.runFor(15 * time.Second)
-	if size := s.nodes[0].host.findReplica(0).log.size; size > 2*testTuning.LogCacheBytes {
+	r := s.nodes[0].host.findReplica(0)
+	for range 1500 {
+		s.runFor(10 * time.Millisecond)
+		if limit := (retainedLogFactor + 2) * testTuning.LogCacheBytes; r.log.size > limit {
+			t.Fatalf("logSize=%d exceeds limit=%d", r.log.size, limit)
+		}
+	}
+	if size := r.log.size; size > 2*testTuning.LogCacheBytes {
 		t.Errorf("logSize=%d, expected about LogCacheBytes=%d", size, testTuning.LogCacheBytes)
 	}
 }
