@@ -10,3 +10,6 @@ The first attempt stalled in two runs from `0bc6e99`, because no witness had a r
 equal, the audit was unchanged, and no node logged an error. `TestLoadedDirectoriesReplayEveryResponse` does the same in the simulator.
 
 To look for false reports of damage, it also killed random nodes of a loaded site for two minutes: 142 times with three replicas, and 148 with one. None was logged.
+
+The peer protocol goes from 4 to 6. Builds of main had version 5 before later fixes changed several messages, and a mixed cluster must be refused at the
+handshake instead of failing to decode. Users still stop the cluster once.
