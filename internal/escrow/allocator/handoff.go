@@ -90,7 +90,7 @@ func (allocator *Allocator) sendHandoff(to topology.ShardID, message protocol.Ha
 func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protocol.Handoff) {
 	pool := allocator.touchPool(message.Pool)
 	if message.Kind != protocol.HandoffRequest {
-		allocator.endHandoff(pool, message)
+		allocator.endHandoff(pool, from, message)
 		return
 	}
 	key, foreign := ledger.GetHandoffKey(from, message.ID), &foreignRelease{from, *message}
@@ -108,7 +108,9 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 		allocator.rejectHandoff(key, foreign, allocator.Cluster.GetOrigin(pool.name))
 	default:
 		allocator.openAccount(pool, message.CreatedLimit)
-		pool.overdraft.isNeeded = pool.overdraft.isNeeded || !allocator.isInOwnSite(from)
+		if !allocator.isInOwnSite(from) {
+			allocator.recordOverdraftNeed(pool)
+		}
 		parked := allocator.parkCall(pool, &call{
 			isInternal: true, arrivedAt: allocator.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
 		})
@@ -138,7 +140,7 @@ func (allocator *Allocator) respondToHandoff(foreign *foreignRelease, kind proto
 	allocator.sendHandoff(foreign.home, protocol.Handoff{Pool: foreign.request.Pool, Kind: kind, ID: foreign.request.ID, NextTarget: nextTarget})
 }
 
-func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
+func (allocator *Allocator) endHandoff(pool *pool, from topology.ShardID, response *protocol.Handoff) {
 	index := slices.IndexFunc(pool.decrements, func(current *decrement) bool {
 		return current.stage == stageHandedOff && current.handoff.ID == response.ID
 	})
@@ -150,7 +152,7 @@ func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 	if response.Kind == protocol.HandoffRejected {
 		if ended.stage = stageSearching; allocator.outbox.IsSuspected(response.NextTarget) {
 			ended.nextHandoffAt = allocator.now.Monotonic + retry.Interval
-		} else if response.NextTarget != allocator.shard && !pool.rights.Account.IsDeleted() {
+		} else if response.NextTarget != allocator.shard && !pool.rights.Account.IsDeleted() && allocator.verifyPath(from, response.NextTarget) {
 			allocator.handOff(pool, ended, response.NextTarget)
 		}
 		return
@@ -162,13 +164,25 @@ func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 	pool.decrements = slices.Delete(pool.decrements, index, index+1)
 }
 
+// verifyPath reports whether the link to the site of a rejection's next target has just worked, and otherwise probes
+// it. The evidence of a rejecter in a third site is about another link.
+func (allocator *Allocator) verifyPath(rejecter, target topology.ShardID) bool {
+	if allocator.isInOwnSite(rejecter) || allocator.isInOwnSite(target) || rejecter.GetSiteIndex() == target.GetSiteIndex() ||
+		allocator.outbox.HasResponded(target) {
+		return true
+	}
+	allocator.outbox.ProbeShard(target)
+	return false
+}
+
 // handOffShortfall passes on a release that this shard's count cannot cover: from a member to its broker, from there
-// to the site whose units it last resold, and in the end to the origin, which has no limit. A handoff cannot be
-// withdrawn, so the release stays here until its target has responded. It returns the next deadline.
+// to the site whose units it last resold, and in the end to the origin, which has no limit. While that is unreachable,
+// any broker with enough count will do. A handoff cannot be withdrawn, so the release stays here until its target has
+// responded. It returns the next deadline.
 func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) time.Duration {
 	origin := allocator.Cluster.GetOrigin(pool.name)
 	target := origin
-	pool.overdraft.isNeeded = true
+	allocator.recordOverdraftNeed(pool)
 	switch lender, hasLender := pool.rights.Account.GetLender(); {
 	case !pool.rights.IsPrimary():
 		target = pool.rights.GetPrimary()
@@ -182,6 +196,11 @@ func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) tim
 	switch now := allocator.now.Monotonic; {
 	case now < current.nextHandoffAt:
 		return current.nextHandoffAt
+	case !allocator.outbox.IsReachable(target):
+		var found bool
+		if target, found = allocator.reserveSpareCount(pool, current.units); !found {
+			return deadline.Never
+		}
 	case !allocator.outbox.HasResponded(target):
 		if allocator.outbox.ProbeShard(target); allocator.outbox.IsSuspected(target) {
 			return deadline.Never
