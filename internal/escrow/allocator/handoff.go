@@ -90,7 +90,7 @@ func (allocator *Allocator) sendHandoff(to topology.ShardID, message protocol.Ha
 func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protocol.Handoff) {
 	pool := allocator.touchPool(message.Pool)
 	if message.Kind != protocol.HandoffRequest {
-		allocator.endHandoff(pool, from, message)
+		allocator.endHandoff(pool, message)
 		return
 	}
 	key, foreign := ledger.GetHandoffKey(from, message.ID), &foreignRelease{from, *message}
@@ -108,9 +108,7 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 		allocator.rejectHandoff(key, foreign, allocator.Cluster.GetOrigin(pool.name))
 	default:
 		allocator.openAccount(pool, message.CreatedLimit)
-		if !allocator.isInOwnSite(from) {
-			allocator.recordOverdraftNeed(pool)
-		}
+		pool.overdraft.isNeeded = pool.overdraft.isNeeded || !allocator.isInOwnSite(from)
 		parked := allocator.parkCall(pool, &call{
 			isInternal: true, arrivedAt: allocator.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
 		})
@@ -140,7 +138,7 @@ func (allocator *Allocator) respondToHandoff(foreign *foreignRelease, kind proto
 	allocator.sendHandoff(foreign.home, protocol.Handoff{Pool: foreign.request.Pool, Kind: kind, ID: foreign.request.ID, NextTarget: nextTarget})
 }
 
-func (allocator *Allocator) endHandoff(pool *pool, from topology.ShardID, response *protocol.Handoff) {
+func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 	index := slices.IndexFunc(pool.decrements, func(current *decrement) bool {
 		return current.stage == stageHandedOff && current.handoff.ID == response.ID
 	})
@@ -152,7 +150,7 @@ func (allocator *Allocator) endHandoff(pool *pool, from topology.ShardID, respon
 	if response.Kind == protocol.HandoffRejected {
 		if ended.stage = stageSearching; allocator.outbox.IsSuspected(response.NextTarget) {
 			ended.nextHandoffAt = allocator.now.Monotonic + retry.Interval
-		} else if response.NextTarget != allocator.shard && !pool.rights.Account.IsDeleted() && allocator.verifyPath(from, response.NextTarget) {
+		} else if response.NextTarget != allocator.shard && !pool.rights.Account.IsDeleted() {
 			allocator.handOff(pool, ended, response.NextTarget)
 		}
 		return
@@ -164,25 +162,13 @@ func (allocator *Allocator) endHandoff(pool *pool, from topology.ShardID, respon
 	pool.decrements = slices.Delete(pool.decrements, index, index+1)
 }
 
-// verifyPath reports whether the link to the site of a rejection's next target has just worked, and otherwise probes
-// it. The evidence of a rejecter in a third site is about another link.
-func (allocator *Allocator) verifyPath(rejecter, target topology.ShardID) bool {
-	if allocator.isInOwnSite(rejecter) || allocator.isInOwnSite(target) || rejecter.GetSiteIndex() == target.GetSiteIndex() ||
-		allocator.outbox.HasResponded(target) {
-		return true
-	}
-	allocator.outbox.ProbeShard(target)
-	return false
-}
-
 // handOffShortfall passes on a release that this shard's count cannot cover: from a member to its broker, from there
-// to the site whose units it last resold, and in the end to the origin, which has no limit. While that is unreachable,
-// any broker with enough count will do. A handoff cannot be withdrawn, so the release stays here until its target has
-// responded. It returns the next deadline.
+// to the site whose units it last resold, and in the end to the origin, which has no limit. A handoff cannot be
+// withdrawn, so the release stays here until its target has responded. It returns the next deadline.
 func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) time.Duration {
 	origin := allocator.Cluster.GetOrigin(pool.name)
 	target := origin
-	allocator.recordOverdraftNeed(pool)
+	pool.overdraft.isNeeded = true
 	switch lender, hasLender := pool.rights.Account.GetLender(); {
 	case !pool.rights.IsPrimary():
 		target = pool.rights.GetPrimary()
@@ -196,11 +182,6 @@ func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) tim
 	switch now := allocator.now.Monotonic; {
 	case now < current.nextHandoffAt:
 		return current.nextHandoffAt
-	case !allocator.outbox.IsReachable(target):
-		var found bool
-		if target, found = allocator.reserveSpareCount(pool, current.units); !found {
-			return deadline.Never
-		}
 	case !allocator.outbox.HasResponded(target):
 		if allocator.outbox.ProbeShard(target); allocator.outbox.IsSuspected(target) {
 			return deadline.Never

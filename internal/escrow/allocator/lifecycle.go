@@ -33,9 +33,9 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 		allocator.completeWithCode(current, protocol.CodePoolNotFound)
 	case operation == protocol.OperationExpire:
 		if isHeld {
-			allocator.executeExpiry(current, &record)
+			allocator.releaseUnits(current, &record, record.Remaining)
 		}
-	case isHeld && allocator.getTimeToExpiry(&record) <= 0:
+	case isHeld && record.ExpiresAtMillis <= allocator.now.WallMillis:
 		allocator.expireOnDemand(current)
 	case operation == protocol.OperationConfirm:
 		allocator.executeConfirm(current, &record)

@@ -15,7 +15,7 @@ func TestOverdraftWaitsForEarlierLeases(t *testing.T) {
 	origin.execute(protocol.OperationCreatePool, "", 10)
 	linked.runFor(time.Second)
 	pool := remoteBroker.allocator.touchPool(linkedPool)
-	remoteBroker.allocator.recordOverdraftNeed(pool)
+	pool.overdraft.isNeeded = true
 	if linked.runFor(lease.ConfirmationDuration + lease.Duration); remoteBroker.allocator.mayOverdraw(pool) {
 		t.Error("the broker has an overdraft while an earlier lease can be valid")
 	}

@@ -10,23 +10,18 @@ import (
 )
 
 // See journal/bug-release-waits-for-heal.md.
-func TestKnownBugHandoffInFlightEndsDuringCut(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected released=1", func(t *testing.T) {
+func TestKnownBugIDOfHandoffInFlightRespondsDuringCut(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected the grant's state", func(t *testing.T) {
 		resale := newResale(t, 1)
-		release := resale.cutHandoff(false)
-		resale.WaitForAnswers(release)
-		resale.require(release.Response.Released == 1, "%v, expected released=1", release)
-	})
-}
-
-// See journal/bug-release-waits-for-origin.md.
-func TestKnownBugReleasePassesStoppedOriginOfOnlySite(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "expected released=1", func(t *testing.T) {
-		scenario, holds := newStoppedOrigin(t, Config{ShardCounts: []int{5}}, 1, time.Hour)
-		release := scenario.submitAtHome(makeRelease(holds[0].Request.ID, "", 0), nil)
-		scenario.WaitForAnswers(release)
-		scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
+		id := resale.grantAll(resale.home, 1)[0].Request.ID
+		resale.startBuyers(5 * time.Millisecond)
+		resale.RunFor(time.Second)
+		resale.submitAtHome(makeRelease(id, "", 0), nil)
+		resale.waitForHandoff(false)
+		resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+		resale.isStopped = true
+		read := resale.submitOnce(resale.GetLeader(resale.home), protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
+		resale.require(read.Response.Code == protocol.CodeOK, "%v, expected the grant's state", read)
 	})
 }
 
@@ -49,16 +44,13 @@ func TestKnownBugSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 }
 
 // See journal/bug-wrong-clocks.md.
-func TestKnownBugNewLeaderWithFastWallClockExpiresNoHold(t *testing.T) {
+func TestKnownBugForwardJumpOfWallClockExpiresNoHold(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected allocated=1 held=1", func(t *testing.T) {
 		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1)
 		id := scenario.MakeID(0)
 		scenario.expectCode(protocol.CodeOK, 0, makeHold(id, 1, time.Minute))
-		for _, node := range scenario.ListSiteNodes(0) {
-			scenario.SetWallOffset(node, time.Hour)
-		}
-		scenario.Kill(scenario.GetLeader(scenario.getHome(id)))
-		scenario.RunFor(2 * time.Second)
+		scenario.SetWallOffset(scenario.GetLeader(scenario.getHome(id)), time.Hour)
+		scenario.RunFor(time.Second)
 		scenario.expectUnits(1, 1)
 	})
 }
@@ -71,33 +63,6 @@ func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
 			if timeoutCount := countTimeoutsUnderExcessDemand(t, seed, 330*time.Millisecond, 500*time.Millisecond); timeoutCount > 0 {
 				t.Fatalf("seed=%d: timeoutCount=%d, expected no timeout", seed, timeoutCount)
 			}
-		}
-	})
-}
-
-// See journal/bug-relaxed-escrow-tests.md.
-func TestKnownBugSoldOutPoolRefusesBesideStoppedBroker(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected sold_out", func(t *testing.T) {
-		scenario, id, broker := newReportedHold(t, time.Hour)
-		scenario.stopShard(broker)
-		call := scenario.submitAtHome(makeGrant(scenario.MakeHomedID(scenario.getHome(id)), 1), nil)
-		scenario.WaitForAnswers(call)
-		scenario.require(call.Response.Code == protocol.CodeSoldOut, "%v, expected sold_out", call)
-	})
-}
-
-// See journal/bug-relaxed-escrow-tests.md.
-func TestKnownBugHealthyShardIsReachableOnSlowLinks(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "home_unreachable", func(t *testing.T) {
-		const roundTrip = 900 * time.Millisecond
-		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 1)
-		scenario.grantAll(scenario.GetCluster().GetOrigin(showPool), 1)
-		scenario.RunFor(idleTime)
-		for _, call := range scenario.runArrivals(200*time.Millisecond, 30*time.Second, func() *Call {
-			return scenario.Submit(0, makeGrant(scenario.MakeBareID(), 1), nil)
-		}) {
-			scenario.require(call.Response.Code == protocol.CodeSoldOut, "%v, expected sold_out", call)
 		}
 	})
 }
