@@ -12,4 +12,3 @@ Refusing such names was rejected: it would break callers without that proxy, and
 **Cost.** None.
 
 **Tests.** `TestPoolNamedLikeARouteIsReadThroughAProxyThatDecodesSlashes`, `TestRelayKeepsASlashOutOfThePath`. Each fails with its fix undone.
-`TestKnownBugProxyThatDecodesSlashesTurnsAStatusIntoAnAudit` shows the other callers.
