@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -58,6 +59,7 @@ type Client struct {
 	returnsOverload bool
 	router          *router
 	contexts        contextStripes
+	saturation      saturationDetector
 
 	connections     *ConnectionPool
 	ownsConnections bool
@@ -97,6 +99,7 @@ func newClient(config Config, endpoints []string) *Client {
 	}
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
 	client.httpRetries = newRetryQueue(1)
+	client.saturation.yieldProcessor = runtime.Gosched
 	return client
 }
 
@@ -135,6 +138,7 @@ func (client *Client) runTicker(canChangeSite bool) {
 		if canChangeSite {
 			client.router.updateIDSites()
 		}
+		client.saturation.handleTick()
 	}
 }
 

@@ -31,3 +31,37 @@ The capacities differ so much between runs that this shows no more than a likely
 **Cost.** In such an overload, a call can return `ErrOverloaded` before its context ends, without `ReturnOverload`. Its outcome is unknown, as that of the context's error was.
 
 **Test.** `TestOnlyASustainedOverloadShedsCalls` in `client`.
+
+## A process without spare CPU
+
+**Wrong guess:** that the remaining collapse was out of the client's reach. Counting the calls by their state at entry showed that 30 to 75% of them arrived *just before* their
+deadline. The delay of their start grows until calls become cheap, which was only at the deadline itself. The client sent each of these, and none had time for its response.
+
+**Fix.** A new call gets `ErrOverloaded` if its timeout is under 16 times the scheduling delay, which the ticker measures with `runtime.Gosched`. The delay of the start then settles
+earlier, and the admitted calls complete. No other factor than 16 was tried.
+
+| Option | Verdict |
+| --- | --- |
+| Apply that rule always | The prototype, with 82 to 114% at three times the capacity. Rejected on paper: a busy process would lose calls that succeed today, and callers that repeat a refusal at once would sustain the delay for ever |
+| A fixed minimum timeout while many calls expire | Rejected on paper: a cut to one site would refuse the short calls to another |
+| **Apply it for 2 s after a tick with 256 expired calls** | A client whose calls succeed is unchanged. Under a lasting overload a burst of calls expires every few seconds |
+
+**Measured** with a copy of the benchmark that also counts refusals and expiries: 10 s of overload with deadlines of 2 s, then a quarter of the capacity. The machine was shared. Figures are
+the goodput of the overload's last second as a percentage of the capacity, and that capacity in thousands a second.
+
+| Load | Before | After |
+| --- | --- | --- |
+| Three times the capacity; nodes on one core, client on four | 7 (69), 2 (109), 2 (93) | 95 (82), 104 (81) |
+| 1.3 times; nodes on four cores, client on two | 5 (138), 0 (167) | 0 (193), 10 (163) |
+
+Every run, before and after, served the normal load within 4 s of the overload's end.
+
+**Cost.** While thousands of calls expire in a process that is short of CPU, a call can be refused that would have just succeeded.
+
+**Tests.** `TestSaturatedProcessKeepsDecidingCalls` models one CPU in virtual time. It decided 3,511 calls before, and now over 35,000 of a possible 38,900.
+`TestNeitherSchedulingDelayNorExpiriesAloneShedCalls` and `TestSheddingEndsWhileTheTickerIsStarved` check the rule's bounds.
+
+## Still open
+
+In the second row, about 125,000 arrivals a second per core took all of the CPU for the callers' goroutines, contexts and ids. Every call then returned at once, and goodput was still 0.
+A control that made an id and no call also fell behind, at about 145,000 per core. Only the caller can start fewer. `TestKnownBugProcessThatCannotStartItsCallsDecidesNone` shows it in the same model.
