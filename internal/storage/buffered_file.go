@@ -54,7 +54,7 @@ func (f *bufferedFile) readAt(buffer []byte, offset int64) error {
 	if offset < f.durableSize {
 		count, err := readFileAt(f.file, buffer[:min(int64(len(buffer)), f.durableSize-offset)], offset)
 		if errors.Is(err, io.EOF) {
-			return newCorruptionError(f.name, "no data at offset=%d, expected size=%d", offset+int64(count), f.durableSize)
+			return newCorruptionError(f.name, "no data at fileOffset=%d, expected size=%d", offset+int64(count), f.durableSize)
 		}
 		if err != nil {
 			return err

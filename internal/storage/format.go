@@ -68,7 +68,7 @@ func encodeFileHeader(magic string, version uint32) []byte {
 // decodeFileHeader validates the header at the start of data, read from name.
 func decodeFileHeader(name, magic string, data []byte) (version uint32, err error) {
 	if len(data) < fileHeaderSize || !hasValidChecksum(data[:fileHeaderSize]) || string(data[:len(magic)]) != magic {
-		return 0, newCorruptionError(name, "no valid %s header", magic)
+		return 0, newCorruptionError(name, "no valid %s header at fileOffset=0", magic)
 	}
 	if version = byteOrder.Uint32(data[len(magic):]); version < firstFormatVersion || version > formatVersion {
 		return 0, fmt.Errorf("file %q: %w: version=%d, this build reads versions %d to %d",

@@ -74,7 +74,7 @@ func (s *RecordStore) loadRecords() error {
 		return err
 	}
 	if size < s.log.durableSize {
-		return newCorruptionError(s.log.name, "size=%d is less than durableSize=%d", size, s.log.durableSize)
+		return newCorruptionError(s.log.name, "no data at fileOffset=%d, expected size=%d", size, s.log.durableSize)
 	}
 	s.lastChecksum = getLastChecksum(header)
 	s.boundaries = boundaryTable{{checksum: s.lastChecksum}}
