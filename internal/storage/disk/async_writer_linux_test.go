@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"syscall"
@@ -14,12 +16,24 @@ import (
 )
 
 // A write that overfills a pipe blocks inside io_submit, like one to a frozen file system, and needs no privilege.
+// Unlike that one it ends at a signal, so the test runs in a child process whose runtime sends none.
 func TestBlockedSubmissionStopsNoOtherGoroutine(t *testing.T) {
 	writer := newAsyncWriter()
 	if writer == nil {
 		t.Skip("the kernel offers no asynchronous I/O")
 	}
 	defer writer.close()
+	const timeout, debugSetting = 5 * time.Second, "asyncpreemptoff=1"
+	if os.Getenv("GODEBUG") != debugSetting {
+		ctx, cancel := context.WithTimeout(t.Context(), 6*timeout) // No timer of the child fires during a blocked collection.
+		defer cancel()
+		command := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), "GODEBUG="+debugSetting)
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("the child process ended with err=%v:\n%s", err, output)
+		}
+		return
+	}
 	var descriptors [2]int
 	if err := unix.Pipe(descriptors[:]); err != nil {
 		t.Fatal(err)
@@ -27,11 +41,13 @@ func TestBlockedSubmissionStopsNoOtherGoroutine(t *testing.T) {
 	readEnd, writeEnd := os.NewFile(uintptr(descriptors[0]), "read end"), os.NewFile(uintptr(descriptors[1]), "write end")
 	defer readEnd.Close()
 	defer writeEnd.Close()
-	const timeout = 5 * time.Second
-	drainTimer := time.AfterFunc(timeout, func() { _, _ = io.CopyN(io.Discard, readEnd, maxAsyncWriteSize) })
+	drainTimer := time.AfterFunc(timeout, func() { _, _ = io.CopyN(io.Discard, readEnd, maxAsyncWriteSize-1) })
 	results := make(chan error, 1)
 	if !writer.submit(durableWrite{file: osFile{File: writeEnd}, data: make([]byte, maxAsyncWriteSize), complete: func(err error) { results <- err }}) {
 		t.Fatal("the write was not submitted")
+	}
+	if _, err := readEnd.Read(make([]byte, 1)); err != nil { // Waits until io_submit has begun.
+		t.Fatal(err)
 	}
 	runtime.GC()
 	if !drainTimer.Reset(0) {
