@@ -11,7 +11,9 @@ from spending its CPU on handshakes. A proxy acknowledges too.
 the runs on 1,000 nodes had already measured this rule. The case now takes 0.13 s.
 
 **Still open inside a site.** There, a proxy that holds data and a peer that is short of CPU give the sender the same evidence, and the storm of handshakes
-that a prompt redial causes stopped 1,000 nodes from selling. A [relay](bug-cut-inside-site.md) covers one such link. If all of a node's local links are
-behind proxies and are cut, they return up to 10 s after they fell silent. A probe without TLS could tell the two apart, and was not built.
+that a prompt redial causes stopped 1,000 nodes from selling. A [relay](bug-cut-inside-site.md) covers one such link. That storm grows with the site, so the redial
+now waits 40 ms per node of the site, up to 8 s. With two nodes, the first response came 0.25 s after the heal. In a large site, a node whose local links are all cut behind proxies still returns up to 8 s late.
+A probe without TLS could tell the two apart, and was not built.
 
-**Tests.** `TestLinkBetweenSitesHealsBehindProxy`. `TestKnownBugOnlyLinkInsideASiteHealsLateBehindProxy` is an expected failure.
+**Tests.** `TestLinkBetweenSitesHealsBehindProxy`, and `TestOnlyLinkInsideASiteHealsBehindProxy`, which fails with the fixed 8 s.
+`TestKnownBugOnlyLinkInsideALargeSiteHealsLateBehindProxy` is an expected failure.

@@ -15,5 +15,5 @@ pool's own list would be faster, but finding those pools needs a scan or a chang
 
 **Cost.** The count is fixed, so a machine still needs the memory for it. Pools have no such limit, since only an administrator creates them.
 
-**Test.** `TestOpenHoldsAreBounded`, which takes about 12 s and 0.8 GB. On three real nodes, exactly 2,000,000 holds with short ids were granted, the leader used 0.7 GB, and
+**Test.** `TestOpenHoldsAreBounded`, which takes about 12 s and 0.8 GB. With the limit's check removed, it fails for both excess holds. On three real nodes, exactly 2,000,000 holds with short ids were granted, the leader used 0.7 GB, and
 the limit held across a failover.

@@ -23,11 +23,11 @@ crash at a random step found both. And the halt of the damaged shard marked the 
 that damage explains no longer counts against them.
 
 **Not done.** Nodes could fetch damaged blocks from each other. That needs a new protocol and a new replica state, for a case outside the
-fault model. WALs and checkpoints differ between nodes, so if those are damaged on every replica, their files are kept but nothing merges them.
-`TestKnownBugDifferentDamageToEveryWALHaltsTheSite` is expected to fail.
+fault model. WALs and checkpoints differ between nodes, so if those are damaged on every replica, their files are kept but [nothing merges them](bug-every-wal-damaged.md).
 
 **Cost.** A rebuild needs space for a second record log, and sometimes a second WAL.
 
 **Tests.** `TestEveryRecordLogDamaged`, `TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered`, `TestWALRepairDeletesNoFrame` and
-`TestUndecodableCheckpointIsNotRepaired`. On real processes with 45,000 grants, the runbook's steps on two nodes resumed the shard without
+`TestUndecodableCheckpointIsNotRepaired`. The third fails if the later segments are deleted, and also if the damaged one is not copied.
+On real processes with 45,000 grants, the runbook's steps on two nodes resumed the shard without
 a vouch, and all of 1,950 sampled grants were found. With a damaged record log, checkpoint and WAL, one on each node, they and one vouch gave the same result.

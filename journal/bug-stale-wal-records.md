@@ -16,3 +16,5 @@ it has already replayed. A bounds check alone would have let a stale record repl
 runs, or a new kind of record, and the marked disk would confirm nothing anyway.
 
 **Tests.** `TestRecordOfAnAbandonedHistoryIsNotReplayed`, and the gap in `TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered`.
+The first script on real processes paused the follower for 25,000 grants, which [no longer needs a snapshot](bug-only-follower-needs-snapshot.md). With 300,000, `35de010` panics at
+all three starts, and this build at none.

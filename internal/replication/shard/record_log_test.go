@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
+)
+
+// readFirstRecord looks up the oldest write of shard 0 on the event loop of n, which must lead it.
+func (n *testNode) readFirstRecord() (found bool, err error) {
+	n.runOnLoop(n.host, func() {
+		_, found, err = n.host.findReplica(0).leadership.GetRecord(n.site.model.getShard(0).acknowledged[0].getKey())
+	})
+	return found, err
+}
+
+func TestLeaderRebuildsAfterAnUnreadableRecord(t *testing.T) {
+	s := startSiteWithLongLog(t)
+	leader := s.nodes[0]
+	leader.mayFail = true
+	leader.fs.FailReadsAt(getRecordsName(0), 100)
+	if found, err := leader.readFirstRecord(); !errors.Is(err, syscall.EIO) || !errors.Is(err, storage.ErrCorrupt) {
+		t.Fatalf("found=%t err=%v, expected EIO as ErrCorrupt", found, err)
+	}
+	s.waitForCommit(time.Second, 0)
+	s.requireSteadyState(10 * time.Second) // It looks up every acknowledged write.
+	if count := leader.host.GetCounters().Rebuilds; count != 1 {
+		t.Errorf("rebuildCount=%d, expected 1", count)
+	}
+}
+
+// A read that fails within the lookup was made on the event loop, where a hung device would block it.
+func TestKnownBugEventLoopReadsTheRecordLog(t *testing.T) {
+	knownbug.ExpectFailure(t, "the event loop has read the disk", func(t *testing.T) {
+		leader := startSiteWithLongLog(t).nodes[0]
+		leader.mayFail = true
+		leader.fs.SetFaults(disk.Faults{FailRead: true})
+		if _, err := leader.readFirstRecord(); errors.Is(err, syscall.EIO) {
+			t.Errorf("the event loop has read the disk: err=%v", err)
+		}
+	})
+}
+
+func TestKnownBugRecordLogKeepsObsoleteRecords(t *testing.T) {
+	knownbug.ExpectFailure(t, "includes obsolete records", func(t *testing.T) {
+		const valueBytes, writeCount = 32 << 10, 100
+		s := startTestSite(t, 3, 0)
+		s.writeInterval = 0
+		leader := s.nodes[0]
+		for range writeCount {
+			leader.runOnLoop(leader.host, func() { leader.host.findReplica(0).leadership.PutRecord("key", make([]byte, valueBytes)) })
+			s.runFor(20 * time.Millisecond)
+		}
+		s.runFor(5 * time.Minute)
+		if size := len(leader.readFile(getRecordsName(0))); size > writeCount*valueBytes/2 {
+			t.Errorf("fileSize=%d includes obsolete records", size)
+		}
+	})
+}
