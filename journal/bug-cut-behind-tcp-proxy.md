@@ -15,5 +15,5 @@ that a prompt redial causes stopped 1,000 nodes from selling. A [relay](bug-cut-
 now waits 40 ms per node of the site, up to 8 s. With two nodes, the first response came 0.25 s after the heal. In a large site, a node whose local links are all cut behind proxies still returns up to 8 s late.
 A probe without TLS could tell the two apart, and was not built.
 
-**Tests.** `TestLinkBetweenSitesHealsBehindProxy`, and `TestOnlyLinkInsideASiteHealsBehindProxy`, which fails with the fixed 8 s.
+**Tests.** `TestLinkBetweenSitesHealsBehindProxy`, and `TestOnlyLinkInsideALargeSiteHealsBehindProxy`, which fails with the fixed 8 s.
 `TestKnownBugOnlyLinkInsideALargeSiteHealsLateBehindProxy` is an expected failure.

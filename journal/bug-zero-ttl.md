@@ -9,5 +9,6 @@ No code in the client can tell two equal values apart. Over HTTP, `"ttl_ms": 0` 
 | --- | --- |
 | Make `TTL` a pointer, or require a `Permanent` field | Every existing program's holds would not compile, or its permanent grants would fail |
 | A second method, or an option, for holds | It protects no program that makes the mistake |
+| Give a `TTL` of 0 a default duration | Every existing permanent grant would expire, and its seats would be sold again |
 
 **Tests.** `TestKnownBugComputedTTLOfZeroMakesAPermanentGrant`. `TestNonzeroTTLNeverMakesAPermanentGrant` shows that no rounding, negative value or overflow turns another `TTL` into 0.
