@@ -10,3 +10,4 @@ The runbook's copy of the tail file also failed for a directory of format 1, whi
 **Fix.** All of them name `fileOffset`. The runbook says what to do without an intact tail file.
 
 **Test.** `TestCorruptionErrorNamesTheBlockToRepair` repairs each kind from its error. Three of its four cases failed before.
+The two runs on real processes that had stayed halted now pass; one of them restored a first block.
