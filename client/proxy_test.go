@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func connectThroughProxy(t *testing.T, answer answerFunc) (*client.Client, *apitest.Proxy) {
@@ -105,4 +107,19 @@ func TestPoolNamedLikeARouteIsReadThroughAProxyThatDecodesSlashes(t *testing.T) 
 			t.Errorf("name=%q: got pool=%+v and err=%v", name, pool, err)
 		}
 	}
+}
+
+func TestKnownBugProxyThatDecodesSlashesTurnsAStatusIntoAnAudit(t *testing.T) {
+	knownbug.ExpectFailure(t, `"balanced":`, func(t *testing.T) {
+		_, proxy := connectThroughProxy(t, func(_ topology.NodeID, request protocol.Request) protocol.Response {
+			return apitest.RespondWithSuccess(request)
+		})
+		request, err := http.NewRequestWithContext(makeContext(t), http.MethodGet, proxy.URL+"/v1/pools/show%2Faudit", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if body := apitest.SendRequest(t, proxy.Client(), request).Body; !strings.Contains(body, `"name":"show/audit"`) {
+			t.Errorf("got body=%s, expected the status of show/audit", body)
+		}
+	})
 }

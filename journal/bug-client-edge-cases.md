@@ -10,7 +10,7 @@
 | Without WebSocket, a call never left a node that sent only heartbeats | Each heartbeat reset both timers of the batch. It now has a stream's third timeout | `TestBatchLeavesANodeThatSendsOnlyHeartbeats` |
 | The proxy accepted a token that ends in U+00A0, which a node refuses | The client trims Unicode space. The proxy now escapes such a token, so that a node judges it | `TestTokenWithSurroundingSpaceIsRefusedAsAtANode` |
 | The proxy gave ids to a read token whose check had got `503` | Any status but `401` and `403` counted as role sell. Only ids do now | `TestUnavailableNodeVerifiesNoToken` |
-| The Go example said "seats returned" when its cancel had failed, and the Node example did not retry `408` | Both were found by reading, and are corrected | None |
+| The Go example said "seats returned" when its cancel had failed, and the Node example did not retry `408` | Both were found by reading, and are corrected | `TestGoExampleReportsAFailedCancel`, `TestNodeExampleRepeatsARequestThatTimedOut` |
 
 **The examples under faults.** While one node of three at a time was paused or killed for 60 s, 1,013 runs of the Go checkout and 226 of the Node.js one all printed the expected result.
 

@@ -15,6 +15,6 @@
 | Progress within 2 s was checked at 10 s | [It is checked at 2 s](bug-promise-check-coverage.md) | `TestTwoSecondLimitAppliesUnlessTheMachineStalled` |
 | An alert was 15 s late, and four named no runbook section | [The rules changed](bug-alert-rules.md) | `TestEveryAlertNamesARunbookSection`, `deploy/alerts_test.yml` |
 | `balanced` had three definitions | All state the one of the code | `TestAudit` |
-| The OpenAPI description had no `404` for a cancel | Added | None |
-| The client's manual named `GetIDSite` | It is `GetHomeSite` | None |
+| The OpenAPI description had no `404` for a cancel | Added | `TestEveryCallOnAnIDOfADeletedPoolMatchesDescription` |
+| The client's manual named `GetIDSite` | It is `GetHomeSite` | `TestManualNamesOnlyDeclaredIdentifiers` |
 | The runbook forbids restoring a backup, and a downgrade prescribed one | The downgrade applies only before any sale | None; text only |

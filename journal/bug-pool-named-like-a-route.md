@@ -12,3 +12,4 @@ Refusing such names was rejected: it would break callers without that proxy, and
 **Cost.** None.
 
 **Tests.** `TestPoolNamedLikeARouteIsReadThroughAProxyThatDecodesSlashes`, `TestRelayKeepsASlashOutOfThePath`. Each fails with its fix undone.
+`TestKnownBugProxyThatDecodesSlashesTurnsAStatusIntoAnAudit` shows the other callers.

@@ -109,6 +109,25 @@ func TestEveryRefusalMatchesDescriptionAndReplaysIdentically(t *testing.T) {
 	}
 }
 
+func TestEveryCallOnAnIDOfADeletedPoolMatchesDescription(t *testing.T) {
+	description, routeCount := loadDescription(t), 0
+	fixture := startFixture(t, func(protocol.Request) protocol.Response { return protocol.Response{Code: protocol.CodePoolNotFound} })
+	for index := range routes {
+		if route := &routes[index]; route.parameterName == "id" {
+			routeCount++
+			if description.Paths.Value(route.pattern).GetOperation(route.method).Responses.Value("404") == nil { // The validator accepts a default.
+				t.Errorf("%s %s does not list status=404", route.method, route.pattern)
+			}
+			if response, err := validateExample(fixture, description, route); err != nil || response.status != http.StatusNotFound {
+				t.Errorf("%s %s: got status=%d and err=%v, expected a described 404", route.method, route.pattern, response.status, err)
+			}
+		}
+	}
+	if routeCount != 4 {
+		t.Errorf("routeCount=%d, expected 4", routeCount)
+	}
+}
+
 func TestValidationDetectsUndescribedMember(t *testing.T) {
 	description := loadDescription(t)
 	delete(description.Components.Schemas["Decision"].Value.Properties, "expires_at")
