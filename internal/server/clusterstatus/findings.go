@@ -44,13 +44,24 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 	}
 	missingVoters := slices.DeleteFunc(slices.Clone(newest.Voters), func(voter topology.NodeID) bool { return survey.reports[voter] != nil })
 	missingNames := strings.Join(survey.formatNodes(missingVoters), ",")
+	isServing := newest.IsLeader() && newest.Problem == ""
+	isUnknown := func(voter topology.NodeID) bool { return survey.cluster.GetNode(voter) == nil }
 	switch {
+	case slices.ContainsFunc(slices.Concat(newest.Voters, newest.TransitionVoters), isUnknown): // Those were not asked, so they may serve.
+		if state = api.ShardUnreachable; isServing {
+			state = api.ShardDegraded
+		}
+		return state, api.Finding{
+			Problem: state + ": the responding node's configuration lacks a voter",
+			Action:  "Copy the latest cluster.toml to every host, and repeat this command.", Runbook: "read-the-status",
+		}
 	case 2*len(missingVoters) > len(newest.Voters):
 		return api.ShardStopped, api.Finding{
 			Problem: fmt.Sprintf("stopped: no quorum, because voters=%s are unreachable", missingNames),
-			Action:  "Start them. If their machines are gone, use `escrowd node replace`, and do not drain them.", Runbook: "two-dead-machines",
+			Action:  "Start them, or repeat this command at one that runs. If their machines are gone, use `escrowd node replace`, and do not drain them.",
+			Runbook: "two-dead-machines",
 		}
-	case !newest.IsLeader() || newest.Problem != "":
+	case !isServing:
 		return api.ShardStopped, survey.diagnoseStop(id)
 	case len(missingVoters) > 0:
 		return api.ShardDegraded, api.Finding{

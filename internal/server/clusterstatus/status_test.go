@@ -106,3 +106,25 @@ func TestRandomDeadNodesOfALargeClusterAreNeverLeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestVotersThatTheConfigurationLacksAreNotReportedAsDead(t *testing.T) {
+	cluster := apitest.NewCluster(3, "fra")
+	for role, expectedState := range map[string]string{"leader": api.ShardDegraded, "follower": api.ShardUnreachable} {
+		reports := makeHealthyReports(cluster)
+		replica := &reports[0].Replicas[0]
+		replica.Role, replica.AppliedIndex, replica.Voters = role, 9, []topology.NodeID{0, topology.MakeNodeID(0, 3), topology.MakeNodeID(0, 4)}
+		status := summarizeReports(cluster, reports)
+		if state := status.Shards[0].State; state != expectedState || len(status.Findings) != 1 || !strings.Contains(status.Findings[0].Action, "cluster.toml") {
+			t.Errorf("role=%s: got state=%s and findings=%+v, expected state=%s and the advice to copy the file", role, state, status.Findings, expectedState)
+		}
+	}
+}
+
+// Its reports are those of a site whose other nodes are dead.
+func TestIsolatedNodeAdvisesAskingAnother(t *testing.T) {
+	cluster := apitest.NewCluster(3, "fra")
+	status := summarizeReports(cluster, Reports{0: makeHealthyReports(cluster)[0]})
+	if action := status.Findings[0].Action; !strings.Contains(action, "repeat this command at one that runs") {
+		t.Errorf("action=%q assumes that the other voters are down", action)
+	}
+}
