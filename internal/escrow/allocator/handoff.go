@@ -108,7 +108,9 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 		allocator.rejectHandoff(key, foreign, allocator.Cluster.GetOrigin(pool.name))
 	default:
 		allocator.openAccount(pool, message.CreatedLimit)
-		pool.overdraft.isNeeded = pool.overdraft.isNeeded || !allocator.isInOwnSite(from)
+		if !allocator.isInOwnSite(from) {
+			allocator.recordOverdraftNeed(pool)
+		}
 		parked := allocator.parkCall(pool, &call{
 			isInternal: true, arrivedAt: allocator.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
 		})
@@ -168,7 +170,7 @@ func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) time.Duration {
 	origin := allocator.Cluster.GetOrigin(pool.name)
 	target := origin
-	pool.overdraft.isNeeded = true
+	allocator.recordOverdraftNeed(pool)
 	switch lender, hasLender := pool.rights.Account.GetLender(); {
 	case !pool.rights.IsPrimary():
 		target = pool.rights.GetPrimary()

@@ -15,9 +15,8 @@ import (
 
 // overdraft is a shard's volatile part of the protocol for one pool.
 type overdraft struct {
-	// isNeeded and timer belong to a broker.
-	isNeeded bool
-	timer    retry.Timer
+	// timer repeats a broker's request.
+	timer retry.Timer
 	// grantAt is when no lease of the origin omits a site of PoolRow.OverdraftSites, or 0 if that is unknown.
 	grantAt time.Duration
 }
@@ -27,10 +26,16 @@ func (allocator *Allocator) mayOverdraw(pool *pool) bool {
 	return allocator.isOrigin(pool) || pool.rights.Account.HasOverdraft(allocator.shard.GetSiteIndex())
 }
 
+// recordOverdraftNeed makes a broker request an overdraft, under later leaders too.
+func (allocator *Allocator) recordOverdraftNeed(pool *pool) {
+	if pool.rights.IsPrimary() && !allocator.mayOverdraw(pool) && protocol.MakeSiteSet(allocator.shard.GetSiteIndex()) != 0 {
+		pool.rights.Account.SaveOverdraftNeed()
+	}
+}
+
 // requestOverdraft repeats a broker's request until the origin grants it, and returns the next deadline.
 func (allocator *Allocator) requestOverdraft(pool *pool) time.Duration {
-	if !pool.overdraft.isNeeded || !pool.rights.IsPrimary() || allocator.mayOverdraw(pool) || pool.rights.Account.IsDeleted() ||
-		protocol.MakeSiteSet(allocator.shard.GetSiteIndex()) == 0 {
+	if account := pool.rights.Account; account == nil || !account.GetRow().NeedsOverdraft {
 		return deadline.Never
 	}
 	now, origin := allocator.now.Monotonic, allocator.Cluster.GetOrigin(pool.name)

@@ -15,7 +15,7 @@ func TestOverdraftWaitsForEarlierLeases(t *testing.T) {
 	origin.execute(protocol.OperationCreatePool, "", 10)
 	linked.runFor(time.Second)
 	pool := remoteBroker.allocator.touchPool(linkedPool)
-	pool.overdraft.isNeeded = true
+	remoteBroker.allocator.recordOverdraftNeed(pool)
 	if linked.runFor(lease.ConfirmationDuration + lease.Duration); remoteBroker.allocator.mayOverdraw(pool) {
 		t.Error("the broker has an overdraft while an earlier lease can be valid")
 	}

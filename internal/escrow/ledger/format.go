@@ -94,6 +94,8 @@ type PoolRow struct {
 	// IncludedBurns is the burns outside the origin that are part of LimitChange. It is replaced, and never modified.
 	// It is empty beside a LimitVersion from an earlier format.
 	IncludedBurns []protocol.BurnTotal
+	// NeedsOverdraft is set at a broker until the origin has granted its overdraft.
+	NeedsOverdraft bool
 }
 
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.

@@ -463,8 +463,8 @@ func (z *LinkRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -492,6 +492,7 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.NeedsOverdraft)
 	return
 }
 
@@ -673,6 +674,14 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsOverdraft, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsOverdraft")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -691,6 +700,7 @@ func (z *PoolRow) Msgsize() (s int) {
 	for za0002 := range z.IncludedBurns {
 		s += z.IncludedBurns[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -32,7 +32,7 @@ func RankRow(key, value string) (ranks rowtable.Ranks) {
 		}
 	case strings.HasPrefix(key, poolRowPrefix):
 		if row, err := decodePoolRow(value); err == nil {
-			if row.IsLeased || row.IsDeleting || row.needsUpgrade() {
+			if row.IsLeased || row.IsDeleting || row.NeedsOverdraft || row.needsUpgrade() {
 				ranks[unfinishedIndex] = rankPool(getPoolName(key))
 			}
 			return ranks

@@ -95,7 +95,15 @@ func (pool *Pool) HasOverdraft(siteIndex int) bool {
 
 // AddOverdraft adds a site to PoolRow.OverdraftSites, permanently.
 func (pool *Pool) AddOverdraft(siteIndex int) {
-	pool.editRow().OverdraftSites |= protocol.MakeSiteSet(siteIndex)
+	row := pool.editRow()
+	row.OverdraftSites, row.NeedsOverdraft = row.OverdraftSites|protocol.MakeSiteSet(siteIndex), false
+}
+
+// SaveOverdraftNeed sets PoolRow.NeedsOverdraft.
+func (pool *Pool) SaveOverdraftNeed() {
+	if !pool.row.NeedsOverdraft && !pool.row.IsDeleted {
+		pool.editRow().NeedsOverdraft = true
+	}
 }
 
 // SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.
@@ -104,7 +112,7 @@ func (pool *Pool) SetDeleted(isDeleting bool) {
 	if !row.IsDeleted && row.Held > 0 {
 		pool.ledger.sweep.isCurrent = false
 	}
-	row.IsDeleted, row.IsDeleting = true, isDeleting
+	row.IsDeleted, row.IsDeleting, row.NeedsOverdraft = true, isDeleting, false
 }
 
 // addFree is the only guard that conservation needs at run time.

@@ -54,8 +54,8 @@ func (ledger *Ledger) RangePools(startName string) iter.Seq[*Pool] {
 	}
 }
 
-// PopUnfinishedPool returns a pool that had a lease, a deletion or an announcement in progress when the ledger was
-// loaded. It returns a pool once for each such row.
+// PopUnfinishedPool returns a pool that had a lease, a deletion, an overdraft request or an announcement in progress
+// when the ledger was loaded. It returns a pool once for each such row.
 func (ledger *Ledger) PopUnfinishedPool() (name string, found bool) {
 	entry, found := ledger.unfinishedRows.PopFirst()
 	if !found {

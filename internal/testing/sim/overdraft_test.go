@@ -7,6 +7,19 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
+// resellAll grants seatCount units at home, releases them to the buyers, and returns those buyers' grants.
+func (resale *resale) resellAll(seatCount int) []*Call {
+	resale.t.Helper()
+	grants := resale.grantAll(resale.home, seatCount)
+	resale.startBuyers(2 * time.Millisecond)
+	resale.RunFor(time.Second)
+	resale.releaseAll(grants)
+	grants = resale.stopBuyers()
+	count := resale.committed.getShard(resale.GetCluster().GetBroker(showPool, resale.buyerSite)).ledger.GetPool(showPool).GetCount()
+	resale.require(len(grants) == seatCount && count < int64(seatCount), "grantCount=%d and count=%d, expected resales", len(grants), count)
+	return grants
+}
+
 // A site that has resold another site's releases holds more grants than its count. Whenever a cut follows, the other
 // side must not refuse the units that it releases. Once its overdraft is granted, the releases must not wait for the heal.
 func TestResoldUnitsAreReleasedDuringCut(t *testing.T) {
@@ -16,13 +29,7 @@ func TestResoldUnitsAreReleasedDuringCut(t *testing.T) {
 		t.Run(cutDelay.String(), func(t *testing.T) {
 			resale := newResale(t, seatCount)
 			origin := resale.GetCluster().GetOrigin(showPool)
-			grants := resale.grantAll(resale.home, seatCount)
-			resale.startBuyers(2 * time.Millisecond)
-			resale.RunFor(time.Second)
-			resale.releaseAll(grants)
-			grants = resale.stopBuyers()
-			count := resale.committed.getShard(resale.GetCluster().GetBroker(showPool, resale.buyerSite)).ledger.GetPool(showPool).GetCount()
-			resale.require(len(grants) == seatCount && count < seatCount, "grantCount=%d and count=%d, expected resales", len(grants), count)
+			grants := resale.resellAll(seatCount)
 
 			// These requests are too few to attract a handoff, which could be in flight at the cut.
 			resale.scheduleArrivals(150*time.Millisecond, cutDelay+3*time.Second, func() {
@@ -42,4 +49,23 @@ func TestResoldUnitsAreReleasedDuringCut(t *testing.T) {
 			resale.finish()
 		})
 	}
+}
+
+func TestOverdraftRequestSurvivesFailover(t *testing.T) {
+	const seatCount = 10
+	resale := newResale(t, seatCount)
+	grants := resale.resellAll(seatCount)
+	// The first cut outlasts the leases, so that only the overdraft request makes the next leader resume the pool.
+	heal := resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+	resale.RunFor(idleTime)
+	resale.Kill(resale.GetLeader(resale.GetCluster().GetBroker(showPool, resale.buyerSite)))
+	resale.RunFor(2 * time.Second)
+	heal()
+	resale.RunFor(5 * time.Second)
+	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+	for _, grant := range grants {
+		release := resale.submitOnce(resale.GetLeader(resale.getHome(grant.Request.ID)), makeRelease(grant.Request.ID, "", 0))
+		resale.require(release.Response.Code == protocol.CodeOK, "%v, expected ok", release)
+	}
+	resale.finish()
 }
