@@ -207,6 +207,8 @@ const (
 	PoolNoticeUnknown                                // Tells a member that its broker has never heard of the pool.
 	PoolNoticeUnitsQuery                             // Asks a shard of a fallback broker's site for its units.
 	PoolNoticeUnitsReport                            // Replies with PoolNotice.Units.
+	PoolNoticeSpareCountQuery                        // Asks a broker how many released units its count can cover.
+	PoolNoticeSpareCountReport                       // Replies with PoolNotice.Units.
 )
 
 // PoolNotice is a message about a pool's existence, limit or units.
@@ -216,7 +218,7 @@ type PoolNotice struct {
 	// QueryTerm and QueriedAt are the querying leader's term and clock. The answer echoes them.
 	QueryTerm uint64
 	QueriedAt time.Duration
-	// Units is a hint in a PoolNoticeUnitsReport: the sender's units, without its transfers to and from the receiver.
+	// Units is a hint. In a PoolNoticeUnitsReport it excludes the sender's transfers to and from the receiver.
 	Units int64
 }
 

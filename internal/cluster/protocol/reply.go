@@ -15,7 +15,7 @@ func (envelope *Envelope) RequiresReply() bool {
 
 func (notice PoolNotice) isRequest() bool {
 	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeBurnQuery ||
-		notice.Kind == PoolNoticeOverdraftRequest || notice.Kind == PoolNoticeUnitsQuery
+		notice.Kind == PoolNoticeOverdraftRequest || notice.Kind == PoolNoticeUnitsQuery || notice.Kind == PoolNoticeSpareCountQuery
 }
 
 func (handoff Handoff) isRequest() bool {

@@ -165,8 +165,9 @@ func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 }
 
 // handOffShortfall passes on a release that this shard's count cannot cover: from a member to its broker, from there
-// to the site whose units it last resold, and in the end to the origin, which has no limit. A handoff cannot be
-// withdrawn, so the release stays here until its target has responded. It returns the next deadline.
+// to the site whose units it last resold, and in the end to the origin, which has no limit. While that is unreachable,
+// any broker with enough count will do. A handoff cannot be withdrawn, so the release stays here until its target has
+// responded. It returns the next deadline.
 func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) time.Duration {
 	origin := allocator.Cluster.GetOrigin(pool.name)
 	target := origin
@@ -184,6 +185,11 @@ func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) tim
 	switch now := allocator.now.Monotonic; {
 	case now < current.nextHandoffAt:
 		return current.nextHandoffAt
+	case !allocator.outbox.IsReachable(target):
+		var found bool
+		if target, found = allocator.reserveSpareCount(pool, current.units); !found {
+			return deadline.Never
+		}
 	case !allocator.outbox.HasResponded(target):
 		if allocator.outbox.ProbeShard(target); allocator.outbox.IsSuspected(target) {
 			return deadline.Never

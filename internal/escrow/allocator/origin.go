@@ -157,6 +157,13 @@ func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *prot
 		allocator.handleOverdraftRequest(pool, from)
 	case protocol.PoolNoticeOverdraftGrant:
 		allocator.handleOverdraftGrant(pool)
+	case protocol.PoolNoticeSpareCountQuery:
+		reply.Kind, reply.Units = protocol.PoolNoticeSpareCountReport, allocator.getSpareCount(pool)
+		allocator.sendPoolNotice(from, reply)
+	case protocol.PoolNoticeSpareCountReport:
+		if pool.countPoll != nil {
+			pool.countPoll.spareCounts[from.GetSiteIndex()] = notice.Units
+		}
 	case protocol.PoolNoticeUnitsQuery:
 		allocator.prover.HandleUnitsQuery(pool.name, pool.rights.Account, from)
 	case protocol.PoolNoticeUnitsReport:

@@ -43,6 +43,8 @@ type pool struct {
 	// burnPoll is the origin's latest one, or nil.
 	burnPoll  *burnPoll
 	overdraft overdraft
+	// countPoll is nil until a release has found the origin unreachable.
+	countPoll *countPoll
 
 	isTouched        bool
 	isAwaitingCommit bool

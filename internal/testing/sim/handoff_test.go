@@ -207,3 +207,40 @@ func TestReleasesAndBuyersOfOneTurnAreMatched(t *testing.T) {
 	resale.require(matchedCount == seatCount, "matchedCount=%d, expected %d", matchedCount, seatCount)
 	resale.expectUnits(seatCount, 0)
 }
+
+// newStoppedOrigin sells out a pool with unitsPerSite holds of ttl at a member of the origin, which has their count, and
+// as many grants in each other site. It then stops the origin, and returns the holds.
+func newStoppedOrigin(t *testing.T, config Config, unitsPerSite int64, ttl time.Duration) (scenario *scenario, holds []*Call) {
+	scenario = newScenario(t, config, unitsPerSite*int64(len(config.ShardCounts)))
+	origin := scenario.GetCluster().GetOrigin(showPool)
+	home := scenario.findDistantShard(origin)
+	for siteIndex := range config.ShardCounts {
+		if siteIndex != origin.GetSiteIndex() {
+			scenario.expectCode(protocol.CodeOK, siteIndex, makeGrant(scenario.MakeID(siteIndex), unitsPerSite))
+		}
+	}
+	for range unitsPerSite {
+		holds = append(holds, scenario.expectCode(protocol.CodeOK, home.GetSiteIndex(), makeHold(scenario.MakeHomedID(home), 1, ttl)))
+	}
+	scenario.expectCode(protocol.CodeSoldOut, home.GetSiteIndex(), makeGrant(scenario.MakeHomedID(home), 1))
+	scenario.RunFor(3 * time.Second)
+	scenario.stopShard(origin)
+	return scenario, holds
+}
+
+func TestReleasesAndExpiriesPassStoppedOrigin(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		const unitsPerSite, ttl = 10, 10 * time.Second
+		siteCount := 2 + int(seed%2)
+		scenario, holds := newStoppedOrigin(t, Config{Seed: seed, ShardCounts: slices.Repeat([]int{5}, siteCount)}, unitsPerSite, ttl)
+		for _, hold := range holds[:unitsPerSite/2] {
+			release := scenario.submitOnce(scenario.GetLeader(scenario.getHome(hold.Request.ID)), makeRelease(hold.Request.ID, "", 0))
+			scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
+		}
+		scenario.RunFor(holds[unitsPerSite-1].End + ttl + progressDelay - scenario.GetTime())
+		scenario.expectUnits(unitsPerSite*int64(siteCount-1), 0)
+		buyerSite := (scenario.GetCluster().GetOrigin(showPool).GetSiteIndex() + 1) % siteCount
+		scenario.expectCode(protocol.CodeOK, buyerSite, makeGrant(scenario.MakeID(buyerSite), unitsPerSite))
+		scenario.finish()
+	})
+}
