@@ -133,6 +133,8 @@ const (
 	StateConfirmed State = 2
 	StateReleased  State = 3
 	StateExpired   State = 4
+	// StateReleasing is never stored. A read reports it while the effect of a release or expiry is undecided.
+	StateReleasing State = 5
 )
 
 // Grant describes an id. Pool is "" and Quantity is 0 if a cancel overtook the grant request.

@@ -12,8 +12,12 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
-// maxInvalidationPause is the longest that waiting requests can postpone a decrement's invalidation.
-const maxInvalidationPause = 2 * lease.Duration
+const (
+	// maxInvalidationPause is the longest that waiting requests can postpone a decrement's invalidation.
+	maxInvalidationPause = 2 * lease.Duration
+	// undecidedReadDelay outlasts a search and the leases of an unreachable holder.
+	undecidedReadDelay = release.MaxSearchTime + lease.Duration
+)
 
 // advanceDecrements moves each waiting decrement to its next stage when due, and returns the next deadline.
 func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
@@ -47,7 +51,7 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 		if current.stage == stageHandedOff {
 			allocator.repeatHandoff(pool, current)
 		}
-		allocator.serveBlockedReads(current)
+		allocator.serveBlockedReads(pool, current)
 		switch {
 		case !current.call.isParked:
 		case current.stage == stageHandedOff || !isCovered: // A handoff can wait for as long as a cut lasts.
@@ -61,18 +65,25 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 }
 
 // serveBlockedReads responds to the reads behind a release that is taking long. It has had no effect unless it is
-// handed off, and only the target knows then. The reads of an overdue hold must wait for its expiry.
-func (allocator *Allocator) serveBlockedReads(current *decrement) {
+// handed off, and only the target knows then. Those reads, and those of an overdue hold, get StateReleasing once the
+// release has waited for longer than any lease lasts.
+func (allocator *Allocator) serveBlockedReads(pool *pool, current *decrement) {
 	owner, record := current.call, &current.record
-	if !owner.isParked || current.stage == stageHandedOff || current.isMint() || allocator.now.Monotonic-owner.arrivedAt < release.MaxSearchTime ||
-		(record.State == protocol.StateHeld && record.ExpiresAtMillis <= allocator.now.WallMillis) {
+	if !owner.isParked || len(owner.blockedCalls) == 0 || current.isMint() || pool.rights.Account.IsDeleted() {
+		return
+	}
+	grant, minAge := record.Describe(owner.request.ID), release.MaxSearchTime
+	if current.stage == stageHandedOff || (record.State == protocol.StateHeld && record.ExpiresAtMillis <= allocator.now.WallMillis) {
+		grant.State, minAge = protocol.StateReleasing, undecidedReadDelay
+	}
+	if allocator.now.Monotonic-owner.arrivedAt < minAge {
 		return
 	}
 	owner.blockedCalls = slices.DeleteFunc(owner.blockedCalls, func(blocked *call) bool {
 		isRead := blocked.request.Operation == protocol.OperationGetGrant
 		if isRead {
 			allocator.releaseSlot(blocked)
-			allocator.completeCall(blocked, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(owner.request.ID)})
+			allocator.completeCall(blocked, &protocol.Response{Code: protocol.CodeOK, Grant: grant})
 		}
 		return isRead
 	})

@@ -28,6 +28,7 @@ var (
 		protocol.StateConfirmed: "confirmed",
 		protocol.StateReleased:  "released",
 		protocol.StateExpired:   "expired",
+		protocol.StateReleasing: "releasing",
 	}
 )
 

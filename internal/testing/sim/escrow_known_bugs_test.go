@@ -10,18 +10,23 @@ import (
 )
 
 // See journal/bug-release-waits-for-heal.md.
-func TestKnownBugIDOfHandoffInFlightRespondsDuringCut(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected the grant's state", func(t *testing.T) {
+func TestKnownBugHandoffInFlightEndsDuringCut(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected released=1", func(t *testing.T) {
 		resale := newResale(t, 1)
-		id := resale.grantAll(resale.home, 1)[0].Request.ID
-		resale.startBuyers(5 * time.Millisecond)
-		resale.RunFor(time.Second)
-		resale.submitAtHome(makeRelease(id, "", 0), nil)
-		resale.waitForHandoff(false)
-		resale.Partition(resale.ListSiteNodes(resale.buyerSite))
-		resale.isStopped = true
-		read := resale.submitOnce(resale.GetLeader(resale.home), protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
-		resale.require(read.Response.Code == protocol.CodeOK, "%v, expected the grant's state", read)
+		release := resale.cutHandoff(false)
+		resale.WaitForAnswers(release)
+		resale.require(release.Response.Released == 1, "%v, expected released=1", release)
+	})
+}
+
+// See journal/bug-release-waits-for-origin.md.
+func TestKnownBugReleasePassesStoppedOriginOfOnlySite(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected released=1", func(t *testing.T) {
+		scenario, holds := newStoppedOrigin(t, Config{ShardCounts: []int{5}}, 1, time.Hour)
+		release := scenario.submitAtHome(makeRelease(holds[0].Request.ID, "", 0), nil)
+		scenario.WaitForAnswers(release)
+		scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
 	})
 }
 

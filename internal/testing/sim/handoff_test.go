@@ -244,3 +244,53 @@ func TestReleasesAndExpiriesPassStoppedOrigin(t *testing.T) {
 		scenario.finish()
 	})
 }
+
+// cutHandoff releases the pool's only unit, and cuts off buyerSite while that release is handed to it.
+func (resale *resale) cutHandoff(isApplied bool) (release *Call) {
+	id := resale.grantAll(resale.home, 1)[0].Request.ID
+	resale.startBuyers(5 * time.Millisecond)
+	resale.RunFor(time.Second)
+	release = resale.submitAtHome(makeRelease(id, "", 0), nil)
+	resale.waitForHandoff(isApplied)
+	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+	resale.isStopped = true
+	return release
+}
+
+// expectState reads an id once.
+func (scenario *scenario) expectState(id string, state protocol.State, remaining int64) {
+	scenario.t.Helper()
+	read := scenario.submitOnce(scenario.GetLeader(scenario.getHome(id)), protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
+	grant := read.Response.Grant
+	scenario.require(grant.State == state && grant.Remaining == remaining, "%v with grant=%+v, expected state=%d remaining=%d", read, grant, state, remaining)
+}
+
+// The home shard cannot tell the two cases apart.
+func TestIDOfHandoffInFlightIsReadDuringCut(t *testing.T) {
+	t.Parallel()
+	for _, isApplied := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isApplied=%t", isApplied), func(t *testing.T) {
+			resale := newResale(t, 1)
+			release := resale.cutHandoff(isApplied)
+			resale.Kill(resale.GetLeader(resale.home)) // The target's response may have left before the cut.
+			resale.RunFor(time.Second)
+			resale.expectState(release.Request.ID, protocol.StateReleasing, 1)
+			resale.Heal()
+			resale.expectCode(protocol.CodeOK, resale.home.GetSiteIndex(), release.Request)
+			resale.expectState(release.Request.ID, protocol.StateReleased, 0)
+			resale.finish()
+		})
+	}
+}
+
+func TestOverdueHoldIsReadWhileItsExpiryWaits(t *testing.T) {
+	t.Parallel()
+	const ttl = 10 * time.Second
+	scenario, holds := newStoppedOrigin(t, Config{ShardCounts: []int{5}}, 1, ttl)
+	scenario.RunFor(ttl)
+	scenario.expectState(holds[0].Request.ID, protocol.StateReleasing, 1)
+	scenario.Heal()
+	scenario.RunFor(progressDelay)
+	scenario.expectState(holds[0].Request.ID, protocol.StateExpired, 0)
+	scenario.finish()
+}
