@@ -90,7 +90,7 @@ func (allocator *Allocator) sendHandoff(to topology.ShardID, message protocol.Ha
 func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protocol.Handoff) {
 	pool := allocator.touchPool(message.Pool)
 	if message.Kind != protocol.HandoffRequest {
-		allocator.endHandoff(pool, message)
+		allocator.endHandoff(pool, from, message)
 		return
 	}
 	key, foreign := ledger.GetHandoffKey(from, message.ID), &foreignRelease{from, *message}
@@ -140,7 +140,7 @@ func (allocator *Allocator) respondToHandoff(foreign *foreignRelease, kind proto
 	allocator.sendHandoff(foreign.home, protocol.Handoff{Pool: foreign.request.Pool, Kind: kind, ID: foreign.request.ID, NextTarget: nextTarget})
 }
 
-func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
+func (allocator *Allocator) endHandoff(pool *pool, from topology.ShardID, response *protocol.Handoff) {
 	index := slices.IndexFunc(pool.decrements, func(current *decrement) bool {
 		return current.stage == stageHandedOff && current.handoff.ID == response.ID
 	})
@@ -152,7 +152,7 @@ func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 	if response.Kind == protocol.HandoffRejected {
 		if ended.stage = stageSearching; allocator.outbox.IsSuspected(response.NextTarget) {
 			ended.nextHandoffAt = allocator.now.Monotonic + retry.Interval
-		} else if response.NextTarget != allocator.shard && !pool.rights.Account.IsDeleted() {
+		} else if response.NextTarget != allocator.shard && !pool.rights.Account.IsDeleted() && allocator.verifyPath(from, response.NextTarget) {
 			allocator.handOff(pool, ended, response.NextTarget)
 		}
 		return
@@ -162,6 +162,17 @@ func (allocator *Allocator) endHandoff(pool *pool, response *protocol.Handoff) {
 		pool.rights.Account.RetainUnits(ended.units)
 	}
 	pool.decrements = slices.Delete(pool.decrements, index, index+1)
+}
+
+// verifyPath reports whether the link to the site of a rejection's next target has just worked, and otherwise probes
+// it. The evidence of a rejecter in a third site is about another link.
+func (allocator *Allocator) verifyPath(rejecter, target topology.ShardID) bool {
+	if allocator.isInOwnSite(rejecter) || allocator.isInOwnSite(target) || rejecter.GetSiteIndex() == target.GetSiteIndex() ||
+		allocator.outbox.HasResponded(target) {
+		return true
+	}
+	allocator.outbox.ProbeShard(target)
+	return false
 }
 
 // handOffShortfall passes on a release that this shard's count cannot cover: from a member to its broker, from there

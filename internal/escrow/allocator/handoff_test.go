@@ -3,6 +3,9 @@ package allocator
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // After a restore or a vouch a term can repeat. The target would replay its decision about the lost handoff.
@@ -11,5 +14,33 @@ func TestHandoffIDsDifferInRepeatedTerm(t *testing.T) {
 	second.allocator.Random = rand.New(rand.NewPCG(1, 2))
 	if id := first.allocator.takeHandoffID(); id == second.allocator.takeHandoffID() {
 		t.Errorf("two leaders of term=%d have both used id=%d", first.term, id)
+	}
+}
+
+// unprobedShard has had a response only from the shards that it has probed.
+type unprobedShard struct {
+	singleShard
+	isProbed map[topology.ShardID]bool
+}
+
+func (shard *unprobedShard) HasResponded(peer topology.ShardID) bool { return shard.isProbed[peer] }
+func (shard *unprobedShard) ProbeShard(peer topology.ShardID)        { shard.isProbed[peer] = true }
+
+// The link from the home's site to the next target's may be cut while both reach the rejecter.
+func TestRejectionFromThirdSiteNeedsResponseOfNextTarget(t *testing.T) {
+	home := &unprobedShard{makeEmptyShard(t), map[topology.ShardID]bool{}}
+	home.startAllocator(&topology.Cluster{
+		ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1}, {Name: "iad", ShardCount: 1}, {Name: "sin", ShardCount: 1}},
+	}, home)
+	allocator, rejecter, nextTarget := home.allocator, topology.MakeShardID(1, 0), topology.MakeShardID(2, 0)
+	pool := allocator.touchPool(showPool)
+	release := &decrement{units: 1, call: &call{request: protocol.Request{Operation: protocol.OperationRelease, ID: "order"}}}
+	allocator.addDecrement(pool, release)
+	for index, expectedStage := range []stage{stageSearching, stageHandedOff} {
+		allocator.handOff(pool, release, rejecter)
+		allocator.handleHandoff(rejecter, &protocol.Handoff{Pool: showPool, Kind: protocol.HandoffRejected, ID: release.handoff.ID, NextTarget: nextTarget})
+		if release.stage != expectedStage {
+			t.Fatalf("stage=%d after the rejection of index=%d, expected %d", release.stage, index, expectedStage)
+		}
 	}
 }
