@@ -113,12 +113,15 @@ func TestStoredDirectoriesOpen(t *testing.T) {
 		t.Fatal("testdata has no fixture")
 	}
 	for _, archivePath := range archivePaths {
-		stored, closeStored := openSingleNode(t, extractFixture(t, archivePath))
+		storedPath := extractFixture(t, archivePath)
+		stored, closeStored := openSingleNode(t, storedPath)
 		for index, request := range listFixtureRequests() {
 			if actual := stored.execute(request); !reflect.DeepEqual(actual, expected[index]) {
 				t.Errorf("%s: request=%+v got %+v, expected %+v", archivePath, request, actual, expected[index])
 			}
 		}
+		closeStored()
+		stored, closeStored = openSingleNode(t, storedPath)
 		stored.now.WallMillis += 60_000
 		stored.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "held"})
 		report := stored.execute(protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{}}).Report

@@ -90,7 +90,7 @@ func (allocator *Allocator) startDecrement(pool *pool, planned *decrement, curre
 
 func (allocator *Allocator) addDecrement(pool *pool, added *decrement) {
 	if added.call.request.Operation == protocol.OperationExpire {
-		added.lateness = time.Duration(allocator.now.WallMillis-added.record.ExpiresAtMillis) * time.Millisecond
+		added.lateness = -allocator.getTimeToExpiry(&added.record)
 	}
 	allocator.getProof(pool)
 	pool.decrements = append(pool.decrements, added)

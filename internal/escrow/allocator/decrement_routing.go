@@ -73,7 +73,7 @@ func (allocator *Allocator) serveBlockedReads(pool *pool, current *decrement) {
 		return
 	}
 	grant, minAge := record.Describe(owner.request.ID), release.MaxSearchTime
-	if current.stage == stageHandedOff || (record.State == protocol.StateHeld && record.ExpiresAtMillis <= allocator.now.WallMillis) {
+	if current.stage == stageHandedOff || (record.State == protocol.StateHeld && allocator.getTimeToExpiry(record) <= 0) {
 		grant.State, minAge = protocol.StateReleasing, undecidedReadDelay
 	}
 	if allocator.now.Monotonic-owner.arrivedAt < minAge {

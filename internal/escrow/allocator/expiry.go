@@ -6,6 +6,7 @@ import (
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
@@ -40,18 +41,29 @@ func (allocator *Allocator) expireHolds() {
 // expireLateHolds precedes each request. A turn admits any number of requests, whose holds would otherwise outrun the
 // expiries of the turns.
 func (allocator *Allocator) expireLateHolds() {
-	if allocator.ledger.GetEarliestExpiry() != deadline.Never && allocator.getExpiryLateness() >= maxPacedLateness {
+	if allocator.hasScheduledExpiry() && allocator.getExpiryLateness() >= maxPacedLateness {
 		allocator.expireDueHolds(expiriesPerRequest)
 	}
 }
 
 func (allocator *Allocator) expireDueHolds(count int) {
 	for range count {
-		id, isDue := allocator.ledger.PopDueHold(allocator.now.WallMillis)
+		id, isDue := allocator.postponedExpiries.PopDue(allocator.now.Monotonic)
+		if !isDue {
+			id, isDue = allocator.ledger.PopDueHold(allocator.now.WallMillis)
+		}
 		if !isDue {
 			return
 		}
 		allocator.dispatchExpiry(id, false)
+	}
+}
+
+func (allocator *Allocator) executeExpiry(current *call, record *ledger.Record) {
+	if remaining := allocator.getTimeToExpiry(record); remaining > 0 {
+		allocator.postponedExpiries.Set(current.request.ID, allocator.now.Monotonic+remaining)
+	} else {
+		allocator.releaseUnits(current, record, record.Remaining)
 	}
 }
 
@@ -99,11 +111,16 @@ func (current *call) isScheduledExpiry() bool {
 
 // getExpiryLateness is negative until the earliest hold is due.
 func (allocator *Allocator) getExpiryLateness() time.Duration {
-	return time.Duration(allocator.now.WallMillis)*time.Millisecond - allocator.ledger.GetEarliestExpiry()
+	return max(time.Duration(allocator.now.WallMillis)*time.Millisecond-allocator.ledger.GetEarliestExpiry(),
+		allocator.now.Monotonic-allocator.postponedExpiries.GetEarliest())
+}
+
+func (allocator *Allocator) hasScheduledExpiry() bool {
+	return min(allocator.ledger.GetEarliestExpiry(), allocator.postponedExpiries.GetEarliest()) != deadline.Never
 }
 
 func (allocator *Allocator) getExpiryDeadline() time.Duration {
-	if allocator.ledger.GetEarliestExpiry() == deadline.Never || !allocator.outbox.hasRoom(maxExpiryBacklog) {
+	if !allocator.hasScheduledExpiry() || !allocator.outbox.hasRoom(maxExpiryBacklog) {
 		return deadline.Never
 	}
 	return max(allocator.nextExpiriesAt, allocator.now.Monotonic+min(-allocator.getExpiryLateness(), expiryPollInterval))

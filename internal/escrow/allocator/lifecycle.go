@@ -33,9 +33,9 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 		allocator.completeWithCode(current, protocol.CodePoolNotFound)
 	case operation == protocol.OperationExpire:
 		if isHeld {
-			allocator.releaseUnits(current, &record, record.Remaining)
+			allocator.executeExpiry(current, &record)
 		}
-	case isHeld && record.ExpiresAtMillis <= allocator.now.WallMillis:
+	case isHeld && allocator.getTimeToExpiry(&record) <= 0:
 		allocator.expireOnDemand(current)
 	case operation == protocol.OperationConfirm:
 		allocator.executeConfirm(current, &record)

@@ -101,3 +101,26 @@ func TestRefusalsResumeAfterAWallClockJump(t *testing.T) {
 	}
 	sale.finish()
 }
+
+func TestHoldsKeepTheirTTLAcrossForwardJumpOfWallClock(t *testing.T) {
+	t.Parallel()
+	const ttl = 10 * time.Second
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 3)
+	home := scenario.GetCluster().GetOrigin(showPool)
+	grantHold := func(ttl time.Duration) string {
+		return scenario.expectCode(protocol.CodeOK, 0, makeHold(scenario.MakeHomedID(home), 1, ttl)).Request.ID
+	}
+	confirmedID, expiredID := grantHold(ttl), grantHold(ttl)
+	scenario.SetWallOffset(scenario.GetLeader(home), time.Hour)
+	grantHold(ttl / 2)
+	scenario.SetWallOffset(scenario.GetLeader(home), 2*time.Hour)
+	scenario.RunFor(ttl/2 - time.Second)
+	scenario.expectUnits(3, 3)
+	scenario.RunFor(ttl / 2)
+	scenario.expectUnits(2, 2)
+	scenario.expectState(expiredID, protocol.StateHeld, 1)
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationConfirm, ID: confirmedID})
+	scenario.RunFor(1500 * time.Millisecond)
+	scenario.expectUnits(1, 0)
+	scenario.finish()
+}
