@@ -74,3 +74,30 @@ func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
 		}
 	})
 }
+
+// See journal/bug-relaxed-escrow-tests.md.
+func TestKnownBugSoldOutPoolRefusesBesideStoppedBroker(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected sold_out", func(t *testing.T) {
+		scenario, id, broker := newReportedHold(t, time.Hour)
+		scenario.stopShard(broker)
+		call := scenario.submitAtHome(makeGrant(scenario.MakeHomedID(scenario.getHome(id)), 1), nil)
+		scenario.WaitForAnswers(call)
+		scenario.require(call.Response.Code == protocol.CodeSoldOut, "%v, expected sold_out", call)
+	})
+}
+
+// See journal/bug-relaxed-escrow-tests.md.
+func TestKnownBugHealthyShardIsReachableOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "home_unreachable", func(t *testing.T) {
+		const roundTrip = 900 * time.Millisecond
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 1)
+		scenario.grantAll(scenario.GetCluster().GetOrigin(showPool), 1)
+		scenario.RunFor(idleTime)
+		for _, call := range scenario.runArrivals(200*time.Millisecond, 30*time.Second, func() *Call {
+			return scenario.Submit(0, makeGrant(scenario.MakeBareID(), 1), nil)
+		}) {
+			scenario.require(call.Response.Code == protocol.CodeSoldOut, "%v, expected sold_out", call)
+		}
+	})
+}
