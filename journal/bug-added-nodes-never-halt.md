@@ -11,3 +11,6 @@
 **Cost.** One query per shard and witness at each start of an unused spare.
 
 **Test.** `TestAddedNodesOnEmptyDirectoriesReportAHalt`.
+
+**The same mistake on a founding node.** One that had become a voter of a further shard, and was wiped while that shard was stopped, created only its founding replicas. It asked nobody, and
+reported ready. Every node without a log now asks, and is not ready until the witnesses have responded, or for 1.5 s (`TestWipedAddedVoterOfAStoppedShardIsNotReady`).

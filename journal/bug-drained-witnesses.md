@@ -15,5 +15,4 @@ The oracle permits the stall only if the drained node had no opportunity to pass
 
 **Tests.** `TestWitnessesThatAreDrainedDuringAnOutagePassTheirRecordsOn` fails under `witness_record_not_passed_on`. `TestDrainedWitnessPassesItsRecordOnOnlyOnce` checks the limit.
 
-**Open.** A model that reviewed the change undrained two witnesses while the site was down. They kept their frozen records, as in the release, and confirmed restored volumes. Letting a
-passed-on record replace another could erase the evidence against a fork, which only a leader can check, and there was no time to model it (`TestKnownBugVolumeRestoreAfterWitnessesWereUndrained`).
+An undrain needed [a further rule](bug-outdated-witness-records.md).

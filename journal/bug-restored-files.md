@@ -23,6 +23,20 @@ so that is now compared (`TestPowerLossAfterTheClockWasSetBackNeedsNoVouch`).
 
 `escrowd dev` deletes `origin` at its start, because a copy of its whole directory would otherwise never become ready.
 
-**Not covered:** snapshots of volumes, files that are overwritten in place, file systems without birth times, and copies from before this version. See [undetectable losses](bug-undetectable-losses.md).
+**Not covered:** snapshots of volumes, file systems without birth times, and copies from before this version. See [undetectable losses](bug-undetectable-losses.md).
 
 **Tests.** `TestSiteOnRestoredFilesElectsNoLeader`, `TestCurrentCopiesServe` and `TestRestoredCopyOfBootMemoryIsZeroed`. Both restores of files get `503` on real processes.
+
+## Files that are overwritten in place
+
+`cp -a BACKUP/. DIRECTORY` and `rsync --inplace` keep the inodes, so the first fix missed them, and listed them as a known issue.
+
+**Fix.** The empty file `canary` is deleted and created at each start, and each second in which the WAL has grown. The node never writes it, so its modification time is its birth time.
+A restore in place sets the modification time to that of the backup or of the restore. A difference of over 0.5 s marks the directory as a copy.
+The first version stopped the node if the creation failed, which a lack of descriptors can cause. It now logs a warning.
+
+**Cost.** One unlink and one creation a second on a busy node, without a sync. A `touch` of every file counts as a restore.
+
+**Not covered:** a restore that omits `canary`, or that preserves times and is from the canary's own second.
+
+**Tests.** `TestSiteOnRestoredFilesElectsNoLeader/rsync_--inplace` and `TestCanaryIsCreatedAnewWhileTheWALGrows`.

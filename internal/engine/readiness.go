@@ -23,7 +23,7 @@ func (engine *Engine) IsReady() bool {
 	node := engine.config.Node
 	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
 	ownRoute := engine.directory.getRoute(ownShard)
-	isReady := ownRoute.hasStarted || engine.probeIsStopped(ownRoute)
+	isReady := (ownRoute.hasStarted || engine.probeIsStopped(ownRoute)) && !engine.host.IsDiscovering()
 	hasVoter, hasSoundReplica, replicas := false, false, engine.getReplicaStatuses()
 	for _, replica := range replicas {
 		route := engine.directory.getRoute(replica.Shard)

@@ -103,6 +103,8 @@ var failpoints = []entry{
 	{"rows_without_digest", "testing/sim", "TestForkHaltsIfTheLostHistoryOnlyChangedRows"},
 	{"timeout_confirms_watermarks", "testing/sim", "TestMoveRevertedDuringACutSellsNothing"},
 	{"local_witnesses_without_records", "testing/sim", "TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing"},
+	{"outdated_record_counted", "testing/sim", "TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown"},
+	{"drained_voters_skip_local_witnesses", "testing/sim", "TestDrainedVotersOnRestoredVolumesWaitForTheirSuccessors"},
 	{"witness_record_not_passed_on", "testing/sim", "TestWitnessesThatAreDrainedDuringAnOutagePassTheirRecordsOn"},
 	{"round_spans_a_restart", "replication/shard", "TestAnswersFromBeforeAnotherVotersRestartEndNoRound"},
 	{"halted_neighbor_ignored", "testing/sim", "TestRemedyForAHaltedShardKeepsTheOtherShards"},

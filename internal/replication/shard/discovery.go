@@ -11,7 +11,7 @@ import (
 // discoveryInterval also delays the first query, until the node has connected.
 const discoveryInterval = 500 * time.Millisecond
 
-// discovery lets a node that has started without replicas ask the witnesses whether it is a voter. If a site's voters
+// discovery lets a node that has started without any log ask the witnesses whether it is a voter. If a site's voters
 // are all added nodes and their directories are empty, no replica exists that could tell them, or report the halt.
 type discovery struct {
 	// pendingShards holds the shards about which each witness is to be asked, until it responds.
@@ -20,7 +20,7 @@ type discovery struct {
 }
 
 func (h *Host) beginDiscovery() {
-	if len(h.replicas) > 0 || !h.isReplicated() {
+	if slices.ContainsFunc(h.replicas, func(r *replica) bool { return r.log.getLast().Index > 0 }) || !h.isReplicated() {
 		return
 	}
 	h.discovery = discovery{pendingShards: map[topology.NodeID][]topology.ShardID{}, nextQuery: discoveryInterval}
@@ -29,6 +29,16 @@ func (h *Host) beginDiscovery() {
 			h.discovery.pendingShards[node] = append(h.discovery.pendingShards[node], shard)
 		}
 	}
+}
+
+// IsDiscovering reports whether this node may be a voter without knowing it. Witnesses that are down delay it only briefly.
+func (h *Host) IsDiscovering() bool {
+	for _, shards := range h.discovery.pendingShards {
+		if h.clock < discoveryInterval+witnessTimeout && slices.ContainsFunc(shards, func(shard topology.ShardID) bool { return h.findReplica(shard) == nil }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *Host) advanceDiscovery() {

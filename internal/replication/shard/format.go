@@ -56,6 +56,11 @@ type witnessRecord struct {
 	// Selection holds the shard's witnesses in this node's site when this node was last one of them. It is nil once the
 	// record has been passed on. See witness_successor.go.
 	Selection []topology.NodeID
+	// IsOutdated means that the node has had a later record, or has passed this one on and got no report since. Such a
+	// record can contradict a disk, but not confirm one.
+	IsOutdated bool
+	// Displaced is the record that a passed-on one has replaced, until a leader has found its own history to cover it.
+	Displaced *evidence
 	// savedAt is a Host.clock value, or 0 for a record that an earlier process saved.
 	savedAt time.Duration `msg:"-"`
 }

@@ -576,8 +576,8 @@ func (z *watermark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
@@ -587,6 +587,16 @@ func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Selection)))
 	for za0001 := range z.Selection {
 		o = msgp.AppendUint32(o, uint32(z.Selection[za0001]))
+	}
+	o = msgp.AppendBool(o, z.IsOutdated)
+	if z.Displaced == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Displaced.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced")
+			return
+		}
 	}
 	return
 }
@@ -645,6 +655,33 @@ func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOutdated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOutdated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Displaced = nil
+		} else {
+			if z.Displaced == nil {
+				z.Displaced = new(evidence)
+			}
+			bts, err = z.Displaced.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Displaced")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -659,6 +696,11 @@ func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *witnessRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Evidence.Msgsize() + msgp.ArrayHeaderSize + (len(z.Selection) * (msgp.Uint32Size))
+	s = 1 + msgp.Uint32Size + z.Evidence.Msgsize() + msgp.ArrayHeaderSize + (len(z.Selection) * (msgp.Uint32Size)) + msgp.BoolSize
+	if z.Displaced == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Displaced.Msgsize()
+	}
 	return
 }

@@ -36,6 +36,7 @@ type Host struct {
 	outbox      outbox
 	witness     witness
 	marks       diskMarks
+	canary      canary
 	discovery   discovery
 	quarantine  quarantine
 	replicas    []*replica // Ordered by shard. Includes the tombstones of removed replicas.
@@ -172,6 +173,7 @@ func (h *Host) Advance(now time.Duration) error {
 		h.log.wal.SaveBounds()
 		h.sendSuccessions()
 		h.advanceDiscovery()
+		h.advanceCanary()
 	}
 	h.releaseWitnessResponses()
 	for _, r := range h.replicas {

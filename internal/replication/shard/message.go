@@ -148,7 +148,7 @@ type witnessMessage struct {
 	// may be frozen, so it can contradict a disk, but not confirm one.
 	IsDeselected bool
 	// HasNoRecord marks the response of a node whose own disk knows nothing of the shard. It may have its Evidence from
-	// the poller, so that too can contradict a disk, but not confirm one.
+	// the poller, or from an outdated record, so that too can contradict a disk, but not confirm one.
 	HasNoRecord bool
 	Nonce       uint64
 	Evidence    evidence
@@ -156,6 +156,8 @@ type witnessMessage struct {
 	// replaces no other, so a fork cannot erase the evidence against it.
 	Checked        position
 	CheckedRecords recordPrefix
+	// Displaced is witnessRecord.Displaced in a response. A leader whose history covers it sends it back, which deletes it.
+	Displaced *evidence
 }
 
 // bootstrapMessage asks a node to create its shards, or is the response with the state of each.
@@ -247,7 +249,7 @@ func (e *envelope) validate() error {
 	case e.IsPing || e.IsPong || e.Bootstrap != nil:
 		return nil
 	case e.Witness != nil:
-		return e.Witness.Evidence.validate()
+		return errors.Join(e.Witness.Evidence.validate(), cmp.Or(e.Witness.Displaced, &evidence{}).validate())
 	case !e.From.isValid() || !e.To.isValid():
 		return fmt.Errorf("from=%#x or to=%#x is not a member id", e.From, e.To)
 	case e.Raft != nil:

@@ -1887,8 +1887,8 @@ func (z runTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.IsResponse)
 	o = msgp.AppendBool(o, z.IsDeselected)
 	o = msgp.AppendBool(o, z.HasNoRecord)
@@ -1906,6 +1906,15 @@ func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.CheckedRecords.Length)
 	o = msgp.AppendUint32(o, z.CheckedRecords.Checksum)
+	if z.Displaced == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Displaced.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced")
+			return
+		}
+	}
 	return
 }
 
@@ -1917,8 +1926,8 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
@@ -1986,6 +1995,22 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "CheckedRecords", "Checksum")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Displaced = nil
+	} else {
+		if z.Displaced == nil {
+			z.Displaced = new(evidence)
+		}
+		bts, err = z.Displaced.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -1993,5 +2018,10 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *witnessMessage) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Uint32Size
+	if z.Displaced == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Displaced.Msgsize()
+	}
 	return
 }

@@ -14,7 +14,7 @@ import (
 const OriginFileName = "origin"
 
 // fileOrigin tells a data directory from a copy of its files, which has the same bytes but other birth times. It cannot
-// see a snapshot of the volume, or files that were overwritten in place. Each field is 0 if it is unknown.
+// see a snapshot of the volume, and canary.go covers files that were overwritten in place. Each field is 0 if it is unknown.
 type fileOrigin struct {
 	IdentityBirth int64
 	// SegmentBirth is the latest of the WAL segments that were born after their last modification. Such a file is
@@ -66,7 +66,9 @@ func (h *Host) markCopiedDirectory() error {
 	saved, loadErr := h.loadOrigin()
 	origin, findErr := h.findOrigin()
 	names, listErr := h.config.FS.List()
-	if err := errors.Join(loadErr, findErr, listErr); err != nil || !origin.isCopyOf(saved) {
+	isOverwritten, canaryErr := h.isCanaryOverwritten()
+	isCopy := origin.isCopyOf(saved) || (isOverwritten && saved.IdentityBirth != 0)
+	if err := errors.Join(loadErr, findErr, listErr, canaryErr); err != nil || !isCopy {
 		return err
 	}
 	h.config.Logger.Warn("the data directory is a copy, so without a watermark it confirms no other disk until it has caught up")
@@ -82,8 +84,12 @@ func (h *Host) markCopiedDirectory() error {
 func (h *Host) saveOrigin() error {
 	saved, loadErr := h.loadOrigin()
 	origin, findErr := h.findOrigin()
-	if err := errors.Join(loadErr, findErr); err != nil || origin == saved || origin.IdentityBirth == 0 {
+	if err := errors.Join(loadErr, findErr); err != nil || origin.IdentityBirth == 0 {
 		return err
+	}
+	h.canary.isEnabled = true
+	if h.finishCanary(recreateCanary(h.config.FS)); origin == saved {
+		return nil
 	}
 	data, err := binary.Append(nil, binary.LittleEndian, origin)
 	if err != nil {

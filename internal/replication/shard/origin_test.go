@@ -34,7 +34,7 @@ func (n *testNode) restoreFiles(backup *disk.MemoryFS, prefix string) {
 }
 
 func TestSiteOnRestoredFilesElectsNoLeader(t *testing.T) {
-	for tool, prefix := range map[string]string{"cp": "", "rsync": "wal-"} {
+	for tool, prefix := range map[string]string{"cp": "", "rsync": "wal-", "rsync --inplace": canaryName} {
 		t.Run(tool, func(t *testing.T) {
 			s := startTimedSite(t)
 			var backups, latestDisks []*disk.MemoryFS
@@ -63,6 +63,24 @@ func TestSiteOnRestoredFilesElectsNoLeader(t *testing.T) {
 			s.startAll()
 			s.requireSteadyState(3 * time.Second)
 		})
+	}
+}
+
+// The backup is from the running node, so only a later creation makes the restored modification time differ.
+func TestCanaryIsCreatedAnewWhileTheWALGrows(t *testing.T) {
+	s := startTimedSite(t)
+	node := s.nodes[0]
+	node.writeFileAt(canaryName, []byte("backed up"), 0)
+	s.runFor(canaryInterval + 2*tickInterval)
+	if data := node.readFile(canaryName); len(data) > 0 {
+		t.Errorf("canary=%q, expected a new file after writes to the WAL", data)
+	}
+	s.writeInterval = 0
+	s.runFor(3 * canaryInterval)
+	node.writeFileAt(canaryName, []byte("backed up"), 0)
+	s.runFor(3 * canaryInterval)
+	if len(node.readFile(canaryName)) == 0 {
+		t.Error("an idle node has created a new canary")
 	}
 }
 

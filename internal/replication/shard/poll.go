@@ -160,8 +160,11 @@ func (r *replica) receiveWitnessResponse(from topology.NodeID, response *witness
 	}
 	previous := r.recovery.witnessRecords[from]
 	r.recovery.witnessRecords[from] = response.Evidence.omitMembership()
+	if response.Displaced != nil {
+		r.learnEvidence(*response.Displaced)
+	}
 	if r.learnEvidence(response.Evidence); r.leadership != nil {
-		r.supervisor.handleWitnessResponse(from, previous.getPoint())
+		r.supervisor.handleWitnessResponse(from, previous.getPoint(), response.Displaced)
 	}
 	r.completePollRound()
 }

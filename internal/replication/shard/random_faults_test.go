@@ -79,10 +79,11 @@ func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 }
 
 // vouchForLostWitnessRecords ends the only stall that these faults permit: no voter has proof, and every witness has lost
-// its record to a disk fault. No node can tell that from a restore of the site.
+// its latest record to a disk fault. No node can tell that from a restore of the site.
 func (f *faultInjector) vouchForLostWitnessRecords() {
 	hasLostRecord := func(id topology.NodeID, shard topology.ShardID) bool {
-		return slices.Contains(f.damagedIDs, id) && f.nodes[id.GetIndex()].host.witness.getEvidence(shard).Committed.Index == 0
+		record := f.nodes[id.GetIndex()].host.witness.getRecord(shard)
+		return slices.Contains(f.damagedIDs, id) && (record.Evidence.Committed.Index == 0 || record.IsOutdated)
 	}
 	for _, node := range f.nodes {
 		for _, r := range node.host.replicas {

@@ -171,8 +171,16 @@ func (r *replica) hasWitnessQuorum() bool {
 		if !slices.ContainsFunc(witnesses.listConfirming(), r.shouldHaveRecord) || failpoint.IsEnabled("empty_witness_counted") {
 			hasRecord = r.hasWitnessResponded
 		}
-		return !witnesses.hasReadQuorum(hasRecord, r.hasWitnessResponded)
+		return !witnesses.hasReadQuorum(hasRecord, r.hasWitnessResponded) || r.mayHaveUnseenSuccessors(polled)
 	})
+}
+
+// mayHaveUnseenSuccessors reports whether most of the voters are drained, and the nodes that would know of their
+// replacement are silent. A site that is cut off tells only its local witnesses of one.
+func (r *replica) mayHaveUnseenSuccessors(polled membership) bool {
+	local := witnessSet{local: r.selectIndependentWitnesses(polled.Voters).local}
+	return 2*countMatches(listNodes(polled.Voters), r.host.isDrained) > len(polled.Voters) &&
+		!local.hasReadQuorum(r.hasWitnessResponded, r.hasWitnessResponded) && !failpoint.IsEnabled("drained_voters_skip_local_witnesses")
 }
 
 // shouldHaveRecord is false for a spare of the shard's site that is newer than this disk. The shard served without it.

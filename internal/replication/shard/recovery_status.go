@@ -29,6 +29,8 @@ func (r *replica) describeWait() string {
 	switch foreign := r.recovery.foreignSender; {
 	case slices.Contains(silent, foreign):
 		return fmt.Sprintf("voter=%s holds another incarnation of this shard; one of the two nodes has the wrong data directory", h.getName(foreign.getNode()))
+	case r.needsAnotherDisk() && !slices.ContainsFunc(r.newest.listVoters(), func(id memberID) bool { return r.getMemberMark(id)&markOld != 0 }):
+		return fmt.Sprintf("halted: most voters have lost writes (%s); keep their data directories, which have the damaged files in quarantine", r.describeMarks())
 	case r.needsAnotherDisk():
 		return fmt.Sprintf("halted: most voters have lost writes (%s); start them on their latest data directories", r.describeMarks())
 	case r.phase == phasePolling && !r.knowsOfCommit() && !r.getMark().isKnownLoss():
@@ -78,6 +80,9 @@ func (r *replica) describeMarks() string {
 
 func (r *replica) describeWitnessWait() string {
 	silent, confirming := r.listSilentWitnesses(), r.selectIndependentWitnesses(r.newest.Voters).listConfirming()
+	if r.mayHaveUnseenSuccessors(r.newest) {
+		confirming = r.selectIndependentWitnesses(r.newest.Voters).local
+	}
 	if !r.hasWitnessQuorum() {
 		silent = slices.DeleteFunc(silent, func(id topology.NodeID) bool { return !slices.Contains(confirming, id) })
 		if len(silent) == 0 {

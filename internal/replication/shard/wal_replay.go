@@ -60,6 +60,7 @@ func (h *Host) replayLog(damages map[topology.ShardID]replicaDamage) error {
 		failpoint.Count("corrupt_wal_suffix_dropped")
 		h.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)
 		h.counters.Rebuilds++
+		h.markRecordsOutdated()
 	} else if report.TornTail {
 		h.config.Logger.Warn("dropped an incomplete last write from the WAL")
 	}

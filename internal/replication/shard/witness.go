@@ -66,9 +66,31 @@ func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardI
 
 // saveEvidence replaces this node's record of shard.
 func (h *Host) saveEvidence(shard topology.ShardID, known evidence) {
-	if saved := h.witness.getRecord(shard); known.getPoint() != saved.Evidence.getPoint() || known.Incarnation != saved.Evidence.Incarnation {
-		h.replaceWitnessRecord(witnessRecord{Shard: shard, Evidence: known, Selection: h.selectSiteWitnesses(shard, saved.Selection), savedAt: h.clock})
+	// A leader that has not loaded the drain yet may report to a former witness, but will soon stop.
+	h.updateWitnessRecord(shard, known, h.witness.getRecord(shard).IsOutdated && h.isDeselected(shard))
+}
+
+func (h *Host) updateWitnessRecord(shard topology.ShardID, known evidence, isOutdated bool) {
+	record := h.witness.getRecord(shard)
+	if known.getPoint() != record.Evidence.getPoint() || known.Incarnation != record.Evidence.Incarnation || isOutdated != record.IsOutdated {
+		record.Shard, record.Evidence, record.IsOutdated, record.savedAt = shard, known, isOutdated, h.clock
+		record.Selection = h.selectSiteWitnesses(shard, record.Selection)
+		h.replaceWitnessRecord(record)
 	}
+}
+
+// markRecordsOutdated follows the loss of a part of the WAL, which may have held later ones.
+func (h *Host) markRecordsOutdated() {
+	for index := range h.witness.records {
+		h.witness.records[index].IsOutdated = true
+	}
+	h.saveWitnessRecords(h.witness.records)
+}
+
+// isDeselected reports whether this node is in another site than shard, and is not one of its witnesses.
+func (h *Host) isDeselected(shard topology.ShardID) bool {
+	self := h.config.Node
+	return self.GetSiteIndex() != shard.GetSiteIndex() && !slices.Contains(selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex()), self)
 }
 
 func (h *Host) replaceWitnessRecord(record witnessRecord) {
@@ -84,18 +106,22 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 		isChecked = true
 	}
 	if isReport && isChecked {
+		h.saveEvidence(shard, request.Evidence)
 		known = request.Evidence
-		h.saveEvidence(shard, known)
 	}
-	hasRecord := known.Committed.Index > 0
+	record := h.witness.getRecord(shard)
+	if request.Displaced != nil && record.Displaced != nil && request.Displaced.getPoint() == record.Displaced.getPoint() {
+		record.Displaced = nil
+		h.replaceWitnessRecord(record)
+	}
+	hasRecord := known.Committed.Index > 0 && (!record.IsOutdated || failpoint.IsEnabled("outdated_record_counted"))
 	if r := h.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
 		hasRecord = hasRecord || r.hasLog(r.id)
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
 	}
-	response := &envelope{Shard: shard, Witness: &witnessMessage{IsResponse: true, HasNoRecord: !hasRecord, Nonce: request.Nonce, Evidence: known}}
-	if self := h.config.Node; self.GetSiteIndex() != shard.GetSiteIndex() {
-		response.Witness.IsDeselected = !slices.Contains(selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex()), self)
-	}
+	response := &envelope{Shard: shard, Witness: &witnessMessage{
+		IsResponse: true, IsDeselected: h.isDeselected(shard), HasNoRecord: !hasRecord, Nonce: request.Nonce, Evidence: known, Displaced: record.Displaced,
+	}}
 	if h.witness.writtenOffset <= h.log.durableOffset || failpoint.IsEnabled("witness_responds_before_fsync") {
 		h.sendEnvelope(from, response)
 	} else if !h.isDiskStalled() {

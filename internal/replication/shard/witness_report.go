@@ -82,8 +82,11 @@ func (r *replica) mayReplaceRecord(record evidence) bool {
 
 // handleWitnessResponse repeats a report at once if the witness has refused it for a record that was not known yet, such
 // as an earlier one after a restore or damage.
-func (s *supervisor) handleWitnessResponse(from topology.NodeID, previous commitPoint) {
+func (s *supervisor) handleWitnessResponse(from topology.NodeID, previous commitPoint, displaced *evidence) {
 	r := s.replica
+	if displaced != nil && r.mayReplaceRecord(*displaced) {
+		r.sendWitnessRequest(from, witnessMessage{Displaced: displaced})
+	}
 	switch record := r.recovery.witnessRecords[from]; {
 	case s.reporter.savedIndexes == nil:
 	case record.Committed.Term == r.hardState.Term && record.Committed.Index <= r.state.applied.Index &&

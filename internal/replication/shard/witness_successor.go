@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
@@ -30,7 +31,7 @@ func (h *Host) planSuccessions() (changed []witnessRecord) {
 			record.Selection = selection
 			changed = append(changed, *record)
 		}
-		if len(record.Selection) == 0 {
+		if len(record.Selection) == 0 || record.IsOutdated {
 			continue
 		}
 		current := selectRemoteWitnesses(h.config.Cluster, record.Shard, h.config.Node.GetSiteIndex())
@@ -46,7 +47,7 @@ func subtractNodes(nodes, excluded []topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return slices.Contains(excluded, id) })
 }
 
-// sendSuccessions runs at each tick. Its reports name no checked record, so a successor accepts one only if it has none.
+// sendSuccessions runs at each tick. Its reports name no checked record, so only acceptPassedRecord lets one replace another.
 func (h *Host) sendSuccessions() {
 	if len(h.witness.successors) == 0 || h.clock < h.witness.nextSuccession {
 		return
@@ -61,11 +62,28 @@ func (h *Host) sendSuccessions() {
 
 func (h *Host) receiveSuccessionMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
 	if !message.IsResponse {
+		h.acceptPassedRecord(shard, message.Evidence)
 		h.serveWitnessRequest(from, shard, message)
 	} else if successor, found := h.witness.successors[shard]; found && successor == from {
 		delete(h.witness.successors, shard)
 		record := h.witness.getRecord(shard)
-		record.Selection = nil
+		record.Selection, record.IsOutdated = nil, true
 		h.replaceWitnessRecord(record)
 	}
+}
+
+// acceptPassedRecord updates a successor that has been a witness before, as after an undrain. Only a leader can tell
+// whether its own record is of the same history, so it keeps that too.
+func (h *Host) acceptPassedRecord(shard topology.ShardID, passed evidence) {
+	record := h.witness.getRecord(shard)
+	own := record.Evidence
+	if own.Committed.Index == 0 || areDifferentIncarnations(own.Incarnation, passed.Incarnation) {
+		return
+	}
+	latest := own
+	if own.getPoint().extendTo(passed.getPoint()) != own.getPoint() {
+		latest, record.Displaced = passed, cmp.Or(record.Displaced, new(own.omitMembership()))
+		h.witness.restoreRecords([]witnessRecord{record})
+	}
+	h.updateWitnessRecord(shard, latest, false)
 }

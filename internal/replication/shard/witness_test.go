@@ -418,3 +418,31 @@ func TestSpareIsNotNewToADiskOfAnEarlierFormat(t *testing.T) {
 	s.isDropped = nil
 	s.requireNoLeader(3 * time.Second)
 }
+
+// The lost part of its WAL may have held a later record.
+func TestWitnessWithADamagedWALConfirmsNothingUntilTheNextReport(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.runFor(5 * reportInterval)
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	witness := s.nodes[3]
+	witness.corruptLastSegment()
+	witness.start()
+	s.runFor(time.Second)
+	witness.crash()
+	s.startAll()
+	if witness.host.witness.getEvidence(0).Committed.Index == 0 {
+		t.Fatal("the damage has left no record, expected an earlier one")
+	}
+	s.requireNoLeader(3 * time.Second)
+	s.nodes[0].requireVouch()
+	s.nodes[1].requireVouch()
+	s.waitForCommit(time.Second, 0)
+	s.runFor(2 * reportInterval)
+	for _, node := range s.nodes {
+		node.crash()
+	}
+	s.startAll()
+	s.waitForCommit(3*time.Second, 0)
+}

@@ -76,8 +76,12 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
 		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.isInformed(id, 0) }
+		others := slices.DeleteFunc(simulator.listUndrainedNodes(id.GetSiteIndex()), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
+		drainedCount := simulator.countNodes(voters, func(node *node) bool { return simulator.cluster.GetNode(node.id).Drained })
+		if 2*drainedCount > len(voters) && len(others) > 0 && 2*simulator.countNodes(others, (*node).isAvailable) <= len(others) {
+			return true // The nodes that are down may have replaced these voters.
+		}
 		if len(simulator.cluster.Sites) == 1 {
-			others := slices.DeleteFunc(simulator.listUndrainedNodes(0), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
 			confirmingCount, areAllAvailable := simulator.countNodes(others, canConfirm), simulator.countNodes(others, (*node).isAvailable) == len(others)
 			mayHaveLostRecord := simulator.countNodes(others, func(node *node) bool { return node.hasReplacedDisk || node.isCorrupted }) > 0 ||
 				len(simulator.listUndrainedNodes(0)) < len(simulator.ListSiteNodes(0))

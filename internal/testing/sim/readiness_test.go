@@ -103,3 +103,28 @@ func TestWipedVoterOnAnAddedNodeIsNotReadyEarly(t *testing.T) {
 		scenario.WaitUntilReady()
 	})
 }
+
+// No peer runs that could tell the node of its replica, and its founding shards serve.
+func TestWipedAddedVoterOfAStoppedShardIsNotReady(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{9, 3}}, 100)
+	const added = 6
+	for _, id := range []topology.NodeID{0, 3, 4, 5} {
+		scenario.Drain(id)
+	}
+	scenario.RunFor(20 * time.Second)
+	for _, id := range []topology.NodeID{3, 4, 5} {
+		scenario.Undrain(id)
+	}
+	voters := scenario.getGroup(0).status.Voters
+	scenario.require(slices.Equal(voters, []topology.NodeID{1, 2, added}), "voters=%v", voters)
+	scenario.Kill(1)
+	scenario.Kill(2)
+	scenario.RunFor(30 * time.Second)
+	scenario.Kill(added)
+	scenario.WipeDisk(added)
+	scenario.Start(added)
+	for end := scenario.GetTime() + 5*time.Second; scenario.GetError() == nil && scenario.GetTime() < end; scenario.RunFor(10 * time.Millisecond) {
+		scenario.require(!scenario.nodes[added].isReady(), "the node is ready with replicas=%+v", scenario.GetStatus(added).Replicas)
+	}
+}

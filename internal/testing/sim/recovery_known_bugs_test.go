@@ -47,44 +47,21 @@ func TestKnownBugVolumeRestoreAfterACut(t *testing.T) {
 	})
 }
 
-// The remote witnesses have not heard of the new voters, which are down.
+// Two voters are replaced because they are down, and the remote witnesses have not heard of it.
 func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
-		for range founders {
-			scenario.AddSpare(0)
-		}
+		scenario.AddSpare(0)
+		scenario.AddSpare(0)
 		nodes := scenario.ListSiteNodes(0)
 		restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(nodes)
-		for _, id := range founders {
-			scenario.Drain(id)
-			scenario.pollUntil("the node holds no replica", time.Minute, func() bool { return len(scenario.GetStatus(id).Replicas) == 0 })
+		for _, id := range founders[1:] {
+			scenario.Kill(id)
+			scenario.RunFor(20 * time.Second)
 		}
 		grant := scenario.grantAtShard(0, 5)
 		scenario.stopAndBackUp((*Simulator).Crash, nodes)
 		restoreOld()
 		heal()
-		scenario.startNodes(founders)
-		scenario.requireNoLoss(0, grant)
-	})
-}
-
-// The undrained witnesses keep the records that they had when they were drained.
-func TestKnownBugVolumeRestoreAfterWitnessesWereUndrained(t *testing.T) {
-	expectScenarioFailure(t, lossSymptom, []int{3, 5}, func(scenario *scenario) {
-		remoteNodes := scenario.ListSiteNodes(1)
-		for _, id := range remoteNodes[:2] {
-			scenario.Drain(id)
-		}
-		scenario.RunFor(10 * time.Second)
-		restoreOld, grant := scenario.BackUpDisks(founders), scenario.grantAtShard(0, 5)
-		scenario.RunFor(witnessDelay)
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
-		for _, id := range remoteNodes[:2] {
-			scenario.Undrain(id)
-		}
-		scenario.RunFor(8 * time.Second)
-		scenario.stopAndBackUp((*Simulator).Kill, remoteNodes[2:])
-		restoreOld()
 		scenario.startNodes(founders)
 		scenario.requireNoLoss(0, grant)
 	})

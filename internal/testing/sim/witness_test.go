@@ -251,3 +251,105 @@ func TestIdleLeaderReportsToRestoredWitnesses(t *testing.T) {
 	scenario.startNodes(founders)
 	scenario.requireNoLoss(0, grant)
 }
+
+// The remote witnesses have not heard of the new voters, which are down.
+func TestDrainedVotersOnRestoredVolumesWaitForTheirSuccessors(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 900)
+	scenario.RunFor(3 * time.Second)
+	for range founders {
+		scenario.AddSpare(0)
+	}
+	nodes := scenario.ListSiteNodes(0)
+	restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(nodes)
+	for _, id := range founders {
+		scenario.Drain(id)
+		scenario.pollUntil("the node holds no replica", time.Minute, func() bool { return len(scenario.GetStatus(id).Replicas) == 0 })
+	}
+	grant := scenario.grantAtShard(0, 5)
+	scenario.stopAndBackUp((*Simulator).Crash, nodes)
+	restoreOld()
+	heal()
+	scenario.startNodes(founders)
+	scenario.requireNoLoss(0, grant)
+	scenario.expectStoppedShard(0, "waiting for witnesses=[s0-3 s0-4 s0-5]")
+	scenario.startNodes(nodes)
+	scenario.expectReplay(grant)
+}
+
+// undrainWitnessesDuringOutage sells while two witnesses are drained, and undrains them after the site's power loss.
+// The stopped nodes miss the undrain.
+func undrainWitnessesDuringOutage(t *testing.T, stoppedIndexes ...int) (_ *scenario, restoreOld func(), grant *Call) {
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 5}, SkipsStateChecks: true}, 900)
+	scenario.RunFor(3 * time.Second)
+	remoteNodes := scenario.ListSiteNodes(1)
+	for _, id := range remoteNodes[:2] {
+		scenario.Drain(id)
+	}
+	scenario.RunFor(10 * time.Second)
+	restoreOld, grant = scenario.BackUpDisks(founders), scenario.grantAtShard(0, 5)
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	for _, index := range stoppedIndexes {
+		scenario.Kill(remoteNodes[index])
+	}
+	for _, id := range remoteNodes[:2] {
+		scenario.Undrain(id)
+	}
+	scenario.RunFor(8 * time.Second)
+	scenario.stopAndBackUp((*Simulator).Kill, remoteNodes[2:])
+	return scenario, restoreOld, grant
+}
+
+func TestUndrainedWitnessesGetTheLatestRecordsBack(t *testing.T) {
+	t.Parallel()
+	scenario, restoreOld, grant := undrainWitnessesDuringOutage(t)
+	restoreLatest := scenario.BackUpDisks(founders)
+	restoreOld()
+	scenario.startNodes(founders)
+	scenario.requireNoLoss(0, grant)
+	scenario.expectStoppedShard(0, "halted")
+	restoreLatest()
+	scenario.startNodes(founders)
+	scenario.WaitForCommits("the latest disks are back", 0)
+}
+
+func TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown(t *testing.T) {
+	t.Parallel()
+	scenario, restoreOld, grant := undrainWitnessesDuringOutage(t, 3, 4)
+	restoreLatest := scenario.BackUpDisks(founders)
+	restoreOld()
+	scenario.startNodes(founders)
+	scenario.requireNoLoss(0, grant)
+	restoreLatest()
+	scenario.startNodes(slices.Concat(founders, scenario.ListSiteNodes(1)[3:]))
+	scenario.WaitForCommits("the successors run", 0)
+}
+
+// The drained witness has the only record of a sale, which the site has since lost in an undetected restore.
+func TestUndrainedWitnessKeepsItsRecordOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 5}, SkipsStateChecks: true}, 900)
+	scenario.RunFor(3 * time.Second)
+	witness, remoteNodes := topology.MakeNodeID(1, 0), scenario.ListSiteNodes(1)
+	restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(remoteNodes[1:])
+	scenario.grantAtShard(0, 5)
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, append(slices.Clone(founders), witness))
+	heal()
+	scenario.Drain(witness)
+	restoreOld()
+	scenario.startNodes(founders)
+	scenario.WaitForCommits("no running node knows of the sale", 0)
+	for range 10 {
+		scenario.grantAtShard(0, 1)
+	}
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.Undrain(witness)
+	scenario.Start(witness)
+	scenario.RunFor(3 * time.Second)
+	scenario.startNodes(founders)
+	scenario.RunFor(5 * time.Second)
+	scenario.expectStoppedShard(0, "another history")
+}
