@@ -149,11 +149,16 @@ func (r *replica) findHaltedNeighbor() *replica {
 		return nil
 	}
 	for _, other := range r.host.replicas {
-		if other != r && r.phase == phasePolling && r.recovery.forkTerm == 0 && other.isHalted() && other.getMark()&markDamaged == 0 {
+		if other != r && r.phase == phasePolling && r.recovery.forkTerm == 0 && (other.isHalted() || other.isHaltPending()) && other.getMark()&markDamaged == 0 {
 			return other
 		}
 	}
 	return nil
+}
+
+// isHaltPending reports whether the disk is known to be old, and only a silent voter can hold what it lacks.
+func (r *replica) isHaltPending() bool {
+	return r.phase == phasePolling && r.getMark()&markOld != 0 && r.lacksCommittedLog(r.findLongestLog(r.hasAnswered))
 }
 
 // haveAllWitnessesResponded ignores the voters, so that one which is down does not delay the other two.

@@ -168,6 +168,15 @@ func TestFaultSequences(t *testing.T) {
 	}
 }
 
+// The isolated voter delays the first shard's halt. The idle shards must not elect on the restored directories meanwhile.
+func TestIdleShardsWaitBesideAPendingHalt(t *testing.T) {
+	t.Parallel()
+	sequence := parseSequence(t, "isolate-2,back-up-and-idle,RESTORE-SITE,power-off-site")
+	if run, result := (sequenceLayout{3, 3, 3}).runSequence(sequence, nil); result != verdictRemedied {
+		t.Errorf("verdict=%q err=%v, expected verdict=%q", result, run.err, verdictRemedied)
+	}
+}
+
 // An oracle that permitted too much would let TestFaultSequences pass on any code.
 func TestOracleClassifiesKnownSequences(t *testing.T) {
 	t.Parallel()
