@@ -22,14 +22,14 @@ func (router *router) advanceRaise(current *call, response *protocol.Response) {
 		// The raise took effect before the deletion, so it keeps its id.
 		router.respond(current, &protocol.Response{Code: protocol.CodePoolNotFound})
 	case operation == protocol.OperationMint && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
-		current.rejection = code
+		current.rejection, current.isRejectionReplayed = code, response.Replayed
 		request.Query = &protocol.Query{Claim: request.Query.Claim, ClaimCallID: request.Query.ClaimCallID, Rejection: code}
 		router.startStep(current, protocol.OperationUnclaim)
 	case operation == protocol.OperationUnclaim && code == protocol.CodeOK && current.rejection == protocol.CodeCancelled:
 		// The claim was rejected in another call, for a reason that no longer holds.
 		router.startStep(current, protocol.OperationAdjust)
 	case operation == protocol.OperationUnclaim && code == protocol.CodeOK:
-		router.respond(current, &protocol.Response{Code: current.rejection})
+		router.respond(current, &protocol.Response{Code: current.rejection, Replayed: current.isRejectionReplayed})
 	default:
 		router.respond(current, response)
 	}

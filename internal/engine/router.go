@@ -45,10 +45,11 @@ type call struct {
 	token uint64
 	state callState
 	// rejection is the origin's response to a raise, while the id is being unclaimed.
-	rejection protocol.Code
-	request   protocol.Request
-	options   callOptions
-	route     *route
+	rejection           protocol.Code
+	isRejectionReplayed bool
+	request             protocol.Request
+	options             callOptions
+	route               *route
 	// The call holds an active slot of home, its first route, until it takes a slot of parkedPool.
 	home       *route
 	parkedPool string

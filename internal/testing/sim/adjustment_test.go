@@ -61,6 +61,20 @@ func TestRejectedAdjustmentLeavesItsIDToOtherParameters(t *testing.T) {
 	scenario.finish()
 }
 
+func TestOverlappingRepeatOfARefusedRaiseIsAReplay(t *testing.T) {
+	scenario := newCheckout(t, 100)
+	for _, pool := range []string{absentPool, showPool} {
+		for _, home := range scenario.GetCluster().ListShards() {
+			raise := protocol.Request{Operation: protocol.OperationAdjust, ID: scenario.MakeHomedID(home), Pool: pool, Quantity: protocol.MaxUnits}
+			first, second := scenario.SubmitUntilFinal(0, raise, nil), scenario.SubmitUntilFinal(1, raise, nil)
+			scenario.WaitForAnswers(first, second)
+			scenario.require(first.Response.Code != protocol.CodeOK && first.Response.Code == second.Response.Code, "%v and %v, expected one refusal", first, second)
+			scenario.require(first.Response.Replayed != second.Response.Replayed, "%v and %v, expected one replay", first, second)
+		}
+	}
+	scenario.finish()
+}
+
 // Each id is sent as a raise of a pool that is being created, and as a raise of another pool.
 func TestRaiseTakesEffectOnceWhileItsRejectionRacesRetries(t *testing.T) {
 	t.Parallel()
