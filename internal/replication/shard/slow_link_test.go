@@ -27,27 +27,33 @@ func (n *testNode) limitBandwidth(target topology.NodeID, bytesPerSecond int) {
 	}
 }
 
+// newSiteWithOutdatedFollower returns a site whose stopped follower needs a snapshot.
+func newSiteWithOutdatedFollower(t *testing.T, valueBytes, valueCount int) (s *testSite, leader, follower *testNode) {
+	s = newTestSite(t, 1, newTestCluster(3, 0, 3))
+	s.tuning, s.writeInterval = Tuning{LogCacheBytes: 64 << 10}, 100*time.Millisecond
+	s.model.isDivergenceAllowed = true // Skips a hash of all rows at each entry.
+	s.startAll()
+	s.requireSteadyState(5 * time.Second)
+	leader, follower = s.nodes[0], s.nodes[2]
+	follower.kill()
+	for index := range valueCount {
+		leader.runOnLoop(leader.host, func() {
+			leader.host.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, valueBytes))
+			leader.host.findReplica(0).leadership.PutRecord(fmt.Sprint("hold-", index), make([]byte, valueBytes))
+		})
+		s.runFor(20 * time.Millisecond)
+	}
+	s.runFor(time.Second)
+	return s, leader, follower
+}
+
 func TestSnapshotCrossesASlowLink(t *testing.T) {
 	const valueBytes, valueCount = 32 << 10, 256 // Of the rows, and of the records.
 	for _, megabitsPerSecond := range []int{2, 20} {
 		for _, isUrgent := range []bool{false, true} {
 			t.Run(fmt.Sprintf("megabitsPerSecond=%d isUrgent=%t", megabitsPerSecond, isUrgent), func(t *testing.T) {
 				t.Parallel()
-				s := newTestSite(t, 1, newTestCluster(3, 0, 3))
-				s.tuning, s.writeInterval = Tuning{LogCacheBytes: 64 << 10}, 100*time.Millisecond
-				s.model.isDivergenceAllowed = true // Skips a hash of all rows at each entry.
-				s.startAll()
-				s.requireSteadyState(5 * time.Second)
-				leader, follower := s.nodes[0], s.nodes[2]
-				follower.kill()
-				for index := range valueCount {
-					leader.runOnLoop(leader.host, func() {
-						leader.host.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, valueBytes))
-						leader.host.findReplica(0).leadership.PutRecord(fmt.Sprint("hold-", index), make([]byte, valueBytes))
-					})
-					s.runFor(20 * time.Millisecond)
-				}
-				s.runFor(time.Second)
+				s, leader, follower := newSiteWithOutdatedFollower(t, valueBytes, valueCount)
 				if isUrgent {
 					s.nodes[1].kill()
 				}
@@ -62,5 +68,16 @@ func TestSnapshotCrossesASlowLink(t *testing.T) {
 				s.waitForCommit(2*time.Second, 0)
 			})
 		}
+	}
+}
+
+func TestVoterIsNotHealthyUntilItHasItsSnapshot(t *testing.T) {
+	const valueBytes, valueCount = 32 << 10, 256
+	s, leader, follower := newSiteWithOutdatedFollower(t, valueBytes, valueCount)
+	leader.limitBandwidth(follower.id, 2<<20)
+	follower.start()
+	s.waitUntil(20*time.Second, "every voter is healthy", func() bool { return leader.host.GetStatus()[0].HealthyVoterCount == 3 })
+	if rowCount := follower.host.findReplica(0).state.rows.CountRows(); rowCount < valueCount {
+		t.Errorf("a healthy voter has rowCount=%d, expected %d", rowCount, valueCount)
 	}
 }

@@ -33,7 +33,7 @@ type ReplicaStatus struct {
 	HasLeader bool
 	Voters    []topology.NodeID
 	Learners  []topology.NodeID
-	// HealthyVoterCount counts, on a leader, the Voters that have made progress within stallTimeout.
+	// HealthyVoterCount counts, on a leader, the proven Voters that need no snapshot and have made progress within stallTimeout.
 	HealthyVoterCount int
 	// OutgoingVoters are the previous Voters while the membership is joint.
 	OutgoingVoters []topology.NodeID
@@ -179,9 +179,18 @@ func (r *replica) describeRole() string {
 func (s *supervisor) countHealthyVoters() int {
 	healthyCount := len(s.replica.newest.Voters)
 	for _, voters := range s.replica.newest.listVoterSets() {
-		healthyCount = min(healthyCount, countMatches(voters, func(id memberID) bool { return s.getTimeWithoutProgress(id) < stallTimeout }))
+		healthyCount = min(healthyCount, countMatches(voters, s.isHealthyVoter))
 	}
 	return healthyCount
+}
+
+// isHealthyVoter is false while a voter catches up, because operators stop the next node once all are healthy.
+func (s *supervisor) isHealthyVoter(id memberID) bool {
+	if id == s.replica.id {
+		return true
+	}
+	voter := s.getFollower(id)
+	return voter.isProven && voter.match >= s.replica.log.compacted.Index && s.getTimeWithoutProgress(id) < stallTimeout
 }
 
 func (r *replica) isCommitStalled() bool {
