@@ -12,4 +12,7 @@ since one can fall into an election.
 
 **Test.** `TestVoterIsNotHealthyUntilItHasItsSnapshot`. Before the fix, the healthy voter had 2 of 256 rows.
 
+**A test that the fix broke.** `TestFollowerWithHungDiskIsReportedAndReplaced` allowed 15 s from the report of a hung disk to the voter's replacement.
+The fix moves the report from 5.95 s after the hang to 3.1 s, and the replacement stays at 18.4 to 18.5 s. The test now allows 20 s from the hang; it had allowed 20.95 s.
+
 **Cost.** A shard is reported as degraded after an election, until each follower has acknowledged an entry.

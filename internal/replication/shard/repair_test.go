@@ -44,11 +44,12 @@ func (s *testSite) waitForJointMembership() {
 func TestFollowerWithHungDiskIsReportedAndReplaced(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.nodes[1].maxDiskDelay = time.Hour
+	replacementDeadline := s.now + 20*time.Second
 	s.waitUntil(2*stallTimeout, "node 1 reports its disk", func() bool {
 		status := s.nodes[1].host.GetStatus()[0]
 		return status.IsStalled && status.Problem != "" && s.nodes[0].host.GetStatus()[0].HealthyVoterCount == 2
 	})
-	s.waitForVoters(15*time.Second, 0, 2, 3)
+	s.waitForVoters(replacementDeadline-s.now, 0, 2, 3)
 	s.nodes[2].restartWith(s.nodes[2].fs)
 	s.waitForCommit(time.Second, 0)
 }
