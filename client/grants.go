@@ -33,9 +33,6 @@ const (
 	StateReleased  State = "released"
 	StateExpired   State = "expired"
 	StateNone      State = "none"
-	// StateReleasing means that a release, cancel or expiry waits for an unreachable shard. Its units still count in
-	// Grant.Remaining, but may have been sold again.
-	StateReleasing State = "releasing"
 )
 
 // GrantRequest asks for units of a pool.

@@ -72,6 +72,8 @@ var failpoints = []entry{
 	{"handoff_lost_at_failover", "testing/sim", "TestHandoffTakesEffectOnceDespiteFault"},
 	{"home_frees_units_too", "testing/sim", seedsTest},
 	{"count_below_zero", "testing/sim", seedsTest},
+	{"detached_units_stay_counted", "testing/sim", "TestHandoffInFlightEndsDuringCut"},
+	{"settlement_frees_units_twice", "testing/sim", "TestHandoffInFlightEndsDuringCut"},
 
 	// Recovery and membership (spec/recovery.md)
 	{"poll_one_voter", "replication/shard", "TestRestoredVoterWaitsForSilentVoter"},
@@ -135,6 +137,8 @@ var rarePaths = []entry{
 	{"uncommitted_response_dropped", "testing/sim", seedsTest},
 	{"late_duplicate_of_rejected_call", "testing/sim", seedsTest},
 	{"expiry_precedes_call", "testing/sim", seedsTest},
+	{"count_only_release_at_home", "testing/sim", seedsTest},
+	{"count_only_release_at_target", "testing/sim", seedsTest},
 	{"unforced_deletion_acquired_all_units", "testing/sim", seedsTest},
 	{"slow_leader_yields", "replication/shard", "TestLeaderWithSlowDiskYields"},
 	{"acknowledged_entries_missing", "testing/sim", seedsTest},

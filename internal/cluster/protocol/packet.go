@@ -230,6 +230,8 @@ const (
 	HandoffRequest HandoffKind = iota
 	HandoffApplied
 	HandoffRejected
+	// HandoffCancel requests the saved decision, or else a rejection.
+	HandoffCancel
 )
 
 // Handoff is a message of spec/handoff.md. ID is unique among the home shard's handoffs.
@@ -246,6 +248,8 @@ type Handoff struct {
 	Lateness time.Duration
 	// NextTarget is a hint in a rejection.
 	NextTarget topology.ShardID
+	// IsCountOnly is set in a request that must lower the target's count without freeing units.
+	IsCountOnly bool
 }
 
 // LeaseRequest asks another site's broker for its floor, or the own site's for a bound: see spec/sold-out.md.

@@ -802,8 +802,8 @@ func (z *ForwardedResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.ID)
@@ -812,6 +812,7 @@ func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Age)
 	o = msgp.AppendDuration(o, z.Lateness)
 	o = msgp.AppendUint32(o, uint32(z.NextTarget))
+	o = msgp.AppendBool(o, z.IsCountOnly)
 	return
 }
 
@@ -823,8 +824,8 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -875,13 +876,18 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.NextTarget = topology.ShardID(zb0003)
 	}
+	z.IsCountOnly, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsCountOnly")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Handoff) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

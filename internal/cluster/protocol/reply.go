@@ -19,5 +19,5 @@ func (notice PoolNotice) isRequest() bool {
 }
 
 func (handoff Handoff) isRequest() bool {
-	return handoff.Kind == HandoffRequest
+	return handoff.Kind == HandoffRequest || handoff.Kind == HandoffCancel
 }

@@ -133,8 +133,6 @@ const (
 	StateConfirmed State = 2
 	StateReleased  State = 3
 	StateExpired   State = 4
-	// StateReleasing is never stored. A read reports it while the effect of a release or expiry is undecided.
-	StateReleasing State = 5
 )
 
 // Grant describes an id. Pool is "" and Quantity is 0 if a cancel overtook the grant request.
@@ -205,8 +203,8 @@ type PoolCounters struct {
 	// Burned is the burns that this shard has passed to the origin, or minus those that the origin has
 	// received.
 	Burned int64
-	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved. The
-	// shard's count in spec/sold-out.md is Allocated - Limit - Burned + ReportedCount.
+	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved, plus
+	// the shard's ledger.PoolRow.CountOffset. Its count in spec/sold-out.md is Allocated - Limit - Burned + ReportedCount.
 	ReportedCount int64
 	Allocated     int64
 	Held          int64
@@ -219,6 +217,10 @@ type PoolCounters struct {
 	HasOverdraft bool
 	// HasRecentCredit is set unless the shard is known to have received no rights for RecentCreditInterval.
 	HasRecentCredit bool
+	// HasDetachedHandoff is set while the sum of Allocated may include the units of a completed release.
+	HasDetachedHandoff bool
+	// HadDetachedHandoff stays set for RecentCreditInterval longer, because the handoff's target may have been read earlier.
+	HadDetachedHandoff bool
 }
 
 // RecentCreditInterval exceeds the usual time between the first and the last reading in a sum of PoolCounters.

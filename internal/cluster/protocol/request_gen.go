@@ -460,8 +460,8 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Burned)
@@ -485,6 +485,8 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasOverdraft)
 	o = msgp.AppendBool(o, z.HasRecentCredit)
+	o = msgp.AppendBool(o, z.HasDetachedHandoff)
+	o = msgp.AppendBool(o, z.HadDetachedHandoff)
 	return
 }
 
@@ -496,8 +498,8 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.Pool, bts, err = msgp.ReadStringBytes(bts)
@@ -601,13 +603,23 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasRecentCredit")
 		return
 	}
+	z.HasDetachedHandoff, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasDetachedHandoff")
+		return
+	}
+	z.HadDetachedHandoff, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HadDetachedHandoff")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolCounters) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.KnownLimit.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.KnownLimit.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -37,6 +37,7 @@ type decrement struct {
 	isCombining    bool
 	uncoveredUnits int64
 
+	// handoff is the saved one that has no response yet, or nil. In a stage other than stageHandedOff, its target is cut off.
 	handoff      *ledger.HandoffRow
 	handoffTimer retry.Timer
 	// nextHandoffAt paces the attempts after a rejection that named a suspected target.
@@ -45,6 +46,11 @@ type decrement struct {
 
 func (decrement *decrement) isMint() bool {
 	return decrement.call.request.Operation == protocol.OperationMint
+}
+
+// isMatchable reports whether a request at this shard can take the decrement's units. Minted ones are spread over the sites.
+func (decrement *decrement) isMatchable() bool {
+	return !decrement.isMint() && !decrement.isCountOnly()
 }
 
 // getNeededSlack returns the units by which the decrement is lowering the floors.

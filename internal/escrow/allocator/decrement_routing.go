@@ -12,12 +12,8 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
-const (
-	// maxInvalidationPause is the longest that waiting requests can postpone a decrement's invalidation.
-	maxInvalidationPause = 2 * lease.Duration
-	// undecidedReadDelay outlasts a search and the leases of an unreachable holder.
-	undecidedReadDelay = release.MaxSearchTime + lease.Duration
-)
+// maxInvalidationPause is the longest that waiting requests can postpone a decrement's invalidation.
+const maxInvalidationPause = 2 * lease.Duration
 
 // advanceDecrements moves each waiting decrement to its next stage when due, and returns the next deadline.
 func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
@@ -42,16 +38,17 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 			wakeAt = min(wakeAt, allocator.handOffShortfall(pool, current))
 		case current.stage == stageSearching && (!isPaused || current.lateness+now-current.call.arrivedAt >= maxInvalidationPause):
 			isPaused = false // One at a time, the postponed decrements would be a stream again, only a later one.
-			current.stage, current.isCombining = stageInvalidating, !current.isMint()
+			current.stage, current.isCombining = stageInvalidating, current.isMatchable()
 			allocator.Counters.InvalidatingReleases++
 		}
 		if current.stage == stageInvalidating {
 			spareCount -= current.units
 		}
 		if current.stage == stageHandedOff {
-			allocator.repeatHandoff(pool, current)
+			request := protocol.Handoff{Kind: protocol.HandoffRequest, Age: now - current.call.arrivedAt, Lateness: current.lateness}
+			allocator.repeatHandoff(pool, current.handoff, &current.handoffTimer, request)
 		}
-		allocator.serveBlockedReads(pool, current)
+		allocator.serveBlockedReads(current)
 		switch {
 		case !current.call.isParked:
 		case current.stage == stageHandedOff || !isCovered: // A handoff can wait for as long as a cut lasts.
@@ -64,33 +61,26 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 	return wakeAt
 }
 
-// serveBlockedReads responds to the reads behind a release that is taking long. It has had no effect unless it is
-// handed off, and only the target knows then. Those reads, and those of an overdue hold, get StateReleasing once the
-// release has waited for longer than any lease lasts.
-func (allocator *Allocator) serveBlockedReads(pool *pool, current *decrement) {
+// serveBlockedReads responds to the reads behind a release that is taking long. It has had no effect unless it has a
+// handoff, and only the target knows then. The reads of an overdue hold must wait for its expiry.
+func (allocator *Allocator) serveBlockedReads(current *decrement) {
 	owner, record := current.call, &current.record
-	if !owner.isParked || len(owner.blockedCalls) == 0 || current.isMint() || pool.rights.Account.IsDeleted() {
-		return
-	}
-	grant, minAge := record.Describe(owner.request.ID), release.MaxSearchTime
-	if current.stage == stageHandedOff || (record.State == protocol.StateHeld && allocator.getTimeToExpiry(record) <= 0) {
-		grant.State, minAge = protocol.StateReleasing, undecidedReadDelay
-	}
-	if allocator.now.Monotonic-owner.arrivedAt < minAge {
+	if !owner.isParked || current.handoff != nil || current.isMint() || allocator.now.Monotonic-owner.arrivedAt < release.MaxSearchTime ||
+		(record.State == protocol.StateHeld && allocator.getTimeToExpiry(record) <= 0) {
 		return
 	}
 	owner.blockedCalls = slices.DeleteFunc(owner.blockedCalls, func(blocked *call) bool {
 		isRead := blocked.request.Operation == protocol.OperationGetGrant
 		if isRead {
 			allocator.releaseSlot(blocked)
-			allocator.completeCall(blocked, &protocol.Response{Code: protocol.CodeOK, Grant: grant})
+			allocator.completeCall(blocked, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(owner.request.ID)})
 		}
 		return isRead
 	})
 }
 
 func (allocator *Allocator) routeDecrement(pool *pool, router *release.Router, current *decrement, olderCount int) release.Decision {
-	if current.stage == stageHandedOff || current.isMint() {
+	if current.stage == stageHandedOff || !current.isMatchable() {
 		return release.Decision{Action: release.ActionEscalate}
 	}
 	now := allocator.now.Monotonic

@@ -32,11 +32,15 @@ func (allocator *Allocator) handOff(pool *pool, current *decrement, target topol
 		return
 	}
 	current.stage, current.isCombining, current.searchStartedAt, current.handoffTimer = stageHandedOff, false, 0, retry.Timer{}
-	current.handoff = &ledger.HandoffRow{
+	row := &ledger.HandoffRow{
 		ID: allocator.takeHandoffID(), Target: uint32(target), Pool: pool.name, Units: current.units,
 		Operation: request.Operation, ReleaseID: request.ReleaseID, Quantity: request.Quantity,
 	}
-	allocator.ledger.BeginHandoff(request.ID, current.handoff)
+	if previous := current.handoff; previous != nil {
+		row.PreviousID, row.PreviousTarget = previous.ID, previous.Target
+	}
+	current.handoff = row
+	allocator.ledger.BeginHandoff(request.ID, row)
 	allocator.Counters.HandedOffReleases++
 }
 
@@ -56,11 +60,15 @@ func (allocator *Allocator) resumeHandoffs() {
 		return
 	}
 	for _, loaded := range allocator.ledger.GetLoadedHandoffs() {
+		row, pool := loaded.Row, allocator.touchPool(loaded.Row.Pool)
+		if row.IsDetached() {
+			pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: row})
+			continue
+		}
 		record, _, err := allocator.ledger.GetRecord(loaded.GrantID)
 		if allocator.failOn(err) {
 			return
 		}
-		row, pool := loaded.Row, allocator.touchPool(loaded.Row.Pool)
 		resumed := allocator.parkWithoutLimit(pool, &call{
 			isInternal: true, arrivedAt: allocator.now.Monotonic,
 			request: protocol.Request{Operation: row.Operation, ID: loaded.GrantID, ReleaseID: row.ReleaseID, Quantity: row.Quantity},
@@ -69,16 +77,15 @@ func (allocator *Allocator) resumeHandoffs() {
 	}
 }
 
-// repeatHandoff sends a handoff's request if it is due. A handoff never times out.
-func (allocator *Allocator) repeatHandoff(pool *pool, current *decrement) {
-	row, target, now := current.handoff, topology.ShardID(current.handoff.Target), allocator.now.Monotonic
+// repeatHandoff completes message from row, and sends it if timer is due. A handoff never times out.
+func (allocator *Allocator) repeatHandoff(pool *pool, row *ledger.HandoffRow, timer *retry.Timer, message protocol.Handoff) {
+	target, now := topology.ShardID(row.Target), allocator.now.Monotonic
 	targetTerm := allocator.outbox.GetLeaderTerm(target)
-	if current.handoffTimer.GetDueTime(now, retry.Interval, allocator.outbox, target) <= now && allocator.outbox.IsReachable(target) {
-		current.handoffTimer.RecordSend(now, targetTerm)
-		allocator.sendHandoff(target, protocol.Handoff{
-			Pool: row.Pool, Kind: protocol.HandoffRequest, ID: row.ID, Units: row.Units,
-			CreatedLimit: pool.rights.Account.GetCreatedLimit(), Age: now - current.call.arrivedAt, Lateness: current.lateness,
-		})
+	if timer.GetDueTime(now, retry.Interval, allocator.outbox, target) <= now && allocator.outbox.IsReachable(target) {
+		timer.RecordSend(now, targetTerm)
+		message.Pool, message.ID, message.Units, message.IsCountOnly = row.Pool, row.ID, row.Units, row.IsCountOnly()
+		message.CreatedLimit = pool.rights.Account.GetCreatedLimit()
+		allocator.sendHandoff(target, message)
 	}
 }
 
@@ -89,7 +96,7 @@ func (allocator *Allocator) sendHandoff(to topology.ShardID, message protocol.Ha
 
 func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protocol.Handoff) {
 	pool := allocator.touchPool(message.Pool)
-	if message.Kind != protocol.HandoffRequest {
+	if message.Kind == protocol.HandoffApplied || message.Kind == protocol.HandoffRejected {
 		allocator.endHandoff(pool, from, message)
 		return
 	}
@@ -99,7 +106,14 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 		isDecided = isDecided && !isApplied
 	}
 	switch {
-	case allocator.failOn(err) || allocator.parkedByID[key] != nil:
+	case allocator.failOn(err):
+	case !isDecided && message.Kind == protocol.HandoffCancel:
+		allocator.rejectHandoff(key, foreign, from)
+		if parked := allocator.parkedByID[key]; parked != nil {
+			allocator.completeWithCode(parked, protocol.CodeOK)
+			pool.dropFinishedCalls()
+		}
+	case allocator.parkedByID[key] != nil:
 	case isDecided && isApplied:
 		allocator.respondToHandoff(foreign, protocol.HandoffApplied, 0)
 	case isDecided:
@@ -121,7 +135,7 @@ func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protoc
 }
 
 func (allocator *Allocator) applyHandoff(pool *pool, current *decrement) {
-	pool.rights.Account.ApplyHandoff(current.call.request.ID, current.units)
+	pool.rights.Account.ApplyHandoff(current.call.request.ID, current.units, current.isCountOnly())
 	if home := current.foreign.home; !allocator.isInOwnSite(home) {
 		pool.rights.Account.SetLender(home)
 	}
@@ -142,26 +156,50 @@ func (allocator *Allocator) respondToHandoff(foreign *foreignRelease, kind proto
 
 func (allocator *Allocator) endHandoff(pool *pool, from topology.ShardID, response *protocol.Handoff) {
 	index := slices.IndexFunc(pool.decrements, func(current *decrement) bool {
-		return current.stage == stageHandedOff && current.handoff.ID == response.ID
+		return current.handoff != nil && current.handoff.ID == response.ID
 	})
 	if index < 0 {
+		allocator.settleDetachedHandoff(pool, response)
 		return
 	}
 	ended := pool.decrements[index]
-	allocator.ledger.EndHandoff(ended.call.request.ID)
 	if response.Kind == protocol.HandoffRejected {
-		if ended.stage = stageSearching; allocator.outbox.IsSuspected(response.NextTarget) {
-			ended.nextHandoffAt = allocator.now.Monotonic + retry.Interval
-		} else if response.NextTarget != allocator.shard && !pool.rights.Account.IsDeleted() && allocator.verifyPath(from, response.NextTarget) {
-			allocator.handOff(pool, ended, response.NextTarget)
-		}
+		allocator.handleRejection(pool, ended, from, response.NextTarget)
 		return
 	}
-	allocator.applyDecrement(pool, ended, ended.call)
-	if !failpoint.IsEnabled("home_frees_units_too") {
-		pool.rights.Account.RetainUnits(ended.units)
+	if ended.handoff.IsCountOnly() {
+		allocator.detachHandoff(pool, ended.handoff.GetPrevious())
 	}
+	allocator.finishHandedOffRelease(pool, ended)
 	pool.decrements = slices.Delete(pool.decrements, index, index+1)
+}
+
+func (allocator *Allocator) handleRejection(pool *pool, rejected *decrement, from, nextTarget topology.ShardID) {
+	id := rejected.call.request.ID
+	if rejected.handoff.IsCountOnly() {
+		rejected.handoff, rejected.handoffTimer = rejected.handoff.GetPrevious(), retry.Timer{}
+		allocator.ledger.BeginHandoff(id, rejected.handoff)
+		if !allocator.isCutOff(pool, topology.ShardID(rejected.handoff.Target)) {
+			return
+		}
+	} else {
+		rejected.handoff = nil
+		allocator.ledger.EndHandoff(id)
+	}
+	if rejected.stage = stageSearching; allocator.outbox.IsSuspected(nextTarget) {
+		rejected.nextHandoffAt = allocator.now.Monotonic + retry.Interval
+	} else if nextTarget != allocator.shard && !pool.rights.Account.IsDeleted() && allocator.verifyPath(from, nextTarget) {
+		allocator.handOff(pool, rejected, nextTarget)
+	}
+}
+
+// finishHandedOffRelease updates the grant's record and responds, but frees no units.
+func (allocator *Allocator) finishHandedOffRelease(pool *pool, current *decrement) {
+	allocator.ledger.EndHandoff(current.call.request.ID)
+	allocator.applyDecrement(pool, current, current.call)
+	if !failpoint.IsEnabled("home_frees_units_too") {
+		pool.rights.Account.RetainUnits(current.units)
+	}
 }
 
 // verifyPath reports whether the link to the site of a rejection's next target has just worked, and otherwise probes

@@ -59,7 +59,7 @@ func (allocator *Allocator) applyDecrements(pool *pool) bool {
 			continue
 		}
 		olderSlack += current.getNeededSlack()
-		if current.isMint() || len(requests.requests) == 0 {
+		if !current.isMatchable() || len(requests.requests) == 0 {
 			continue
 		}
 		if group = append(group, current); len(group) == maxGroupSize {
@@ -87,8 +87,7 @@ func (allocator *Allocator) applyGroup(pool *pool, group []*decrement, requests 
 		if failpoint.IsEnabled("match_leaves_units") {
 			minUnits = 1
 		}
-		// Minted units are spread over the sites, so no request can be their match.
-		if len(requests.requests) > 0 && !group[0].isMint() {
+		if len(requests.requests) > 0 && group[0].isMatchable() {
 			matched = requests.TakeMatch(minUnits, units+pool.getSpareUnits())
 		}
 		if len(matched) == 0 {
@@ -97,7 +96,11 @@ func (allocator *Allocator) applyGroup(pool *pool, group []*decrement, requests 
 		allocator.Counters.MatchedReleases += uint64(len(group))
 	}
 	for _, current := range group {
-		allocator.applyDecrement(pool, current, current.call)
+		if current.handoff != nil {
+			allocator.applyCountOnly(pool, current)
+		} else {
+			allocator.applyDecrement(pool, current, current.call)
+		}
 	}
 	for _, index := range matched {
 		allocator.consumeUnits(pool, requests.requests[index])

@@ -25,8 +25,9 @@ type pool struct {
 	isGathering bool
 	// priority is the position that the waiters with priority share. It is the first one's, but outlasts its timeout:
 	// if all sites' positions kept moving, each would yield to the outdated position of another.
-	priority   protocol.Priority
-	decrements []*decrement
+	priority         protocol.Priority
+	decrements       []*decrement
+	detachedHandoffs []*detachedHandoff
 	// neededSlack is the uncovered units of the decrements that are invalidating leases.
 	neededSlack int64
 	// deferredExpiries are the ids of overdue holds whose expiries found no slot.
@@ -128,7 +129,7 @@ func (allocator *Allocator) isInOwnSite(shard topology.ShardID) bool {
 // advancePool runs a pool's state machines in the order that wastes least: local requests use units
 // before peers get them, and releases use slack before a new lease removes it.
 func (allocator *Allocator) advancePool(pool *pool) {
-	now, wakeAt := allocator.now.Monotonic, allocator.resumeExpiries(pool)
+	now, wakeAt := allocator.now.Monotonic, min(allocator.resumeExpiries(pool), allocator.advanceHandoffs(pool))
 	for isProgressing := true; isProgressing && pool.hasWaitingRequests() && !pool.rights.Account.IsDeleted(); {
 		isProgressing = allocator.grantWaiters(pool) || allocator.applyDecrements(pool)
 	}
@@ -200,7 +201,7 @@ func (allocator *Allocator) failPoolRequests(pool *pool) {
 	}
 	for _, decrement := range pool.decrements {
 		// A handoff may have been applied before the deletion, so it still needs its answer.
-		if decrement.stage != stageHandedOff {
+		if decrement.handoff == nil {
 			allocator.completeWithCode(decrement.call, protocol.CodePoolNotFound)
 		}
 	}

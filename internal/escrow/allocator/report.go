@@ -33,6 +33,8 @@ func (allocator *Allocator) executeReadPools(current *call) {
 		counters := account.GetCounters(query.IncludeLinks)
 		counters.KnownLimit = account.DescribeLimit(allocator.shard)
 		counters.HasRecentCredit = allocator.now.Monotonic-max(account.CreditedAt, allocator.termStartedAt) < protocol.RecentCreditInterval
+		counters.HadDetachedHandoff = counters.HasDetachedHandoff ||
+			account.GetRow().DetachedCount > 0 && allocator.now.Monotonic-max(account.SettledAt, allocator.termStartedAt) < protocol.RecentCreditInterval
 		report.Pools[index] = counters
 	}
 	allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})

@@ -7,8 +7,8 @@ import (
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:replace protocol.Operation with:uint8
-//msgp:tuple HandoffRow LeaseHolder AnswerRow Record ReleaseRecord
-//msgp:vartuple Identity PoolRow LinkRow
+//msgp:tuple LeaseHolder AnswerRow Record ReleaseRecord
+//msgp:vartuple Identity PoolRow LinkRow HandoffRow
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.SiteSet with:uint64
 //msgp:replace protocol.State with:uint8
@@ -24,7 +24,7 @@ const (
 	pinRowPrefix      = "k" // + big-endian peer: that peer's incarnation
 	poolRowPrefix     = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
 	linkRowPrefix     = "l" // + big-endian peer + pool name: LinkRow
-	handoffRowPrefix  = "o" // + grant id: HandoffRow
+	handoffRowPrefix  = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
 	holdRowPrefix     = "h" // + id: expiry in Unix milliseconds
 	answerRowPrefix   = "a" // + big-endian slot: AnswerRow
 )
@@ -96,6 +96,11 @@ type PoolRow struct {
 	IncludedBurns []protocol.BurnTotal
 	// NeedsOverdraft is set at a broker until the origin has granted its overdraft.
 	NeedsOverdraft bool
+	// CountOffset is the units of the handoffs that were settled here, less those of the count-only releases applied here.
+	CountOffset int64
+	// DetachedCount and SettledCount are cumulative numbers of this shard's handoffs.
+	DetachedCount uint64
+	SettledCount  uint64
 }
 
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.
@@ -174,15 +179,21 @@ type ReleaseRecord struct {
 	Remaining int64
 }
 
-// HandoffRow is a release whose fate another shard decides. It locks the grant's id.
+// HandoffRow is a release whose fate another shard decides. It locks the grant's id, unless it is detached.
 type HandoffRow struct {
 	ID         uint64
 	Target     uint32
 	MayPublish bool // Unused since format 3.
 	Pool       string
 	Units      int64
-	// These are the request that the release answers.
+	// These are the request that the release answers. A detached handoff has none.
 	Operation protocol.Operation
 	ReleaseID string
 	Quantity  int64
+
+	// Format 3 ends here.
+
+	// These are set in a count-only handoff, and name the unanswered one that it follows.
+	PreviousID     uint64
+	PreviousTarget uint32
 }

@@ -70,8 +70,8 @@ func (z *AnswerRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HandoffRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint32(o, z.Target)
 	o = msgp.AppendBool(o, z.MayPublish)
@@ -80,6 +80,8 @@ func (z *HandoffRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendString(o, z.ReleaseID)
 	o = msgp.AppendInt64(o, z.Quantity)
+	o = msgp.AppendUint64(o, z.PreviousID)
+	o = msgp.AppendUint32(o, z.PreviousTarget)
 	return
 }
 
@@ -91,53 +93,98 @@ func (z *HandoffRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Target, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	z.MayPublish, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MayPublish")
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Units")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Operation")
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		z.Operation = protocol.Operation(zb0002)
-	}
-	z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ReleaseID")
-		return
-	}
-	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quantity")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Target, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayPublish, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayPublish")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Operation")
+				return
+			}
+			z.Operation = protocol.Operation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReleaseID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PreviousID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PreviousTarget, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousTarget")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -145,7 +192,7 @@ func (z *HandoffRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HandoffRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.ReleaseID) + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.ReleaseID) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -463,8 +510,8 @@ func (z *LinkRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -493,6 +540,9 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.NeedsOverdraft)
+	o = msgp.AppendInt64(o, z.CountOffset)
+	o = msgp.AppendUint64(o, z.DetachedCount)
+	o = msgp.AppendUint64(o, z.SettledCount)
 	return
 }
 
@@ -682,6 +732,30 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CountOffset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CountOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DetachedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DetachedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SettledCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettledCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -696,11 +770,11 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolRow) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.IncludedBurns {
 		s += z.IncludedBurns[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

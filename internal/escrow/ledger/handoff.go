@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -48,11 +49,64 @@ func (ledger *Ledger) GetHandoffDecision(key string) (isApplied, found bool, err
 	return isApplied, found, err
 }
 
-// ApplyHandoff frees units that were granted at the home shard, for an undecided handoff.
-func (pool *Pool) ApplyHandoff(key string, units int64) {
+// ApplyHandoff releases units that were granted at the home shard, for an undecided handoff.
+func (pool *Pool) ApplyHandoff(key string, units int64, isCountOnly bool) {
+	if isCountOnly {
+		failpoint.Count("count_only_release_at_target")
+		pool.LowerCount(units)
+	} else {
+		pool.freeUnits(units)
+	}
+	pool.ledger.store.PutRecord(key, msgp.AppendBool(nil, true))
+}
+
+func (pool *Pool) freeUnits(units int64) {
 	pool.addFree(units)
 	pool.editRow().Allocated -= units
-	pool.ledger.store.PutRecord(key, msgp.AppendBool(nil, true))
+}
+
+// LowerCount applies a count-only release: no sold-out proof counts its units any more, but it creates no rights.
+func (pool *Pool) LowerCount(units int64) {
+	if !failpoint.IsEnabled("detached_units_stay_counted") {
+		pool.editRow().CountOffset -= units
+	}
+}
+
+// IsCountOnly reports whether the handoff follows an unanswered one.
+func (row *HandoffRow) IsCountOnly() bool { return row.PreviousID != 0 }
+
+// GetPrevious returns the unanswered handoff that a count-only one follows.
+func (row *HandoffRow) GetPrevious() *HandoffRow {
+	previous := *row
+	previous.ID, previous.Target, previous.PreviousID, previous.PreviousTarget = row.PreviousID, row.PreviousTarget, 0, 0
+	return &previous
+}
+
+// IsDetached reports whether the handoff's release has completed.
+func (row *HandoffRow) IsDetached() bool { return row.Operation == 0 }
+
+func (row *HandoffRow) getDetachedKey() string {
+	return GetHandoffKey(topology.ShardID(row.Target), row.ID)
+}
+
+// DetachHandoff saves an unanswered handoff apart from its grant. A count-only release of its units must have been applied.
+func (pool *Pool) DetachHandoff(row *HandoffRow) HandoffRow {
+	detached := HandoffRow{ID: row.ID, Target: row.Target, Pool: row.Pool, Units: row.Units}
+	pool.editRow().DetachedCount++
+	pool.ledger.BeginHandoff(detached.getDetachedKey(), &detached)
+	return detached
+}
+
+// SettleHandoff ends a detached handoff. The units are freed here unless its target has applied it. Either lowers a count
+// for the second time, so the count-only release is undone.
+func (pool *Pool) SettleHandoff(detached *HandoffRow, isApplied bool) {
+	if !isApplied || failpoint.IsEnabled("settlement_frees_units_twice") {
+		pool.freeUnits(detached.Units)
+	}
+	row := pool.editRow()
+	row.CountOffset += detached.Units
+	row.SettledCount++
+	pool.ledger.EndHandoff(detached.getDetachedKey())
 }
 
 // RejectHandoff ensures that an undecided handoff is never applied.

@@ -13,6 +13,8 @@ type Pool struct {
 	Name string
 	// CreditedAt is the monotonic time at which rights last arrived in this term, or 0. The leader sets it, and it is not stored.
 	CreditedAt time.Duration
+	// SettledAt is like CreditedAt, for the last SettleHandoff.
+	SettledAt time.Duration
 
 	ledger *Ledger
 	row    PoolRow
@@ -43,7 +45,7 @@ func (pool *Pool) GetCount() int64 {
 	if pool == nil {
 		return 0
 	}
-	return pool.row.Allocated - pool.row.Limit + pool.reportedCount
+	return pool.row.Allocated - pool.row.Limit + pool.reportedCount + pool.row.CountOffset
 }
 
 // GetCreatedLimit returns the limit that the pool was created with, or 0 for a nil pool.
@@ -61,7 +63,8 @@ func (pool *Pool) IsDeleted() bool { return pool != nil && pool.row.IsDeleted }
 func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	counters := protocol.PoolCounters{
 		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held,
-		Free: pool.free, ReportedCount: pool.reportedCount, Deleted: pool.row.IsDeleted, HasOverdraft: pool.row.OverdraftSites != 0,
+		Free: pool.free, ReportedCount: pool.reportedCount + pool.row.CountOffset, Deleted: pool.row.IsDeleted,
+		HasOverdraft: pool.row.OverdraftSites != 0, HasDetachedHandoff: pool.row.DetachedCount > pool.row.SettledCount,
 	}
 	if failpoint.IsEnabled("held_counted_twice") {
 		counters.Held *= 2

@@ -571,7 +571,7 @@ components:
         pool: {type: string, description: Empty if a cancel overtook the grant request.}
         quantity: {$ref: "#/components/schemas/Units"}
         outcome: {type: string, enum: [granted, sold_out, cancelled]}
-        state: {type: string, enum: [held, confirmed, releasing, released, expired, none]}
+        state: {type: string, enum: [held, confirmed, released, expired, none]}
         remaining: {$ref: "#/components/schemas/Units"}
         expires_at: {type: string, format: date-time, description: Present in the states held and expired.}
     Release:

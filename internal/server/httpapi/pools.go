@@ -150,6 +150,7 @@ func (exchange *exchange) parseBooleanQuery(name string) (bool, error) {
 // checkDeletion rejects a deletion without force that cannot succeed, before it would drain the other
 // shards of their rights. The origin decides the rest, so a call that races this check is still safe.
 func (server *Server) checkDeletion(pool string) protocol.Code {
+	startedAt := time.Now()
 	audit, code := server.view.AuditPool(pool)
 	switch {
 	case code != protocol.CodeOK:
@@ -159,7 +160,10 @@ func (server *Server) checkDeletion(pool string) protocol.Code {
 	case audit.HasUnreachableShard():
 		// A partial sum proves nothing, because a silent shard's Allocated may be negative.
 		return protocol.CodeRightsUnreachable
+	case audit.Totals.HadDetachedHandoff || time.Since(startedAt) >= protocol.RecentCreditInterval:
+		// Allocated may include a release that completed before the audit.
 	case audit.Totals.Allocated > 0:
+		// No shard's Allocated changes while their sum is 0, so readings from different instants prove this too.
 		return protocol.CodePoolInUse
 	}
 	return protocol.CodeOK

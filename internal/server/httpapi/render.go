@@ -28,7 +28,6 @@ var (
 		protocol.StateConfirmed: "confirmed",
 		protocol.StateReleased:  "released",
 		protocol.StateExpired:   "expired",
-		protocol.StateReleasing: "releasing",
 	}
 )
 

@@ -18,7 +18,8 @@ type Audit struct {
 	// Totals sums the shards that responded. If one did not, Totals.Limit is the last known limit.
 	Totals   protocol.PoolCounters
 	InFlight int64
-	// Complete is set if every shard responded, unless the pool changed too fast for a consistent reading.
+	// Complete is set if every shard responded, unless the pool changed too fast for a consistent reading, or
+	// the units of a completed release may still count as allocated.
 	Complete bool
 	// Balanced is set if the audit is complete, free + in flight + allocated = limit with no negative
 	// term, each shard's counters are valid, and no shard has received more than its peer sent.
@@ -148,6 +149,7 @@ func makeAudit(sum *poolSum) Audit {
 	}
 	totals := &audit.Totals
 	totals.Limit = getLimit(totals, audit.Complete)
+	audit.Complete = audit.Complete && !totals.HasDetachedHandoff
 	totals.Held = min(totals.Held, max(totals.Allocated, 0)) // A hold's home counts it until it learns that another shard has freed its units.
 	// These conditions hold at whichever instant each shard is read.
 	isConserved := !sum.HasInvalidShard && totals.Free+audit.InFlight+totals.Allocated == totals.Limit

@@ -121,7 +121,9 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		Deleted:    sum.Deleted || counters.Deleted,
 		KnownLimit: sum.KnownLimit.Merge(counters.KnownLimit),
 
-		HasRecentCredit: sum.HasRecentCredit || counters.HasRecentCredit,
+		HasRecentCredit:    sum.HasRecentCredit || counters.HasRecentCredit,
+		HasDetachedHandoff: sum.HasDetachedHandoff || counters.HasDetachedHandoff,
+		HadDetachedHandoff: sum.HadDetachedHandoff || counters.HadDetachedHandoff,
 	}
 }
 

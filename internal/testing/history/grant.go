@@ -153,8 +153,6 @@ func (summarizer *Summarizer) addHoldEvents(calls []Call, decided decision) {
 		isRead := call.Operation == OperationRead && call.Result == ResultOK
 		isConfirm := call.Operation == OperationConfirm
 		switch {
-		case isRead && call.State == StateReleasing:
-			summarizer.addEvent(atMost, call.End+1, call.Remaining)
 		case isRead:
 			summarizer.addObservation(call.Start, call.End, call.Remaining, call.Remaining)
 		case call.Result == ResultReleaseExceedsGrant:

@@ -92,8 +92,6 @@ const (
 	StateConfirmed
 	StateReleased
 	StateExpired
-	// StateReleasing makes Call.Remaining an upper bound: a release or expiry may have taken effect.
-	StateReleasing
 )
 
 // Call is one send and its answer. It holds no pointer, so the garbage collector does not scan a

@@ -114,8 +114,6 @@ func isAnswerAllowed(actual, expected *Call) bool {
 		return true
 	case actual.isClaim():
 		return actual.Result == expected.Result
-	case actual.Operation == OperationRead && actual.State == StateReleasing:
-		return actual.Result == expected.Result && actual.Outcome == expected.Outcome && actual.Remaining >= expected.Remaining
 	case actual.Operation == OperationRead:
 		return actual.Result == expected.Result && actual.Outcome == expected.Outcome && actual.State == expected.State && actual.Remaining == expected.Remaining
 	case actual.Operation == OperationConfirm && expected.Result == ResultReleased:

@@ -186,10 +186,7 @@ type document struct {
 
 var (
 	outcomes = map[string]history.Result{"granted": history.ResultOK, "sold_out": history.ResultSoldOut, "cancelled": history.ResultCancelled}
-	states   = map[string]history.State{
-		"held": history.StateHeld, "confirmed": history.StateConfirmed, "releasing": history.StateReleasing,
-		"released": history.StateReleased, "expired": history.StateExpired,
-	}
+	states   = map[string]history.State{"held": history.StateHeld, "confirmed": history.StateConfirmed, "released": history.StateReleased, "expired": history.StateExpired}
 )
 
 func (driver *httpDriver) decodeAnswer(call *history.Call, id string, status int, body []byte) (reason string) {

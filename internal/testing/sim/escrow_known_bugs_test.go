@@ -10,12 +10,13 @@ import (
 )
 
 // See journal/bug-release-waits-for-heal.md.
-func TestKnownBugHandoffInFlightEndsDuringCut(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected released=1", func(t *testing.T) {
-		resale := newResale(t, 1)
-		release := resale.cutHandoff(false)
-		resale.WaitForAnswers(release)
-		resale.require(release.Response.Released == 1, "%v, expected released=1", release)
+func TestKnownBugHandoffEndsWithoutReachableCount(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected the grant's state", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{5}}, 1)
+		id := scenario.stopBrokerDuringHandoff(scenario.GetCluster().GetOrigin(showPool)).Request.ID
+		read := scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGetGrant, ID: id}, nil)
+		scenario.WaitForAnswers(read)
+		scenario.require(read.Response.Code == protocol.CodeOK, "%v, expected the grant's state", read)
 	})
 }
 

@@ -50,7 +50,7 @@ var historyOutcomes = map[protocol.Outcome]history.Result{
 
 var historyStates = map[protocol.State]history.State{
 	protocol.StateHeld: history.StateHeld, protocol.StateConfirmed: history.StateConfirmed,
-	protocol.StateReleased: history.StateReleased, protocol.StateExpired: history.StateExpired, protocol.StateReleasing: history.StateReleasing,
+	protocol.StateReleased: history.StateReleased, protocol.StateExpired: history.StateExpired,
 }
 
 // recorder keeps every call of a run for the history checker.

@@ -5,9 +5,7 @@ import "github.com/escrowd/escrowd/tests/promisecheck/record"
 // checkDurability checks that no call shows a grant as it was before an earlier response.
 func (checker *checker) checkDurability(grant *grantHistory) {
 	decided := grant.calls.findFirst(func(call *call) bool { return call.getOutcome() != "" })
-	holdEnded := grant.calls.findFirst(func(call *call) bool {
-		return call.getState() != "" && call.getState() != "held" && call.getState() != "releasing"
-	})
+	holdEnded := grant.calls.findFirst(func(call *call) bool { return call.getState() != "" && call.getState() != "held" })
 	for _, call := range grant.calls {
 		switch {
 		case decided == nil || call.Start <= decided.End:
@@ -42,8 +40,6 @@ func (checker *checker) checkLifecycle(grant *grantHistory) {
 			checker.addViolation(Lifecycle, "expected released=%d: %v", call.Quantity, call)
 		case body.Code == "release_exceeds_grant" && call.Quantity <= minimum:
 			checker.addViolation(Lifecycle, "a release was refused with remaining>=%d: %v", minimum, call)
-		case body.State == "releasing" && min(grant.calls.getFirstStart(record.Release), grant.getEarliestEnd()) > call.End:
-			checker.addViolation(Lifecycle, "state=releasing without a release, cancel or expiry: %v", call)
 		case body.State == "confirmed" && grant.getTTL() > 0 && grant.calls.getFirstStart(record.Confirm) > call.End:
 			checker.addViolation(Lifecycle, "a hold is confirmed without a request: %v", call)
 		}

@@ -1,0 +1,80 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
+)
+
+// The home shard's part of "An unreachable target" in spec/handoff.md.
+
+// detachedHandoff has outlasted its release. Its response decides only which shard frees the units.
+type detachedHandoff struct {
+	row   ledger.HandoffRow
+	timer retry.Timer
+}
+
+// isCountOnly reports whether the decrement must free no units, because an unanswered handoff may have.
+func (decrement *decrement) isCountOnly() bool {
+	return decrement.handoff != nil || decrement.foreign != nil && decrement.foreign.request.IsCountOnly
+}
+
+// advanceHandoffs routes a release again for as long as its handoff's target is cut off, and repeats the detached
+// handoffs. It returns their next deadline.
+func (allocator *Allocator) advanceHandoffs(pool *pool) time.Duration {
+	for _, current := range pool.decrements {
+		switch row := current.handoff; {
+		case row == nil || row.IsCountOnly():
+		case pool.rights.Account.IsDeleted() || !allocator.isCutOff(pool, topology.ShardID(row.Target)):
+			current.stage = stageHandedOff
+		case current.stage == stageHandedOff:
+			current.stage = stageSearching
+		}
+	}
+	if len(pool.detachedHandoffs) == 0 {
+		return deadline.Never
+	}
+	for _, detached := range pool.detachedHandoffs {
+		allocator.repeatHandoff(pool, &detached.row, &detached.timer, protocol.Handoff{Kind: protocol.HandoffCancel})
+	}
+	return retry.GetNextTick(allocator.now.Monotonic)
+}
+
+// isCutOff reports whether target and its site's broker are unreachable. Beside a serving broker, a stopped member
+// usually prevents no sold_out, whereas a detached handoff would.
+func (allocator *Allocator) isCutOff(pool *pool, target topology.ShardID) bool {
+	if !allocator.outbox.IsSuspected(target) {
+		return false
+	}
+	broker := allocator.Cluster.GetBroker(pool.name, target.GetSiteIndex())
+	allocator.outbox.ProbeShard(broker)
+	return !allocator.outbox.IsReachable(target) && !allocator.outbox.IsReachable(broker)
+}
+
+// applyCountOnly completes a release whose handoff stays unanswered, with this shard's own count.
+func (allocator *Allocator) applyCountOnly(pool *pool, current *decrement) {
+	failpoint.Count("count_only_release_at_home")
+	pool.rights.Account.LowerCount(current.units)
+	allocator.detachHandoff(pool, current.handoff)
+	allocator.finishHandedOffRelease(pool, current)
+}
+
+func (allocator *Allocator) detachHandoff(pool *pool, row *ledger.HandoffRow) {
+	pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: pool.rights.Account.DetachHandoff(row)})
+}
+
+func (allocator *Allocator) settleDetachedHandoff(pool *pool, response *protocol.Handoff) {
+	index := slices.IndexFunc(pool.detachedHandoffs, func(detached *detachedHandoff) bool { return detached.row.ID == response.ID })
+	if index < 0 {
+		return
+	}
+	pool.rights.Account.SettleHandoff(&pool.detachedHandoffs[index].row, response.Kind == protocol.HandoffApplied)
+	pool.rights.Account.SettledAt = allocator.now.Monotonic
+	pool.detachedHandoffs = slices.Delete(pool.detachedHandoffs, index, index+1)
+}
