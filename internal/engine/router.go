@@ -192,6 +192,7 @@ func (router *router) handleResponse(from topology.NodeID, forwarded *protocol.F
 	switch {
 	case current == nil:
 	case forwarded.ParkedPool != "":
+		router.engine.directory.recordReply(current.route)
 		router.markParked(current.id, forwarded.ParkedPool)
 	case !forwarded.Redirected:
 		router.engine.directory.recordReply(current.route)

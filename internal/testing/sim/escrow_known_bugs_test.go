@@ -91,14 +91,6 @@ func TestKnownBugSoldOutPoolRefusesBesideStoppedBroker(t *testing.T) {
 func TestKnownBugHealthyShardIsReachableOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "home_unreachable", func(t *testing.T) {
-		const roundTrip = 900 * time.Millisecond
-		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 1)
-		scenario.grantAll(scenario.GetCluster().GetOrigin(showPool), 1)
-		scenario.RunFor(idleTime)
-		for _, call := range scenario.runArrivals(200*time.Millisecond, 30*time.Second, func() *Call {
-			return scenario.Submit(0, makeGrant(scenario.MakeBareID(), 1), nil)
-		}) {
-			scenario.require(call.Response.Code == protocol.CodeSoldOut, "%v, expected sold_out", call)
-		}
+		requireRefusalsOnIdleRoutes(t, 0, 900*time.Millisecond, 900*time.Millisecond)
 	})
 }
