@@ -35,7 +35,7 @@ func (allocator *Allocator) executeOnGrant(current *call) {
 		if isHeld {
 			allocator.executeExpiry(current, &record)
 		}
-	case isHeld && allocator.getTimeToExpiry(&record) <= 0:
+	case isHeld && allocator.now.Monotonic+allocator.getTimeToExpiry(&record) <= current.arrivedAt: // It may have waited behind a release.
 		allocator.expireOnDemand(current)
 	case operation == protocol.OperationConfirm:
 		allocator.executeConfirm(current, &record)

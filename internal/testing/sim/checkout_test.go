@@ -173,3 +173,28 @@ func TestLateCopyOfRejectedCallHasNoEffect(t *testing.T) {
 	scenario.expectUnits(0, 0)
 	scenario.finish()
 }
+
+// The partial release waits for the lease of a site that is cut off.
+func TestConfirmBehindWaitingReleasePrecedesExpiry(t *testing.T) {
+	const ttl = 2 * time.Second
+	scenario := newCheckout(t, 4)
+	origin := scenario.GetCluster().GetOrigin(showPool)
+	id, cutSite := scenario.MakeHomedID(origin), (origin.GetSiteIndex()+1)%3
+	dueAt := scenario.expectCode(protocol.CodeOK, origin.GetSiteIndex(), makeHold(id, 4, ttl)).End + ttl
+	for scenario.GetTime() < dueAt-300*time.Millisecond {
+		scenario.expectCode(protocol.CodeSoldOut, cutSite, makeGrant(scenario.MakeID(cutSite), 1))
+		scenario.RunFor(20 * time.Millisecond)
+	}
+	scenario.Partition(scenario.ListSiteNodes(cutSite))
+	var confirm *Call
+	for _, request := range []protocol.Request{
+		makeRelease(id, "refund", 1), {Operation: protocol.OperationGetGrant, ID: id}, {Operation: protocol.OperationConfirm, ID: id},
+	} {
+		confirm = scenario.submitAtHome(request, nil)
+		scenario.RunFor(10 * time.Millisecond)
+	}
+	scenario.WaitForAnswers(confirm)
+	scenario.require(confirm.End > dueAt && confirm.Response.Code == protocol.CodeOK, "%v, expected a success after dueAt=%v", confirm, dueAt)
+	scenario.expectState(id, protocol.StateConfirmed, 3)
+	scenario.finish()
+}

@@ -1,0 +1,11 @@
+# A confirm that arrived in time got `409 expired`
+
+**Found by** a model that read the code. It was reproduced only in the simulator.
+
+**Cause.** Calls on one id run in order. A partial release into a sold-out pool can wait 1.6 s during a cut, and the confirm behind it was compared with the time at which it ran.
+
+**Fix.** A call finds a hold overdue only if it was so when the call reached the shard's leader. That applies to every call, since a waiting read would otherwise expire the hold before the confirm.
+
+**Limit.** A confirm that gets `503`, or whose leader changes, arrives anew with its repeat.
+
+**Test.** `TestConfirmBehindWaitingReleasePrecedesExpiry` failed before.
