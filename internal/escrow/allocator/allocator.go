@@ -107,8 +107,9 @@ type Allocator struct {
 	lastHandoffID uint64
 
 	termStartedAt time.Duration
-	// fenceAdvancedAt holds the time of the last refusal of each deletion that a node has reported in this term.
-	fenceAdvancedAt map[deletionKey]time.Duration
+	// fenceAdvancedAt holds the time of the last refusal of each deletion that a node has reported since fenceTimesClearedAt.
+	fenceAdvancedAt     map[deletionKey]time.Duration
+	fenceTimesClearedAt time.Duration
 }
 
 // New starts a term. Its cost does not depend on the number of pools or holds.
@@ -121,7 +122,7 @@ func New(now Time, config Config) (*Allocator, error) {
 	allocator := &Allocator{
 		Config: config, shard: shard, now: now, ledger: loaded,
 		pools: map[string]*pool{}, parkedByID: map[string]*call{}, slots: newParkingSlots(),
-		termStartedAt: now.Monotonic, fenceAdvancedAt: map[deletionKey]time.Duration{},
+		termStartedAt: now.Monotonic, fenceTimesClearedAt: now.Monotonic, fenceAdvancedAt: map[deletionKey]time.Duration{},
 	}
 	allocator.outbox = newOutbox(config, loaded)
 	allocator.tree = &broker.Tree{Cluster: config.Cluster, Shard: shard, Peers: allocator.outbox, Counters: config.Counters}

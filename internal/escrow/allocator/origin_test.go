@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,5 +38,19 @@ func TestMemberOfSlowBrokerDoesNotQueryOrigin(t *testing.T) {
 	member.requestUnits(1)
 	if linked.runFor(remoteBroker.sendDelay / 2); member.allocator.getPool(linkedPool).queryTimer.IsRunning() {
 		t.Error("the member has queried the origin, although its broker knows the pool")
+	}
+}
+
+func TestRefusedDeletionsUseBoundedMemory(t *testing.T) {
+	linked := newLinkedShards(t)
+	origin, _, _ := linked.getRoles()
+	linked.runFor(time.Second)
+	for index := range 2 * maxFenceTimes {
+		origin.allocator.Execute(linked.now, Caller{CallID: uint64(index)}, &protocol.Request{
+			Operation: protocol.OperationFenceDeletion, Pool: fmt.Sprint(index), Query: &protocol.Query{Rejection: protocol.CodePoolNotFound},
+		})
+	}
+	if count, age := len(origin.allocator.fenceAdvancedAt), origin.allocator.getFenceAge(deletionKey{pool: "0"}); count > maxFenceTimes || age != 0 {
+		t.Errorf("count=%d age=%v, expected at most %d times, and no fence older than its refusal", count, age, maxFenceTimes)
 	}
 }
