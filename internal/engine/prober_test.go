@@ -42,3 +42,23 @@ func TestEmptyBudgetDoesNotHideALeaderOfAResponsiveSite(t *testing.T) {
 		t.Errorf("probeCount=%d, expected a reachable shard", route.probeCount)
 	}
 }
+
+// A shard probes a healthy peer before each handoff on an idle route, and must still be able to detect a failure.
+func TestOnlyPromptResponsesRefundProbes(t *testing.T) {
+	for roundTrip, expectedCount := range map[time.Duration]int{time.Millisecond: 2 * packetBurst, firstProbeDelay: packetBurst} {
+		engine, _ := newRefusalCounter(t)
+		route, queryCount := engine.directory.getRoute(1), 0
+		for range 2 * packetBurst {
+			engine.directory.sendQuery(route.node, &engine.budget.leaderQueries, priorityHigh, route)
+			engine.packets.flush(func(to topology.NodeID, packet *protocol.Packet) {
+				if len(packet.LeaderQueries) > 0 {
+					queryCount++
+					engine.directory.recordQueryResponse(to, roundTrip)
+				}
+			})
+		}
+		if queryCount != expectedCount {
+			t.Errorf("roundTrip=%v: queryCount=%d, expected %d", roundTrip, queryCount, expectedCount)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func isDeletion(request protocol.Request) bool {
@@ -143,4 +144,43 @@ func TestSlowDeletionSucceedsAfterAnEarlierRefusal(t *testing.T) {
 		return origin.respond(request)
 	})
 	fixture.sendCall("DELETE /v1/pools/show?force=true", "").assertContains(t, http.StatusNoContent, "")
+}
+
+func TestAuditThatMayLackAReleaseRefusesNoDeletion(t *testing.T) {
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+		response := answerSuccess(request)
+		if request.Operation == protocol.OperationReadPools {
+			for index := range response.Report.Pools {
+				response.Report.Pools[index].HadDetachedHandoff = true
+			}
+		}
+		return response
+	})
+	fixture.sendCall("DELETE /v1/pools/show", "").assertContains(t, http.StatusNoContent, "")
+}
+
+// The kernel reports only the arrival of a connection's last bytes. See journal/bug-delayed-deletion.md.
+func TestKnownBugDeletionKeepsItsArrivalTimeAfterLaterBytes(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the pool was deleted", func(t *testing.T) {
+		const call, read = "DELETE /v1/pools/show?force=true", "GET /v1/grants/order HTTP/1.1\r\nHost: localhost\r\n"
+		origin, paused, resumed := &fencingOrigin{}, make(chan struct{}), make(chan struct{})
+		pause := sync.OnceFunc(func() { close(paused); <-resumed })
+		delayed := startFixture(t, func(request protocol.Request) protocol.Response {
+			pause()
+			return origin.respond(request)
+		})
+		conn := dialAndSend(t, delayed.address, read+"\r\n"+call+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		<-paused
+		startFixture(t, origin.respond).sendCall(call, "").assertContains(t, http.StatusNotFound, "pool_not_found")
+		origin.mutex.Lock()
+		origin.isCreated = true
+		origin.mutex.Unlock()
+		fmt.Fprint(conn, read+"Connection: close\r\n\r\n")
+		time.Sleep(200 * time.Millisecond) // A busy kernel can defer the delivery.
+		close(resumed)
+		if response, _ := io.ReadAll(conn); origin.isDeleted.Load() {
+			t.Errorf("the pool was deleted after the retry's 404, with response=%q", response)
+		}
+	})
 }

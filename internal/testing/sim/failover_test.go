@@ -52,3 +52,15 @@ func TestFailoverWaits(t *testing.T) {
 		scenario.require(max(home, member, remote) <= maxWait, "expected at most maxWait=%v", maxWait)
 	})
 }
+
+func TestLeaderWithHungDiskIsReplacedWithinOneSecond(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		scenario, interval := newSlownessScenario(t, seed, 3), []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, time.Second}[seed]
+		scenario.runHashedGrantsAtInterval(interval, 2*time.Second)
+		scenario.HangDisk(0)
+		for _, call := range scenario.runHashedGrantsAtInterval(interval, 8*time.Second) {
+			scenario.require(call.Response.Code == protocol.CodeOK && call.GetWait() <= time.Second, "%v, expected a grant within 1 s", call)
+		}
+		scenario.require(!scenario.isLeader(0), "the node with the hung disk still leads")
+	})
+}

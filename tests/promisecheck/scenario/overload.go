@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,6 +47,33 @@ func overloadSite(run *run) {
 		})
 	}
 	run.requireSuccess(repeats.Wait())
+}
+
+// resumeSiteWithBacklog pauses a site while single requests keep arriving and are retried. They all reach it at once.
+func resumeSiteWithBacklog(run *run) {
+	const pool, pauseSeconds, ordersPerSecond = "backlog", 20, 600
+	run.createPool(pool, pauseSeconds*ordersPerSecond/2)
+	run.startLoad()
+	endpoints := run.listEndpoints(initialVoters...)
+	run.pauseNodes(initialVoters...)
+	ctx, cancel := context.WithCancel(run.ctx)
+	defer cancel()
+	var orders errgroup.Group
+	for range pauseSeconds {
+		for index := range ordersPerSecond {
+			route := traffic.Route{Endpoint: endpoints[index%len(endpoints)], IsPinned: true}
+			orders.Go(func() error {
+				_, err := run.client.SendUntilDecided(ctx, route, run.makeGrant(route.Endpoint.Site, pool, 1))
+				return err
+			})
+		}
+		run.sleepFor(time.Second)
+	}
+	run.resumeNodes(initialVoters...)
+	defer time.AfterFunc(run.options.ProgressTimeout, cancel).Stop()
+	run.requireSuccess(orders.Wait())
+	run.logAction("decide the backlog")
+	run.expectProgress()
 }
 
 // sendBurst makes one attempt of each order on a node's stream. Some of them must be decided.

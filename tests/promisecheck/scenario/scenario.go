@@ -38,6 +38,7 @@ var Catalog = []Scenario{
 	{Name: "one-broker", IsShort: true, brokerCount: 1, script: healWithOneBroker},
 	{Name: "deletions", IsShort: true, brokerCount: 2, script: deletePoolsDuringFaults},
 	{Name: "overload", IsShort: true, brokerCount: 1, script: overloadSite},
+	{Name: "site-backlog", script: resumeSiteWithBacklog},
 	{Name: "random-cuts-one-broker", brokerCount: 1, script: applyRandomActions},
 	{Name: "single-disks", IsShort: true, sites: twoSites, script: replaceSingleDisks},
 	{Name: "restarts", IsShort: true, sites: twoSites, script: restartAndRebootNodes},
