@@ -23,3 +23,5 @@ Three nodes shared two cores of a busy machine, without TLS, under 1,000 single 
 | All nodes paused for 20 s, with up to 4,000 connections each | | 5 s, and every call was answered |
 
 The delay of a flood's `503` is [deliberate](admission-control.md): without it sales stop. The one [backlog that never cleared](connection-storms.md#a-run-that-did-not-recover) did not recur.
+
+The promise check's scenario `site-backlog` combines both: 12,000 single requests reach a site that was paused for 20 s, and each must be decided within 10 s. It has no TLS, and is not in CI's set.

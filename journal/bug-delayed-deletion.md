@@ -36,6 +36,8 @@ Each deletion now has its own (`TestFenceIsNoOlderThanTheLastRefusalOrTheLeader`
 **What remains.** The network, an intermediary or a paused virtual machine can deliver the first attempt *after* its retry, and without the close. Take two executions: in one the caller
 sends attempts 1 and 2, and attempt 1 is delayed. In the other it sends only attempt 2, gets `409`, empties the pool and sends a new `DELETE`, which must succeed. Every node receives
 the same bytes at the same times in both, so no rule can refuse one and serve the other. `TestKnownBugDeletionThatArrivesAfterTheRefusalOfItsRetry` shows it. The Go client, the proxy and the commands report such a retry as undecided.
+The kernel reports only when a connection's last bytes arrived, and only Linux does. A request that is pipelined behind a waiting `DELETE` therefore makes it look new:
+see `TestKnownBugDeletionKeepsItsArrivalTimeAfterLaterBytes`. The connection's previous read would be a safe bound, but would give `503` to a deletion on any idle connection after a refusal elsewhere. That was not built.
 A creation needs none of this: its refusals are permanent.
 
 **Cost.** One more round trip to the origin for each deletion, and one record for each refusal. A `409`, and the `404` of a pool that never existed, take 0.5 s instead of about 20 ms. Of two racing deletions, one can get `503`. An unforced deletion's `409` now needs the origin's commit. A caller that closes

@@ -12,4 +12,4 @@ budget, so that these probes cannot exhaust it. A read of an id whose release ha
 **Cost.** One round trip for the first handoff on an idle route, and for a new pool's parts inside a site.
 
 **Tests.** `TestExpiryIsNotHandedToLongStoppedBroker`, `TestNewUnitsAreNotSentToLongStoppedShard` and `TestReadPassesReleaseThatHasNoTarget` failed before.
-The refund has no test of its own.
+`TestOnlyPromptResponsesRefundProbes` fails without the refund.

@@ -1,13 +1,31 @@
-# Reads got 503 for as long as their id's release waited
+# A handoff in flight at a cut blocked its id until the heal
 
 **Found by** a model that listed the documented limits, and again by one that tested the core.
 
-**Cause.** The home shard [cannot know](bug-release-waits-for-heal.md#still-open) whether a handoff in flight has taken effect, so neither the old state nor the new one is certainly true.
-An overdue hold whose expiry waits is neither `held` nor `expired`.
+**Symptom.** The release, and every read of its id, got `503` for the whole cut. A hold did not expire.
 
-**Fix.** Once the release or expiry has waited 2.12 s, a search and a lease, reads report the state `releasing`, with `remaining` as it was before. An extra field beside the old
-state was rejected: a program that ignores it would count a resold seat twice. The lower `remaining` was rejected because a failover can drop a release that has not been acknowledged.
+**Cause.** The home shard cannot tell two executions apart. In one the target has applied the release and resold the unit, so `held` or `confirmed` would show one seat twice,
+and freeing it at home would oversell. In the other the request was lost, the pool rightly responds `sold_out`, and `released` would make that false.
 
-**Cost.** `state` has one more value, which is an upgrade step. The checkers take its `remaining` as an upper bound.
+| Option | Verdict |
+| --- | --- |
+| A new state, `releasing` | Built in `4fc5bf3`, and removed. Existing programs do not know it, the checkers had to accept more, and the release still waited |
+| The old state, with an extra field | Not linearizable: a program that ignores the field sees two ids with one seat, or a hold beyond `expires_at` |
+| The new state at once | A later `sold_out` can be false |
+| **The new state, once no sold-out proof counts the units** (chosen) | True in both executions, and the release completes too |
 
-**Tests.** `TestIDOfHandoffInFlightIsReadDuringCut` and `TestOverdueHoldIsReadWhileItsExpiryWaits` failed before. On real processes the read of such a hold got `503` after 3 s, and now `200` in 0.02 s.
+**Fix.** A release lowers a count and frees units, and only the second must not happen twice. The home shard [lowers a reachable count](../spec/handoff.md#an-unreachable-target),
+completes the release, and leaves it to the target's response which shard frees the units. The checkers are as strict as before `4fc5bf3`.
+
+**Cost.** Until that response, a request for no more than those units gets `503` where it could have got `sold_out`. The pool's audit is incomplete until then, and its status for 3 s longer.
+The pool's row has three more fields, and a handoff's two.
+
+**Tests.** `TestHandoffInFlightEndsDuringCut` and `TestHandoffInFlightEndsWhileItsBrokerIsStopped` fail without the fix. `spec/detached.pml` checks the protocol.
+`TestFiguresAreIncompleteWhileTheyMayLackARelease` and `TestAuditThatMayLackAReleaseRefusesNoDeletion` cover the readers of `allocated`.
+
+## Still open
+
+If no reachable shard has the count, as when the origin of a cluster's only site has no quorum, the unreachable side may still prove `sold_out`. No state is then true in both executions,
+so the id gets `503`. The same holds for an overdue hold whose expiry waits. `TestKnownBugHandoffEndsWithoutReachableCount` shows it.
+
+A handoff to a stopped member of a serving broker also waits, by choice: to detach it would end the whole pool's refusals for the sake of one id.

@@ -20,12 +20,10 @@ and `spec/overdraft.pml` check the wait. On real processes 0 of 40 releases were
 
 ## Still open
 
-A handoff that is in flight at a cut, or starts before the cut is suspected, waits for the heal. The home shard cannot tell
-two executions apart. In one the target has applied the release and resold the unit, so `held` or `confirmed` would show one seat twice, and releasing it at home would
-oversell. In the other the request was lost, the other side rightly responds `sold_out`, and `released` would be false. Reads therefore [report `releasing`](bug-read-behind-handoff.md).
+A handoff that is in flight at a cut was [fixed separately](bug-read-behind-handoff.md).
 
 A cut in the first 2 to 3 s after a site's first resale of a pool precedes the overdraft. Those releases wait too if the origin is across the cut, but their ids can be read.
-The same holds for a member whose broker and origin are both unreachable, unless [another broker has count](bug-release-waits-for-origin.md). `TestKnownBugHandoffInFlightEndsDuringCut` shows the first case.
+The same holds for a member whose broker and origin are both unreachable, unless [another broker has count](bug-release-waits-for-origin.md).
 
 An overdraft is never returned. A site whose broker has a positive count is needed for `sold_out` of the last units anyway, and one with a negative count must be. Returning
 it would help mainly at a count of 0, and the `503` is no wrong response, so that was not built.

@@ -7,7 +7,7 @@
 **Cause.** Members move their counts to their broker for the sold-out proof, so their releases need that broker, or else the origin. In the origin's site those are one shard.
 
 **Fix.** Any broker whose count covers a release can apply it, with no change to the protocol's rules. While the origin is unreachable, a shard polls the other sites' brokers
-for their spare counts, and hands each release to the highest. Trying handoffs in turn was not built: each rejection is a permanent record. [Reads](bug-read-behind-handoff.md) were fixed separately.
+for their spare counts, and hands each release to the highest. Trying handoffs in turn was not built: each rejection is a permanent record.
 
 **Cost.** Four queries a second per site while a release waits. The broker that helps takes an overdraft once the origin is back, and until then has less count for its own site's releases.
 

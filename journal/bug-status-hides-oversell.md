@@ -17,6 +17,7 @@ the excess is real and a complete status shows it.
 | Compare the totals of two consecutive sums | Sound, but the first read would wait for a second refresh |
 
 **Limit.** An oversold pool still shows `allocated` equal to `limit` for 3 s after rights have moved, and while its status is incomplete: a correct pool can have the same readings then.
+The audit clamps no `allocated`. `TestKnownBugStatusShowsOversellWhileRightsMove` shows both.
 
 **Cost.** One byte per reading, and no message.
 

@@ -639,7 +639,7 @@ components:
         held: {type: integer, format: int64}
         free: {type: integer, format: int64}
         in_flight: {type: integer, format: int64}
-        complete: {type: boolean, description: "Every shard answered, and rights did not move too fast for a consistent reading."}
+        complete: {type: boolean, description: "Every shard answered, no release that a cut interrupted is unsettled, and rights did not move too fast for a consistent reading."}
         balanced: {type: boolean, description: "Complete, free + in_flight + allocated = limit with no negative term, and no shard has received more than was sent to it."}
         shards:
           description: Only in the audit of a single pool.
