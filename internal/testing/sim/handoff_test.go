@@ -142,30 +142,26 @@ func TestMassReleaseAtShardsWithMoreGrantsThanCount(t *testing.T) {
 
 func TestRetriesOfLockedIDDoNotBlockShard(t *testing.T) {
 	const retryCount, otherPool = 5000, "other"
-	resale := newResale(t, 1)
-	id, homeSite := resale.grantAll(resale.home, 1)[0].Request.ID, resale.home.GetSiteIndex()
-	resale.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: otherPool, Quantity: 3000})
-	resale.startBuyers(5 * time.Millisecond)
-	resale.RunFor(time.Second)
-	resale.SubmitUntilFinal(homeSite, makeRelease(id, "", 0), nil)
-	resale.waitForHandoff(false)
-	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
-	resale.isStopped = true
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{5}}, 1)
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: otherPool, Quantity: 3000})
+	id := scenario.stopBrokerDuringHandoff(scenario.GetCluster().GetOrigin(showPool)).Request.ID
+	home := scenario.getHome(id)
 
-	hold := makeHold(resale.MakeHomedID(resale.home), 1, 500*time.Millisecond)
+	hold := makeHold(scenario.MakeHomedID(home), 1, 500*time.Millisecond)
 	hold.Pool = otherPool
-	resale.expectCode(protocol.CodeOK, homeSite, hold)
+	scenario.expectCode(protocol.CodeOK, 0, hold)
 	var retries []*Call
 	for range retryCount {
-		retries = append(retries, resale.Submit(resale.GetLeader(resale.home), makeRelease(id, "", 0), nil))
+		retries = append(retries, scenario.Submit(scenario.GetLeader(home), makeRelease(id, "", 0), nil))
 	}
-	resale.RunFor(2500 * time.Millisecond)
-	resale.require(resale.GetTotals(otherPool).Held == 0, "the hold in pool=%q has not expired", otherPool)
+	scenario.RunFor(2500 * time.Millisecond)
+	scenario.require(scenario.GetTotals(otherPool).Held == 0, "the hold in pool=%q has not expired", otherPool)
 	// The router's own timeout would answer too, but would leave the calls queued at the shard.
-	resale.WaitForAnswers(retries...)
+	scenario.WaitForAnswers(retries...)
 	for _, retry := range retries {
 		code := retry.Response.Code
-		resale.require(code == protocol.CodeRightsUnreachable || code == protocol.CodeOverloaded, "%v, expected the shard's own 503", retry)
+		scenario.require(code == protocol.CodeRightsUnreachable || code == protocol.CodeOverloaded, "%v, expected the shard's own 503", retry)
 	}
 }
 
