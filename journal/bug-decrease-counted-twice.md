@@ -15,7 +15,7 @@ Conversely, a responding shard's unreported decrease was dropped whenever anothe
 | One total of all burns, or one per site | Still ambiguous once a silent shard has burned |
 | List only the burns whose confirmation is outstanding | Smaller, but a sum also holds older readings, whose burns a later version would no longer list |
 
-**Cost.** A pool's row, each of its transfers and each reading grow by a few bytes per shard that has ever decreased its limit. The field is part of disk format 4 and peer protocol 5.
+**Cost.** A pool's row, each of its transfers and each reading grow by a few bytes per shard that has ever decreased its limit. The field changes the disk format and the peer protocol.
 A version that an earlier format saved has no list, so a decrease that is unconfirmed during the upgrade can still count twice until the origin has responded once.
 
 **Tests.** `TestKnownLimitCountsEachDecreaseOnce` in the ledger, and `TestIncompleteReadHasLastKnownLimit`.

@@ -13,7 +13,7 @@ by counting an unreachable site as 0, so its count could not go below that, and 
 | **An [overdraft](../spec/sold-out.md#overdrafts)** (chosen) | Only that pool's bounds need that site, and no lease is invalidated |
 
 **Cost.** For the rest of the pool's life, `sold_out` needs that site's broker: while it is unreachable the response is `503 rights_unreachable`. That was
-already so if the site counted enough sales of its own. Disk format 4 and peer protocol 5 carry the set of sites.
+already so if the site counted enough sales of its own. The disk format and the peer protocol now carry the set of sites.
 
 **Tests.** `TestResoldUnitsAreReleasedDuringCut` fails without the overdraft, and finds a false refusal without the required floor. `TestOverdraftWaitsForEarlierLeases`
 and `spec/overdraft.pml` check the wait. On real processes 0 of 40 releases were blocked. Two tests had used this bug to block expiries, and now stop the origin instead.

@@ -12,6 +12,6 @@ full size, so that a chunk takes just under 200 ms. It keeps that size across an
 
 **Result.** The transfers take 1.05 to 1.42 times what the link requires.
 
-**Cost.** A chunk request has one more field, under peer protocol 5. The first chunk still has the full size.
+**Cost.** A chunk request has one more field, which changes the peer protocol. The first chunk still has the full size.
 
 **Test.** `TestSnapshotCrossesASlowLink`. Three of its four cases fail without the fix.

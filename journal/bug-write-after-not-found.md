@@ -30,7 +30,7 @@ A model that reviewed the fix found a second one: a cancel that met a raise's te
 refusal now closes the id too (`TestIDIsNotGrantedAfterItsCancelConflictedWithARaise`). It also found that the changed checkers excused four wrong histories, which are now among their tests.
 
 **Cost.** A refused request cannot be repeated into a success with the same id. Each write has one more lookup in the record index. A refusal
-writes [two records](bug-record-log-growth.md) where it wrote one row, which became a record later. `Query` has a new field, under peer protocol 5.
+writes [two records](bug-record-log-growth.md) where it wrote one row, which became a record later. `Query` has a new field, which changes the peer protocol.
 
 **Tests.** `TestDelayedAttemptGetsTheRefusalOfItsRetry` in the simulator, and `TestRepeatedFinalResponseIsAnIdenticalReplay`, which now covers
 every code. The history checker and the promise check used to excuse an effect after a refusal, and now report it.

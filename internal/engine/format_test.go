@@ -153,7 +153,8 @@ func writeFixture(t *testing.T, directoryPath string) {
 		t.Fatal(err)
 	}
 	archive := zip.NewWriter(file)
-	if err := errors.Join(archive.AddFS(os.DirFS(directoryPath)), archive.Close(), file.Close()); err != nil {
+	removeErr := os.RemoveAll(filepath.Join(directoryPath, shard.OriginFileName)) // It would mark the extracted files as a copy.
+	if err := errors.Join(removeErr, archive.AddFS(os.DirFS(directoryPath)), archive.Close(), file.Close()); err != nil {
 		t.Fatal(err)
 	}
 }

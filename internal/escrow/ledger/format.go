@@ -16,7 +16,7 @@ import (
 //msgp:limit arrays:1048576
 
 // formatVersion covers every key and value in this file.
-const formatVersion = 4
+const formatVersion = 5
 
 // Row keys start with one of these bytes.
 const (

@@ -20,7 +20,7 @@ import (
 //msgp:replace memberID with:uint64
 
 // diskVersion is the first byte of a WAL record and of a checkpoint.
-const diskVersion = 4
+const diskVersion = 5
 
 // blob is declared here so that the array limit of message.go does not apply to it.
 type blob []byte

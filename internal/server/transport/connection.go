@@ -16,7 +16,7 @@ import (
 )
 
 // protocolVersion covers the handshake, the frames and the payloads inside them.
-const protocolVersion = 6
+const protocolVersion = 7
 
 var protocolMagic = [4]byte{'E', 'S', 'C', 'P'}
 
