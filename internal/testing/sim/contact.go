@@ -15,6 +15,9 @@ import (
 // contactInterval is the shortest time between two tracked commits of a shard.
 const contactInterval = 500 * time.Millisecond
 
+// maxFullyInformedSiteSize is the number of nodes above which a site's drained ones may get no report.
+const maxFullyInformedSiteSize = 8
+
 // contact holds the processes that no fault has separated from a leader since one of its commits.
 type contact struct {
 	leader *process
@@ -30,7 +33,8 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 	group.nextContactAt = simulator.now + contactInterval
 	tracked, term := &contact{leader: simulator.nodes[simulator.GetLeader(id)].process}, simulator.committed.getShard(id).term
 	for _, node := range simulator.nodes { // The order has no effect.
-		if node.process != nil {
+		isOmitted := simulator.cluster.GetNode(node.id).Drained && len(simulator.ListSiteNodes(node.id.GetSiteIndex())) > maxFullyInformedSiteSize
+		if node.process != nil && !isOmitted {
 			tracked.peers = append(tracked.peers, node.process)
 		}
 	}
