@@ -18,3 +18,10 @@ for their spare counts, and hands each release to the highest. Trying handoffs i
 If no other site has count, as in a cluster of one site, the release waits, unless a buyer at its shard matches it. The member cannot tell a stopped origin from one that is cut off
 and still responds `sold_out` from the count that it holds. A fix would make every refusal need a lease from every member, and was not tried.
 `TestKnownBugReleasePassesStoppedOriginOfOnlySite` shows it.
+
+Models that reviewed and tested the fix showed three more cases on real processes:
+
+- **A healthy site that has lent its count cannot release its own grants.** That is new. The fix stays, because it takes releases beyond that site's sales, whereas before it every release in the origin's
+  site waited. A broker cannot lend only what its site does not need: all of its count backs grants. `TestKnownBugHealthySiteReleasesAfterLendingItsCount` shows it.
+- One broker must cover a whole release.
+- A member also moves its count after an oversized request or a recall, so the pool need not have sold out.

@@ -27,7 +27,15 @@ func NewTable[Owner comparable](limit int) *Table[Owner] {
 
 // HasRoom reports whether owner may take another slot.
 func (table *Table[Owner]) HasRoom(owner Owner) bool {
-	ownCount, freeCount := table.counts[owner], table.limit-table.totalCount
+	return table.isBelowShare(table.counts[owner], table.limit-table.totalCount)
+}
+
+// ExceedsShare reports whether owner could not take a slot again after releasing it.
+func (table *Table[Owner]) ExceedsShare(owner Owner) bool {
+	return !table.isBelowShare(table.counts[owner]-1, table.limit-table.totalCount+1)
+}
+
+func (table *Table[Owner]) isBelowShare(ownCount, freeCount int) bool {
 	return freeCount > 0 && ownCount < max(reservedSlotsPerOwner, 2*(freeCount-table.limit/4))
 }
 

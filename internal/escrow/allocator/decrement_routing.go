@@ -36,6 +36,9 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 			wakeAt = min(wakeAt, now+max(decision.Duration, time.Millisecond))
 		case !isCovered:
 			wakeAt = min(wakeAt, allocator.handOffShortfall(pool, current))
+			if current.handoff == nil {
+				allocator.returnExcessSlot(pool, current.call)
+			}
 		case current.stage == stageSearching && (!isPaused || current.lateness+now-current.call.arrivedAt >= maxInvalidationPause):
 			isPaused = false // One at a time, the postponed decrements would be a stream again, only a later one.
 			current.stage, current.isCombining = stageInvalidating, current.isMatchable()

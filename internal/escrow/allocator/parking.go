@@ -84,6 +84,14 @@ func (allocator *Allocator) rejectCall(pool *pool, current *call) {
 	allocator.completeWithCode(current, protocol.CodeOverloaded)
 }
 
+// returnExcessSlot rejects a call that can wait for a whole outage, if its pool has more than its share of the slots.
+// Shares become equal only where slots turn over.
+func (allocator *Allocator) returnExcessSlot(pool *pool, parked *call) {
+	if parked.isParked && len(parked.blockedCalls) == 0 && allocator.slots.selectTable(parked).ExceedsShare(pool) {
+		allocator.rejectCall(pool, parked)
+	}
+}
+
 func (allocator *Allocator) unparkCall(parked *call) {
 	parked.isParked = false
 	delete(allocator.parkedByID, parked.request.ID)

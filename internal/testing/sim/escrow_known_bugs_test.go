@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
@@ -28,6 +29,23 @@ func TestKnownBugReleasePassesStoppedOriginOfOnlySite(t *testing.T) {
 		release := scenario.submitAtHome(makeRelease(holds[0].Request.ID, "", 0), nil)
 		scenario.WaitForAnswers(release)
 		scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
+	})
+}
+
+// See journal/bug-release-waits-for-origin.md.
+func TestKnownBugHealthySiteReleasesAfterLendingItsCount(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected released=1", func(t *testing.T) {
+		scenario, holds := newStoppedOrigin(t, Config{ShardCounts: []int{5, 5}}, 1, time.Hour)
+		healthySite := 1 - scenario.GetCluster().GetOrigin(showPool).GetSiteIndex()
+		scenario.expectCode(protocol.CodeOK, healthySite, makeRelease(holds[0].Request.ID, "", 0))
+		for index := range 5 {
+			if account := scenario.committed.getShard(topology.MakeShardID(healthySite, index)).ledger.GetPool(showPool); account != nil && account.GetRow().LastGrantID != "" {
+				release := scenario.submitAtHome(makeRelease(account.GetRow().LastGrantID, "", 0), nil)
+				scenario.WaitForAnswers(release)
+				scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
+			}
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +85,38 @@ func TestBlockedExpiriesDoNotDelayOtherPools(t *testing.T) {
 	blocked.heal()
 	blocked.RunFor(5 * time.Second)
 	blocked.expectUnits(0, 0)
+}
+
+// The healthy pool's expiries need slots too, because its count is at its broker.
+func TestManyBlockedPoolsLeaveExpirySlots(t *testing.T) {
+	t.Parallel()
+	const blockedPoolCount, holdCount, firstTTL = 12, 1000, 10 * time.Second
+	scenario := newEmptyScenario(t, Config{ShardCounts: []int{3}, ReplicaCount: 1})
+	const stopped, healthy, home topology.ShardID = 0, 1, 2
+	var pool string
+	for index, nameIndex := 0, 0; index <= blockedPoolCount; index++ {
+		origin := stopped
+		if index == blockedPoolCount {
+			origin = healthy
+		}
+		for pool = ""; pool == "" || scenario.GetCluster().GetOrigin(pool) != origin; nameIndex++ {
+			pool = fmt.Sprint("pool-", nameIndex)
+		}
+		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: holdCount})
+		var calls []*Call
+		for range holdCount + 1 { // The refusal of the last moves the count.
+			hold := makeHold(scenario.MakeHomedID(home), 1, firstTTL+time.Duration(index)*200*time.Millisecond)
+			hold.Pool = pool
+			calls = append(calls, scenario.submitAtHome(hold, nil))
+		}
+		scenario.WaitForAnswers(calls...)
+		scenario.require(scenario.GetTotals(pool).Held == holdCount, "totals=%+v, expected held=%d", scenario.GetTotals(pool), holdCount)
+	}
+	scenario.Kill(stopped.GetPreferredNode())
+	scenario.SetNetworkDelay(healthy.GetPreferredNode(), 20*time.Millisecond)
+	scenario.RunFor(firstTTL + blockedPoolCount*200*time.Millisecond + progressDelay)
+	scenario.require(scenario.GetTotals(pool).Held == 0, "the healthy pool has totals=%+v, expected held=0", scenario.GetTotals(pool))
+	scenario.finish()
 }
 
 // Every response for seconds is slow. That is no queue, so admission control must not react to it.
