@@ -23,6 +23,9 @@ The pool's row has three more fields, and a handoff's two.
 **Tests.** `TestHandoffInFlightEndsDuringCut` and `TestHandoffInFlightEndsWhileItsBrokerIsStopped` fail without the fix. `spec/detached.pml` checks the protocol.
 `TestFiguresAreIncompleteWhileTheyMayLackARelease` and `TestAuditThatMayLackAReleaseRefusesNoDeletion` cover the readers of `allocated`.
 
+On real processes, such a release got `503` in four of four cuts before, and now `200` within 1.6 s. Those runs also found a mistake that 7,600 seeds had missed: a detached handoff set no timer,
+so an idle pool never settled it. `TestIdlePoolSettlesDetachedHandoff` failed before.
+
 ## Still open
 
 If no reachable shard has the count, as when the origin of a cluster's only site has no quorum, the unreachable side may still prove `sold_out`. No state is then true in both executions,

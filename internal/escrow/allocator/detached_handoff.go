@@ -25,9 +25,8 @@ func (decrement *decrement) isCountOnly() bool {
 	return decrement.handoff != nil || decrement.foreign != nil && decrement.foreign.request.IsCountOnly
 }
 
-// advanceHandoffs routes a release again for as long as its handoff's target is cut off, and repeats the detached
-// handoffs. It returns their next deadline.
-func (allocator *Allocator) advanceHandoffs(pool *pool) time.Duration {
+// rerouteHandoffs routes a release again for as long as its handoff's target is cut off.
+func (allocator *Allocator) rerouteHandoffs(pool *pool) {
 	for _, current := range pool.decrements {
 		switch row := current.handoff; {
 		case row == nil || row.IsCountOnly():
@@ -37,6 +36,10 @@ func (allocator *Allocator) advanceHandoffs(pool *pool) time.Duration {
 			current.stage = stageSearching
 		}
 	}
+}
+
+// repeatDetachedHandoffs returns the next deadline, so it must follow the steps that detach a handoff.
+func (allocator *Allocator) repeatDetachedHandoffs(pool *pool) time.Duration {
 	if len(pool.detachedHandoffs) == 0 {
 		return deadline.Never
 	}

@@ -129,7 +129,8 @@ func (allocator *Allocator) isInOwnSite(shard topology.ShardID) bool {
 // advancePool runs a pool's state machines in the order that wastes least: local requests use units
 // before peers get them, and releases use slack before a new lease removes it.
 func (allocator *Allocator) advancePool(pool *pool) {
-	now, wakeAt := allocator.now.Monotonic, min(allocator.resumeExpiries(pool), allocator.advanceHandoffs(pool))
+	now, wakeAt := allocator.now.Monotonic, allocator.resumeExpiries(pool)
+	allocator.rerouteHandoffs(pool)
 	for isProgressing := true; isProgressing && pool.hasWaitingRequests() && !pool.rights.Account.IsDeleted(); {
 		isProgressing = allocator.grantWaiters(pool) || allocator.applyDecrements(pool)
 	}
@@ -137,7 +138,7 @@ func (allocator *Allocator) advancePool(pool *pool) {
 		allocator.failPoolRequests(pool)
 		wakeAt = min(wakeAt, allocator.advanceDeletion(pool))
 	}
-	wakeAt = min(wakeAt, allocator.advanceDecrements(pool))
+	wakeAt = min(wakeAt, allocator.advanceDecrements(pool), allocator.repeatDetachedHandoffs(pool))
 	allocator.reserveWaiters(pool)
 	wasGathering := pool.isGathering
 	unitNeed, proofNeed, waiterWakeAt := allocator.resolveWaiters(pool)

@@ -82,6 +82,34 @@ func TestHandoffInFlightEndsDuringCut(t *testing.T) {
 	}
 }
 
+// The release completes when the pool's last lease ends, so no other timer or request advances the pool again.
+func TestIdlePoolSettlesDetachedHandoff(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		const roundTrip = 80 * time.Millisecond
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 1)
+		origin := scenario.GetCluster().GetOrigin(showPool)
+		resale := &resale{scenario: scenario, home: origin, buyerSite: 1 - origin.GetSiteIndex()}
+		id := resale.grantAll(origin, 1)[0].Request.ID
+		resale.RunFor(idleTime)
+		resale.runArrivals(5*time.Millisecond, 5*time.Second, func() *Call {
+			return resale.submitAtHome(makeGrant(resale.MakeID(resale.buyerSite), 1), nil)
+		})
+		release := resale.submitAtHome(makeRelease(id, "", 0), nil)
+		resale.waitForHandoff(false)
+		resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+		for _, node := range resale.ListSiteNodes(resale.buyerSite) {
+			resale.Kill(node)
+		}
+		resale.WaitForAnswers(release)
+		resale.expectDetachedHandoff(origin, true, true)
+		resale.RunFor(idleTime)
+		resale.Heal()
+		resale.RunFor(progressDelay)
+		resale.expectDetachedHandoff(origin, false, true)
+		resale.expectUnits(0, 0)
+	})
+}
+
 // stopBrokerDuringHandoff sells the pool's only unit at a member of broker, and stops broker while the release is handed to it.
 func (scenario *scenario) stopBrokerDuringHandoff(broker topology.ShardID) (release *Call) {
 	resale := &resale{scenario: scenario, home: scenario.findDistantShard(broker)}
