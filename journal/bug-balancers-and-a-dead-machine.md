@@ -14,4 +14,6 @@ request would visit every node.
 
 **Test.** `TestBalancersServeWhenAMachineDies`. Three of its four cases failed before the fix.
 
-**Cost.** A request that fails everywhere is sent 9 times. HAProxy no longer prefers a restarted node for new connections.
+**Cost.** A request that fails everywhere is sent 9 times. HAProxy no longer prefers a restarted node for new connections. It also keeps giving paused nodes their share until
+its checks fail. A model that reviewed the change paused 4 of 12 nodes, in one run each: 1,380 grants against 4,697 with `leastconn`, and 32 against 12 calls waited 6 s.
+`roundrobin` stays, since a delay is better than a refusal.

@@ -11,4 +11,4 @@ waiting at a silent backend, it had 1,085 MB resident, against 159 MB. At the fi
 can cause during an on-sale. A balancer that runs out of memory is worse than a `502` that is safe to retry.
 
 **Test.** `TestKnownBugHAProxyDoesNotRepeatTheLargestBatches` is an expected failure.
-Its first version sent ten batches of 1 MiB, and passed by chance in 1 of 16 runs on a busy machine, which would have failed CI. It now sends thirty of 256 KiB.
+Its first version sent ten batches of 1 MiB, and passed by chance in 1 of 16 runs on a busy machine, which would have failed CI. It now sends thirty each of 256 KiB and 1 MiB, and a fix must pass five trials.

@@ -9,6 +9,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -24,6 +26,9 @@ const (
 	defaultURL = "http://127.0.0.1:7400"
 	// connectTimeout is shorter than --timeout, so that a wrong URL fails soon.
 	connectTimeout = 3 * time.Second
+	// A load balancer can pass any connection to a paused node, and one Connect makes only two attempts in connectTimeout.
+	connectHedgeInterval = 300 * time.Millisecond
+	maxConnectCount      = 8
 )
 
 // endpointFlags say where a running cluster is.
@@ -146,11 +151,41 @@ func (flags *remoteFlags) connectClient(ctx context.Context) (*client.Client, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	connection, err := client.Connect(ctx, config)
+	connection, err := connectWithHedging(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("connect to url=%s: %w", strings.Join(flags.urls, ","), err)
 	}
 	return connection, nil
+}
+
+// connectWithHedging starts a client.Connect at each connectHedgeInterval, and returns the first result.
+func connectWithHedging(ctx context.Context, config client.Config) (_ *client.Client, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group sync.WaitGroup
+	var firstResult sync.Once
+	var winner atomic.Pointer[client.Client]
+	for index := range maxConnectCount {
+		group.Go(func() {
+			select {
+			case <-time.After(time.Duration(index) * connectHedgeInterval):
+			case <-ctx.Done():
+			}
+			candidate, connectErr := client.Connect(ctx, config)
+			if connectErr == nil && !winner.CompareAndSwap(nil, candidate) {
+				candidate.Close()
+			}
+			// At the deadline, the oldest Connect has the most informative error.
+			if index == 0 || ctx.Err() == nil {
+				firstResult.Do(func() { err = connectErr })
+			}
+			cancel()
+		})
+	}
+	if group.Wait(); winner.Load() == nil {
+		return nil, err
+	}
+	return winner.Load(), nil
 }
 
 func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {

@@ -39,7 +39,16 @@ func TestLargeBatchesAreRepeatedWhenPausedNodeIsKilled(t *testing.T) {
 }
 
 func TestKnownBugHAProxyDoesNotRepeatTheLargestBatches(t *testing.T) {
-	knownbug.ExpectFailure(t, "a batch of size=262144 got", func(t *testing.T) { checkBatchesAreRepeated(t, "haproxy.cfg", 256<<10) })
+	for _, size := range []int{256 << 10, 1 << 20} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			knownbug.ExpectFailure(t, fmt.Sprintf("a batch of size=%d got", size), func(t *testing.T) {
+				// A fix must pass every trial. One can pass by chance, if no batch gets an open connection to the paused node.
+				for trialIndex := 0; trialIndex < 5 && !t.Failed(); trialIndex++ {
+					t.Run(fmt.Sprint(trialIndex), func(t *testing.T) { checkBatchesAreRepeated(t, "haproxy.cfg", size) })
+				}
+			})
+		})
+	}
 }
 
 func checkBatchesAreRepeated(t *testing.T, configName string, sizes ...int) {
@@ -163,14 +172,7 @@ func TestBalancersServeWhenAMachineDies(t *testing.T) {
 				})
 				requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 				fixture.startBalancer(path, host)
-				for range 20 { // Open connections make the healthy nodes the busiest.
-					goClient, err := client.Connect(t.Context(), client.Config{Endpoints: []string{fixture.balancerURL}, Token: fixture.token, TLS: fixture.tlsConfig})
-					requireNoError(t, err)
-					defer goClient.Close()
-					if _, err = goClient.GetGrant(t.Context(), "unknown"); !errors.Is(err, client.ErrGrantNotFound) {
-						t.Fatalf("got error=%v, expected ErrGrantNotFound", err)
-					}
-				}
+				fixture.openStreams(20) // Open connections make the healthy nodes the busiest.
 				requireNoError(t, fixture.deployment.KillNode(fixture.deployment.ListNodes()[0]))
 				for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 					fixture.http.CloseIdleConnections()
