@@ -12,8 +12,8 @@ the runs on 1,000 nodes had already measured this rule. The case now takes 0.13 
 
 **Still open inside a site.** There, a proxy that holds data and a peer that is short of CPU give the sender the same evidence, and the storm of handshakes
 that a prompt redial causes stopped 1,000 nodes from selling. A [relay](bug-cut-inside-site.md) covers one such link. That storm grows with the site, so the redial
-now waits 40 ms per node of the site, up to 8 s. With two nodes, the first response came 0.25 s after the heal. In a large site, a node whose local links are all cut behind proxies still returns up to 8 s late.
+[behind an intermediary](bug-slow-peer-redialled.md) now waits 40 ms per node of the site, up to 8 s. With two nodes, the first response came 0.25 s after the heal. In a large site, a node whose local links are all cut behind proxies still returns up to 8 s late.
 A probe without TLS could tell the two apart, and was not built.
 
-**Tests.** `TestLinkBetweenSitesHealsBehindProxy`, and `TestOnlyLinkInsideALargeSiteHealsBehindProxy`, which fails with the fixed 8 s.
+**Tests.** `TestLinkBetweenSitesHealsBehindProxy`, and `TestOnlyLinkInsideASiteHealsBehindProxy`, which fails with the fixed 8 s.
 `TestKnownBugOnlyLinkInsideALargeSiteHealsLateBehindProxy` is an expected failure.

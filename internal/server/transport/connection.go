@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 
 	"github.com/cespare/xxhash/v2"
@@ -38,6 +37,8 @@ type connection struct {
 	link net.Conn
 	// stream is link, under TLS if there is any.
 	stream net.Conn
+	// hasIntermediary is set if the two ends see different source addresses, as behind a TCP proxy or NAT.
+	hasIntermediary bool
 }
 
 func (transport *Transport) newConnection(conn net.Conn) (*connection, error) {
@@ -85,7 +86,7 @@ func (connection *connection) runHandshake(ctx context.Context, handshake func()
 	return nil
 }
 
-// initiateHandshake is the dialler's side: hello, the acceptor's hello, and a confirmation byte.
+// initiateHandshake is the dialler's side: hello, the acceptor's hello, and the source addresses.
 func (transport *Transport) initiateHandshake(connection *connection, peerID topology.NodeID) error {
 	if transport.credentials != nil {
 		connection.stream = tls.Client(connection.link, transport.credentials.GetPeerConfig(transport.getNode(peerID).Name))
@@ -103,7 +104,17 @@ func (transport *Transport) initiateHandshake(connection *connection, peerID top
 	if received.Source != peerID {
 		return fmt.Errorf("node id=%#x answered, expected id=%#x", received.Source, peerID)
 	}
-	_, err := connection.stream.Write([]byte{0})
+	return connection.exchangeSourceAddresses(connection.socket.tcp.LocalAddr())
+}
+
+// exchangeSourceAddresses sets hasIntermediary. source is the dialler's address as this end sees it.
+func (connection *connection) exchangeSourceAddresses(source net.Addr) error {
+	ownHash, peerHash := xxhash.Sum64String(source.String()), uint64(0)
+	if err := binary.Write(connection.stream, binary.LittleEndian, ownHash); err != nil {
+		return err
+	}
+	err := binary.Read(connection.stream, binary.LittleEndian, &peerHash)
+	connection.hasIntermediary = peerHash != ownHash
 	return err
 }
 
@@ -129,10 +140,9 @@ func (transport *Transport) answerHandshake(connection *connection) (*peer, erro
 			return nil, err
 		}
 	}
-	// A node that resumes from a pause accepts dials that were abandoned long ago. They never confirm,
+	// A node that resumes from a pause accepts dials that were abandoned long ago. They never send their address,
 	// so they cannot replace a live connection.
-	_, err := io.ReadFull(connection.stream, make([]byte, 1))
-	return source, err
+	return source, connection.exchangeSourceAddresses(connection.socket.tcp.RemoteAddr())
 }
 
 func (transport *Transport) writeHello(connection *connection, destination topology.NodeID) error {

@@ -24,11 +24,11 @@ const (
 	// use until it is replaced or disconnected, because a peer that is short of CPU looks the same.
 	redialDelay     = 250 * time.Millisecond
 	disconnectDelay = 2 * time.Second
-	// slowPeerDelay is added to disconnectDelay while a local peer's kernel acknowledges the data. It is finite, because a
+	// slowPeerDelay is added to both while a local peer's kernel acknowledges the data. It is finite, because a
 	// TCP proxy on the path acknowledges too.
 	slowPeerDelay = 8 * time.Second
-	// redialDelayPerNode is added to redialDelay in that case, for each node of the site and up to slowPeerDelay. It bounds
-	// the rate of the handshakes that a site starts with a slow peer, which would only slow it further.
+	// If the handshake found an intermediary, redialDelay instead grows by redialDelayPerNode for each node of the site, up to
+	// slowPeerDelay. That bounds the rate of the handshakes that a site starts with a slow peer, which only slow it further.
 	redialDelayPerNode = 40 * time.Millisecond
 	// handshakeRoundTrips covers the TCP, TLS and hello exchanges.
 	handshakeRoundTrips = 3
@@ -139,6 +139,9 @@ func (peer *peer) getSilenceTimeout() time.Duration {
 
 // needsRedial requires the mutex and a current connection.
 func (peer *peer) needsRedial() bool {
+	if !peer.current.hasIntermediary {
+		return peer.hasConnectionFailed(redialDelay, slowPeerDelay)
+	}
 	nodeCount := len(peer.transport.layout.Load().peers[peer.site.index])
 	return peer.hasConnectionFailed(redialDelay, min(slowPeerDelay, time.Duration(nodeCount)*redialDelayPerNode))
 }

@@ -54,16 +54,21 @@ func (network *testNetwork) startProxy(target string, isCut *atomic.Bool) string
 	return listener.Addr().String()
 }
 
+// startNodeBehindProxy starts the node from, which dials the node to through a proxy.
+func (network *testNetwork) startNodeBehindProxy(from, to topology.NodeID, isCut *atomic.Bool) {
+	cluster := *network.file.Cluster
+	cluster.Sites = slices.Clone(cluster.Sites)
+	site := &cluster.Sites[to.GetSiteIndex()]
+	site.Nodes = slices.Clone(site.Nodes)
+	cluster.GetNode(to).PeerAddress = network.startProxy(cluster.GetNode(to).PeerAddress, isCut)
+	network.startNode(from, func(nodeConfig *Config) { nodeConfig.Cluster = &cluster })
+}
+
 // startProxiedPair starts localNode and other, whose link goes through proxies.
 func startProxiedPair(t *testing.T, options networkOptions, other topology.NodeID) (*testNetwork, *atomic.Bool) {
 	network, isCut := newTestNetwork(t, options), &atomic.Bool{}
 	for from, to := range map[topology.NodeID]topology.NodeID{localNode: other, other: localNode} {
-		cluster := *network.file.Cluster
-		cluster.Sites = slices.Clone(cluster.Sites)
-		site := &cluster.Sites[to.GetSiteIndex()]
-		site.Nodes = slices.Clone(site.Nodes)
-		cluster.GetNode(to).PeerAddress = network.startProxy(cluster.GetNode(to).PeerAddress, isCut)
-		network.startNode(from, func(nodeConfig *Config) { nodeConfig.Cluster = &cluster })
+		network.startNodeBehindProxy(from, to, isCut)
 	}
 	network.requireResponse(localNode, other, testTimeout)
 	return network, isCut

@@ -39,13 +39,13 @@ func (listener *countingListener) Accept() (net.Conn, error) {
 	return listener.Listener.Accept()
 }
 
-// countDialsToSlowPeer returns the dials that one node makes to a local peer which is slow for duration.
+// countDialsToSlowPeer returns the dials that one node makes to a local peer behind a TCP proxy, which is slow for duration.
 func countDialsToSlowPeer(t *testing.T, siteSize int, duration time.Duration) int64 {
 	t.Parallel()
 	network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: siteSize})
 	listener := &countingListener{Listener: network.listeners[localNode+1]}
 	network.listeners[localNode+1] = listener
-	network.startNode(localNode)
+	network.startNodeBehindProxy(localNode, localNode+1, &atomic.Bool{})
 	remoteEnd := network.startNode(localNode + 1).getPeer(localNode)
 	network.requireResponse(localNode, localNode+1, testTimeout)
 	initialCount := listener.count.Load()
@@ -57,6 +57,18 @@ func countDialsToSlowPeer(t *testing.T, siteSize int, duration time.Duration) in
 }
 
 func TestSlowPeerKeepsItsConnection(t *testing.T) {
+	network, remoteEnd := newConnectedPair(t)
+	dialCount := network.nodes[localNode].GetCounters().Dials
+	remoteEnd.mutex.Lock() // Stops its reader and its timers, as a lack of CPU does.
+	network.sendFor(3*time.Second, localNode+1)
+	remoteEnd.mutex.Unlock()
+	network.requireResponse(localNode, localNode+1, healLimit)
+	if dialCount = network.nodes[localNode].GetCounters().Dials - dialCount; dialCount != 0 {
+		t.Errorf("dialCount=%d, expected 0", dialCount)
+	}
+}
+
+func TestSlowPeerOfALargeSiteKeepsItsConnectionBehindProxy(t *testing.T) {
 	if dialCount := countDialsToSlowPeer(t, largestSiteSize, 3*time.Second); dialCount != 0 {
 		t.Errorf("dialCount=%d, expected 0", dialCount)
 	}
