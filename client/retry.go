@@ -36,8 +36,8 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 			return ErrClosed
 		}
 		if err := ctx.Err(); err != nil {
-			if errors.Is(err, context.DeadlineExceeded) {
-				client.saturation.expiredCount.Add(1)
+			if attemptCount == 0 && errors.Is(err, context.DeadlineExceeded) {
+				client.saturation.recordLateStart(ctx)
 			}
 			if lastErr == nil {
 				return err

@@ -17,6 +17,8 @@ type processModel struct {
 	client                                   *Client
 	schedulingDelay                          time.Duration
 	decidedCount, refusedCount, expiredCount atomic.Int64
+	// waitLock serializes synctest.Wait. A mutex would not block durably.
+	waitLock chan struct{}
 }
 
 // The capacity of a processModel is 10,000 calls a second.
@@ -31,7 +33,7 @@ func startProcessModel(t *testing.T, schedulingDelay time.Duration) *processMode
 	client.router.table.Store(&nodeTable{})
 	client.saturation.yieldProcessor = func() { time.Sleep(schedulingDelay) }
 	client.background.Go(func() { client.runTicker(false) })
-	return &processModel{client: client, schedulingDelay: schedulingDelay}
+	return &processModel{client: client, schedulingDelay: schedulingDelay, waitLock: make(chan struct{}, 1)}
 }
 
 // runCalls resets the counts. Each timeout runs from the call's arrival, and latency excludes the waits for the CPU.
@@ -62,7 +64,9 @@ func (model *processModel) runCalls(callCount int, duration, timeout, latency ti
 				model.expiredCount.Add(1)
 			}
 		})
+		model.waitLock <- struct{}{}
 		synctest.Wait()
+		<-model.waitLock
 	}
 	calls.Wait()
 }
@@ -107,9 +111,32 @@ func TestNeitherSchedulingDelayNorExpiriesAloneShedCalls(t *testing.T) {
 	}
 }
 
+// Other goroutines keep each of these processes busy, but it has the CPU for all of its calls.
+func TestExpiriesWithoutSaturationShedNoOtherCall(t *testing.T) {
+	for name, expireCalls := range map[string]func(*processModel){
+		"pause":                   func(model *processModel) { model.runCalls(10_000, 0, 0, 0) },
+		"burst":                   func(model *processModel) { model.runCalls(10_000, 0, 100*time.Millisecond, 0) },
+		"outage of another shard": func(model *processModel) { model.runCalls(16_000, 2*time.Second, time.Second, time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				model := startProcessModel(t, 50*time.Millisecond)
+				var group sync.WaitGroup
+				group.Go(func() {
+					expireCalls(&processModel{client: model.client, schedulingDelay: model.schedulingDelay, waitLock: model.waitLock})
+				})
+				model.runCalls(3000, 3*time.Second, 500*time.Millisecond, time.Millisecond)
+				if group.Wait(); model.decidedCount.Load() != 3000 {
+					t.Errorf("decidedCount=%d and refusedCount=%d, expected 3000 and 0", model.decidedCount.Load(), model.refusedCount.Load())
+				}
+			})
+		})
+	}
+}
+
 func TestSheddingEndsWhileTheTickerIsStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		detector := saturationDetector{yieldProcessor: func() { time.Sleep(500 * time.Millisecond) }}
+		detector := saturationDetector{backlogTickCount: minBacklogTickCount - 1, yieldProcessor: func() { time.Sleep(500 * time.Millisecond) }}
 		detector.expiredCount.Store(minExpiriesPerTick)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
@@ -123,6 +150,31 @@ func TestSheddingEndsWhileTheTickerIsStarved(t *testing.T) {
 		}
 		if time.Sleep(saturationPeriod); detector.shouldShed(ctx) {
 			t.Errorf("a call was shed after saturationPeriod=%s", saturationPeriod)
+		}
+	})
+}
+
+// Each caller repeats its refused call until the deadline, so its last repeat starts too late.
+func TestRepeatedRefusalsDoNotProlongShedding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startProcessModel(t, 50*time.Millisecond).client
+		client.saturation.activeUntil.Store(int64(readClock() + saturationPeriod))
+		var calls sync.WaitGroup
+		var lateFailureCount atomic.Int64
+		for start := time.Now(); time.Since(start) < 2*saturationPeriod; time.Sleep(100 * time.Microsecond) {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
+				defer cancel()
+				for errors.Is(client.retry(ctx, false, client.httpRetries, func(int) (int, error) { return 1, nil }), ErrOverloaded) {
+					time.Sleep(100 * time.Millisecond)
+				}
+				if ctx.Err() != nil && time.Since(start) > saturationPeriod+time.Second {
+					lateFailureCount.Add(1)
+				}
+			})
+		}
+		if calls.Wait(); lateFailureCount.Load() != 0 {
+			t.Errorf("lateFailureCount=%d after saturationPeriod, expected 0", lateFailureCount.Load())
 		}
 	})
 }

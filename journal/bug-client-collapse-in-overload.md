@@ -44,7 +44,7 @@ earlier, and the admitted calls complete. No other factor than 16 was tried.
 | --- | --- |
 | Apply that rule always | The prototype, with 82 to 114% at three times the capacity. Rejected on paper: a busy process would lose calls that succeed today, and callers that repeat a refusal at once would sustain the delay for ever |
 | A fixed minimum timeout while many calls expire | Rejected on paper: a cut to one site would refuse the short calls to another |
-| **Apply it for 2 s after a tick with 256 expired calls** | A client whose calls succeed is unchanged. Under a lasting overload a burst of calls expires every few seconds |
+| Apply it for 2 s after a tick with 256 expired calls, [since narrowed](bug-client-refuses-after-pause.md) | A client whose calls succeed is unchanged. Under a lasting overload a burst of calls expires every few seconds |
 
 **Measured** with a copy of the benchmark that also counts refusals and expiries: 10 s of overload with deadlines of 2 s, then a quarter of the capacity. The machine was shared. Figures are
 the goodput of the overload's last second as a percentage of the capacity, and that capacity in thousands a second.
