@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -121,5 +122,26 @@ func TestSlowBatchesCloseNoConnection(t *testing.T) {
 	}
 	if count := balancer.cancelledCount.Load(); count > 0 {
 		t.Errorf("the client closed the connections of cancelledCount=%d batches", count)
+	}
+}
+
+func TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite(t *testing.T) {
+	t.Parallel()
+	fixture := startFixture(t, noNode, func(_ topology.NodeID, request protocol.Request) protocol.Response {
+		if strings.HasPrefix(request.ID, "@nyc") {
+			<-t.Context().Done()
+		}
+		return responseOK
+	})
+	balancer := startBalancer(t, fixture, false)
+	fixture.client = balancer.connectClient(t)
+	startTime := time.Now()
+	for index := range 200 {
+		go func() { _ = fixture.grantUnit(t.Context(), fmt.Sprintf("@nyc/%d:%d", index%3, index)) }()
+		time.Sleep(time.Millisecond) // Each call gets a batch of its own.
+	}
+	// The client abandons the first blocked batch after 4.5 s.
+	if err := fixture.grantUnit(makeContext(t), "@fra/0:a"); err != nil || time.Since(startTime) > 4*time.Second {
+		t.Errorf("got err=%v at elapsed=%v, expected a grant while the other batches wait", err, time.Since(startTime))
 	}
 }

@@ -249,3 +249,16 @@ func TestKnownBugComputedTTLOfZeroMakesAPermanentGrant(t *testing.T) {
 		}
 	})
 }
+
+func TestSalesOfTheFirstSiteGoStraightThereWithoutANewID(t *testing.T) {
+	t.Parallel()
+	var lastSiteIndex atomic.Int64
+	fixture := startServers(t, apitest.NewCluster(3, "fra", "nyc"), 0, func(node topology.NodeID, _ protocol.Request) protocol.Response {
+		lastSiteIndex.Store(int64(node.GetSiteIndex()))
+		return responseOK
+	})
+	fixture.client = fixture.connectClient(t, "", 0, topology.MakeNodeID(1, 0))
+	for _, id := range []string{"@fra/1:a", "@fra/0:a"} { // The leader of the second is paused, so it needs a forwarder.
+		waitUntil(t, "id="+id+" is sent to site=fra", func() bool { return fixture.grantUnit(makeContext(t), id) == nil && lastSiteIndex.Load() == 0 })
+	}
+}

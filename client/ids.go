@@ -58,5 +58,8 @@ func (router *router) updateIDSites() {
 	}
 	if len(selectors) > 0 {
 		router.idSelectors.Store(&selectors)
+		if selectors[0] != previous[0] {
+			router.idSiteIndex.Store(int32(selectors[0].siteIndex))
+		}
 	}
 }

@@ -72,7 +72,7 @@ type link struct {
 	isRunning bool
 	// usesBatches is set while the endpoint refuses to upgrade; see link_batches.go.
 	usesBatches bool
-	batchCount  int
+	batchQueues []batchQueue
 	// failureCount is the number of connections that have failed since the last message. The last did so with lastErr.
 	failureCount int
 	lastErr      error
@@ -136,9 +136,12 @@ func (link *link) addCall(call *itemCall) {
 // isQueueFull keeps a long queue from sending each call just before its deadline, too late for the response. It
 // requires the mutex.
 func (link *link) isQueueFull(call *itemCall) bool {
-	now := call.ticket.startedAt
-	return len(link.queued) >= maxQueuedCalls ||
-		len(link.queued) >= maxQueuedCallsInOverload && call.shard.retries.isOverloadSustained(call.ctx) ||
+	now, queuedCount := call.ticket.startedAt, len(link.queued)
+	if link.usesBatches {
+		queuedCount = len(link.getBatchQueue(call).calls)
+	}
+	return queuedCount >= maxQueuedCalls ||
+		queuedCount >= maxQueuedCallsInOverload && call.shard.retries.isOverloadSustained(call.ctx) ||
 		link.backlogCount.Load() > 0 && len(link.queued) > 0 && now-link.queued[0].ticket.startedAt > call.getTimeout(now)/minTimeoutPerQueueDelay
 }
 
@@ -211,6 +214,12 @@ func (link *link) failCalls(err error) {
 	}
 	for _, call := range link.queued {
 		call.failAttempt(err)
+	}
+	for index, queue := range link.batchQueues {
+		for _, call := range queue.calls {
+			call.failAttempt(err)
+		}
+		link.batchQueues[index].calls = nil
 	}
 	link.queued, link.pending, link.windowCount, link.waitingTime = nil, map[int64]*itemCall{}, 0, 0
 	link.backlogCount.Store(0)

@@ -14,36 +14,54 @@ import (
 
 // Behind a proxy that does not support WebSocket, a link sends its calls as streamed POST /v1/batch.
 const (
-	// maxBatchesPerLink bounds the connections, each of which stays busy until its slowest item is decided.
+	// maxBatchesPerLink bounds the connections for each home site, each of which stays busy until its slowest item is decided.
 	maxBatchesPerLink = 16
 	maxBatchItems     = 1000
 	// maxUpgradeBackoff spaces the further attempts to open a stream.
 	maxUpgradeBackoff = time.Minute
 )
 
-// startBatch requires the mutex.
-func (link *link) startBatch() {
-	if len(link.queued) > 0 && link.batchCount < maxBatchesPerLink {
-		link.batchCount++
-		go link.sendBatches()
-	}
+// batchQueue holds the unsent calls of one home site, so that an unreachable site takes no connection from another.
+type batchQueue struct {
+	calls       []*itemCall
+	senderCount int
 }
 
-func (link *link) sendBatches() {
-	for calls, body := link.takeBatch(); len(calls) > 0; calls, body = link.takeBatch() {
+// startBatch moves the link's queued calls to their sites' queues. It requires the mutex.
+func (link *link) startBatch() {
+	for _, call := range link.queued {
+		queue := link.getBatchQueue(call)
+		if queue.calls = append(queue.calls, call); queue.senderCount < maxBatchesPerLink {
+			queue.senderCount++
+			go link.sendBatches(queue)
+		}
+	}
+	link.dropQueued(len(link.queued))
+}
+
+// getBatchQueue requires the mutex.
+func (link *link) getBatchQueue(call *itemCall) *batchQueue {
+	if link.batchQueues == nil {
+		link.batchQueues = make([]batchQueue, len(link.client.router.shards))
+	}
+	return &link.batchQueues[call.shard.siteIndex]
+}
+
+func (link *link) sendBatches(queue *batchQueue) {
+	for calls, body := link.takeBatch(queue); len(calls) > 0; calls, body = link.takeBatch(queue) {
 		batch := &sentBatch{link: link, calls: calls}
 		batch.failCalls(cmp.Or(batch.exchangeBody(body), io.ErrUnexpectedEOF))
 	}
 }
 
 // takeBatch removes calls from the queue and encodes them. If there are none, the sender must end.
-func (link *link) takeBatch() (calls []*itemCall, body []byte) {
+func (link *link) takeBatch(queue *batchQueue) (calls []*itemCall, body []byte) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	body = append(body, `{"requests":[`...)
 	takenCount := 0
-	for ; takenCount < len(link.queued) && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize; takenCount++ {
-		switch call := link.queued[takenCount]; {
+	for ; takenCount < len(queue.calls) && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize; takenCount++ {
+		switch call := queue.calls[takenCount]; {
 		case call.ctx.Err() != nil:
 			call.failAttempt(call.ctx.Err())
 		case call.isRead:
@@ -53,8 +71,9 @@ func (link *link) takeBatch() (calls []*itemCall, body []byte) {
 			calls, body = append(calls, call), append(append(body, call.line...), "},"...)
 		}
 	}
-	if link.dropQueued(takenCount); len(calls) == 0 {
-		link.batchCount--
+	clear(queue.calls[:takenCount])
+	if queue.calls = queue.calls[takenCount:]; len(calls) == 0 {
+		queue.senderCount--
 	}
 	return calls, append(body[:len(body)-1], "]}"...)
 }

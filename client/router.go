@@ -194,7 +194,7 @@ func (router *router) findLeaderLink(shard *shardRoute) *link {
 func (router *router) selectLink(call *itemCall) *link {
 	shard := call.shard
 	table, preferred := router.table.Load(), router.findLeaderLink(shard)
-	if localIndex := int(router.idSiteIndex.Load()); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead {
+	if localIndex := router.selectEntrySite(shard); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead {
 		preferred = router.findLeaderLink(router.shards[localIndex][shard.index%router.layout.Sites[localIndex].GetBrokerCount()])
 	}
 	if links := router.balancerLinks; preferred == nil && len(links) > 0 {
@@ -209,11 +209,20 @@ func (router *router) selectLink(call *itemCall) *link {
 	return router.selectForwarder(table, call)
 }
 
+// selectEntrySite returns the index of the site whose nodes should forward a call to shard. The preferred site's own
+// calls stay there although new ids have left it, since a caller may never make another id.
+func (router *router) selectEntrySite(shard *shardRoute) int {
+	if shard.siteIndex == (*router.idSelectors.Load())[0].siteIndex {
+		return shard.siteIndex
+	}
+	return int(router.idSiteIndex.Load())
+}
+
 func (call *itemCall) canUseLink(link *link) bool { return link != call.avoidedLink && link.isUsable() }
 
 // selectForwarder opens a connection only if no open one is usable.
 func (router *router) selectForwarder(table *nodeTable, call *itemCall) *link {
-	shard, localIndex := call.shard, int(router.idSiteIndex.Load())
+	shard, localIndex := call.shard, router.selectEntrySite(call.shard)
 	local, home := table.siteLinks[localIndex], table.siteLinks[shard.siteIndex]
 	var remoteLink *link
 	for _, links := range [][]*link{local, router.balancerLinks} {

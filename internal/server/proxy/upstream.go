@@ -124,12 +124,29 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 func (upstream *upstream) CanSell() bool { return upstream.canSell.Load() }
 
 func (upstream *upstream) NewID(pool string) string {
-	connected := upstream.client.Load()
-	id := connected.NewIDForPool(pool)
-	site, _ := connected.GetHomeSite(id) // The id is valid.
-	upstream.proxy.idSite.Store(site)
+	id, site := upstream.makeID(pool)
 	upstream.proxy.metrics.ids.WithLabelValues(site).Inc()
 	return id
+}
+
+// makeID also updates Proxy.idSite.
+func (upstream *upstream) makeID(pool string) (id, site string) {
+	connected := upstream.client.Load()
+	id = connected.NewIDForPool(pool)
+	site, _ = connected.GetHomeSite(id) // The id is valid.
+	upstream.proxy.idSite.Store(site)
+	return id, site
+}
+
+func (upstream *upstream) acquireSlot(limiter *siteLimiter, site string) error {
+	idSite, siteCount := upstream.proxy.idSite.Load().(string), upstream.client.Load().GetSiteCount()
+	err := limiter.acquireSlot(site, idSite, siteCount)
+	if err != nil && site != idSite { // idSite is stale if the callers make their own ids.
+		if _, idSite = upstream.makeID("any"); site == idSite {
+			return limiter.acquireSlot(site, idSite, siteCount)
+		}
+	}
+	return err
 }
 
 func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, error) {
@@ -140,7 +157,7 @@ func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, erro
 	}
 	site, err := connected.GetHomeSite(item.GrantID)
 	if err == nil {
-		err = limiter.acquireSlot(site, proxy.idSite.Load().(string), connected.GetSiteCount())
+		err = upstream.acquireSlot(limiter, site)
 	}
 	if err != nil {
 		proxy.recordResult(item.Operation, site, err)

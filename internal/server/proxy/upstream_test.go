@@ -13,6 +13,7 @@ import (
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
@@ -132,4 +133,23 @@ func TestTokenWithSurroundingSpaceIsRefusedAsAtANode(t *testing.T) {
 	for _, server := range []caller{fixture.node.caller, fixture.caller} {
 		server.sendCall("POST /v1/ids", "", header).AssertContains(t, http.StatusUnauthorized, "unauthorized")
 	}
+}
+
+// The other site responded first when the proxy connected, and its callers make their own ids.
+func TestFirstSiteRegainsItsLimitWithoutANewID(t *testing.T) {
+	fixture := startFixture(t, apitest.RespondWithSuccess)
+	upstream := newUpstream(fixture.proxy, fixture.credentials.ReadToken(t, credentials.RoleSell))
+	if err := upstream.ensureVerified(); err != nil {
+		t.Fatal(err)
+	}
+	countSlots := func(idSite string) (slotCount int) {
+		fixture.proxy.idSite.Store(idSite)
+		for ; ; slotCount++ {
+			if _, err := upstream.AdmitItem(httpapi.Item{Operation: "grant", GrantID: "@fra:a"}); err != nil {
+				return slotCount
+			}
+			defer fixture.proxy.callLimiter.releaseSlot("fra")
+		}
+	}
+	apitest.WaitUntil(t, "site=fra has the limit of a local site", func() bool { return countSlots("nyc") == countSlots("fra") })
 }

@@ -1,0 +1,13 @@
+# Without WebSocket, an unreachable site delayed local grants
+
+**Found by** a model that tested the clients.
+
+**Symptom.** A Go client whose endpoint was the proxy took up to 4.5 s for local grants while another site was paused.
+
+**Cause.** A batch keeps its connection until its slowest item is decided, and all sites shared 16 connections.
+
+**Fix.** Each home site has its own queue and connections.
+
+**Test.** `TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite`.
+
+**Cost.** With ids of several sites, there are more connections and smaller batches. The shards of one site still share theirs.
