@@ -357,3 +357,10 @@ func limitReceiveBuffer(_, _ string, conn syscall.RawConn) (err error) {
 	})
 	return errors.Join(controlErr, err)
 }
+
+func TestNginxStartsWithALargeSite(t *testing.T) {
+	fixture, path := startNodes(t), filepath.Join(t.TempDir(), "nginx.conf")
+	content := regexp.MustCompile(`(?m)^ *server 127.*\n`).ReplaceAllString(readFile(t, "../../deploy/nginx.conf"), strings.Repeat("$0", 67))
+	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	fixture.startBalancer(path, terminationHost)
+}
