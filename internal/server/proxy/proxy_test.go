@@ -6,9 +6,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
@@ -88,5 +90,29 @@ func TestProxyKeepsIncompleteExportVisible(t *testing.T) {
 	defer response.Body.Close()
 	if body, err := io.ReadAll(response.Body); err == nil || !strings.Contains(string(body), "the export is incomplete") {
 		t.Errorf("got body=%s and err=%v, expected a problem line and a read error", body, err)
+	}
+}
+
+// A node needs a second to find that a shard is unreachable, and the proxy waits 10 s for each part of a body.
+func TestPartialExportOutlastsTheLossOfALargeSite(t *testing.T) {
+	t.Parallel()
+	const shardCount = 200
+	cluster, listener := apitest.NewCluster(shardCount, "fra", "nyc", "sin"), apitest.Listen(t, &topology.Node{})
+	node := serveBackend(t, &apitest.Backend{Cluster: cluster, Answer: func(request protocol.Request) protocol.Response {
+		if request.Operation == protocol.OperationListGrants && request.Query.Shard.GetSiteIndex() == 1 {
+			time.Sleep(time.Second)
+			return protocol.Response{Code: protocol.CodeHomeUnreachable}
+		}
+		return apitest.RespondWithSuccess(request)
+	}}, nil, listener)
+	proxy := startProxy(t, Config{Endpoints: []string{node.baseURL}})
+	response, err := proxy.client.Do(proxy.makeRequest("GET /v1/pools/show/grants?partial=true", nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body) // An incomplete export always ends with an error.
+	if grantCount := strings.Count(string(body), `"outcome"`); grantCount != 2*shardCount || strings.Count(string(body), "nyc/") != shardCount {
+		t.Errorf("got grantCount=%d, expected %d and the names of the missing shards", grantCount, 2*shardCount)
 	}
 }
