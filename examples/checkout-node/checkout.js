@@ -32,12 +32,13 @@ class ProblemError extends Error {
  * Returns the body of a success, or throws. A proxy's redirect or page must not pass for a sale.
  * @param {string} method
  * @param {Response} response
- * @param {string | null} member A member that the body of a success has, or null if success is 204.
+ * @param {string | null} member A member that the body of a success has, or null for a deletion.
  * @returns {Promise<unknown>}
  */
 async function readResponse(method, response, member) {
   const { status, url } = response;
-  if (member === null && status === 204) return undefined;
+  // A repeated deletion gets a replayed 404 if an earlier attempt has deleted the pool.
+  if (member === null && (status === 204 || (status === 404 && response.headers.has("Idempotent-Replayed")))) return undefined;
   const contentType = response.headers.get("Content-Type")?.split(";")[0];
   if (contentType === "application/problem+json") throw new ProblemError(/** @type {Problem} */ (await response.json()));
   if (member !== null && response.ok && contentType === "application/json") {

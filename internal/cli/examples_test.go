@@ -28,28 +28,44 @@ func TestGoExampleReportsAFailedCancel(t *testing.T) {
 	}
 }
 
-func TestNodeExampleRepeatsARequestThatTimedOut(t *testing.T) {
+// runNodeExample requires the example to succeed although injectFault handles its first request with method and pathPrefix.
+func runNodeExample(t *testing.T, respond func(protocol.Request) protocol.Response, method, pathPrefix string, injectFault http.HandlerFunc) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip(err)
 	}
-	nodeURL, err := url.Parse(startScriptedNode(t, apitest.RespondWithSuccess))
+	nodeURL, err := url.Parse(startScriptedNode(t, respond))
 	if err != nil {
 		t.Fatal(err)
 	}
-	var hasTimedOut atomic.Bool
+	var hasFailed atomic.Bool
 	forwarder := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path != "/v1/grants" || hasTimedOut.Swap(true) {
+		if request.Method != method || !strings.HasPrefix(request.URL.Path, pathPrefix) || hasFailed.Swap(true) {
 			httputil.NewSingleHostReverseProxy(nodeURL).ServeHTTP(writer, request)
 			return
 		}
-		writer.Header().Set("Content-Type", "application/problem+json")
-		writer.WriteHeader(http.StatusRequestTimeout)
-		fmt.Fprint(writer, `{"status":408,"code":"request_timeout"}`)
+		injectFault(writer, request)
 	}))
 	defer forwarder.Close()
 	t.Setenv("ESCROWD_URL", forwarder.URL)
 	output, err := exec.CommandContext(t.Context(), "node", "../../examples/checkout-node/checkout.js").CombinedOutput()
-	if err != nil || !hasTimedOut.Load() {
-		t.Errorf("got err=%v, hasTimedOut=%t and output=%s", err, hasTimedOut.Load(), output)
+	if err != nil || !hasFailed.Load() {
+		t.Errorf("got err=%v, hasFailed=%t and output=%s", err, hasFailed.Load(), output)
 	}
+}
+
+func TestNodeExampleRepeatsARequestThatTimedOut(t *testing.T) {
+	runNodeExample(t, apitest.RespondWithSuccess, http.MethodPost, "/v1/grants", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/problem+json")
+		writer.WriteHeader(http.StatusRequestTimeout)
+		fmt.Fprint(writer, `{"status":408,"code":"request_timeout"}`)
+	})
+}
+
+func TestNodeExampleAcceptsThatItsRepeatedDeletionFindsNoPool(t *testing.T) {
+	runNodeExample(t, func(request protocol.Request) protocol.Response {
+		if request.Operation == protocol.OperationDeletePool {
+			return protocol.Response{Code: protocol.CodePoolNotFound, Replayed: true}
+		}
+		return apitest.RespondWithSuccess(request)
+	}, http.MethodDelete, "/v1/pools/", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
 }
