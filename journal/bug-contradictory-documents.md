@@ -10,8 +10,8 @@
 | A repeat gets the original status, but a pool's creation and deletion do not | They have no id, and the manual names the exception | `TestEveryOperationThroughCommandsAndClient` |
 | `ErrPoolNotFound` means that nothing changed, but `DeletePool` returned it after its own success | [It succeeds](bug-definite-error-after-undecided-attempt.md) | `TestDeletePoolSucceedsIfItsRetryFindsThePoolDeleted` |
 | A shard resumes when either stopped node returns, but after a reboot it needs both | [The stall stays](bug-necessary-stalls.md), and the manual says so | `TestKnownBugRebootWhileAVoterIsDown` |
-| Readiness never waits for a halted shard, but its nodes were unready | [Their other replicas wait](bug-readiness.md), and the runbook says so | None of its own |
-| Overload gets `overloaded`, or `home_unreachable` | [A silent shard's reason is unknown](bug-wrong-reason.md), so the guarantee names both | None |
+| Readiness never waits for a halted shard, but its nodes were unready | [Their other replicas wait](bug-readiness.md), and the runbook says so. Reporting them ready lost data | `TestHaltedShardFailsReadinessOnlyWhileOtherReplicasWait` |
+| Overload gets `overloaded`, or `home_unreachable` | [A silent shard's reason is unknown](bug-wrong-reason.md). The guarantee stays, and that case is a known issue | `TestOverloadIsReportedAsOverloadedAndSalesContinue`, `TestKnownBugStarvedSiteIsReportedAsUnreachable` |
 | Progress within 2 s was checked at 10 s | [It is checked at 2 s](bug-promise-check-coverage.md) | `TestTwoSecondLimitAppliesUnlessTheMachineStalled` |
 | An alert was 15 s late, and four named no runbook section | [The rules changed](bug-alert-rules.md) | `TestEveryAlertNamesARunbookSection`, `deploy/alerts_test.yml` |
 | `balanced` had three definitions | All state the one of the code | `TestAudit` |

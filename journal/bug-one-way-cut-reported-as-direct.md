@@ -15,3 +15,6 @@ Silence is counted in ticks, so a busy machine can lengthen them. Which of the t
 
 **Test.** `TestOneWayCutIsReportedAsRelayedThroughout` reads the status after each request for 4 s, and showed both periods before the fix. The
 first test is unchanged. Both passed 20 runs on a saturated machine.
+
+**Examined and unchanged.** A killed peer's link is omitted for the 0.3 s in which its state is unknown. A dead peer behind a relayed link is listed as relayed, since the entry describes the path to its site.
+Requiring a frame from the peer itself was rejected on paper: idle peers would be `unreachable`, which pages.

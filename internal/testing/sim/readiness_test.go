@@ -128,3 +128,21 @@ func TestWipedAddedVoterOfAStoppedShardIsNotReady(t *testing.T) {
 		scenario.require(!scenario.nodes[added].isReady(), "the node is ready with replicas=%+v", scenario.GetStatus(added).Replicas)
 	}
 }
+
+func TestHaltedShardFailsReadinessOnlyWhileOtherReplicasWait(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutReboots(t, "three sites", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
+		scenario, _ := startSiteWithOneOldShard(t, 3, stopNode)
+		scenario.expectStoppedShard(1, "halted shard=s0/0")
+		scenario.require(scenario.countUnreadyChecks(20*time.Second, founders...) == 60, "a node was ready while all of its shards were stopped")
+		for _, id := range founders[:2] {
+			for _, shard := range []topology.ShardID{1, 2} {
+				err := scenario.Vouch(id, shard)
+				scenario.require(err == nil, "the vouch failed: %v", err)
+			}
+		}
+		scenario.countUnreadyChecks(5*time.Second, founders...)
+		scenario.require(scenario.countUnreadyChecks(20*time.Second, founders...) == 0, "a node's readiness waited for the halted shard")
+		scenario.expectStoppedShard(0, "halted")
+	})
+}
