@@ -10,3 +10,5 @@
 The first fix never waited under `set -o pipefail`, because the command exits with 4; the test showed that.
 
 **Test.** `TestHaltRemedyWaitsForAStoppedNode` in `tests/runbooktest`.
+
+A model that reviewed the loop found that it also continued if `cluster status` reached no node. It now waits until five calls in a row have printed a status. `TestHaltRemedyWaitsForAStoppedNode` covers that.

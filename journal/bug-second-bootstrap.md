@@ -12,5 +12,6 @@ and after an upgrade, which leaves no record. The command now says when it recor
 
 The first version compared the record byte for byte, so a line end that an editor or a deployment tool added made it bootstrap again. It also wrote the record
 without a sync, and dropped the warning under `--json`. A model that reread the change found all three.
+Another then oversold with a cluster id that ends in a space, and with an empty record. Both sides are now trimmed, and an empty record counts as this cluster's.
 
-**Test.** `TestBootstrapCreatesTheShardsOnce`.
+**Test.** `TestBootstrapCreatesTheShardsOnce`. `TestKnownBugSecondBootstrapOnEmptyDirectories` is expected to fail.

@@ -47,10 +47,11 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	}
 	recordPath := filepath.Join(filepath.Dir(configPath), bootstrapRecordName)
 	recordedID, err := config.ReadText(recordPath)
-	switch {
-	case err != nil && !errors.Is(err, os.ErrNotExist):
+	switch trimmedID := strings.TrimSpace(string(recordedID)); {
+	case errors.Is(err, os.ErrNotExist):
+	case err != nil:
 		return status, err
-	case strings.TrimSpace(string(recordedID)) == cluster.ID:
+	case trimmedID == "" || trimmedID == strings.TrimSpace(cluster.ID): // A truncated record may be this cluster's.
 		if status, err = waitForShards(ctx, remote); err != nil {
 			err = fmt.Errorf("file=%q shows that the cluster exists, so no shard was created; mount the data directories: %w", recordPath, err)
 		}

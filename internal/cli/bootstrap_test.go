@@ -34,6 +34,8 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 	urlFlag := " --url http://" + clientListener.Addr().String()
 	clientListener.Close()
 	peerListener.Close()
+	// The record is trimmed when it is read, and a cluster id may end in a space.
+	requireNoError(t, os.WriteFile("cluster.toml", []byte(strings.Replace(string(readTestFile(t, "cluster.toml")), `"listen"`, `"listen "`, 1)), 0o600))
 
 	stop := startInProcessNode(t, serveLine)
 	checkCommandLine(t, "pool create show 10 --timeout 1s"+urlFlag, true, "")
@@ -48,6 +50,8 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
 	// An editor or a deployment tool may have saved the record again.
 	requireNoError(t, os.WriteFile(bootstrapRecordName, fmt.Appendf(nil, "\ufeff%s\r\n", readTestFile(t, bootstrapRecordName)), 0o600))
+	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
+	requireNoError(t, os.WriteFile(bootstrapRecordName, nil, 0o600))
 	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
 	checkCommandLine(t, "pool create show 10 --timeout 1s"+urlFlag, true, "")
 	stop()

@@ -150,6 +150,7 @@ func TestHaltRemedyWaitsForAStoppedNode(t *testing.T) {
 	f.waitForResult(script, 0, "continuing")
 	f.stopProcesses(syscall.SIGKILL, "fra-2")
 	f.waitForResult(script, 0, "waiting")
+	f.waitForResult(`escrowd() { echo "Error: no node responds" >&2; return 4; }; `+script, 0, "waiting")
 }
 
 func TestCutOffSite(t *testing.T) {
