@@ -12,6 +12,8 @@ For the same time, a witness with a restored disk or a damaged WAL kept an earli
 **Fix.** A leader repeats its report every second, and at once to a witness whose record has gone back. That replaces the query with which a wiped witness asked for a report in a cluster of one site.
 A query from another site would have had to find each leader, and a witness cannot know that its record is an earlier one.
 
+An emptied witness is [not ready](bug-witness-ready-without-records.md) before that report.
+
 **Cost.** An idle shard sends its witnesses a message a second, and no disk is written. With 8 or more remote witnesses, which takes 9 sites, the period grows by a second for every four.
 
 **Tests.** `TestPowerLossSoonAfterRemoteDisksWereReplaced` and `TestIdleLeaderReportsToRestoredWitnesses` fail without the fix. The oracle of the sequences is stricter: it now expects an idle shard
@@ -26,6 +28,9 @@ to have informed every node that it has reached for 1.5 s.
 | The site loses power, the other site's machines are replaced, and the site starts | The site sells and loses power, the other site's machines are replaced, and the site starts on snapshots from before the sale |
 
 Every disk and response is the same, so serving could lose data. The guarantees list this stall, and the oracle permitted it, with one vouch, in the same sequence without the disaster. It failed here only because
-the test forgot that a directory which it set aside and put back had been a replacement. It now remembers that.
+the test forgot that a directory which it set aside and put back had been a replacement.
+
+The first correction widened the simulator's `mayLackRecord`, so one such directory anywhere could excuse a vouch, as a model that reviewed it pointed out. That function is as before again. The sequence
+vouches only for a shard of which most remote nodes had replaced disks without any contact before the disaster. `TestOracleClassifiesKnownSequences` runs this one.
 
 **Rejected.** A replaced witness could copy its record from the other two. That would end this stall, but after replacements during a cut the copies would confirm restored volumes, which today stop.

@@ -41,8 +41,6 @@ type node struct {
 	// isCorrupted is set from a bit flip until the disk is replaced.
 	isCorrupted     bool
 	hasReplacedDisk bool
-	// wasEverReplaced is set if hasReplacedDisk was when the directory that is now back was set aside.
-	wasEverReplaced bool
 	isAdded         bool
 	// informedIndexes holds the last commit of each shard that the disk has had the opportunity to record.
 	informedIndexes map[topology.ShardID]uint64

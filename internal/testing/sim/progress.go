@@ -51,7 +51,7 @@ func (simulator *Simulator) vouchForUnconfirmedShards() {
 // mayLackRecord reports whether a node that is new, has lost writes or has replaced a drained one may know nothing of a shard.
 func (simulator *Simulator) mayLackRecord(id topology.ShardID) bool {
 	return simulator.countNodes(simulator.cluster.ListNodes(), func(node *node) bool {
-		isNew := node.isAdded || node.hasReplacedDisk || node.wasEverReplaced || node.isCorrupted
+		isNew := node.isAdded || node.hasReplacedDisk || node.isCorrupted
 		return isNew && !node.isInformed(id, 0) || simulator.countUnreplacedNodes(node.id.GetSiteIndex(), id) > 0
 	}) > 0
 }

@@ -213,6 +213,7 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 			return len(run.cluster.Sites) == 1 && !node.isIntact(id) && !node.isInformed(id, 0)
 		}) > 0
 	})
+	unwitnessedShards := slices.DeleteFunc(run.listSiteShards(0), run.mayHaveRemoteRecords)
 	if restored != nil {
 		run.disaster.keptIndexes = run.findKeptIndexes(ids, restored)
 	}
@@ -229,7 +230,20 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	for _, id := range ids {
 		run.Start(id)
 	}
-	run.disaster.applyRemedy = func() { run.returnLatestDisks(ids, latestRestores) }
+	run.disaster.applyRemedy = func() {
+		run.returnLatestDisks(ids, latestRestores)
+		for _, id := range unwitnessedShards { // These needed a vouch after a power loss even without the disaster.
+			for _, node := range run.ListSiteNodes(0) {
+				_ = run.Vouch(node, id) // A shard that serves refuses it.
+			}
+		}
+	}
+}
+
+// mayHaveRemoteRecords is false if most nodes of the other sites have replaced disks that never had contact with the shard.
+func (run *sequenceRun) mayHaveRemoteRecords(id topology.ShardID) bool {
+	remoteNodes := slices.DeleteFunc(run.cluster.ListNodes(), func(node topology.NodeID) bool { return node.GetSiteIndex() == id.GetSiteIndex() })
+	return 2*run.countNodes(remoteNodes, func(node *node) bool { return node.hasReplacedDisk && !node.isInformed(id, 0) }) <= len(remoteNodes)
 }
 
 // returnLatestDisks is the runbook's remedy for a halted shard. The nodes get their latest directories one at a time, in
@@ -281,10 +295,9 @@ func (run *sequenceRun) keepLatestDisk(node *node) (restore func()) {
 	isIntact := !slices.ContainsFunc(run.listSiteShards(node.id.GetSiteIndex()), func(id topology.ShardID) bool {
 		return slices.Contains(run.getGroup(id).status.Voters, node.id) && !node.isIntact(id)
 	})
-	wasReplaced := node.hasReplacedDisk
 	return func() {
 		restoreFiles()
-		node.hasReplacedDisk, node.wasEverReplaced = !isIntact, wasReplaced
+		node.hasReplacedDisk = !isIntact
 	}
 }
 

@@ -197,6 +197,8 @@ func TestOracleClassifiesKnownSequences(t *testing.T) {
 		"move-site,cut-site,REVERT-MOVE":                      verdictRemedied,
 		"cut-site,back-up,REBOOT-AND-RESTORE-SITE":            verdictPermittedLoss,
 		"power-off-site,replace-remote-machines,RESTORE-SITE": verdictRemedied,
+
+		"power-off-site,replace-remote-machines,REBOOT-AND-WIPE-CLUSTER": verdictRemedied,
 	} {
 		run, result := sequenceLayout{3, 3}.runSequence(parseSequence(t, text), nil)
 		if result != expected || run.permitsLoss != (expected == verdictPermittedLoss) {
