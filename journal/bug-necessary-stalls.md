@@ -1,6 +1,6 @@
 # Stalls on intact disks
 
-Models that tested the running system reported these. Each has an expected failure in `internal/testing/sim/recovery_known_bugs_test.go`.
+Models that tested the running system reported these. The first two have expected failures in `internal/testing/sim/recovery_known_bugs_test.go`.
 
 ## A reboot while another voter is down
 
@@ -19,3 +19,16 @@ The leader used to leave the joint membership at its next tick, up to 100 ms lat
 
 Before the joint entry commits, two failed voters look like a partitioned majority. Afterwards the new voters could continue, if a replica applied the leaving entry when it appends it.
 That departs from the Raft library and needs a new model, so the window of one commit remains.
+
+On real processes, a script that kills the second voter as soon as the promotion is logged usually misses that window. On a saturated machine it hit it, and the shard stalled.
+
+## The only witness has a damaged WAL
+
+A site of four nodes is the whole cluster, and all processes restart. The voters match their watermarks, and the fourth node finds its WAL damaged. Or the voters sold on other machines and returned to
+the first ones, and the damaged blocks held the only reports of that. Every node sees the same, and the second execution is one mistake and one damaged disk, so it must lose nothing. A wiped witness is the same case.
+`TestWitnessWithADamagedWALConfirmsNothingUntilTheNextReport` requires the stall, and that a vouch ends it.
+
+## Drained voters without their successors
+
+Two voters are drained during a power loss, and the spares stay down. Or they were drained and replaced during a cut, the spares sold, and the voters start on snapshots. The running nodes see the same, and the second
+execution [lost grants](bug-former-voters-after-a-cut.md).

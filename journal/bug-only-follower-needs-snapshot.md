@@ -35,5 +35,8 @@ has just the 2 MiB that it kept as a follower.
 commits which it cannot supply: if the leader then dies, it must block the election of the lagging third voter without being able to lead. That changes
 the recovery rules and their models, and was not attempted for a stall that ends by itself.
 
+Commits also wait while that follower fetches the missing log. In the simulated site, 15 MiB took 0.21 s at 1 Gbit/s, 1.4 s at 100 Mbit/s, 7.7 s at 20 Mbit/s and 66 s at 2 Mbit/s.
+On the last two links, heartbeats waited behind appends, which caused 3 and 16 elections. The same transfers without elections took 6.9 and 66 s, so that was left.
+
 **Tests.** `TestSnapshotThatCommitsWaitForIsNotThrottled` and `TestBrieflyStoppedFollowerNeedsNoSnapshot` fail without their fixes. `TestLeaderDropsTheLogOfAFollowerThatStaysDown`
 checks the bound, and seed 24224 passes on today's code. `TestKnownBugCommitsWaitForALargeSnapshot` is expected to fail.

@@ -12,3 +12,8 @@
 Of the 5,000 sequences, 94 instead of 90 end their remedy with a vouch.
 
 **Test.** `TestIdleShardsWaitBesideAPendingHalt` runs that sequence, which fails without the fix.
+
+## The wait stalled a shard that had resumed
+
+A model that reviewed the change restarted a node whose old disk had caught up with one shard, while the other voters of a second were down. The first shard stalled beside its running voter, and the status advised replacing the directory.
+A halt that is only pending now holds a replica back only while no other voter of its shard has recovered, and the status names the voters to start. `TestPendingHaltDelaysNoShardThatHasAnActiveVoter` fails without that.

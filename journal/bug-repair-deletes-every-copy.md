@@ -25,6 +25,9 @@ that damage explains no longer counts against them.
 **Not done.** Nodes could fetch damaged blocks from each other. That needs a new protocol and a new replica state, for a case outside the
 fault model. WALs and checkpoints differ between nodes, so if those are damaged on every replica, their files are kept but [nothing merges them](bug-every-wal-damaged.md).
 
+A replica that has joined its peers since the damage refuses a repaired log. Restoring it would forget its later votes and acknowledgements, on a disk without a mark.
+A directory of format 1 has no tail file to quarantine. The runbook covers both.
+
 **Cost.** A rebuild needs space for a second record log, and sometimes a second WAL.
 
 **Tests.** `TestEveryRecordLogDamaged`, `TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered`, `TestWALRepairDeletesNoFrame` and

@@ -33,10 +33,10 @@ so that is now compared (`TestPowerLossAfterTheClockWasSetBackNeedsNoVouch`).
 
 **Fix.** The empty file `canary` is deleted and created at each start, and each second in which the WAL has grown. The node never writes it, so its modification time is its birth time.
 A restore in place sets the modification time to that of the backup or of the restore. A difference of over 0.5 s marks the directory as a copy.
-The first version stopped the node if the creation failed, which a lack of descriptors can cause. It now logs a warning.
+It now [holds its birth time](bug-restore-without-times.md) instead. The first version stopped the node if the creation failed, which a lack of descriptors can cause. It now logs a warning.
 
-**Cost.** One unlink and one creation a second on a busy node, without a sync. A `touch` of every file counts as a restore.
+**Cost.** One unlink and one creation a second on a busy node, without a sync.
 
-**Not covered:** a restore that omits `canary`, or that preserves times and is from the canary's own second.
+**Not covered:** a restore that omits `canary`, or that is from the canary's own second.
 
-**Tests.** `TestSiteOnRestoredFilesElectsNoLeader/rsync_--inplace` and `TestCanaryIsCreatedAnewWhileTheWALGrows`.
+**Tests.** `TestSiteOnRestoredFilesElectsNoLeader` and `TestCanaryIsCreatedAnewWhileTheWALGrows`.

@@ -13,3 +13,17 @@ To look for false reports of damage, it also killed random nodes of a loaded sit
 
 The peer protocol goes from 4 to 7. Builds of main had versions 5 and 6 before later fixes changed several messages, and a mixed cluster must be refused at the
 handshake instead of failing to decode. Users still stop the cluster once.
+
+## Why format 4 became 5
+
+Builds of main wrote format 4 before witness records, runs and pool rows gained fields. They skip most of those, so on a newer directory they would take an
+[outdated record](bug-outdated-witness-records.md) for a current one, drop the evidence against a fork, and forget a broker's need for an overdraft. They now refuse it.
+The [canary](bug-restored-files.md) alone would not have needed that: no earlier build touches the file, and its absence marks nothing.
+
+A model repeated a run of about 7,000 requests from `0bc6e99`, `8ae7aad`, `35de010`, `8c365d4` and `8cd837c`. Every repeated response was equal, the audits balanced, no node
+logged an error, and each earlier build then refused the directory.
+
+## Returning to the earlier build
+
+A node writes no record until a peer responds, so that one which was upgraded alone can return. In four of those runs, every node first ran the new build
+alone for 2 s, and the earlier build then served a second load on the same directories. `0bc6e99` refuses them, because each start creates a WAL segment with a later header.

@@ -18,12 +18,12 @@ const shardStartTimeout = 10 * time.Second
 // IsReady reports whether the node has a replica that serves, and no voter that is stalled or still catching up. It
 // therefore paces a rolling restart. An intact voter of a stopped shard does not count, nor does a halted replica or one
 // that is being added, because such a state can hold for every node of a site that sells. Readiness depends on nothing
-// outside the site, except while a shard needs its witnesses.
+// outside the site, except while a shard needs its witnesses, and in the first seconds of a witness without its records.
 func (engine *Engine) IsReady() bool {
 	node := engine.config.Node
 	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
 	ownRoute := engine.directory.getRoute(ownShard)
-	isReady := (ownRoute.hasStarted || engine.probeIsStopped(ownRoute)) && !engine.host.IsDiscovering()
+	isReady := (ownRoute.hasStarted || engine.probeIsStopped(ownRoute)) && !engine.host.IsDiscovering() && !engine.host.IsAwaitingRecords()
 	hasVoter, hasSoundReplica, replicas := false, false, engine.getReplicaStatuses()
 	for _, replica := range replicas {
 		route := engine.directory.getRoute(replica.Shard)

@@ -1,38 +1,52 @@
 package shard
 
 import (
+	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const (
-	// canaryName is an empty file that is created anew at each start, and every canaryInterval while the WAL grows. It is
-	// never written, so its birth and modification times differ only if a restore has overwritten it in place.
+	// canaryName is a file that holds its own birth time. It is created anew at each start, and every canaryInterval while
+	// the WAL grows. A restore puts that content into another inode, whether it creates files or overwrites them.
 	canaryName     = "canary"
 	canaryInterval = time.Second
-	// canaryTolerance allows for a file system that takes the two times at different instants.
-	canaryTolerance = canaryInterval / 2
+	canarySize     = 16
 )
 
 // canary is the state of the file canaryName.
 type canary struct {
 	// isEnabled is false on a file system without birth times.
 	isEnabled, isWriting, hasFailed bool
+	// isCopy is set while this file and OriginFileName must still show that the directory is a copy.
+	isCopy bool
 	// offset is the sharedLog's durable offset at the last creation, and nextCreation a Host.clock value.
 	offset       int
 	nextCreation time.Duration
 }
 
-// isCanaryOverwritten blocks.
-func (h *Host) isCanaryOverwritten() (bool, error) {
-	times, err := h.config.FS.GetFileTimes(canaryName)
-	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
+func encodeCanary(birth int64) [canarySize]byte {
+	data := binary.LittleEndian.AppendUint64(nil, uint64(birth))
+	return [canarySize]byte(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
+}
+
+// isCanaryRestored is false for a torn or empty file. The file must exist. It blocks.
+func isCanaryRestored(fs disk.FS) (bool, error) {
+	file, err := fs.OpenFile(canaryName)
+	if err != nil {
+		return false, err
 	}
-	return time.Duration(times.Modification-times.Birth).Abs() > canaryTolerance, err
+	var data [canarySize]byte
+	_, readErr := io.ReadFull(io.NewSectionReader(file, 0, canarySize), data[:])
+	times, err := fs.GetFileTimes(canaryName)
+	birth := int64(binary.LittleEndian.Uint64(data[:]))
+	return readErr == nil && data == encodeCanary(birth) && times.Birth != 0 && times.Birth != birth, errors.Join(err, file.Close())
 }
 
 // recreateCanary syncs nothing: after a power loss, the previous file or none exposes fewer restores, but accuses no disk.
@@ -44,23 +58,31 @@ func recreateCanary(fs disk.FS) error {
 	if err != nil {
 		return err
 	}
-	return file.Close()
+	times, err := fs.GetFileTimes(canaryName)
+	if data := encodeCanary(times.Birth); times.Birth != 0 {
+		_, err = file.WriteAt(data[:], 0)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // advanceCanary runs at each tick.
 func (h *Host) advanceCanary() {
 	c, fs := &h.canary, h.config.FS
-	if !c.isEnabled || c.isWriting || c.offset == h.log.durableOffset || h.clock < c.nextCreation {
+	if c.isWriting || c.offset == h.log.durableOffset || h.clock < c.nextCreation {
 		return
 	}
-	c.isWriting, c.offset, c.nextCreation = true, h.log.durableOffset, h.clock+canaryInterval
-	h.config.Executor.Submit(func() error { return recreateCanary(fs) }, h.finishCanary)
+	if c.isCopy {
+		h.saveOriginOfCopy()
+	} else if c.isEnabled {
+		c.isWriting, c.offset, c.nextCreation = true, h.log.durableOffset, h.clock+canaryInterval
+		h.config.Executor.Submit(func() error { return recreateCanary(fs) }, h.finishCanary)
+	}
 }
 
 // finishCanary logs the first of consecutive errors. A lack of descriptors or inodes for this file must not stop the node.
 func (h *Host) finishCanary(err error) {
 	if err != nil && !h.canary.hasFailed {
-		h.config.Logger.Warn("cannot create the file that reveals a restore in place", "file", canaryName, "error", err)
+		h.config.Logger.Warn("cannot create the file that reveals a restore", "file", canaryName, "error", err)
 	}
 	h.canary.isWriting, h.canary.hasFailed = false, err != nil
 }

@@ -82,11 +82,12 @@ func NewHost(config Config) (*Host, error) {
 	for _, r := range h.replicas {
 		r.beginRecovery()
 	}
-	h.planSuccessions() // The next write of a record saves the result.
-	h.beginDiscovery()
-	if err := errors.Join(h.saveMarks(), h.saveOrigin()); err != nil {
+	if err := errors.Join(h.saveMarks(), h.beginCanary()); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
+	h.planSuccessions() // The next write of a record saves the result.
+	h.beginDiscovery()
+	h.findAwaitedShards()
 	if len(h.replicas) > 0 && !slices.ContainsFunc(h.replicas, (*replica).knowsOfCommit) {
 		config.Logger.Info("the data directory is empty, so this node waits to join its shards; a new cluster needs `escrowd cluster bootstrap`")
 	}
@@ -173,6 +174,7 @@ func (h *Host) Advance(now time.Duration) error {
 		h.log.wal.SaveBounds()
 		h.sendSuccessions()
 		h.advanceDiscovery()
+		h.updateAwaitedShards()
 		h.advanceCanary()
 	}
 	h.releaseWitnessResponses()

@@ -26,7 +26,7 @@ const (
 	// markOld: the disk is behind its watermark, or the shard has halted on it.
 	markOld
 	// markSuspected: another shard has halted on this data directory, or the disk is known to lack only an election.
-	// An idle shard's latest disks do, after it has had a leader on restored ones.
+	// An idle shard's latest disks do, after it has had a leader on restored ones. Or the member has recovered on another disk.
 	markSuspected
 	// markCopied: the files are copies, so the originals may have had later writes.
 	markCopied
@@ -102,9 +102,15 @@ func (h *Host) listReplicaShards() (shards []topology.ShardID) {
 }
 
 func (h *Host) addMark(shard topology.ShardID, mark diskMark) {
-	if !failpoint.IsEnabled("disk_not_marked") {
-		h.marks.current[shard.GetIndex()] |= byte(mark)
+	if failpoint.IsEnabled("disk_not_marked") {
+		return
 	}
+	current := &h.marks.current[shard.GetIndex()]
+	if mark == markOld && diskMark(*current)&markOld == 0 {
+		// A halt holds this site's other shards back. Their only record can be on the last directory that a remedy returns.
+		h.markRecordsOutdated(listSiteShards(h.config.Cluster, h.config.Node)...)
+	}
+	*current |= byte(mark)
 }
 
 // saveMarks blocks.
@@ -131,6 +137,7 @@ func (h *Host) advanceMarks() {
 	for _, r := range h.replicas {
 		if r.watermark.Member != 0 {
 			r.clearMark()
+			r.recordRecoveredRun()
 		} else if r.phase == phaseRemoved {
 			h.marks.current[r.shard.GetIndex()] &= byte(markDamaged) // A lost checkpoint may have been that of a later member.
 		}

@@ -228,3 +228,55 @@ func TestMarkedDiskBesideTwoUnmarkedOnesAcceptsAVouch(t *testing.T) {
 	}
 	s.waitForCommit(time.Second, 0)
 }
+
+// The shard has no witness, but each former disk knows that the nodes which had moved before it have recovered elsewhere.
+func TestFormerMachinesOfASequentialMoveElectNoLeader(t *testing.T) {
+	for seed := range uint64(12) {
+		s := newTestSite(t, seed, newTestCluster(3, 0, 3))
+		s.writeInterval = 100 * time.Millisecond
+		s.startAll()
+		s.requireSteadyState(5 * time.Second)
+		var machines []testNode
+		for _, node := range s.nodes {
+			if node.kill(); seed%2 == 0 {
+				node.crash()
+			}
+			machines = append(machines, *node)
+			node.fs, node.watermarks = disk.NewMemoryFS(), make([]byte, len(node.watermarks))
+			node.start()
+			s.requireSteadyState(10 * time.Second)
+		}
+		swapMachines := func() {
+			for _, node := range s.nodes {
+				node.kill()
+			}
+			for _, index := range s.random.Perm(len(s.nodes)) {
+				node, machine := s.nodes[index], &machines[index]
+				node.fs, node.watermarks, machine.fs, machine.watermarks = machine.fs, machine.watermarks, node.fs, node.watermarks
+				node.start()
+				s.runFor(s.drawDelay(time.Second))
+			}
+		}
+		swapMachines()
+		s.requireNoLeader(3 * time.Second)
+		swapMachines()
+		s.requireSteadyState(10 * time.Second)
+	}
+}
+
+func TestPendingHaltDelaysNoShardThatHasAnActiveVoter(t *testing.T) {
+	s := startTestSite(t, 5, 0)
+	node, backup := s.nodes[2], s.nodes[2].fs.Clone()
+	s.runFor(2 * time.Second)
+	for _, stopped := range s.nodes[:3] {
+		stopped.kill()
+	}
+	node.fs = backup
+	node.start()
+	s.runFor(3 * time.Second)
+	s.nodes[4].kill()
+	s.waitForCommit(2*time.Second, 2)
+	node.kill()
+	node.start()
+	s.waitForCommit(3*time.Second, 2)
+}

@@ -13,8 +13,8 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -io=false -tests=false -unexported
-//msgp:tuple envelope raftMessage nodeHealth latencySummary entry position run recordPrefix witnessMessage bootstrapMessage creationState pollRequest pollAnswer chunkRequest chunk
-//msgp:vartuple membership evidence
+//msgp:tuple envelope raftMessage nodeHealth latencySummary entry position recordPrefix witnessMessage bootstrapMessage creationState pollRequest pollAnswer chunkRequest chunk
+//msgp:vartuple membership evidence run
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
 //msgp:replace diskMark with:uint8
@@ -117,6 +117,8 @@ type membership struct {
 type run struct {
 	Member memberID
 	ID     uint64
+	// RecoveredID is the latest run that has caught up and synced its id, while the shard had no witness, or 0.
+	RecoveredID uint64
 }
 
 // runTable is never modified in place.

@@ -405,10 +405,11 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.WitnessedNodeCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0002 := range z.Runs {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Runs[za0002].Member))
-		o = msgp.AppendUint64(o, z.Runs[za0002].ID)
+		o, err = z.Runs[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0002)
+			return
+		}
 	}
 	if z.Raft == nil {
 		o = msgp.AppendNil(o)
@@ -648,28 +649,9 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Runs = make(runTable, zb0009)
 	}
 	for za0002 := range z.Runs {
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Runs[za0002].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs", za0002)
-			return
-		}
-		if zb0010 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
-			return
-		}
-		{
-			var zb0011 uint64
-			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Runs", za0002, "Member")
-				return
-			}
-			z.Runs[za0002].Member = memberID(zb0011)
-		}
-		z.Runs[za0002].ID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0002, "ID")
 			return
 		}
 	}
@@ -699,14 +681,14 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.PollRequest == nil {
 			z.PollRequest = new(pollRequest)
 		}
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PollRequest")
 			return
 		}
-		if zb0012 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0012}
+		if zb0010 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
 			return
 		}
 		z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -804,7 +786,10 @@ func (z *envelope) Msgsize() (s int) {
 			s += 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Bootstrap.States[za0001].Problem)
 		}
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Runs {
+		s += z.Runs[za0002].Msgsize()
+	}
 	if z.Raft == nil {
 		s += msgp.NilSize
 	} else {
@@ -1024,10 +1009,11 @@ func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0004 := range z.Runs {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Runs[za0004].Member))
-		o = msgp.AppendUint64(o, z.Runs[za0004].ID)
+		o, err = z.Runs[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0004)
+			return
+		}
 	}
 	o = msgp.AppendUint64(o, z.Incarnation)
 	return
@@ -1176,28 +1162,9 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Runs = make(runTable, zb0009)
 		}
 		for za0004 := range z.Runs {
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Runs[za0004].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Runs", za0004)
-				return
-			}
-			if zb0010 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0010}
-				return
-			}
-			{
-				var zb0011 uint64
-				zb0011, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Runs", za0004, "Member")
-					return
-				}
-				z.Runs[za0004].Member = memberID(zb0011)
-			}
-			z.Runs[za0004].ID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Runs", za0004, "ID")
 				return
 			}
 		}
@@ -1226,7 +1193,11 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *membership) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Outgoing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Runs) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Outgoing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0004 := range z.Runs {
+		s += z.Runs[za0004].Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -1775,10 +1746,11 @@ func (z recordPrefix) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z run) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Member))
 	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendUint64(o, z.RecoveredID)
 	return
 }
 
@@ -1790,23 +1762,42 @@ func (z *run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member")
+				return
+			}
+			z.Member = memberID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Member")
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		z.Member = memberID(zb0002)
-	}
-	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecoveredID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveredID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1814,7 +1805,7 @@ func (z *run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z run) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1823,10 +1814,11 @@ func (z runTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z[za0001].Member))
-		o = msgp.AppendUint64(o, z[za0001].ID)
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
 	}
 	return
 }
@@ -1849,28 +1841,9 @@ func (z *runTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		(*z) = make(runTable, zb0002)
 	}
 	for zb0001 := range *z {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, zb0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "Member")
-				return
-			}
-			(*z)[zb0001].Member = memberID(zb0004)
-		}
-		(*z)[zb0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001, "ID")
 			return
 		}
 	}
@@ -1880,7 +1853,10 @@ func (z *runTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z runTable) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (len(z) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
 	return
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/storage"
 )
@@ -14,7 +15,7 @@ import (
 const OriginFileName = "origin"
 
 // fileOrigin tells a data directory from a copy of its files, which has the same bytes but other birth times. It cannot
-// see a snapshot of the volume, and canary.go covers files that were overwritten in place. Each field is 0 if it is unknown.
+// see a snapshot of the volume, and canary.go covers restores that keep the identity file's inode. Each field is 0 if it is unknown.
 type fileOrigin struct {
 	IdentityBirth int64
 	// SegmentBirth is the latest of the WAL segments that were born after their last modification. Such a file is
@@ -42,7 +43,8 @@ func (h *Host) findOrigin() (origin fileOrigin, err error) {
 			return origin, err
 		case name == identityName:
 			origin.IdentityBirth = times.Birth
-		case times.Birth > times.Modification && times.Change >= times.Birth: // A clock that is set back lowers both.
+		// `cpio -a` truncates the modification time to seconds. A clock that is set back lowers the change time too.
+		case time.Duration(times.Birth).Truncate(time.Second) > time.Duration(times.Modification) && times.Change >= times.Birth:
 			origin.SegmentBirth = max(origin.SegmentBirth, times.Birth)
 		}
 	}
@@ -66,9 +68,11 @@ func (h *Host) markCopiedDirectory() error {
 	saved, loadErr := h.loadOrigin()
 	origin, findErr := h.findOrigin()
 	names, listErr := h.config.FS.List()
-	isOverwritten, canaryErr := h.isCanaryOverwritten()
-	isCopy := origin.isCopyOf(saved) || (isOverwritten && saved.IdentityBirth != 0)
-	if err := errors.Join(loadErr, findErr, listErr, canaryErr); err != nil || !isCopy {
+	isCopy, err := origin.isCopyOf(saved), errors.Join(loadErr, findErr, listErr)
+	if err == nil && !isCopy && saved.IdentityBirth != 0 && slices.Contains(names, canaryName) {
+		isCopy, err = isCanaryRestored(h.config.FS)
+	}
+	if h.canary.isCopy = isCopy; err != nil || !isCopy {
 		return err
 	}
 	h.config.Logger.Warn("the data directory is a copy, so without a watermark it confirms no other disk until it has caught up")
@@ -80,20 +84,40 @@ func (h *Host) markCopiedDirectory() error {
 	return h.saveMarks()
 }
 
-// saveOrigin must follow markCopiedDirectory. It blocks.
-func (h *Host) saveOrigin() error {
+// beginCanary must follow replayLog. It blocks.
+func (h *Host) beginCanary() (err error) {
+	if h.canary.isCopy = h.canary.isCopy && len(h.witness.records) > 0; h.canary.isCopy {
+		h.markRecordsOutdated()
+		return nil
+	}
+	if h.canary.isEnabled, err = h.saveOrigin(); h.canary.isEnabled {
+		h.finishCanary(recreateCanary(h.config.FS))
+	}
+	return err
+}
+
+// saveOriginOfCopy follows the WAL's first flush, which has saved that the copy's witness records are outdated.
+func (h *Host) saveOriginOfCopy() {
+	h.canary.isWriting = true
+	h.config.Executor.Submit(func() error {
+		_, err := h.saveOrigin()
+		return err
+	}, func(err error) {
+		h.setError(err)
+		h.canary = canary{isEnabled: true}
+	})
+}
+
+// saveOrigin blocks, and uses only Config.FS.
+func (h *Host) saveOrigin() (hasBirthTimes bool, err error) {
 	saved, loadErr := h.loadOrigin()
 	origin, findErr := h.findOrigin()
 	if err := errors.Join(loadErr, findErr); err != nil || origin.IdentityBirth == 0 {
-		return err
-	}
-	h.canary.isEnabled = true
-	if h.finishCanary(recreateCanary(h.config.FS)); origin == saved {
-		return nil
+		return false, err
 	}
 	data, err := binary.Append(nil, binary.LittleEndian, origin)
-	if err != nil {
-		return err
+	if err != nil || origin == saved {
+		return true, err
 	}
-	return storage.WriteAtomicFile(h.config.FS, OriginFileName, data)
+	return true, storage.WriteAtomicFile(h.config.FS, OriginFileName, data)
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -9,13 +10,23 @@ import (
 )
 
 // timedFS gives every file the birth time 1, and the modification time 2, unless births has its name.
-// A negative value is a birth before the clock was set back.
+// A negative value is a birth before the clock was set back. All times of the canary are those of its creation.
 type timedFS struct {
 	*disk.MemoryFS
 	births map[string]int64
 }
 
+func (fs timedFS) Remove(name string) error {
+	if name == canaryName {
+		fs.births[name]++
+	}
+	return fs.MemoryFS.Remove(name)
+}
+
 func (fs timedFS) GetFileTimes(name string) (disk.FileTimes, error) {
+	if birth := fs.births[name]; name == canaryName {
+		return disk.FileTimes{Birth: birth, Modification: birth, Change: birth}, nil
+	}
 	if birth := fs.births[name]; birth < 0 {
 		return disk.FileTimes{Birth: -birth, Modification: 2, Change: 2}, nil
 	}
@@ -25,6 +36,9 @@ func (fs timedFS) GetFileTimes(name string) (disk.FileTimes, error) {
 // restoreFiles replaces the node's disk, on which the files that have the prefix are new inodes.
 func (n *testNode) restoreFiles(backup *disk.MemoryFS, prefix string) {
 	n.fs, n.births = backup.Clone(), map[string]int64{}
+	if !strings.HasPrefix(canaryName, prefix) {
+		n.requireNoError(n.fs.Remove(canaryName)) // The backup omits it.
+	}
 	names, _ := n.fs.List()
 	for _, name := range names {
 		if strings.HasPrefix(name, prefix) {
@@ -34,17 +48,18 @@ func (n *testNode) restoreFiles(backup *disk.MemoryFS, prefix string) {
 }
 
 func TestSiteOnRestoredFilesElectsNoLeader(t *testing.T) {
-	for tool, prefix := range map[string]string{"cp": "", "rsync": "wal-", "rsync --inplace": canaryName} {
+	for tool, prefix := range map[string]string{"cp": "", "cp without the canary": identityName, "rsync without the canary": "wal-", "rsync without times or in place": canaryName} {
 		t.Run(tool, func(t *testing.T) {
 			s := startTimedSite(t)
 			var backups, latestDisks []*disk.MemoryFS
+			var latestBirths []map[string]int64
 			for _, node := range s.nodes {
 				backups = append(backups, node.fs.Clone())
 			}
 			s.runFor(time.Second)
 			for index, node := range s.nodes {
 				node.crash()
-				latestDisks = append(latestDisks, node.fs)
+				latestDisks, latestBirths = append(latestDisks, node.fs), append(latestBirths, node.births)
 				node.restoreFiles(backups[index], prefix)
 			}
 			for range 2 { // The second start finds the files as the first has left them.
@@ -58,7 +73,7 @@ func TestSiteOnRestoredFilesElectsNoLeader(t *testing.T) {
 				}
 			}
 			for index, node := range s.nodes {
-				node.fs, node.births = latestDisks[index], map[string]int64{}
+				node.fs, node.births = latestDisks[index], latestBirths[index]
 			}
 			s.startAll()
 			s.requireSteadyState(3 * time.Second)
@@ -66,20 +81,20 @@ func TestSiteOnRestoredFilesElectsNoLeader(t *testing.T) {
 	}
 }
 
-// The backup is from the running node, so only a later creation makes the restored modification time differ.
+// The backup is from the running node, so only a later creation makes the restored birth time differ.
 func TestCanaryIsCreatedAnewWhileTheWALGrows(t *testing.T) {
 	s := startTimedSite(t)
 	node := s.nodes[0]
 	node.writeFileAt(canaryName, []byte("backed up"), 0)
 	s.runFor(canaryInterval + 2*tickInterval)
-	if data := node.readFile(canaryName); len(data) > 0 {
+	if data := node.readFile(canaryName); strings.HasPrefix(string(data), "backed up") {
 		t.Errorf("canary=%q, expected a new file after writes to the WAL", data)
 	}
 	s.writeInterval = 0
 	s.runFor(3 * canaryInterval)
 	node.writeFileAt(canaryName, []byte("backed up"), 0)
 	s.runFor(3 * canaryInterval)
-	if len(node.readFile(canaryName)) == 0 {
+	if !strings.HasPrefix(string(node.readFile(canaryName)), "backed up") {
 		t.Error("an idle node has created a new canary")
 	}
 }
@@ -111,15 +126,53 @@ func TestPowerLossAfterTheClockWasSetBackNeedsNoVouch(t *testing.T) {
 	for _, node := range s.nodes {
 		node.crash()
 		for _, name := range node.listFiles("wal-") {
-			node.births[name] = -100
+			node.births[name] = -int64(time.Hour)
 		}
 	}
 	s.startAll()
 	s.requireSteadyState(3 * time.Second)
 }
 
-func startTimedSite(t *testing.T) *testSite {
-	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
+// `cpio -o -a` truncates the modification time of each file that it reads to whole seconds.
+func TestPowerLossAfterModificationTimesWereTruncatedNeedsNoVouch(t *testing.T) {
+	s := startTimedSite(t)
+	for _, node := range s.nodes {
+		node.crash()
+		for _, name := range node.listFiles("wal-") {
+			node.births[name] = int64(999 * time.Millisecond)
+		}
+	}
+	s.startAll()
+	s.requireSteadyState(3 * time.Second)
+}
+
+func TestCopiedWitnessConfirmsNoRestoredVolumes(t *testing.T) {
+	s := startTimedSiteWithSpares(t, 1)
+	var backups []*disk.MemoryFS
+	var births []map[string]int64
+	for _, node := range s.nodes {
+		backups, births = append(backups, node.fs.Clone()), append(births, maps.Clone(node.births))
+	}
+	s.runFor(3 * time.Second)
+	for index, node := range s.nodes {
+		node.crash()
+		node.fs, node.births = backups[index], births[index]
+	}
+	witness := s.nodes[3]
+	witness.restoreFiles(witness.fs, "")
+	for _, uptime := range []time.Duration{0, time.Second} { // The first process ends before it has synced its WAL.
+		witness.start()
+		s.runFor(uptime)
+		witness.crash()
+	}
+	s.startAll()
+	s.requireNoLeader(3 * time.Second)
+}
+
+func startTimedSite(t *testing.T) *testSite { return startTimedSiteWithSpares(t, 0) }
+
+func startTimedSiteWithSpares(t *testing.T, spareCount int) *testSite {
+	s := newTestSite(t, 1, newTestCluster(3, spareCount, 3))
 	for _, node := range s.nodes {
 		node.births = map[string]int64{}
 	}

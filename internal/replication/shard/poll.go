@@ -42,9 +42,9 @@ func (r *replica) beginPollRound() {
 }
 
 // hasNewRun reports whether the latest run of id may have begun after the round did. Its disk may then have
-// lost a write that another voter acknowledged after its own answer.
+// lost a write that another voter acknowledged after its own answer. A later RecoveredID can mark a disk that has answered.
 func (r *replica) hasNewRun(id memberID) bool {
-	return r.runs.getID(id) > r.recovery.priorRuns.getID(id) && !failpoint.IsEnabled("round_spans_a_restart")
+	return r.runs.getRun(id) != r.recovery.priorRuns.getRun(id) && !failpoint.IsEnabled("round_spans_a_restart")
 }
 
 // pollVotersAgain keeps the witnesses' responses.

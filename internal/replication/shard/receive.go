@@ -23,7 +23,7 @@ func (r *replica) receiveEnvelope(received *envelope) {
 	if r.phase != phaseRemoved {
 		r.adoptIncarnation(received.Incarnation)
 	}
-	r.learnRuns(received.Runs)
+	r.learnRuns(r.listReportedRuns(received))
 	r.recordWitnessed(received.WitnessedNodeCount)
 	switch {
 	case r.isSuperseded(received) && received.PollRequest == nil:

@@ -20,6 +20,8 @@ type recovery struct {
 	pollRound
 	// runID is the run that this process has continued or begun.
 	runID uint64
+	// diskRunID is the last run that is known to have written to this disk. recordedRunID is that of the last recordRecoveredRun.
+	diskRunID, recordedRunID uint64
 
 	// witnessRecords holds the last response of each witness, in any round.
 	witnessRecords map[topology.NodeID]evidence
@@ -55,6 +57,7 @@ func (r *replica) beginRecovery() {
 		return
 	}
 	r.readIncarnation()
+	r.recovery.diskRunID = r.runs.getID(r.id)
 	loaded := r.host.loadWatermark(r.shard)
 	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed, Records: loaded.Records})
 	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
@@ -148,8 +151,11 @@ func (r *replica) findHaltedNeighbor() *replica {
 	if failpoint.IsEnabled("halted_neighbor_ignored") {
 		return nil
 	}
+	// If another voter has resumed, a halt that is only possible must not deny it a quorum.
+	isStopped := !slices.ContainsFunc(r.listPolledVoters(), r.isActiveResponder)
 	for _, other := range r.host.replicas {
-		if other != r && r.phase == phasePolling && r.recovery.forkTerm == 0 && (other.isHalted() || other.isHaltPending()) && other.getMark()&markDamaged == 0 {
+		isBlocking := other.isHalted() || (isStopped && other.isHaltPending())
+		if other != r && r.phase == phasePolling && r.recovery.forkTerm == 0 && isBlocking && other.getMark()&markDamaged == 0 {
 			return other
 		}
 	}

@@ -35,6 +35,9 @@ func (r *replica) describeWait() string {
 		return fmt.Sprintf("halted: most voters have lost writes (%s); start them on their latest data directories", r.describeMarks())
 	case r.phase == phasePolling && !r.knowsOfCommit() && !r.getMark().isKnownLoss():
 		return r.describeMissingShard()
+	case haltedNeighbor != nil && !haltedNeighbor.isHalted():
+		description = fmt.Sprintf("waiting for voters=%v of shard=%s, whose commits this old data directory lacks; start them",
+			h.listNames(listNodes(haltedNeighbor.listSilentVoters())), h.config.Cluster.FormatShard(haltedNeighbor.shard))
 	case haltedNeighbor != nil:
 		description = fmt.Sprintf("halted shard=%s shows that this data directory is old; start the nodes on their latest ones",
 			h.config.Cluster.FormatShard(haltedNeighbor.shard))

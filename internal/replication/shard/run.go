@@ -12,14 +12,16 @@ import (
 //
 // A run id has a counter in its high 32 bits. The low bits are random, since a lost disk can repeat a counter.
 
-func (table runTable) getID(member memberID) uint64 {
+func (table runTable) getRun(member memberID) run {
 	for _, known := range table {
 		if known.Member == member {
-			return known.ID
+			return known
 		}
 	}
-	return 0
+	return run{Member: member}
 }
+
+func (table runTable) getID(member memberID) uint64 { return table.getRun(member).ID }
 
 // beginRun discards the proof, if there is one, and starts a run that is later than previousID.
 func (r *replica) beginRun(previousID uint64) {
@@ -36,7 +38,9 @@ func (r *replica) beginRun(previousID uint64) {
 // mergeRuns keeps the latest run of each member. The next log record saves the result.
 func (r *replica) mergeRuns(runs ...run) (hasChanged bool) {
 	for _, reported := range runs {
-		if reported.ID > r.runs.getID(reported.Member) && !r.newest.hasRemoved(reported.Member) {
+		previous := r.runs.getRun(reported.Member)
+		reported.ID, reported.RecoveredID = max(reported.ID, previous.ID), max(reported.RecoveredID, previous.RecoveredID)
+		if reported != previous && !r.newest.hasRemoved(reported.Member) {
 			isObsolete := func(known run) bool { return known.Member == reported.Member || r.newest.hasRemoved(known.Member) }
 			r.runs = append(slices.DeleteFunc(slices.Clone(r.runs), isObsolete), reported)
 			r.hasUnsavedMembers, hasChanged = true, true
@@ -45,11 +49,45 @@ func (r *replica) mergeRuns(runs ...run) (hasChanged bool) {
 	return hasChanged
 }
 
+// listReportedRuns omits each RecoveredID unless both disks hold this incarnation. An empty one could pass on another's.
+func (r *replica) listReportedRuns(received *envelope) runTable {
+	if r.rowIncarnation != 0 && received.Incarnation == r.rowIncarnation {
+		return received.Runs
+	}
+	runs := slices.Clone(received.Runs)
+	for index := range runs {
+		runs[index].RecoveredID = 0
+	}
+	return runs
+}
+
 // learnRuns saves the runs that a peer reports, before any later poll answer leaves.
 func (r *replica) learnRuns(runs runTable) {
 	if r.phase <= phaseActive && r.mergeRuns(runs...) {
+		r.markFormerDisk()
 		r.restartSupersededRun()
 		r.writeLogRecord(nil)
+	}
+}
+
+// recordRecoveredRun requires a watermark of this run, which shows that its id is durable. Without witnesses, only the
+// other voters' disks can later show that the member has left an earlier disk.
+func (r *replica) recordRecoveredRun() {
+	runID := r.recovery.runID
+	if r.phase != phaseActive || r.recovery.recordedRunID == runID { // Before a peer responds, an earlier format stays unconverted.
+		return
+	}
+	r.recovery.diskRunID, r.recovery.recordedRunID = runID, runID
+	if r.host.isReplicated() && len(r.selectIndependentWitnesses(r.newest.Voters).listConfirming()) == 0 {
+		r.learnRuns(runTable{{Member: r.id, ID: runID, RecoveredID: runID}})
+	}
+}
+
+// markFormerDisk marks this disk if the member has recovered on another one since it last ran here.
+func (r *replica) markFormerDisk() {
+	recoveredID := r.runs.getRun(r.id).RecoveredID
+	if r.log.getLast().Index > 0 && recoveredID > r.recovery.diskRunID && (!r.isProven || recoveredID > r.recovery.runID) {
+		r.host.addMark(r.shard, markSuspected)
 	}
 }
 

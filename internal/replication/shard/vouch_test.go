@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func (n *testNode) vouch() (err error) {
@@ -138,4 +139,22 @@ func TestVouchIgnoresAChangeThatOnlyAFailedVoterHeld(t *testing.T) {
 	s.runFor(2 * maxAnswerAge)
 	s.nodes[1].requireVouch()
 	s.waitForCommit(time.Second, 0)
+}
+
+// journal/bug-halt-after-false-vouch.md explains why the evidence outlasts the disk that supplied it.
+func TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "halted: another history", func(t *testing.T) {
+		s := startSiteWithOneCopy(t)
+		s.model.shards[0], s.model.isDivergenceAllowed = nil, true // The operator accepts the loss.
+		s.nodes[1].requireVouch()
+		s.waitForCommit(2*time.Second, 0)
+		s.runFor(time.Second)
+		for _, node := range s.nodes {
+			node.kill()
+		}
+		s.startAll()
+		s.runFor(3 * time.Second)
+		s.nodes[0].restartWith(disk.NewMemoryFS())
+		s.waitForCommit(5*time.Second, 0)
+	})
 }

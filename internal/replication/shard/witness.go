@@ -19,6 +19,11 @@ type witness struct {
 	// successors holds the nodes that have yet to confirm a record of this former witness.
 	successors     map[topology.ShardID]topology.NodeID
 	nextSuccession time.Duration // A Host.clock value.
+
+	// awaitedShards holds the shards whose first report since the start readiness waits for. awaitedOffset is
+	// writtenOffset when the last of those had arrived.
+	awaitedShards []topology.ShardID
+	awaitedOffset int
 }
 
 type deferredWitnessResponse struct {
@@ -79,10 +84,10 @@ func (h *Host) updateWitnessRecord(shard topology.ShardID, known evidence, isOut
 	}
 }
 
-// markRecordsOutdated follows the loss of a part of the WAL, which may have held later ones.
-func (h *Host) markRecordsOutdated() {
-	for index := range h.witness.records {
-		h.witness.records[index].IsOutdated = true
+// markRecordsOutdated follows evidence that the WAL is damaged, old or a copy, so that the node may have had later ones.
+func (h *Host) markRecordsOutdated(exemptShards ...topology.ShardID) {
+	for index, record := range h.witness.records {
+		h.witness.records[index].IsOutdated = record.IsOutdated || !slices.Contains(exemptShards, record.Shard)
 	}
 	h.saveWitnessRecords(h.witness.records)
 }

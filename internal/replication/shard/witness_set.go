@@ -27,7 +27,7 @@ type witnessSet struct {
 	substitutes []topology.NodeID
 }
 
-func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected witnessSet) {
+func selectLocalWitnesses(cluster *topology.Cluster, shard topology.ShardID) []topology.NodeID {
 	// Founders precede spares, so that no node is a witness of every shard. The first node of each host precedes any
 	// second one, and drained nodes come last.
 	local := slices.DeleteFunc(listFoundersFirst(cluster, shard, shard.GetSiteIndex()), func(id topology.NodeID) bool { return cluster.GetNode(id).IsRemoved() })
@@ -41,8 +41,11 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 		}
 	}
 	slices.SortStableFunc(local, func(left, right topology.NodeID) int { return cmp.Compare(ranks[left], ranks[right]) })
-	selected.local = slices.DeleteFunc(local[:min(len(local), maxLocalWitnesses)], func(id topology.NodeID) bool { return id == self })
+	return local[:min(len(local), maxLocalWitnesses)]
+}
 
+func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected witnessSet) {
+	selected.local = slices.DeleteFunc(selectLocalWitnesses(cluster, shard), func(id topology.NodeID) bool { return id == self })
 	for siteIndex := range cluster.Sites {
 		if siteIndex != shard.GetSiteIndex() {
 			selected.remote = append(selected.remote, selectRemoteWitnesses(cluster, shard, siteIndex)...)

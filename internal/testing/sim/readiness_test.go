@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -145,4 +146,39 @@ func TestHaltedShardFailsReadinessOnlyWhileOtherReplicasWait(t *testing.T) {
 		scenario.require(scenario.countUnreadyChecks(20*time.Second, founders...) == 0, "a node's readiness waited for the halted shard")
 		scenario.expectStoppedShard(0, "halted")
 	})
+}
+
+// The runbook permits emptying the next directory as soon as a node is ready.
+func TestPowerLossAsSoonAsWipedWitnessesAreReady(t *testing.T) {
+	for _, shardCounts := range [][]int{{4}, {3, 3}} {
+		t.Run(fmt.Sprint(shardCounts), func(t *testing.T) {
+			runSeeds(t, 5, func(t *testing.T, seed uint64) {
+				scenario := newScenario(t, Config{Seed: seed, ShardCounts: shardCounts}, 100)
+				scenario.RunFor(3*time.Second + time.Duration(seed)*200*time.Millisecond)
+				nodes := scenario.GetCluster().ListNodes()
+				for _, id := range nodes[len(founders):] {
+					scenario.WipeDisk(id)
+					scenario.Start(id)
+					for end := scenario.GetTime() + 3*time.Second; !scenario.nodes[id].isReady(); scenario.RunFor(time.Millisecond) {
+						scenario.require(scenario.GetError() == nil && scenario.GetTime() < end, "node %s is not ready", formatID(id))
+					}
+				}
+				scenario.stopAndBackUp((*Simulator).Crash, nodes)
+				if len(shardCounts) > 1 {
+					nodes = slices.Delete(nodes, len(founders), len(founders)+1) // The last two witnesses must have their records.
+				}
+				scenario.startNodes(nodes)
+				scenario.WaitForCommits("the voters and a quorum of witnesses run", 0)
+			})
+		})
+	}
+}
+
+func TestWipedWitnessOfAnUnreachableSiteBecomesReady(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 100)
+	scenario.Partition(founders)
+	scenario.WipeDisk(0)
+	scenario.Start(0)
+	scenario.pollUntil("the wiped node is ready", 6*time.Second, scenario.nodes[0].isReady)
 }

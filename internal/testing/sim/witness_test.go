@@ -353,3 +353,20 @@ func TestUndrainedWitnessKeepsItsRecordOfAnotherHistory(t *testing.T) {
 	scenario.RunFor(5 * time.Second)
 	scenario.expectStoppedShard(0, "another history")
 }
+
+// Both sites start on old volumes. The second has not rebooted, so it knows that its records are old.
+func TestWitnessesBehindTheirWatermarksConfirmNothing(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 900)
+	scenario.RunFor(3 * time.Second)
+	nodes := scenario.GetCluster().ListNodes()
+	restoreOld := scenario.BackUpDisks(nodes)
+	grant := scenario.grantAtShard(0, 5)
+	scenario.grantAtShard(topology.MakeShardID(1, 0), 5)
+	scenario.RunFor(3 * time.Second)
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Kill, scenario.ListSiteNodes(1))
+	restoreOld()
+	scenario.startNodes(nodes)
+	scenario.requireNoLoss(0, grant)
+}
