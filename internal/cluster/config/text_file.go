@@ -39,8 +39,12 @@ func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	}
 	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after an error.
 	if previous := new(syscall.Stat_t); syscall.Stat(path, previous) == nil {
-		// Only root may give a file away, and only to a user of its namespace (EINVAL).
-		if err := file.Chown(int(previous.Uid), int(previous.Gid)); err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
+		// Only root may give a file away, and only to a user of its namespace (EINVAL). A member of its group can keep that.
+		err := file.Chown(int(previous.Uid), int(previous.Gid))
+		if err != nil {
+			err = file.Chown(-1, int(previous.Gid))
+		}
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
 	}
