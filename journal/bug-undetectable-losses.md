@@ -6,6 +6,7 @@ The first must keep selling. Each has an expected failure in `internal/testing/s
 | Case | Correct execution | Faulty execution |
 | --- | --- | --- |
 | Restored volumes | The site is cut off, sells nothing, and loses power | It is cut off, sells, and its volumes are rolled back. With healthy links, the cut is the second before the next report |
+| A restored volume beside an empty disk, which random fault sequences found | Voter 2 is cut off, nothing sells, 0 reboots, and 1 loses its disk | 0 and 1 sell first, and the volume of 0 is rolled back |
 | A reverted move without witnesses: three nodes in all, or `replicas = 1` during a cut | The processes restart, or the machines reboot | The nodes move [all at once](bug-former-machines-without-witnesses.md), sell on other machines, and return to the first ones |
 | A memory snapshot, or a `--watermark-dir` that is rolled back with its volume | A voter pauses or restarts, and nothing commits | It acknowledges a grant that the third voter lacks, is rolled back, and the leader stops |
 | A vouch after two dead machines | Two voters die before a grant | They commit it without the third, and die |

@@ -47,6 +47,19 @@ func TestKnownBugVolumeRestoreAfterACut(t *testing.T) {
 	})
 }
 
+func TestKnownBugVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
+		restoreOld, heal := scenario.BackUpDisk(0), scenario.Partition(founders[2:])
+		grant := scenario.grantAtShard(0, 5)
+		scenario.stopAndBackUp((*Simulator).Crash, founders[:2])
+		restoreOld()
+		scenario.WipeDisk(1)
+		heal()
+		scenario.startNodes(founders)
+		scenario.requireNoLoss(0, grant)
+	})
+}
+
 // Two voters are replaced because they are down, and the remote witnesses have not heard of it.
 func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
