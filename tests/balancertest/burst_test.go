@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -44,6 +46,62 @@ func TestKnownBugOneThreadOfHAProxyServesNoBurstOfCallers(t *testing.T) {
 		}
 		if callers.Wait(); grantCount.Load() < callerCount*9/10 {
 			t.Errorf("grantCount=%d of %d callers got a grant", grantCount.Load(), callerCount)
+		}
+	})
+}
+
+// connectCallers returns copies of the fixture, each with an open connection of its own to the balancer.
+func (fixture *fixture) connectCallers(callerCount int) (callers []*fixture) {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for range callerCount {
+		caller := *fixture
+		caller.http = &http.Client{Timeout: callTimeout, Transport: &http.Transport{TLSClientConfig: fixture.tlsConfig}}
+		fixture.t.Cleanup(caller.http.CloseIdleConnections)
+		callers = append(callers, &caller)
+		group.Go(func() error {
+			_, _, err := caller.sendRequest(http.MethodGet, caller.balancerURL+"/healthz", "")
+			return err
+		})
+	}
+	requireNoError(fixture.t, group.Wait())
+	return callers
+}
+
+// The limit on connections is scaled from 8,000 to 400.
+func TestHAProxyReusesConnectionsBesideManyIdleCallers(t *testing.T) {
+	const requestCount = 200
+	fixture, path := startNodes(t), filepath.Join(t.TempDir(), "haproxy.cfg")
+	requireNoError(t, os.WriteFile(path, []byte(strings.Replace(readFile(t, "../../deploy/haproxy.cfg"), "maxconn 8000", "maxconn 400\nnbthread 2", 1)), 0o600))
+	fixture.startBalancer(path, terminationHost)
+	callers, nodes := fixture.connectCallers(350), fixture.deployment.ListNodes()
+	initialCount := fixture.sumMetric(nodes, "escrowd_tls_handshakes_total")
+	for _, caller := range callers[:requestCount] {
+		caller.waitUntilReady(caller.balancerURL)
+	}
+	if handshakeCount := fixture.sumMetric(nodes, "escrowd_tls_handshakes_total") - initialCount; handshakeCount > requestCount/4 {
+		t.Errorf("handshakeCount=%d for requestCount=%d, expected few", handshakeCount, requestCount)
+	}
+}
+
+// Each concurrent request opens a connection to a node, and the health checks wait behind those handshakes.
+func TestKnownBugHAProxyFailsABurstOnOpenConnections(t *testing.T) {
+	knownbug.ExpectFailure(t, "got no response from a node", func(t *testing.T) {
+		fixture := startNodes(t)
+		fixture.startBalancer("../../deploy/haproxy.cfg", terminationHost)
+		requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
+		var calls sync.WaitGroup
+		var failureCount atomic.Int64
+		for index, caller := range fixture.connectCallers(6000) {
+			calls.Go(func() {
+				_, body, err := caller.sendRequest(http.MethodPost, caller.balancerURL+"/v1/grants", fmt.Sprintf(`{"id":"@fra:%d","pool":"show","quantity":1}`, index))
+				if err != nil || !strings.HasPrefix(body, "{") {
+					failureCount.Add(1)
+				}
+			})
+		}
+		if calls.Wait(); failureCount.Load() > 0 {
+			t.Errorf("failureCount=%d callers got no response from a node", failureCount.Load())
 		}
 	})
 }
