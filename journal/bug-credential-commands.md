@@ -18,4 +18,4 @@ may be a system bundle, so it may hold certificates that Go cannot parse, which 
 
 **Cost.** None measured; these are one-time commands.
 
-**Tests.** `internal/cli/credential_files_test.go` has one per row. Each failed before the fix.
+**Tests.** `internal/cli/credential_files_test.go` and `ca_file_test.go` have one per row. Each failed before the fix.
