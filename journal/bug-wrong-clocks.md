@@ -9,6 +9,9 @@ rule helps. Only a round trip to every site for each refusal would, which [lease
 **A forward jump of the wall clock** expired holds early, and their confirms got `409 expired`. A leader now remembers its readings before each jump of 100 ms or
 more, and a hold from before one keeps the time that it then had left, on the monotonic clock. `TestHoldsKeepTheirTTLAcrossForwardJumpOfWallClock` failed before.
 
+A model that reviewed this showed that a backward jump before the forward one still made a hold early, or late. A leader now remembers both kinds, and uses the periods that contain the hold's
+time of grant. `TestHoldKeepsItsTTLAcrossBackwardAndForwardJumps` failed before.
+
 The cost: a leader cannot tell a jump from a suspend that only its monotonic clock missed. If it still leads afterwards, its holds outlast `expires_at` by up to their
 remaining time. That delays a resale, while an early expiry refuses a buyer who may have paid. `TestStoredDirectoriesOpen` had used a jump to expire a hold, and now restarts the node at the later time.
 

@@ -99,9 +99,9 @@ type Allocator struct {
 	// nextExpiriesAt is the earliest time for the next group of expiries.
 	nextExpiriesAt time.Duration
 	nextSweepAt    time.Duration
-	// postponedExpiries holds the ids that are due only by a wall clock that jumped after one of readingsBeforeJumps.
-	postponedExpiries   deadline.Queue[string]
-	readingsBeforeJumps []Time
+	// postponedExpiries holds the ids that are due only because of wallJumps.
+	postponedExpiries deadline.Queue[string]
+	wallJumps         []wallJump
 
 	registration  registration
 	lastHandoffID uint64

@@ -7,17 +7,20 @@ import (
 )
 
 const (
-	// minWallJump is the smallest gain of the wall clock between two readings that counts as a jump.
+	// minWallJump is the smallest gain or loss of the wall clock between two readings that counts as a jump.
 	minWallJump = 100 * time.Millisecond
 	// maxWallJumps bounds the work for each due hold. Older jumps are forgotten.
 	maxWallJumps = 64
 )
 
+// wallJump holds the readings on both sides of a jump.
+type wallJump struct{ before, after Time }
+
 // setTime must start every entry point, so that no step relies on a lease from before a suspend.
 func (allocator *Allocator) setTime(now Time) {
-	if last := allocator.now; now.getWallOffset()-last.getWallOffset() >= minWallJump {
-		allocator.readingsBeforeJumps = append(allocator.readingsBeforeJumps, last)
-		allocator.readingsBeforeJumps = allocator.readingsBeforeJumps[max(0, len(allocator.readingsBeforeJumps)-maxWallJumps):]
+	if last := allocator.now; (now.getWallOffset() - last.getWallOffset()).Abs() >= minWallJump {
+		allocator.wallJumps = append(allocator.wallJumps, wallJump{last, now})
+		allocator.wallJumps = allocator.wallJumps[max(0, len(allocator.wallJumps)-maxWallJumps):]
 	}
 	allocator.now = now
 	allocator.leases.ObserveClocks(now.Monotonic, now.WallMillis)
@@ -27,13 +30,13 @@ func (reading Time) getWallOffset() time.Duration {
 	return time.Duration(reading.WallMillis)*time.Millisecond - reading.Monotonic
 }
 
-// getTimeToExpiry is not positive once a hold is due. A hold that was granted before a forward jump of the wall clock
+// getTimeToExpiry is not positive once a hold is due. A hold that may have been granted before a jump of the wall clock
 // also gets the time that it then had left, on the monotonic clock.
 func (allocator *Allocator) getTimeToExpiry(record *ledger.Record) time.Duration {
-	wallOffset := allocator.now.getWallOffset()
-	for _, reading := range allocator.readingsBeforeJumps {
-		if record.ExpiresAtMillis-record.TTLMillis <= reading.WallMillis {
-			wallOffset = min(wallOffset, reading.getWallOffset())
+	wallOffset, grantedAtMillis := allocator.now.getWallOffset(), record.ExpiresAtMillis-record.TTLMillis
+	for index, jump := range allocator.wallJumps {
+		if grantedAtMillis <= jump.before.WallMillis && (index == 0 || grantedAtMillis >= allocator.wallJumps[index-1].after.WallMillis) {
+			wallOffset = min(wallOffset, jump.before.getWallOffset())
 		}
 	}
 	return time.Duration(record.ExpiresAtMillis)*time.Millisecond - wallOffset - allocator.now.Monotonic

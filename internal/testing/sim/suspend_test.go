@@ -124,3 +124,21 @@ func TestHoldsKeepTheirTTLAcrossForwardJumpOfWallClock(t *testing.T) {
 	scenario.expectUnits(1, 0)
 	scenario.finish()
 }
+
+func TestHoldKeepsItsTTLAcrossBackwardAndForwardJumps(t *testing.T) {
+	t.Parallel()
+	const ttl = 20 * time.Second
+	for _, test := range []struct{ delay, firstOffset, secondOffset time.Duration }{{0, -3 * time.Second, time.Hour}, {15 * time.Second, -14 * time.Second, 0}} {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1)
+		home := scenario.GetCluster().GetOrigin(showPool)
+		dueAt := scenario.expectCode(protocol.CodeOK, 0, makeHold(scenario.MakeHomedID(home), 1, ttl)).End + ttl
+		scenario.RunFor(test.delay)
+		scenario.SetWallOffset(scenario.GetLeader(home), test.firstOffset)
+		scenario.RunFor(time.Second)
+		scenario.SetWallOffset(scenario.GetLeader(home), test.secondOffset)
+		scenario.RunFor(dueAt - time.Second - scenario.GetTime())
+		scenario.expectUnits(1, 1)
+		scenario.RunFor(2 * time.Second)
+		scenario.expectUnits(0, 0)
+	}
+}
