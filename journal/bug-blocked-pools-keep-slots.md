@@ -8,6 +8,8 @@
 
 **Fix.** A release or expiry without a reachable target returns its slot while its pool has more than its share. It has had no effect, and is repeated by its pool's queue, its home shard or its caller.
 
-**Cost.** Such a client's release gets `503 overloaded`. With many blocked pools a share is still small: about 76 slots beside 80 of them.
+A model that reviewed this showed the same delay at a member whose serving broker waited for the origin: those expiries were handed off. After 3 s, a pool above its share now cancels up to 64 such handoffs at a time.
 
-**Test.** `TestManyBlockedPoolsLeaveExpirySlots` failed before.
+**Cost.** Each cancellation saves a record. Such a client's release gets `503 overloaded`. With many blocked pools a share is still small: about 76 slots beside 80 of them.
+
+**Test.** `TestManyBlockedPoolsLeaveExpirySlots` failed before, in both cases.

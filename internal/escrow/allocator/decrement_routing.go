@@ -15,13 +15,16 @@ import (
 // maxInvalidationPause is the longest that waiting requests can postpone a decrement's invalidation.
 const maxInvalidationPause = 2 * lease.Duration
 
+// maxCancelledHandoffs keeps a pool that is just above its share of the slots from cancelling all. Each rejection saves a record.
+const maxCancelledHandoffs = 64
+
 // advanceDecrements moves each waiting decrement to its next stage when due, and returns the next deadline.
 func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 	if len(pool.decrements) == 0 {
 		return deadline.Never
 	}
 	now := allocator.now.Monotonic
-	wakeAt, router, isPaused := retry.GetNextTick(now), pool.proof.GetReleaseRouter(now), pool.proof.IsPauseRequested(now)
+	wakeAt, router, isPaused := retry.GetNextTick(now), pool.proof.GetReleaseRouter(now), allocator.isPaused(pool)
 	// spareCount is what the count can cover beyond the invalidations of older decrements.
 	spareCount, mayOverdraw := pool.rights.Account.GetCount(), allocator.mayOverdraw(pool)
 	for index, current := range pool.decrements {
@@ -34,11 +37,10 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 		case decision.Action != release.ActionEscalate:
 			current.isCombining = current.isCombining || decision.Action == release.ActionCombine
 			wakeAt = min(wakeAt, now+max(decision.Duration, time.Millisecond))
+		case !isCovered && current.handoff == nil && allocator.holdsExcessSlot(pool, current.call):
+			allocator.rejectCall(pool, current.call)
 		case !isCovered:
 			wakeAt = min(wakeAt, allocator.handOffShortfall(pool, current))
-			if current.handoff == nil {
-				allocator.returnExcessSlot(pool, current.call)
-			}
 		case current.stage == stageSearching && (!isPaused || current.lateness+now-current.call.arrivedAt >= maxInvalidationPause):
 			isPaused = false // One at a time, the postponed decrements would be a stream again, only a later one.
 			current.stage, current.isCombining = stageInvalidating, current.isMatchable()
@@ -49,6 +51,10 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 		}
 		if current.stage == stageHandedOff {
 			request := protocol.Handoff{Kind: protocol.HandoffRequest, Age: now - current.call.arrivedAt, Lateness: current.lateness}
+			if index >= len(pool.decrements)-maxCancelledHandoffs && request.Age >= callTimeout && !current.handoff.IsCountOnly() &&
+				allocator.holdsExcessSlot(pool, current.call) {
+				request.Kind = protocol.HandoffCancel // The target serves, but may itself wait for an unreachable shard.
+			}
 			allocator.repeatHandoff(pool, current.handoff, &current.handoffTimer, request)
 		}
 		allocator.serveBlockedReads(current)

@@ -84,12 +84,10 @@ func (allocator *Allocator) rejectCall(pool *pool, current *call) {
 	allocator.completeWithCode(current, protocol.CodeOverloaded)
 }
 
-// returnExcessSlot rejects a call that can wait for a whole outage, if its pool has more than its share of the slots.
-// Shares become equal only where slots turn over.
-func (allocator *Allocator) returnExcessSlot(pool *pool, parked *call) {
-	if parked.isParked && len(parked.blockedCalls) == 0 && allocator.slots.selectTable(parked).ExceedsShare(pool) {
-		allocator.rejectCall(pool, parked)
-	}
+// holdsExcessSlot reports whether a call that can wait for a whole outage should return its slot. Shares become equal
+// only where slots turn over.
+func (allocator *Allocator) holdsExcessSlot(pool *pool, parked *call) bool {
+	return len(parked.blockedCalls) == 0 && allocator.slots.selectTable(parked).ExceedsShare(pool)
 }
 
 func (allocator *Allocator) unparkCall(parked *call) {

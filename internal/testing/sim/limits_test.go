@@ -87,36 +87,48 @@ func TestBlockedExpiriesDoNotDelayOtherPools(t *testing.T) {
 	blocked.expectUnits(0, 0)
 }
 
-// The healthy pool's expiries need slots too, because its count is at its broker.
+// The healthy pool's expiries need slots too, because its count is at its broker. At a remote member, the blocked ones are
+// handed to a serving broker, whose count the origin's site has used.
 func TestManyBlockedPoolsLeaveExpirySlots(t *testing.T) {
 	t.Parallel()
-	const blockedPoolCount, holdCount, firstTTL = 12, 1000, 10 * time.Second
-	scenario := newEmptyScenario(t, Config{ShardCounts: []int{3}, ReplicaCount: 1})
-	const stopped, healthy, home topology.ShardID = 0, 1, 2
-	var pool string
-	for index, nameIndex := 0, 0; index <= blockedPoolCount; index++ {
-		origin := stopped
-		if index == blockedPoolCount {
-			origin = healthy
-		}
-		for pool = ""; pool == "" || scenario.GetCluster().GetOrigin(pool) != origin; nameIndex++ {
-			pool = fmt.Sprint("pool-", nameIndex)
-		}
-		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: holdCount})
-		var calls []*Call
-		for range holdCount + 1 { // The refusal of the last moves the count.
-			hold := makeHold(scenario.MakeHomedID(home), 1, firstTTL+time.Duration(index)*200*time.Millisecond)
-			hold.Pool = pool
-			calls = append(calls, scenario.submitAtHome(hold, nil))
-		}
-		scenario.WaitForAnswers(calls...)
-		scenario.require(scenario.GetTotals(pool).Held == holdCount, "totals=%+v, expected held=%d", scenario.GetTotals(pool), holdCount)
+	const blockedPoolCount, holdCount, firstTTL = 12, 1000, 30 * time.Second
+	const stopped, healthy, localMember topology.ShardID = 0, 1, 2
+	for name, home := range map[string]topology.ShardID{"local": localMember, "remote": topology.MakeShardID(1, 2)} {
+		t.Run(name, func(t *testing.T) {
+			scenario := newEmptyScenario(t, Config{ShardCounts: []int{3, 3}, ReplicaCount: 1})
+			var pool string
+			var dueAt time.Duration
+			submitHold := func(home topology.ShardID, quantity int64, dueAt time.Duration) *Call {
+				hold := makeHold(scenario.MakeHomedID(home), quantity, dueAt-scenario.GetTime())
+				hold.Pool = pool
+				return scenario.submitAtHome(hold, nil)
+			}
+			for index, nameIndex := 0, 0; index <= blockedPoolCount; index++ {
+				origin, limit := stopped, int64(holdCount*(1+home.GetSiteIndex()))
+				if dueAt = firstTTL + time.Duration(index)*time.Second; index == blockedPoolCount {
+					origin = healthy
+				}
+				for pool = ""; pool == "" || scenario.GetCluster().GetOrigin(pool) != origin; nameIndex++ {
+					pool = fmt.Sprint("pool-", nameIndex)
+				}
+				scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: limit})
+				if limit > holdCount {
+					scenario.WaitForAnswers(submitHold(localMember, holdCount, firstTTL-5*time.Second))
+				}
+				var calls []*Call
+				for range holdCount + 1 { // The refusal of the last moves the count.
+					calls = append(calls, submitHold(home, 1, dueAt))
+				}
+				scenario.WaitForAnswers(calls...)
+				scenario.require(scenario.GetTotals(pool).Held == limit, "totals=%+v, expected held=%d", scenario.GetTotals(pool), limit)
+			}
+			scenario.Kill(stopped.GetPreferredNode())
+			scenario.SetNetworkDelay(scenario.GetCluster().GetBroker(pool, home.GetSiteIndex()).GetPreferredNode(), 20*time.Millisecond)
+			scenario.RunFor(dueAt + progressDelay - scenario.GetTime())
+			scenario.require(scenario.GetTotals(pool).Held == 0, "the healthy pool has totals=%+v, expected held=0", scenario.GetTotals(pool))
+			scenario.finish()
+		})
 	}
-	scenario.Kill(stopped.GetPreferredNode())
-	scenario.SetNetworkDelay(healthy.GetPreferredNode(), 20*time.Millisecond)
-	scenario.RunFor(firstTTL + blockedPoolCount*200*time.Millisecond + progressDelay)
-	scenario.require(scenario.GetTotals(pool).Held == 0, "the healthy pool has totals=%+v, expected held=0", scenario.GetTotals(pool))
-	scenario.finish()
 }
 
 // Every response for seconds is slow. That is no queue, so admission control must not react to it.

@@ -300,3 +300,27 @@ func TestPauseEndsInvalidationsOnSlowLinks(t *testing.T) {
 		t.Errorf("timeoutCount=%d in runCount=%d, expected at most %d", timeoutCount, runCount, maxTimeoutCount)
 	}
 }
+
+// Each burn gives the origin slack. If the next raise takes that, no floor rises far enough for a refusal.
+func TestRaisesDoNotStarveDecreases(t *testing.T) {
+	runSeeds(t, max(9, *seedCount/8), func(t *testing.T, index uint64) {
+		const quantity, duration, roundTrip = 6, 15 * time.Second, 80 * time.Millisecond
+		scenario := newScenario(t, Config{Seed: *firstSeed + index, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: 2 * roundTrip}, 10*quantity)
+		home := scenario.GetCluster().ListShards()[index%9]
+		var calls []*Call
+		scenario.scheduleArrivals(25*time.Millisecond, duration, func() {
+			calls = append(calls, scenario.submitAtHome(makeAdjustment(scenario.MakeHomedID(home), -quantity), func(call *Call) {
+				if call.Response.Code == protocol.CodeOK {
+					scenario.Schedule(300*time.Millisecond, func() {
+						calls = append(calls, scenario.submitAtHome(makeAdjustment(scenario.MakeHomedID(home), quantity), nil))
+					})
+				}
+			}))
+		})
+		scenario.RunFor(duration + 8*time.Second)
+		timeoutCount := len(selectCalls(calls, protocol.CodeTimeout))
+		t.Logf("longestWait=%v", getWaitQuantile(calls, 1))
+		scenario.require(timeoutCount == 0, "timeoutCount=%d of callCount=%d, expected 0", timeoutCount, len(calls))
+		scenario.finish()
+	})
+}
