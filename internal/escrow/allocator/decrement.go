@@ -73,11 +73,6 @@ func (allocator *Allocator) getMinCount(pool *pool) int64 {
 	return max(minCount, 0)
 }
 
-// isPaused reports whether a waiting request needs the floors to rise. A raise must then leave them the slack of each burn.
-func (allocator *Allocator) isPaused(pool *pool) bool {
-	return pool.proof != nil && pool.proof.IsPauseRequested(allocator.now.Monotonic)
-}
-
 // releaseUnits starts a release, cancel or expiry of a grant that is homed at this shard.
 func (allocator *Allocator) releaseUnits(current *call, record *ledger.Record, units int64) {
 	allocator.startDecrement(allocator.touchPool(record.Pool), &decrement{units: units, record: *record}, current)
@@ -86,7 +81,7 @@ func (allocator *Allocator) releaseUnits(current *call, record *ledger.Record, u
 // startDecrement applies a decrement at once if nothing forbids it, and makes it wait otherwise.
 func (allocator *Allocator) startDecrement(pool *pool, planned *decrement, current *call) {
 	slack := pool.rights.Account.GetCount() - allocator.getMinCount(pool) - pool.neededSlack
-	if current.request.Operation == protocol.OperationMint && allocator.isPaused(pool) {
+	if current.request.Operation == protocol.OperationMint && pool.proof.AreRaisesPaused(allocator.now.Monotonic) {
 		slack = 0
 	}
 	if failpoint.IsEnabled("raise_ignores_floor") && current.request.Operation == protocol.OperationMint {

@@ -24,11 +24,13 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 		return deadline.Never
 	}
 	now := allocator.now.Monotonic
-	wakeAt, router, isPaused := retry.GetNextTick(now), pool.proof.GetReleaseRouter(now), allocator.isPaused(pool)
+	wakeAt, router, isPaused := retry.GetNextTick(now), pool.proof.GetReleaseRouter(now), pool.proof.IsPauseRequested(now)
+	areRaisesPaused := pool.proof.AreRaisesPaused(now)
 	// spareCount is what the count can cover beyond the invalidations of older decrements.
 	spareCount, mayOverdraw := pool.rights.Account.GetCount(), allocator.mayOverdraw(pool)
 	for index, current := range pool.decrements {
 		isCovered := mayOverdraw || (pool.rights.IsPrimary() && current.units <= spareCount)
+		isPostponed := isPaused || areRaisesPaused && current.isMint()
 		decision := allocator.routeDecrement(pool, &router, current, index)
 		switch {
 		case current.stage == stageHandedOff:
@@ -41,8 +43,8 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 			allocator.rejectCall(pool, current.call)
 		case !isCovered:
 			wakeAt = min(wakeAt, allocator.handOffShortfall(pool, current))
-		case current.stage == stageSearching && (!isPaused || current.lateness+now-current.call.arrivedAt >= maxInvalidationPause):
-			isPaused = false // One at a time, the postponed decrements would be a stream again, only a later one.
+		case current.stage == stageSearching && (!isPostponed || current.lateness+now-current.call.arrivedAt >= maxInvalidationPause):
+			isPaused, areRaisesPaused = false, false // One at a time, the postponed decrements would be a stream again, only a later one.
 			current.stage, current.isCombining = stageInvalidating, current.isMatchable()
 			allocator.Counters.InvalidatingReleases++
 		}

@@ -51,7 +51,7 @@ func (allocator *Allocator) applyDecrements(pool *pool) bool {
 		if current.stage == stageInvalidating {
 			reservedSlack = olderSlack
 		}
-		if current.stage == stageHandedOff || current.stage == stageSearching && current.isMint() && allocator.isPaused(pool) {
+		if current.stage == stageHandedOff || current.stage == stageSearching && current.isMint() && pool.proof.AreRaisesPaused(allocator.now.Monotonic) {
 			continue
 		}
 		if allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+reservedSlack) {

@@ -52,6 +52,12 @@ func (pool *Pool) IsPauseRequested(now time.Duration) bool {
 	})
 }
 
+// AreRaisesPaused is like IsPauseRequested, but includes the origin's own requests. Even a raise within the slack prevents
+// refusals: it keeps the floors from rising, and its units are spread over the sites. A nil pool has no waiting request.
+func (pool *Pool) AreRaisesPaused(now time.Duration) bool {
+	return pool != nil && (pool.need.RequestsPause || pool.IsPauseRequested(now))
+}
+
 func (pool *Pool) areCountsRequested(now time.Duration) bool {
 	return pool.need.RequestsCounts || slices.ContainsFunc(pool.subscribers, func(current *subscriber) bool {
 		return current.shortage.RequestsCounts && pool.isWaiting(now, current)
