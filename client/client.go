@@ -13,7 +13,6 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -59,7 +58,6 @@ type Client struct {
 	returnsOverload bool
 	router          *router
 	contexts        contextStripes
-	saturation      saturationDetector
 
 	connections     *ConnectionPool
 	ownsConnections bool
@@ -99,7 +97,6 @@ func newClient(config Config, endpoints []string) *Client {
 	}
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
 	client.httpRetries = newRetryQueue(1)
-	client.saturation.yieldProcessor = runtime.Gosched
 	return client
 }
 
@@ -138,7 +135,6 @@ func (client *Client) runTicker(canChangeSite bool) {
 		if canChangeSite {
 			client.router.updateIDSites()
 		}
-		client.saturation.handleTick()
 	}
 }
 

@@ -62,7 +62,7 @@ var (
 	// ErrRightsUnreachable means that the reachable shards have too few units, and the others may
 	// have more. That lasts as long as a split does, so the caller decides whether to wait.
 	ErrRightsUnreachable = &Error{Code: "unavailable", Reason: "rights_unreachable"}
-	// ErrOverloaded means that a node, or the client itself, refused the last attempt for lack of capacity. See Config.ReturnOverload.
+	// ErrOverloaded means that a node refused the last attempt for lack of capacity. See Config.ReturnOverload.
 	ErrOverloaded = &Error{Code: "unavailable", Reason: "overloaded"}
 	// ErrUnexpectedResponse means that a response did not come from escrowd, such as a proxy's redirect,
 	// sign-in page or error page. Redirects are never followed.

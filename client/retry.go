@@ -36,16 +36,10 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 			return ErrClosed
 		}
 		if err := ctx.Err(); err != nil {
-			if attemptCount == 0 && errors.Is(err, context.DeadlineExceeded) {
-				client.saturation.recordLateStart(ctx)
-			}
 			if lastErr == nil {
 				return err
 			}
 			return &retryError{err, lastErr}
-		}
-		if attemptCount == 0 && client.saturation.shouldShed(ctx) {
-			return errProcessSaturated
 		}
 		sendCount, err := attempt(attemptCount)
 		isOverloaded := errors.Is(err, ErrOverloaded)

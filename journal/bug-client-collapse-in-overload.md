@@ -37,14 +37,14 @@ The capacities differ so much between runs that this shows no more than a likely
 **Wrong guess:** that the remaining collapse was out of the client's reach. Counting the calls by their state at entry showed that 30 to 75% of them arrived *just before* their
 deadline. The delay of their start grows until calls become cheap, which was only at the deadline itself. The client sent each of these, and none had time for its response.
 
-**Fix.** A new call gets `ErrOverloaded` if its timeout is under 16 times the scheduling delay, which the ticker measures with `runtime.Gosched`. The delay of the start then settles
+**Tried, and [undone](bug-client-refuses-after-pause.md).** A new call gets `ErrOverloaded` if its timeout is under 16 times the scheduling delay, which the ticker measures with `runtime.Gosched`. The delay of the start then settles
 earlier, and the admitted calls complete. No other factor than 16 was tried.
 
 | Option | Verdict |
 | --- | --- |
 | Apply that rule always | The prototype, with 82 to 114% at three times the capacity. Rejected on paper: a busy process would lose calls that succeed today, and callers that repeat a refusal at once would sustain the delay for ever |
 | A fixed minimum timeout while many calls expire | Rejected on paper: a cut to one site would refuse the short calls to another |
-| Apply it for 2 s after a tick with 256 expired calls, [since narrowed](bug-client-refuses-after-pause.md) | A client whose calls succeed is unchanged. Under a lasting overload a burst of calls expires every few seconds |
+| Apply it for 2 s after a tick with 256 expired calls | A client whose calls succeed is unchanged. Under a lasting overload a burst of calls expires every few seconds |
 
 **Measured** with a copy of the benchmark that also counts refusals and expiries: 10 s of overload with deadlines of 2 s, then a quarter of the capacity. The machine was shared. Figures are
 the goodput of the overload's last second as a percentage of the capacity, and that capacity in thousands a second.
@@ -56,12 +56,9 @@ the goodput of the overload's last second as a percentage of the capacity, and t
 
 Every run, before and after, served the normal load within 4 s of the overload's end.
 
-**Cost.** While thousands of calls expire in a process that is short of CPU, a call can be refused that would have just succeeded.
+**Test.** `TestKnownBugSaturatedProcessDecidesFewCalls` models one CPU in virtual time. It decides 3,511 calls of a possible 38,900, and decided over 35,000 with the rule.
 
-**Tests.** `TestSaturatedProcessKeepsDecidingCalls` models one CPU in virtual time. It decided 3,511 calls before, and now over 35,000 of a possible 38,900.
-`TestNeitherSchedulingDelayNorExpiriesAloneShedCalls` and `TestSheddingEndsWhileTheTickerIsStarved` check the rule's bounds.
-
-## Still open
+## A process that cannot start its calls
 
 In the second row, about 125,000 arrivals a second per core took all of the CPU for the callers' goroutines, contexts and ids. Every call then returned at once, and goodput was still 0.
 A control that made an id and no call also fell behind, at about 145,000 per core. Only the caller can start fewer. `TestKnownBugProcessThatCannotStartItsCallsDecidesNone` shows it in the same model.

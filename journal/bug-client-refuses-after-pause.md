@@ -7,12 +7,11 @@ After the nodes had paused for 1.5 s, 2,000 callers fell from 25,000 grants a se
 
 **Cause.** Any 256 expiries in one tick started the shedding, also those of an outage. Refused callers then kept the CPU busy, and their expiries started it again.
 
-**Fix.** Only a call that starts after its deadline counts, and only if that deadline is later than every refused call's. Shedding takes five such ticks in a row, or one within 2 s of the last shedding.
-Five ticks every time let 20,075 calls expire in `TestSaturatedProcessKeepsDecidingCalls`, which allows 15,000.
+**Failed attempt.** Only calls that started after their deadline counted, for five ticks in a row, and no repeat of a refused call. That refused nothing after a stop, an outage, garbage collections or a burst,
+or with a quarter of the CPU time. But a reviewer's program called again with a context that a remote site's outage had expired, which looks exactly like a late start. Over 19,000 of its 32,000 local orders were refused.
 
-**Measured** on real processes, on a shared machine. The rule refused nothing after that stop or that outage, with forced garbage collections, with a quarter of the CPU time (by signals), or in a burst of 40,000.
-At three times the capacity, the last second's goodput was 36, 78 and 94%; without the rule, on fewer cores, it was 1% twice. An intermediate version had 0% in one of five runs, for an unknown reason.
+**Fix.** The rule is removed. It cost sales in ordinary faults, whereas the collapse needs a program that starts more calls than its CPU can handle, and ends with that load.
 
-**Cost.** A real saturation is noticed 0.2 s later.
+**Cost.** That collapse is a known issue again: at three times the capacity, goodput falls to 1 or 2%.
 
-**Tests.** `TestExpiriesWithoutSaturationShedNoOtherCall`, `TestRepeatedRefusalsDoNotProlongShedding`.
+**Test.** `TestLateCallsCauseNoRefusalOfOthers`. `TestKnownBugSaturatedProcessDecidesFewCalls` is an expected failure.
