@@ -105,6 +105,9 @@ type Allocator struct {
 
 	registration  registration
 	lastHandoffID uint64
+	// haltBatch holds the halt that this term has found. It is 0 for a halt of an earlier term.
+	haltBatch       uint64
+	isHaltCommitted bool
 
 	termStartedAt time.Duration
 	// fenceAdvancedAt holds the time of the last refusal of each deletion that a node has reported since fenceTimesClearedAt.
@@ -142,7 +145,7 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	}
 	from, term, monotonic := envelope.From, envelope.Term, now.Monotonic
 	for index := range envelope.Transfers {
-		if allocator.handleTransfer(from, &envelope.Transfers[index]); allocator.IsHalted() {
+		if allocator.handleTransfer(from, &envelope.Transfers[index]); !allocator.IsServing() {
 			return
 		}
 	}
@@ -203,6 +206,7 @@ func (allocator *Allocator) Advance(now Time) error {
 		return allocator.err
 	}
 	allocator.outbox.flush(now.Monotonic)
+	allocator.reportCommittedHalt()
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -135,4 +136,26 @@ func TestDuplicateHandoffGetsTheSavedDecision(t *testing.T) {
 	expectDecision(rejectedID, protocol.HandoffRejected)
 	expectDecision(appliedID, protocol.HandoffApplied)
 	shard.expectCount(2)
+}
+
+// The evidence of a halt can be a later leader's work, until a commit shows that there is none.
+func TestHaltIsReportedOnlyAfterItsCommit(t *testing.T) {
+	for name, evidence := range map[string]protocol.Envelope{
+		"transfer": {Transfers: []protocol.Transfer{{Pool: showPool, CreatedLimit: 1, Sent: 1, Received: 1}}},
+		"pin":      {PinnedIncarnation: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shard := newBrokerShard(t, 1)
+			allocator := shard.allocator
+			shard.isQuorumLost = true
+			shard.receiveFromOrigin(evidence)
+			if shard.runFor(time.Second); allocator.IsServing() || allocator.IsHalted() || strings.Contains(allocator.GetProblem(), "halted") {
+				t.Errorf("isServing=%t isHalted=%t problem=%q before the commit", allocator.IsServing(), allocator.IsHalted(), allocator.GetProblem())
+			}
+			shard.isQuorumLost = false
+			if shard.runTurns(1); allocator.IsServing() || !allocator.IsHalted() || !strings.HasPrefix(allocator.GetProblem(), "halted") {
+				t.Errorf("isServing=%t isHalted=%t problem=%q after the commit", allocator.IsServing(), allocator.IsHalted(), allocator.GetProblem())
+			}
+		})
+	}
 }

@@ -46,7 +46,7 @@ func (allocator *Allocator) startRegistration() {
 	allocator.registration.retryAt = deadline.Never
 	switch {
 	case identity.HaltReason != "":
-		allocator.logHalt()
+		allocator.reportCommittedHalt()
 	case !identity.IsRegistered:
 		allocator.registration = registration{pendingRegistrars: listRegistrars(allocator.Cluster, allocator.shard), retryAt: allocator.now.Monotonic}
 	case len(identity.Disputers) > 0:
@@ -108,8 +108,7 @@ func (allocator *Allocator) handleContraryPin(envelope *protocol.Envelope) {
 		identity.Disputers = []topology.ShardID{envelope.From}
 		allocator.ledger.SetIdentity(identity)
 		allocator.registration.conflict = "another incarnation has served: " + conflict + "; correct the data directories, and restart this node"
-		allocator.logHalt()
-		allocator.redirectParkedCalls()
+		allocator.beginHalt()
 	}
 }
 
@@ -125,28 +124,41 @@ func (allocator *Allocator) halt(reason string) {
 	}
 	identity.HaltReason, allocator.registration.retryAt = reason, deadline.Never
 	allocator.ledger.SetIdentity(identity)
-	allocator.logHalt()
+	allocator.beginHalt()
+}
+
+// beginHalt follows the write of a halt to the identity row.
+func (allocator *Allocator) beginHalt() {
+	allocator.haltBatch = allocator.outbox.GetWriteBatch()
 	allocator.redirectParkedCalls()
 }
 
-func (allocator *Allocator) logHalt() {
+// reportCommittedHalt waits for haltBatch. To a deposed leader its successor's work looks like lost state, and only
+// that commit proves that there is no successor.
+func (allocator *Allocator) reportCommittedHalt() {
+	if allocator.isHaltCommitted || allocator.getHaltReason() == "" || allocator.Log.GetCommittedCount() < allocator.haltBatch {
+		return
+	}
+	allocator.isHaltCommitted = true
 	allocator.Logger.Error("shard is halted because it has lost committed state",
 		"shard", allocator.Cluster.FormatShard(allocator.shard), "reason", allocator.getHaltReason())
 }
 
 // IsServing reports whether the shard executes requests.
 func (allocator *Allocator) IsServing() bool {
-	return allocator.ledger.GetIdentity().IsRegistered && !allocator.IsHalted()
+	return allocator.ledger.GetIdentity().IsRegistered && allocator.getHaltReason() == ""
 }
 
 // IsHalted reports whether the shard has found that it lacks committed state.
-func (allocator *Allocator) IsHalted() bool { return allocator.getHaltReason() != "" }
+func (allocator *Allocator) IsHalted() bool { return allocator.isHaltCommitted }
 
 // GetProblem says why the shard does not execute requests, or returns "".
 func (allocator *Allocator) GetProblem() string {
 	switch identity := allocator.ledger.GetIdentity(); {
 	case allocator.IsHalted():
 		return "halted: " + allocator.getHaltReason()
+	case allocator.getHaltReason() != "":
+		return "waiting for a commit to confirm this node's leadership"
 	case !identity.IsRegistered:
 		return fmt.Sprintf("new shard is waiting for registrarCount=%d other shards to register it", len(allocator.registration.pendingRegistrars))
 	default:

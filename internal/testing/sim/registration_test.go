@@ -38,6 +38,7 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 	}
 	problem := scenario.GetStatus(nodes[0]).Replicas[0].Problem
 	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a pin", problem)
+	scenario.require(len(scenario.haltRecords) > 0, "no node logged the halt")
 
 	for _, restore := range restores {
 		restore()
@@ -59,6 +60,7 @@ func TestPinOfARecreatedClusterDoesNotHaltTheOriginalForGood(t *testing.T) {
 	scenario.network.sendPacket(topology.MakeNodeID(1, 0), leader, &protocol.Packet{Envelopes: []protocol.Envelope{contraryPin}})
 	scenario.RunFor(time.Second)
 	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the pin did not halt the shard")
+	scenario.require(len(scenario.haltRecords) == 1, "haltRecords=%q, expected one", scenario.haltRecords)
 	scenario.Kill(leader)
 	scenario.Start(leader)
 	scenario.expectCode(protocol.CodeOK, 0, grant.Request)
@@ -79,4 +81,27 @@ func TestContraryPinOutlastsAFailover(t *testing.T) {
 	scenario.require(!retry.IsFinal(), "%v, expected a retryable response", retry)
 	heal()
 	scenario.expectCode(protocol.CodeOK, 0, grant.Request)
+}
+
+// A peer with an outdated route sends a paused leader the confirmation of its successor's transfer.
+func TestDeposedLeaderReportsNoHalt(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 1000)
+	origin := scenario.cluster.GetOrigin(showPool)
+	remoteSite := 1 - origin.GetSiteIndex()
+	deposedLeader, peer := scenario.GetLeader(origin), scenario.cluster.GetBroker(showPool, remoteSite)
+	scenario.RunFor(time.Second)
+	scenario.Pause(deposedLeader)
+	scenario.expectCode(protocol.CodeOK, remoteSite, makeGrant(scenario.MakeHomedID(peer), 900))
+	committed := scenario.committed.getShard(peer).ledger
+	totals := committed.GetPool(showPool).OpenLink(origin).GetRow()
+	confirmation := protocol.Envelope{
+		From: peer, To: origin, Term: 1, Incarnation: committed.GetIdentity().Incarnation,
+		Transfers: []protocol.Transfer{{Pool: showPool, CreatedLimit: 1000, Sent: totals.Sent, Received: totals.Received, IsReply: true}},
+	}
+	scenario.network.sendPacket(scenario.GetLeader(peer), deposedLeader, &protocol.Packet{Envelopes: []protocol.Envelope{confirmation}})
+	scenario.RunFor(time.Second)
+	scenario.Resume(deposedLeader)
+	scenario.finish()
+	scenario.require(len(scenario.haltRecords) == 0, "haltRecords=%q, expected none", scenario.haltRecords)
 }

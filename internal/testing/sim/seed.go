@@ -22,6 +22,8 @@ type runPlan struct {
 	healthyDuration time.Duration
 	// hasOutage ends the faults with some nodes down, instead of a workload on a healthy cluster.
 	hasOutage bool
+	// permitsHalts is set if the faults can remove committed state from all voters of a shard.
+	permitsHalts bool
 	// maxLimits holds the magnitudes from which each pool's limit is drawn.
 	maxLimits []int64
 
@@ -86,6 +88,9 @@ func (simulator *Simulator) runRandomized(plan *runPlan) {
 	simulator.Heal()
 	simulator.RunFor(workloadDuration - plan.faultDuration)
 	_ = simulator.Finish() // The caller reads the error from the simulator.
+	if len(simulator.haltRecords) > 0 && !plan.permitsHalts {
+		simulator.reportViolation("no committed state was lost, but nodes logged haltRecords=%q", simulator.haltRecords)
+	}
 }
 
 func drawConfig(seed uint64) Config {

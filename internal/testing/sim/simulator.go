@@ -66,8 +66,10 @@ type Simulator struct {
 	progressFrom time.Duration
 	// maxWallOffset is the largest error that any wall clock has had.
 	maxWallOffset time.Duration
-	statistics    Statistics
-	err           error
+	// haltRecords holds the log records that report a halted shard.
+	haltRecords []string
+	statistics  Statistics
+	err         error
 }
 
 // New starts every node of a new cluster, and bootstraps it. WaitUntilReady runs until it serves requests.

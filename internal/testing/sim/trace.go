@@ -85,13 +85,14 @@ func traceMessages[Message any](simulator *Simulator, prefix string, messages []
 	}
 }
 
-// newLogger returns a logger that writes to the trace.
+// newLogger returns a logger that writes to the trace and to haltRecords.
 func (simulator *Simulator) newLogger(id topology.NodeID) *slog.Logger {
-	if !simulator.isTracing() {
-		return slog.New(slog.DiscardHandler)
+	level := slog.LevelError
+	if simulator.isTracing() {
+		level = slog.LevelDebug
 	}
 	return slog.New(slog.NewTextHandler(logWriter{simulator, id}, &slog.HandlerOptions{
-		Level: slog.LevelDebug,
+		Level: level,
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Attr{}
@@ -107,7 +108,11 @@ type logWriter struct {
 }
 
 func (writer logWriter) Write(line []byte) (int, error) {
-	writer.simulator.traceEvent("log %s %s", formatID(writer.node), strings.TrimSpace(string(line)))
+	record := formatID(writer.node) + " " + strings.TrimSpace(string(line))
+	if strings.Contains(record, "shard is halted") {
+		writer.simulator.haltRecords = append(writer.simulator.haltRecords, record)
+	}
+	writer.simulator.traceEvent("log %s", record)
 	return len(line), nil
 }
 

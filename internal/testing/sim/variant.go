@@ -98,6 +98,7 @@ func planMigrationRun(random *rand.Rand, plan *runPlan) {
 
 // planRestoreRun ends the faults with a whole site on old or empty disks.
 func planRestoreRun(_ *rand.Rand, plan *runPlan) {
+	plan.permitsHalts = true
 	plan.config.ShardCounts = plan.config.ShardCounts[:min(3, len(plan.config.ShardCounts))]
 	plan.arrivalInterval *= 4
 	plan.startExtraFaults = (*faultInjector).scheduleSiteBackup
