@@ -113,6 +113,36 @@ func TestIDsReturnToSiteWhoseBalancerHadNoNodeAtConnect(t *testing.T) {
 	}
 }
 
+// An id is bound to its shard, so no order may be spent on finding out that a site is down.
+func TestIDsLeaveSiteWhoseBalancerHasNoNode(t *testing.T) {
+	t.Parallel()
+	fixture := startServers(t, apitest.NewCluster(3, "fra", "nyc"), noNode, respondWithSuccess)
+	siteContext, stopSite := context.WithCancel(t.Context())
+	defer stopSite()
+	var isRestarted atomic.Bool
+	firstURL := startIntermediary(t, fixture.getURL(0), func(writer http.ResponseWriter, request *http.Request) bool {
+		switch {
+		case isRestarted.Load():
+		case siteContext.Err() == nil:
+			*request = *request.WithContext(siteContext) // Its end closes the open streams.
+		default:
+			http.Error(writer, "no server is available", http.StatusServiceUnavailable)
+			return true
+		}
+		return false
+	})
+	secondURL := startIntermediary(t, fixture.getURL(topology.MakeNodeID(1, 0)), func(http.ResponseWriter, *http.Request) bool { return false })
+	connected := connectToURLs(t, firstURL, secondURL)
+	waitForSite := func(site string) {
+		waitUntil(t, "ids name site="+site, func() bool { return strings.HasPrefix(connected.NewIDForPool("show"), "@"+site) })
+	}
+	waitForSite("fra")
+	stopSite()
+	waitForSite("nyc")
+	isRestarted.Store(true)
+	waitForSite("fra")
+}
+
 func TestPoolCallReachesAnyNodeOfTheSite(t *testing.T) {
 	t.Parallel()
 	fixture := startClusterFixture(t, apitest.NewCluster(5, "fra"), noNode, func(node topology.NodeID, request protocol.Request) protocol.Response {

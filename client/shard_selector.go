@@ -131,7 +131,7 @@ func (selector *shardSelector) estimateLatency(shard *shardRoute, now time.Durat
 // checkReachable reports whether a call would reach the shard's leader. If not, it starts a read that finds the shard's
 // recovery or its new leader. A new id cannot do that, because its call would be bound to the failed shard.
 func (selector *shardSelector) checkReachable(shard *shardRoute) bool {
-	if link := selector.router.findLeaderLink(shard); !shard.isUnreachable.Load() && (link == nil || link.isUsable()) {
+	if !shard.isUnreachable.Load() && selector.router.checkLinkToShard(shard) {
 		return true
 	}
 	if client := selector.router.client; shard.isProbing.CompareAndSwap(false, true) {
@@ -146,6 +146,24 @@ func (selector *shardSelector) checkReachable(shard *shardRoute) bool {
 		}()
 	}
 	return false
+}
+
+// checkLinkToShard reports whether the link to the shard's leader is usable. Behind load balancers there may be no such
+// link. It then dials the links that last ended in the shard's site, and returns false if all of them have failed.
+func (router *router) checkLinkToShard(shard *shardRoute) bool {
+	if link := router.findLeaderLink(shard); link != nil {
+		return link.isUsable()
+	}
+	hasFailedLink := false
+	for _, link := range router.balancerLinks {
+		if node := link.node.Load(); node != nil && node.siteIndex == shard.siteIndex {
+			if link.ensureDialled(); link.isOpen.Load() || !link.isFailing.Load() {
+				return true
+			}
+			hasFailedLink = true
+		}
+	}
+	return !hasFailedLink
 }
 
 // updateSubset replaces a shard that is unreachable, but not one that is only slow. Behind a
