@@ -23,7 +23,11 @@ func newGrantCommand() *cobra.Command {
 			return fmt.Errorf("--ttl=%s must be positive; omit it for a permanent grant", request.TTL)
 		}
 		request.Pool, request.ID = arguments[0], remote.resolveID(request.ID)
-		return remote.printGrant(remote.Grant(ctx, request))
+		grant, err := remote.Grant(ctx, request)
+		if grant.Replayed {
+			remote.command.PrintErrln("replayed: this is the first response for the id, and `escrowd grant get` prints its current state")
+		}
+		return remote.printGrant(grant, err)
 	})
 	create.Flags().StringVar(&request.ID, "id", "", "request id, such as @fra:order-123 (default: a new one)")
 	create.Flags().DurationVar(&request.TTL, "ttl", 0, "hold the units for this long, unless they are confirmed")

@@ -75,6 +75,7 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 		{"grant release @fra:.. --quantity 3 --id r", 0, "3 7 false"},
 		{"grant release @fra:.. --quantity 3 --id r --json", 0, `{"released":3,"remaining":7,"replayed":true}`},
 		{"grant confirm @fra:..", 0, "granted confirmed 7 -"},
+		{"grant create a/b 10 --id @fra:.. --ttl 1h", 0, "replayed: this is the first response"},
 		{"grant create a/b 14", exitRefused, "using --id @fra/"},
 		{"pool adjust a/b --delta -14", exitRefused, "sold_out"},
 		{"pool adjust a/b --delta -3 --id lower --json", 0, `{"id":"lower","delta":-3,"pool":"a/b","replayed":false}`},
