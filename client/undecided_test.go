@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -87,5 +88,38 @@ func TestSendRequestRelaysARefusalOnlyWithoutAnUndecidedAttempt(t *testing.T) {
 	}
 	if _, err := sendDeletion(1); !errors.Is(err, client.ErrUnavailable) { //nolint:bodyclose // There is no response.
 		t.Errorf("got err=%v, expected ErrUnavailable", err)
+	}
+}
+
+// A vouch that has succeeded refuses its own repeat.
+func TestRefusalOfARepeatedVouchIsUnknown(t *testing.T) {
+	fixture := startFixture(t, noNode, respondWithSuccess)
+	for lostResponseCount, expected := range []error{&client.Error{Code: "vouch_refused"}, client.ErrUnavailable} {
+		var attemptCount atomic.Int64
+		var isConnected atomic.Bool
+		connected := connectToURLs(t, startIntermediary(t, fixture.getURL(0), func(writer http.ResponseWriter, request *http.Request) bool {
+			if request.URL.Path == "/v1/cluster" && isConnected.Load() { // A vouch goes to the node's own URL.
+				cluster, _ := fixture.client.GetCluster(request.Context())
+				cluster.Nodes = []client.Node{{Name: "fra-0", Site: "fra", URL: "http://" + request.Host}}
+				writer.Header().Set("Content-Type", "application/json")
+				_ = json.NewEncoder(writer).Encode(cluster)
+				return true
+			}
+			if !strings.HasSuffix(request.URL.Path, "/vouch") {
+				return false
+			}
+			if attemptCount.Add(1) <= int64(lostResponseCount) {
+				writer.WriteHeader(http.StatusGatewayTimeout)
+				return true
+			}
+			writer.Header().Set("Content-Type", "application/problem+json")
+			writer.WriteHeader(http.StatusConflict)
+			_, _ = io.WriteString(writer, `{"status":409,"code":"vouch_refused"}`)
+			return true
+		}))
+		isConnected.Store(true)
+		if err := connected.Vouch(makeContext(t), "fra-0", "fra/0"); !errors.Is(err, expected) {
+			t.Errorf("lostResponseCount=%d: got err=%v, expected %v", lostResponseCount, err, expected)
+		}
 	}
 }

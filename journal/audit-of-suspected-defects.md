@@ -16,7 +16,7 @@ A model read `35de010` for further instances of each known bug's mistake. After 
 | A stale WAL record replaces the term, the vote and the sequence number | [Fixed](bug-stale-wal-records.md): a gap starts a new epoch |
 | A handoff's id repeats with its term | [Fixed](bug-reused-handoff-id.md) |
 | A survey reads the engine off the loop; a stopped loop gives a zero status; a reopen forgets a shutdown; probes wait without a timeout | [Fixed](bug-status-without-event-loop.md) |
-| The client masks only some revocable codes, and neither a TLS error on a retry nor a repeated vouch | [Fixed](bug-definite-error-after-undecided-attempt.md) in `retry`. The last two take the same branch, and have no test of their own |
+| The client masks only some revocable codes, and neither a TLS error on a retry nor a repeated vouch | [Fixed](bug-definite-error-after-undecided-attempt.md) in `retry`. The last two take the same branch (`TestRefusalOfARepeatedVouchIsUnknown`) |
 | `node` and `cert` commands edit files without a lock | [Fixed](bug-concurrent-file-edits.md) |
 | Log calls block the loop, a peer's mutex, a reload, a pool change or a shutdown | [Fixed](bug-blocked-log.md) in the writer |
 | A retired replica waits on the loop for a mutex that is held across fsyncs | [Fixed](bug-frozen-file-system.md). [Reads of the record log](bug-hung-read.md) remain on the loop |

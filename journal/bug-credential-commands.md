@@ -18,4 +18,5 @@ may be a system bundle, so it may hold certificates that Go cannot parse, which 
 
 **Cost.** None measured; these are one-time commands.
 
-**Tests.** `internal/cli/credential_files_test.go` and `ca_file_test.go` have one per row. Each failed before the fix.
+**Tests.** `TestUntrustedAuthorityIssuesNothing`, `TestFailedNewCAKeepsTheFormerKey`, `TestEmptiedTokensFileIsNotEdited`, `TestEditsFollowSymbolicLinks`, `TestEditsKeepTheOwner`,
+`TestCAFileWithATruncatedSecondCertificateIsRejected`, `TestCredentialFilesAreReadAsEditorsSaveThem` and `TestInvalidClientCredentialFilesAreRefused`. Each failed before the fix.

@@ -19,4 +19,5 @@ is also the response after an attempt took effect and the pool was deleted.
 
 **Cost.** A wrong call that meets a failover needs one more repeat to get its definite error.
 
-**Tests.** `client/undecided_test.go`.
+**Tests.** `TestRefusalOfARepeatedVouchIsUnknown`, `TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent`, `TestDeletePoolSucceedsIfItsRetryFindsThePoolDeleted` and
+`TestSendRequestRelaysARefusalOnlyWithoutAnUndecidedAttempt`.

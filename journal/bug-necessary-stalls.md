@@ -6,6 +6,7 @@ Models that tested the running system reported these. The first two have expecte
 
 Voter 1 reboots intact while 2 is down. Or 0 was paused, 1 and 2 committed, 2 stopped, and 1 was restored from a volume snapshot. Voters 0 and 1 see the same,
 and the second execution has only one old disk, so it must lose nothing. Two reboots during a cut are the [restored volumes](bug-undetectable-losses.md), and end at the heal.
+`TestKnownBugRebootWhileAVoterIsDown` and `TestKnownBugTwoRebootsDuringACut` show them.
 
 If voter 2 has long been down, the stall is not necessary: 0 and 1 could commit that it is absent, and it could then need the witnesses to rejoin. That is a new membership
 rule, and no model of it was written, so it was not built.
@@ -18,7 +19,7 @@ The leader used to leave the joint membership at its next tick, up to 100 ms lat
 `TestJointMembershipEndsWithinOneCommit` stops the second voter 15 ms after the promotion. The status of the stalled shard listed no witnesses; it now names both sets of voters.
 
 Before the joint entry commits, two failed voters look like a partitioned majority. Afterwards the new voters could continue, if a replica applied the leaving entry when it appends it.
-That departs from the Raft library and needs a new model, so the window of one commit remains.
+That departs from the Raft library and needs a new model, so the window of one commit remains (`TestKnownBugSecondFailureDuringAJointMembership`).
 
 On real processes, a script that kills the second voter as soon as the promotion is logged usually misses that window. On a saturated machine it hit it, and the shard stalled.
 

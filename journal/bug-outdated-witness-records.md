@@ -16,4 +16,5 @@ and responds with both until a leader has found that its history covers it.
 **Not covered.** A witness that is down from before its drain until after its undrain looks like one that was only cut off. One that crashes between dropping the damage and its next sync forgets that its records are outdated.
 A witness keeps only the first displaced record.
 
-**Tests.** The three `TestUndrainedWitness...` tests, and `TestWitnessWithADamagedWALConfirmsNothingUntilTheNextReport`.
+**Tests.** `TestUndrainedWitnessesGetTheLatestRecordsBack`, `TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown`,
+`TestUndrainedWitnessKeepsItsRecordOfAnotherHistory` and `TestWitnessWithADamagedWALConfirmsNothingUntilTheNextReport`.

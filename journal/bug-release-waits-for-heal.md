@@ -23,6 +23,7 @@ and `spec/overdraft.pml` check the wait. On real processes 0 of 40 releases were
 A handoff that is in flight at a cut was [fixed separately](bug-read-behind-handoff.md).
 
 A cut in the first 2 to 3 s after a site's first resale of a pool precedes the overdraft. Those releases wait too if the origin is across the cut, but their ids can be read.
+`TestKnownBugReleaseWaitsIfACutPrecedesTheOverdraft` shows it.
 The same holds for a member whose broker and origin are both unreachable, unless [another broker has count](bug-release-waits-for-origin.md).
 
 An overdraft is never returned. A site whose broker has a positive count is needed for `sold_out` of the last units anyway, and one with a negative count must be. Returning

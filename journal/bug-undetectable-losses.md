@@ -23,3 +23,7 @@ The first must keep selling. Each has an expected failure in `internal/testing/s
 | Polling again after a jump of the wall clock | The run id and the watermark are rolled back too, so no voter can contradict them. A paused site would stall during a cut |
 | A vouch freezes the shard's units until the operator enters the true count | It avoids the oversell but not the loss, and is a new procedure |
 | Shipping record logs to another site | A new feature, which still loses the last outcomes |
+
+**Tests**, in the order of the cases: `TestKnownBugVolumeRestoreAfterACut`, `TestKnownBugVolumeRestoreBesideAWipedAndALaggingVoter`,
+`TestKnownBugRevertedMoveOfASiteWithoutWitnesses`, `TestKnownBugMemorySnapshotBesideALaggingVoter`,
+`TestKnownBugVouchAfterTwoDeadMachines` and `TestKnownBugDestroyedSiteLosesItsOutcomes`.

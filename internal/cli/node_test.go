@@ -11,6 +11,7 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // serveClusterStatus returns the URL of a mock node of the current directory's cluster, whose one shard needs no node.
@@ -98,6 +99,16 @@ func TestLabelThatMayNameItsNodesMachineIsShared(t *testing.T) {
 		checkCommandLine(t, "node add fra c", false, "Its host label is c.")
 		checkCommandLine(t, "node drain fra-1", true, "are on 2")
 	}
+}
+
+// The file is the same whether alias.example.com is machine c or its successor.
+func TestKnownBugAliasOfAMachineGetsASecondLabel(t *testing.T) {
+	knownbug.ExpectFailure(t, "Its host label is c#2.", func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		checkCommandLine(t, "init --dir . fra=a,b,c", false, "")
+		checkCommandLine(t, "node replace fra-2 alias.example.com", false, "")
+		checkCommandLine(t, "node add fra c", false, "Its host label is c.")
+	})
 }
 
 func TestOnlyCopyOfAShardCannotBeDrained(t *testing.T) {

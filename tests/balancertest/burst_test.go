@@ -30,23 +30,43 @@ func TestKnownBugOneThreadOfHAProxyServesNoBurstOfCallers(t *testing.T) {
 		fixture.http = &http.Client{Timeout: attemptTimeout, Transport: &http.Transport{
 			TLSClientConfig: fixture.tlsConfig, TLSHandshakeTimeout: attemptTimeout, DisableKeepAlives: true,
 		}}
+		var grantCount, timeoutCount atomic.Int64
+		requestGrant := func(key string, deadline time.Time) (isGranted bool) {
+			body := fmt.Sprintf(`{"id":"@fra:%s","pool":"show","quantity":1}`, key)
+			for ; time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+				status, _, err := fixture.sendRequest(http.MethodPost, fixture.balancerURL+"/v1/grants", body)
+				if status == http.StatusCreated {
+					return true
+				}
+				if os.IsTimeout(err) {
+					timeoutCount.Add(1)
+				}
+			}
+			return false
+		}
+		// The three fatal errors lack the symptom, since they show another cause.
+		if !requestGrant("before", time.Now().Add(startTimeout)) {
+			t.Fatal("a single caller failed before the burst")
+		}
 		var callers sync.WaitGroup
-		var grantCount atomic.Int64
 		deadline := time.Now().Add(duration)
 		for index := range callerCount {
 			callers.Go(func() {
-				body := fmt.Sprintf(`{"id":"@fra:%d","pool":"show","quantity":1}`, index)
-				for ; time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-					if status, _, _ := fixture.sendRequest(http.MethodPost, fixture.balancerURL+"/v1/grants", body); status == http.StatusCreated {
-						grantCount.Add(1)
-						return
-					}
+				if requestGrant(fmt.Sprint(index), deadline) {
+					grantCount.Add(1)
 				}
 			})
 		}
-		if callers.Wait(); grantCount.Load() < callerCount*9/10 {
-			t.Errorf("grantCount=%d of %d callers got a grant", grantCount.Load(), callerCount)
+		if callers.Wait(); grantCount.Load() >= callerCount*9/10 {
+			return
 		}
+		if timeoutCount.Load() < callerCount-grantCount.Load() {
+			t.Fatalf("timeoutCount=%d does not explain grantCount=%d", timeoutCount.Load(), grantCount.Load())
+		}
+		if !requestGrant("after", time.Now().Add(startTimeout)) {
+			t.Fatal("a single caller failed after the burst")
+		}
+		t.Errorf("grantCount=%d of %d callers got a grant, with timeoutCount=%d", grantCount.Load(), callerCount, timeoutCount.Load())
 	})
 }
 

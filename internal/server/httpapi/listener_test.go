@@ -21,6 +21,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/rawio"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 var (
@@ -178,6 +179,23 @@ func TestOnlyManyStaleRequestsShedTheirAddress(t *testing.T) {
 		if elapsed := measureAccepts(t, listener, 1); elapsed < sheddingPeriod || elapsed > sheddingPeriod+source.interval || listener.shedCounts[shedStaleRequests].Load() == 0 {
 			t.Errorf("elapsed=%v closedCount=%d, expected every connection to be closed for period=%v", elapsed, source.closedCount, sheddingPeriod)
 		}
+	})
+}
+
+// Behind TCP passthrough, all callers and the health checks have the balancer's address.
+func TestKnownBugStaleRequestsShedOtherCallersOfTheirAddress(t *testing.T) {
+	knownbug.ExpectFailure(t, "of a caller without stale requests", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			pacer := newTestPacer()
+			listener, _ := newFloodedListener(pacer, sheddingPeriod/10)
+			for range 2 * pacer.staleRequests.Burst() {
+				pacer.recordStaleRequest(firstAddress)
+			}
+			measureAccepts(t, listener, 1)
+			if shedCount := listener.shedCounts[shedStaleRequests].Load(); shedCount > 0 {
+				t.Errorf("the listener closed shedCount=%d connections of a caller without stale requests", shedCount)
+			}
+		})
 	})
 }
 

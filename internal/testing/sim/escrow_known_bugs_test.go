@@ -11,6 +11,21 @@ import (
 )
 
 // See journal/bug-release-waits-for-heal.md.
+func TestKnownBugReleaseWaitsIfACutPrecedesTheOverdraft(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected released=1", func(t *testing.T) {
+		const seatCount = 10
+		resale := newResale(t, seatCount)
+		grants := resale.resellAll(seatCount)
+		resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+		for _, grant := range grants {
+			release := resale.submitAtHome(makeRelease(grant.Request.ID, "", 0), nil)
+			resale.WaitForAnswers(release)
+			resale.require(release.Response.Released == 1, "%v, expected released=1", release)
+		}
+	})
+}
+
+// See journal/bug-read-behind-handoff.md.
 func TestKnownBugHandoffEndsWithoutReachableCount(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected the grant's state", func(t *testing.T) {
 		scenario := newScenario(t, Config{ShardCounts: []int{5}}, 1)
@@ -105,7 +120,7 @@ func TestKnownBugSoldOutPoolRefusesBesideStoppedBroker(t *testing.T) {
 	})
 }
 
-// See journal/bug-relaxed-escrow-tests.md.
+// See journal/bug-parked-report-was-no-reply.md.
 func TestKnownBugHealthyShardIsReachableOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "home_unreachable", func(t *testing.T) {
