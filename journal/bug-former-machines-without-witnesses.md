@@ -6,9 +6,10 @@
 
 **Cause.** It has no witness. The last node's former disk knew later runs of the other two, but a run id alone proves nothing: a poll carries it before it is synced, and from an unmounted directory too.
 
-**Fix.** In a shard without witnesses, the table of runs also holds each member's last run that has caught up and synced its id. A disk whose own run is earlier has been left, and is
+**Fix.** In a shard without witnesses, the table of runs also holds each member's last run that has caught up and synced its id. A disk on which only earlier runs have ended a poll has been left, and is
 [marked](bug-damaged-disks-counted-as-logs.md). The first two former disks are, so the shard waits. A mark only prolongs a wait, so the models' safety results stand.
 The first version let an empty replica pass such a run on from another incarnation, which `TestReplicaOfAnotherIncarnationStaysApart` found.
+It also counted runs that had only begun, so restarts of a former machine hid the evidence, as a model that reviewed it showed.
 
 **Cost.** Up to 9 bytes per member in each message between replicas, and one WAL record per replica after each recovery.
 

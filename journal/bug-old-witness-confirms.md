@@ -6,13 +6,19 @@
 
 **Cause.** Those findings marked only the node's replicas.
 
-**Fix.** A copy's records are outdated. `origin` and `canary` keep showing the copy until that is synced. A disk that is marked as old does the same with its records of other sites.
+**Fix.** A copy's records are outdated. `origin` and `canary` keep showing the copy until that is synced. Each start behind a watermark does the same with the records of other sites.
+Those of its own site confirm nothing while one of its replicas is old and finds no voter with what it lacks.
 
 **Failed attempt.** Including an old disk's records of its own site made 31 of 587 fault sequences stall. In the remedy for a halt, the last node's empty directory can catch up with most shards.
-Its latest directory is then behind its watermark, yet has the only record of the remaining shard. Inside a site, a halt already holds the other shards back.
+Its latest directory is then behind its watermark, yet has the only record of the remaining shard.
+Exempting them altogether lost a grant in a site of six nodes, as a model that reviewed the fix showed. Outdating records at a halt stalled the other site after a remedy, because a lagging disk halts too.
 
 **Cost.** If most of a shard's witnesses are copied or restored while it is down, it needs a vouch, even if the copies are current.
+The simulator's oracle permits that stall only after a rollback without a reboot, until the node's next contact with the shard.
+
+After a whole cluster ran on empty directories, two latest ones of a site can be behind the watermarks of those, and look like backups from before a reboot. Another site that is still stopped then needs a vouch.
+The oracle does not permit that: on layout `3,3`, `kill-1,drain-0,undrain,REBOOT-AND-WIPE-CLUSTER` reports it.
 
 **Not covered.** A node that loses power between marking an old disk and its next sync of the WAL.
 
-**Tests.** `TestCopiedWitnessConfirmsNoRestoredVolumes` and `TestWitnessesBehindTheirWatermarksConfirmNothing` fail without the fix.
+**Tests.** `TestCopiedWitnessConfirmsNoRestoredVolumes`, `TestHaltedNodesConfirmNoOtherShardOfTheirSite` and `TestWitnessesBehindTheirWatermarksConfirmNothing` fail without the fix.

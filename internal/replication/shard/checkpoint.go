@@ -54,7 +54,7 @@ func (r *replica) captureCheckpoint(applied image, unapplied []*raftpb.Entry) *c
 		Image:    applied,
 		Log: logRecord{
 			Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(unapplied),
-			Runs: r.runs, IsUnwitnessed: r.recovery.isUnwitnessed, WitnessedNodeCount: r.recovery.witnessedNodeCount,
+			Runs: r.runs, IsUnwitnessed: r.recovery.isUnwitnessed, WitnessedNodeCount: r.recovery.witnessedNodeCount, DiskRunID: r.recovery.diskRunID,
 		},
 	}
 }

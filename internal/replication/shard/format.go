@@ -44,9 +44,10 @@ type logRecord struct {
 	Newest *membership
 	// Witnessed is set, with no other field, in a record that belongs to no replica.
 	Witnessed []witnessRecord
-	// These two are meaningful only beside Runs.
+	// These three are meaningful only beside Runs.
 	IsUnwitnessed      bool
 	WitnessedNodeCount int
+	DiskRunID          uint64
 }
 
 // witnessRecord is what a shard's leaders have reported to this node.

@@ -102,15 +102,9 @@ func (h *Host) listReplicaShards() (shards []topology.ShardID) {
 }
 
 func (h *Host) addMark(shard topology.ShardID, mark diskMark) {
-	if failpoint.IsEnabled("disk_not_marked") {
-		return
+	if !failpoint.IsEnabled("disk_not_marked") {
+		h.marks.current[shard.GetIndex()] |= byte(mark)
 	}
-	current := &h.marks.current[shard.GetIndex()]
-	if mark == markOld && diskMark(*current)&markOld == 0 {
-		// A halt holds this site's other shards back. Their only record can be on the last directory that a remedy returns.
-		h.markRecordsOutdated(listSiteShards(h.config.Cluster, h.config.Node)...)
-	}
-	*current |= byte(mark)
 }
 
 // saveMarks blocks.

@@ -253,8 +253,11 @@ func TestFormerMachinesOfASequentialMoveElectNoLeader(t *testing.T) {
 			for _, index := range s.random.Perm(len(s.nodes)) {
 				node, machine := s.nodes[index], &machines[index]
 				node.fs, node.watermarks, machine.fs, machine.watermarks = machine.fs, machine.watermarks, node.fs, node.watermarks
-				node.start()
-				s.runFor(s.drawDelay(time.Second))
+				for range 1 + seed%3 { // Each start without proof draws a later run id.
+					node.kill()
+					node.start()
+					s.runFor(s.drawDelay(time.Second))
+				}
 			}
 		}
 		swapMachines()
@@ -279,4 +282,29 @@ func TestPendingHaltDelaysNoShardThatHasAnActiveVoter(t *testing.T) {
 	node.kill()
 	node.start()
 	s.waitForCommit(3*time.Second, 2)
+}
+
+// Shard 0 has no voter on the nodes whose watermarks show the restore, so no halt holds it back.
+func TestHaltedNodesConfirmNoOtherShardOfTheirSite(t *testing.T) {
+	s := startTestSite(t, 6, 0)
+	s.writeInterval = 0
+	s.runFor(2 * time.Second)
+	var backups []*disk.MemoryFS
+	for _, node := range s.nodes {
+		backups = append(backups, node.fs.Clone())
+	}
+	for _, leader := range []*testNode{s.nodes[0], s.nodes[3]} {
+		leader.runOnLoop(leader.host, func() { leader.writers[0].write(s.random) })
+	}
+	s.runFor(2 * time.Second)
+	for index, node := range s.nodes {
+		if node.kill(); index < 3 {
+			node.crash()
+		}
+		node.fs = backups[index]
+	}
+	s.startAll()
+	if s.runFor(3 * time.Second); s.findLeader(0) != nil {
+		t.Errorf("shard 0 has a leader on old disks\n%s", s.describe())
+	}
 }

@@ -20,8 +20,10 @@ type recovery struct {
 	pollRound
 	// runID is the run that this process has continued or begun.
 	runID uint64
-	// diskRunID is the last run that is known to have written to this disk. recordedRunID is that of the last recordRecoveredRun.
-	diskRunID, recordedRunID uint64
+	// diskRunID is the last run that has ended its poll on this disk. It is saved with the runs.
+	diskRunID uint64
+	// recordedRunID is that of the last recordRecoveredRun.
+	recordedRunID uint64
 
 	// witnessRecords holds the last response of each witness, in any round.
 	witnessRecords map[topology.NodeID]evidence
@@ -57,7 +59,6 @@ func (r *replica) beginRecovery() {
 		return
 	}
 	r.readIncarnation()
-	r.recovery.diskRunID = r.runs.getID(r.id)
 	loaded := r.host.loadWatermark(r.shard)
 	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed, Records: loaded.Records})
 	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
@@ -71,8 +72,13 @@ func (r *replica) beginRecovery() {
 	if r.isBehindWatermark(loaded) {
 		failpoint.Count("disk_behind_watermark")
 		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "committed", loaded.Committed.Index)
-		r.host.addMark(r.shard, r.selectMark(commitPoint{loaded.Committed, loaded.Records}))
+		mark := r.selectMark(commitPoint{loaded.Committed, loaded.Records})
+		if r.host.addMark(r.shard, mark); mark == markOld {
+			// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
+			r.host.markRecordsOutdated(listSiteShards(r.host.config.Cluster, r.host.config.Node)...)
+		}
 	}
+	r.markFormerDisk()
 	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))
 }
 
@@ -224,7 +230,7 @@ func (r *replica) adoptAnswers(longest position) {
 		if failpoint.IsEnabled("vote_not_spent") {
 			adopted.Vote = 0
 		}
-		r.phase = phaseCatchingUp
+		r.phase, r.recovery.diskRunID, r.hasUnsavedMembers = phaseCatchingUp, r.recovery.runID, true
 		r.adoptTerm(adopted)
 		r.resetElectionTimer()
 	}

@@ -70,14 +70,14 @@ func (r *replica) learnRuns(runs runTable) {
 	}
 }
 
-// recordRecoveredRun requires a watermark of this run, which shows that its id is durable. Without witnesses, only the
+// recordRecoveredRun waits until diskRunID is durable. Without witnesses, only the
 // other voters' disks can later show that the member has left an earlier disk.
 func (r *replica) recordRecoveredRun() {
 	runID := r.recovery.runID
-	if r.phase != phaseActive || r.recovery.recordedRunID == runID { // Before a peer responds, an earlier format stays unconverted.
+	if r.phase != phaseActive || r.recovery.recordedRunID == runID || !r.isLogDurable() {
 		return
 	}
-	r.recovery.diskRunID, r.recovery.recordedRunID = runID, runID
+	r.recovery.recordedRunID = runID
 	if r.host.isReplicated() && len(r.selectIndependentWitnesses(r.newest.Voters).listConfirming()) == 0 {
 		r.learnRuns(runTable{{Member: r.id, ID: runID, RecoveredID: runID}})
 	}

@@ -114,7 +114,7 @@ func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
 	record := logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries)}
 	if r.hasUnsavedMembers {
 		record.Runs, record.Newest, r.hasUnsavedMembers = r.runs, &r.newest, false
-		record.IsUnwitnessed, record.WitnessedNodeCount = r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount
+		record.IsUnwitnessed, record.WitnessedNodeCount, record.DiskRunID = r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount, r.recovery.diskRunID
 	}
 	r.writtenOffset = r.host.log.appendRecord(&record)
 	r.deferWatermark()

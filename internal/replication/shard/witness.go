@@ -120,6 +120,9 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 		h.replaceWitnessRecord(record)
 	}
 	hasRecord := known.Committed.Index > 0 && (!record.IsOutdated || failpoint.IsEnabled("outdated_record_counted"))
+	if hasRecord && record.savedAt == 0 && shard.GetSiteIndex() == h.config.Node.GetSiteIndex() {
+		hasRecord = !slices.ContainsFunc(h.replicas, (*replica).isHaltPending) // The record is as old as that replica.
+	}
 	if r := h.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
 		hasRecord = hasRecord || r.hasLog(r.id)
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.

@@ -45,6 +45,7 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 		if simulator.hasLeadership(id) && simulator.committed.getShard(id).term == term {
 			for _, peer := range tracked.peers {
 				peer.node.informedIndexes[id] = index
+				peer.node.outdatedShards = slices.DeleteFunc(peer.node.outdatedShards, func(outdated topology.ShardID) bool { return outdated == id })
 			}
 		}
 	})
@@ -122,6 +123,11 @@ func (network *network) hasFault(left, right topology.NodeID) bool {
 // isInformed reports whether the node's current disk has had the opportunity to record a shard's commit above index.
 func (node *node) isInformed(id topology.ShardID, index uint64) bool {
 	return !node.isCorrupted && node.informedIndexes[id] > index
+}
+
+// canHaveCurrentRecord is false for an informed node that can know its record of a shard to be old.
+func (node *node) canHaveCurrentRecord(id topology.ShardID) bool {
+	return node.isInformed(id, 0) && !slices.Contains(node.outdatedShards, id)
 }
 
 func (simulator *Simulator) listUndrainedNodes(siteIndex int) []topology.NodeID {

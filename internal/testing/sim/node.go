@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -44,6 +45,8 @@ type node struct {
 	isAdded         bool
 	// informedIndexes holds the last commit of each shard that the disk has had the opportunity to record.
 	informedIndexes map[topology.ShardID]uint64
+	// outdatedShards holds the shards of other sites that have had no contact since a rollback which a watermark can show.
+	outdatedShards []topology.ShardID
 	// drainIndexes holds the last commit of each shard before the node was drained.
 	drainIndexes map[topology.ShardID]uint64
 	// blockedActions wait while isDiskHung is set.
@@ -209,8 +212,13 @@ func (simulator *Simulator) WipeDisk(id topology.NodeID) {
 func (simulator *Simulator) BackUpDisk(id topology.NodeID) (restore func()) {
 	node := simulator.nodes[id]
 	backup, isCorrupted, informedIndexes := node.fs.Clone(), node.isCorrupted, maps.Clone(node.informedIndexes)
+	outdatedShards, original, wasRunning := slices.Clone(node.outdatedShards), node.fs, node.process != nil
 	return func() {
 		simulator.recordFault("disk rollback", id)
+		node.outdatedShards = slices.Clone(outdatedShards)
+		if (wasRunning || node.fs == original) && node.watermarks != nil { // Otherwise the directory was set aside.
+			node.outdatedShards = slices.DeleteFunc(simulator.cluster.ListShards(), func(shard topology.ShardID) bool { return shard.GetSiteIndex() == id.GetSiteIndex() })
+		}
 		node.replaceDisk(backup.Clone())
 		node.isCorrupted, node.informedIndexes = isCorrupted, maps.Clone(informedIndexes)
 	}

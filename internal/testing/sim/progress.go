@@ -52,7 +52,7 @@ func (simulator *Simulator) vouchForUnconfirmedShards() {
 func (simulator *Simulator) mayLackRecord(id topology.ShardID) bool {
 	return simulator.countNodes(simulator.cluster.ListNodes(), func(node *node) bool {
 		isNew := node.isAdded || node.hasReplacedDisk || node.isCorrupted
-		return isNew && !node.isInformed(id, 0) || simulator.countUnreplacedNodes(node.id.GetSiteIndex(), id) > 0
+		return isNew && !node.canHaveCurrentRecord(id) || simulator.countUnreplacedNodes(node.id.GetSiteIndex(), id) > 0
 	}) > 0
 }
 

@@ -75,7 +75,7 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 // the nodes that are not voters, or all of them, unless those that had contact have lost their disks or been drained.
 func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
-		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.isInformed(id, 0) }
+		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.canHaveCurrentRecord(id) }
 		others := slices.DeleteFunc(simulator.listUndrainedNodes(id.GetSiteIndex()), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
 		drainedCount := simulator.countNodes(voters, func(node *node) bool { return simulator.cluster.GetNode(node.id).Drained })
 		if 2*drainedCount > len(voters) && len(others) > 0 && 2*simulator.countNodes(others, (*node).isAvailable) <= len(others) {

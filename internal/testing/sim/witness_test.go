@@ -368,5 +368,7 @@ func TestWitnessesBehindTheirWatermarksConfirmNothing(t *testing.T) {
 	scenario.stopAndBackUp((*Simulator).Kill, scenario.ListSiteNodes(1))
 	restoreOld()
 	scenario.startNodes(nodes)
+	scenario.stopAndBackUp((*Simulator).Kill, nodes) // The marks are saved, but no WAL record is.
+	scenario.startNodes(nodes)
 	scenario.requireNoLoss(0, grant)
 }
