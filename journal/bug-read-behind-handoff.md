@@ -32,3 +32,4 @@ If no reachable shard has the count, as when the origin of a cluster's only site
 so the id gets `503`. The same holds for an overdue hold whose expiry waits. `TestKnownBugHandoffEndsWithoutReachableCount` shows it.
 
 A handoff to a stopped member of a serving broker also waits, by choice: to detach it would end the whole pool's refusals for the sake of one id.
+So do the writes of an id whose pool is deleted before its release completes. Its reads get `404` (`TestIDOfHandoffInFlightIsNotFoundAfterForcedDeletion`).

@@ -175,6 +175,7 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	for index := range envelope.Handoffs {
 		allocator.handleHandoff(from, &envelope.Handoffs[index])
 	}
+	allocator.dispatchResumedCalls() // Before a later call on one of their ids, or its expiry, can overtake them.
 }
 
 func (allocator *Allocator) handleTransfer(from topology.ShardID, transfer *protocol.Transfer) {
@@ -220,16 +221,20 @@ func (allocator *Allocator) advancePools() {
 		allocator.markTouched(pool)
 	}
 	for len(allocator.touchedPools) > 0 || len(allocator.resumedCalls) > 0 {
-		resumed := allocator.resumedCalls
-		allocator.resumedCalls = nil
-		for _, call := range resumed {
-			allocator.dispatch(call)
-		}
+		allocator.dispatchResumedCalls()
 		for _, pool := range allocator.touchedPools {
 			allocator.advancePool(pool)
 			pool.isTouched = false
 		}
 		allocator.touchedPools = allocator.touchedPools[:0]
+	}
+}
+
+func (allocator *Allocator) dispatchResumedCalls() {
+	resumed := allocator.resumedCalls
+	allocator.resumedCalls = nil
+	for _, call := range resumed {
+		allocator.dispatch(call)
 	}
 }
 

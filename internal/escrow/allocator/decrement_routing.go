@@ -59,7 +59,7 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 			}
 			allocator.repeatHandoff(pool, current.handoff, &current.handoffTimer, request)
 		}
-		allocator.serveBlockedReads(current)
+		allocator.serveBlockedReads(pool, current)
 		switch {
 		case !current.call.isParked:
 		case current.stage == stageHandedOff || !isCovered: // A handoff can wait for as long as a cut lasts.
@@ -74,17 +74,22 @@ func (allocator *Allocator) advanceDecrements(pool *pool) time.Duration {
 
 // serveBlockedReads responds to the reads behind a release that is taking long. It has had no effect unless it has a
 // handoff, and only the target knows then. The reads of an overdue hold must wait for its expiry.
-func (allocator *Allocator) serveBlockedReads(current *decrement) {
+func (allocator *Allocator) serveBlockedReads(pool *pool, current *decrement) {
 	owner, record := current.call, &current.record
-	if !owner.isParked || current.handoff != nil || current.isMint() || allocator.now.Monotonic-owner.arrivedAt < release.MaxSearchTime ||
-		(record.State == protocol.StateHeld && allocator.getTimeToExpiry(record) <= 0) {
+	if !owner.isParked || len(owner.blockedCalls) == 0 || current.isMint() || allocator.now.Monotonic-owner.arrivedAt < release.MaxSearchTime {
+		return
+	}
+	response := protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(owner.request.ID)}
+	if pool.rights.Account.IsDeleted() {
+		response = protocol.Response{Code: protocol.CodePoolNotFound}
+	} else if current.handoff != nil || record.State == protocol.StateHeld && allocator.getTimeToExpiry(record) <= 0 {
 		return
 	}
 	owner.blockedCalls = slices.DeleteFunc(owner.blockedCalls, func(blocked *call) bool {
 		isRead := blocked.request.Operation == protocol.OperationGetGrant
 		if isRead {
 			allocator.releaseSlot(blocked)
-			allocator.completeCall(blocked, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(owner.request.ID)})
+			allocator.completeCall(blocked, &response)
 		}
 		return isRead
 	})

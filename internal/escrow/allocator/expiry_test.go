@@ -51,3 +51,30 @@ func TestWaitingRequestPausesExpiriesOnce(t *testing.T) {
 		t.Errorf("held=%d at wallMillis=%d, expected 0", account.GetRow().Held, linked.now.WallMillis)
 	}
 }
+
+// The handoff's response unlocks the id, and the read arrives in the same turn.
+func TestLateReadDoesNotOvertakeBlockedConfirm(t *testing.T) {
+	const ttlMillis = 1 // A larger step of the wall clock would count as a jump.
+	linked := newLinkedShards(t)
+	origin, member, _ := linked.getRoles()
+	origin.execute(protocol.OperationCreatePool, "", 2)
+	member.allocator.Execute(linked.now, Caller{}, &protocol.Request{Operation: protocol.OperationGrant, ID: "order", Pool: linkedPool, Quantity: 2, TTLMillis: ttlMillis})
+	linked.runFor(time.Second)
+	member.requestUnits(1) // Its refusal moves the count to the origin.
+	linked.runFor(time.Second)
+	releaseID := member.execute(protocol.OperationRelease, "order", 1)
+	confirmID := member.execute(protocol.OperationConfirm, "order", 0)
+	linked.now.WallMillis += ttlMillis
+	for range 3000 {
+		for _, envelope := range linked.deliveries[linked.now.Monotonic+time.Millisecond] {
+			if envelope.To == member.id && len(envelope.Handoffs) > 0 {
+				member.allocator.Receive(linked.now, envelope)
+				member.execute(protocol.OperationGetGrant, "order", 0)
+			}
+		}
+		linked.runFor(time.Millisecond)
+	}
+	if linked.callCount == confirmID || linked.codes[releaseID] != protocol.CodeOK || linked.codes[confirmID] != protocol.CodeOK {
+		t.Errorf("codes=%v, expected a read, and ok for releaseID=%d and confirmID=%d", linked.codes, releaseID, confirmID)
+	}
+}

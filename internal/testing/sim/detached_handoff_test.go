@@ -110,6 +110,21 @@ func TestIdlePoolSettlesDetachedHandoff(t *testing.T) {
 	})
 }
 
+func TestIDOfHandoffInFlightIsNotFoundAfterForcedDeletion(t *testing.T) {
+	resale := newResale(t, 1)
+	id := resale.grantAll(resale.home, 1)[0].Request.ID
+	resale.startBuyers(5 * time.Millisecond)
+	resale.RunFor(time.Second)
+	resale.submitAtHome(makeRelease(id, "", 0), nil)
+	resale.waitForHandoff(false)
+	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+	resale.isStopped = true
+	resale.submitOnce(resale.GetLeader(resale.home), makeDeletion(true))
+	read := resale.submitOnce(resale.GetLeader(resale.home), protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
+	resale.require(read.Response.Code == protocol.CodePoolNotFound, "%v, expected pool_not_found", read)
+	resale.finish()
+}
+
 // stopBrokerDuringHandoff sells the pool's only unit at a member of broker, and stops broker while the release is handed to it.
 func (scenario *scenario) stopBrokerDuringHandoff(broker topology.ShardID) (release *Call) {
 	resale := &resale{scenario: scenario, home: scenario.findDistantShard(broker)}
