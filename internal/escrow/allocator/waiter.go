@@ -91,7 +91,7 @@ func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, pr
 		case exceedsReachableUnits(now, estimate, waiter) && age < callTimeout && estimate.ValidAt < waiter.arrivedAt:
 			proofNeed.AddRequest(units, waiter.arrivedAt) // A release may have followed the estimate.
 			waiter.hasPriority = false
-		case exceedsReachableUnits(now, estimate, waiter), age >= callTimeout && estimate.HasUnreachable && waiter.lastShortageAt != 0:
+		case exceedsReachableUnits(now, estimate, waiter), age >= callTimeout && estimate.HasUnreachable && (waiter.lastShortageAt != 0 || waiter.hasPriority):
 			allocator.completeWithCode(waiter, protocol.CodeRightsUnreachable)
 		case age >= callTimeout:
 			allocator.completeWithCode(waiter, protocol.CodeTimeout)

@@ -324,3 +324,29 @@ func TestRaisesDoNotStarveDecreases(t *testing.T) {
 		scenario.finish()
 	})
 }
+
+// The buyers move between two sites. Units keep arriving from the one that they have left, so a request may
+// see no shortage of its own although older ones take them all.
+func TestExcessDemandDuringCutIsNoTimeout(t *testing.T) {
+	runSeeds(t, *seedCount/16, func(t *testing.T, index uint64) {
+		const roundTrip, phaseDuration = 60 * time.Millisecond, 4 * time.Second
+		scenario := newScenario(t, Config{Seed: *firstSeed + index, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 3000)
+		scenario.waitForQuiescence()
+		scenario.Partition(scenario.ListSiteNodes(0))
+		var calls []*Call
+		for phase := range 3 {
+			home := scenario.GetCluster().GetPoolShard(showPool, 1+phase%2, scenario.random.IntN(3))
+			scenario.scheduleArrivals(2*time.Millisecond, phaseDuration, func() {
+				calls = append(calls, scenario.submitAtHome(makeGrant(scenario.MakeHomedID(home), drawUniform[int64](scenario.random, 1, 8)), func(call *Call) {
+					if call.Response.Code == protocol.CodeOK {
+						scenario.Schedule(drawUniform(scenario.random, 0, 2*phaseDuration), func() { scenario.submitAtHome(makeRelease(call.Request.ID, "", 0), nil) })
+					}
+				}))
+			})
+			scenario.RunFor(phaseDuration)
+		}
+		scenario.WaitForAnswers(calls...)
+		timeoutCount := len(selectCalls(calls, protocol.CodeTimeout))
+		scenario.require(timeoutCount == 0, "timeoutCount=%d, expected rights_unreachable", timeoutCount)
+	})
+}
