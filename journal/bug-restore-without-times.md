@@ -14,3 +14,9 @@ A torn or empty canary marks nothing. A WAL segment's birth time is truncated to
 
 **Tests.** `TestSiteOnRestoredFilesElectsNoLeader/rsync_without_times_or_in_place` and `TestPowerLossAfterModificationTimesWereTruncatedNeedsNoVouch` fail without the fix.
 On real processes, `rsync -rpo`, `-rc --delete`, `-rc --inplace` and `cp -a` in place now give `503`, and `cpio -a` causes no stall.
+
+## Power losses
+
+A model that reviewed this on ext4 images found two more cases. A power loss brought a moved directory's copied canary back, so that an intact disk needed a vouch. It also left the canary empty,
+so that a backup from before the next start revealed nothing. Each start now syncs the directory, and a second canary that lasts until the next start.
+`TestPowerLossDoesNotRestoreACopiedCanary` and `TestRestoredBackupFromAfterAPowerLossIsMarked` fail without that.

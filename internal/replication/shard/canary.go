@@ -18,6 +18,8 @@ const (
 	canaryName     = "canary"
 	canaryInterval = time.Second
 	canarySize     = 16
+	// startCanaryName is created only at each start, and synced. A power loss can leave canaryName empty.
+	startCanaryName = canaryName + ".start"
 )
 
 // canary is the state of the file canaryName.
@@ -37,30 +39,37 @@ func encodeCanary(birth int64) [canarySize]byte {
 }
 
 // isCanaryRestored is false for a torn or empty file. The file must exist. It blocks.
-func isCanaryRestored(fs disk.FS) (bool, error) {
-	file, err := fs.OpenFile(canaryName)
+func isCanaryRestored(fs disk.FS, name string) (bool, error) {
+	file, err := fs.OpenFile(name)
 	if err != nil {
 		return false, err
 	}
 	var data [canarySize]byte
 	_, readErr := io.ReadFull(io.NewSectionReader(file, 0, canarySize), data[:])
-	times, err := fs.GetFileTimes(canaryName)
+	times, err := fs.GetFileTimes(name)
 	birth := int64(binary.LittleEndian.Uint64(data[:]))
 	return readErr == nil && data == encodeCanary(birth) && times.Birth != 0 && times.Birth != birth, errors.Join(err, file.Close())
 }
 
-// recreateCanary syncs nothing: after a power loss, the previous file or none exposes fewer restores, but accuses no disk.
-func recreateCanary(fs disk.FS) error {
-	if err := fs.Remove(canaryName); err != nil && !errors.Is(err, os.ErrNotExist) {
+// recreateCanaries syncs the directory, so that no power loss brings a copy's canaries back.
+func recreateCanaries(fs disk.FS) error {
+	return errors.Join(recreateCanary(fs, canaryName), recreateCanary(fs, startCanaryName), fs.SyncDirectory())
+}
+
+func recreateCanary(fs disk.FS, name string) error {
+	if err := fs.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	file, err := fs.OpenFile(canaryName)
+	file, err := fs.OpenFile(name)
 	if err != nil {
 		return err
 	}
-	times, err := fs.GetFileTimes(canaryName)
+	times, err := fs.GetFileTimes(name)
 	if data := encodeCanary(times.Birth); times.Birth != 0 {
 		_, err = file.WriteAt(data[:], 0)
+	}
+	if err == nil && name == startCanaryName {
+		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
 }
@@ -75,7 +84,7 @@ func (h *Host) advanceCanary() {
 		h.saveOriginOfCopy()
 	} else if c.isEnabled {
 		c.isWriting, c.offset, c.nextCreation = true, h.log.durableOffset, h.clock+canaryInterval
-		h.config.Executor.Submit(func() error { return recreateCanary(fs) }, h.finishCanary)
+		h.config.Executor.Submit(func() error { return recreateCanary(fs, canaryName) }, h.finishCanary)
 	}
 }
 

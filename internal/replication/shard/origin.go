@@ -69,8 +69,10 @@ func (h *Host) markCopiedDirectory() error {
 	origin, findErr := h.findOrigin()
 	names, listErr := h.config.FS.List()
 	isCopy, err := origin.isCopyOf(saved), errors.Join(loadErr, findErr, listErr)
-	if err == nil && !isCopy && saved.IdentityBirth != 0 && slices.Contains(names, canaryName) {
-		isCopy, err = isCanaryRestored(h.config.FS)
+	for _, name := range []string{canaryName, startCanaryName} {
+		if err == nil && !isCopy && saved.IdentityBirth != 0 && slices.Contains(names, name) {
+			isCopy, err = isCanaryRestored(h.config.FS, name)
+		}
 	}
 	if h.canary.isCopy = isCopy; err != nil || !isCopy {
 		return err
@@ -91,7 +93,7 @@ func (h *Host) beginCanary() (err error) {
 		return nil
 	}
 	if h.canary.isEnabled, err = h.saveOrigin(); h.canary.isEnabled {
-		h.finishCanary(recreateCanary(h.config.FS))
+		h.finishCanary(recreateCanaries(h.config.FS))
 	}
 	return err
 }
@@ -99,12 +101,15 @@ func (h *Host) beginCanary() (err error) {
 // saveOriginOfCopy follows the WAL's first flush, which has saved that the copy's witness records are outdated.
 func (h *Host) saveOriginOfCopy() {
 	h.canary.isWriting = true
+	var canaryErr error
 	h.config.Executor.Submit(func() error {
 		_, err := h.saveOrigin()
+		canaryErr = recreateCanaries(h.config.FS)
 		return err
 	}, func(err error) {
 		h.setError(err)
 		h.canary = canary{isEnabled: true}
+		h.finishCanary(canaryErr)
 	})
 }
 

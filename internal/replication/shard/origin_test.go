@@ -17,14 +17,14 @@ type timedFS struct {
 }
 
 func (fs timedFS) Remove(name string) error {
-	if name == canaryName {
+	if strings.HasPrefix(name, canaryName) {
 		fs.births[name]++
 	}
 	return fs.MemoryFS.Remove(name)
 }
 
 func (fs timedFS) GetFileTimes(name string) (disk.FileTimes, error) {
-	if birth := fs.births[name]; name == canaryName {
+	if birth := fs.births[name]; strings.HasPrefix(name, canaryName) {
 		return disk.FileTimes{Birth: birth, Modification: birth, Change: birth}, nil
 	}
 	if birth := fs.births[name]; birth < 0 {
@@ -37,7 +37,9 @@ func (fs timedFS) GetFileTimes(name string) (disk.FileTimes, error) {
 func (n *testNode) restoreFiles(backup *disk.MemoryFS, prefix string) {
 	n.fs, n.births = backup.Clone(), map[string]int64{}
 	if !strings.HasPrefix(canaryName, prefix) {
-		n.requireNoError(n.fs.Remove(canaryName)) // The backup omits it.
+		for _, name := range n.listFiles(canaryName) {
+			n.requireNoError(n.fs.Remove(name)) // The backup omits it.
+		}
 	}
 	names, _ := n.fs.List()
 	for _, name := range names {
@@ -96,6 +98,39 @@ func TestCanaryIsCreatedAnewWhileTheWALGrows(t *testing.T) {
 	s.runFor(3 * canaryInterval)
 	if !strings.HasPrefix(string(node.readFile(canaryName)), "backed up") {
 		t.Error("an idle node has created a new canary")
+	}
+}
+
+func TestRestoredBackupFromAfterAPowerLossIsMarked(t *testing.T) {
+	s := startTimedSite(t)
+	node := s.nodes[0]
+	node.kill()
+	node.requireNoError(node.fs.Remove(canaryName))
+	node.writeFileAt(canaryName, nil, 0) // As ext4 leaves an unsynced file.
+	backup := node.fs.Clone()
+	node.start()
+	s.requireSteadyState(3 * time.Second)
+	node.crash()
+	node.restoreFiles(backup, canaryName)
+	node.start()
+	if mark := node.host.findReplica(0).getMark(); mark != markCopied {
+		t.Errorf("mark=%d, expected %d", mark, markCopied)
+	}
+}
+
+func TestPowerLossDoesNotRestoreACopiedCanary(t *testing.T) {
+	s := startTimedSite(t)
+	node := s.nodes[0]
+	for range 10 {
+		node.kill()
+		node.restoreFiles(node.fs, "")
+		node.writeFileAt(canaryName, []byte("copied"), 0)
+		node.start()
+		node.crash()
+		if data := node.readFile(canaryName); strings.HasPrefix(string(data), "copied") {
+			t.Fatalf("canary=%q after a power loss, expected a new file or none", data)
+		}
+		s.runFor(time.Millisecond)
 	}
 }
 

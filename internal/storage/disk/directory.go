@@ -30,11 +30,37 @@ func OpenDirectory(path string) (*Directory, error) {
 		return nil, err
 	}
 	// A lock on the directory itself cannot be lost by deleting a lock file.
-	if err := lockFile(handle); err != nil {
+	if err = lockFile(handle); err == nil {
+		err = syncExistingFiles(path)
+	}
+	if err != nil {
 		handle.Close()
 		return nil, fmt.Errorf("data directory %q: %w", path, err)
 	}
 	return &Directory{path: path, handle: handle, writer: newAsyncWriter()}, nil
+}
+
+// syncExistingFiles makes a copied directory durable, which cp, tar and rsync do not.
+func syncExistingFiles(path string) error {
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if err == nil && entry.Type().IsRegular() {
+			err = syncIfReadable(filepath.Join(path, entry.Name()))
+		}
+	}
+	_ = syncIfReadable(filepath.Dir(path)) // It may be on another file system, which is read-only.
+	return errors.Join(err, syncIfReadable(path))
+}
+
+// syncIfReadable skips other programs' files that this process cannot open.
+func syncIfReadable(path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 func lockFile(file *os.File) error {
