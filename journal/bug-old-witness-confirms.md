@@ -16,7 +16,8 @@ Exempting them altogether lost a grant in a site of six nodes, as a model that r
 **Cost.** If most of a shard's witnesses are copied or restored while it is down, it needs a vouch, even if the copies are current.
 The simulator's oracle permits that stall only after a rollback without a reboot, until the node's next contact with the shard.
 
-After a whole cluster ran on empty directories, two latest ones of a site can be behind the watermarks of those, and look like backups from before a reboot. Another site that is still stopped then needs a vouch.
+In the remedy for a halt of four or more nodes, two empty directories can catch up. The latest ones are then behind their watermarks, exactly like backups from before a reboot,
+which would lack later records. Another site that has been stopped throughout then needs a vouch. It resumed by itself before this fix; the oversell was worse.
 The oracle does not permit that: on layout `3,3`, `kill-1,drain-0,undrain,REBOOT-AND-WIPE-CLUSTER` reports it.
 
 **Not covered.** A node that loses power between marking an old disk and its next sync of the WAL.

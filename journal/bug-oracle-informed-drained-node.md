@@ -6,6 +6,6 @@
 
 **Cause.** The oracle counted that node as having had the opportunity to record the shard. In a site of over eight nodes, a drained one may get no report.
 
-**Fix.** The oracle omits such nodes. The product is unchanged: a record from before a drain confirms nothing.
+**Fix.** The oracle omits a drained node that eight others of the shard's site precede. The product is unchanged: a record from before a drain confirms nothing.
 
 **Test.** `TestDrainedNodeOfALargeSiteDoesNotCountAsInformed` failed before. It also requires the stall.

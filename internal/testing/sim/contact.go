@@ -33,8 +33,7 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 	group.nextContactAt = simulator.now + contactInterval
 	tracked, term := &contact{leader: simulator.nodes[simulator.GetLeader(id)].process}, simulator.committed.getShard(id).term
 	for _, node := range simulator.nodes { // The order has no effect.
-		isOmitted := simulator.cluster.GetNode(node.id).Drained && len(simulator.ListSiteNodes(node.id.GetSiteIndex())) > maxFullyInformedSiteSize
-		if node.process != nil && !isOmitted {
+		if node.process != nil && !simulator.isOmittedFromReports(node.id, id) {
 			tracked.peers = append(tracked.peers, node.process)
 		}
 	}
@@ -49,6 +48,25 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 			}
 		}
 	})
+}
+
+// isOmittedFromReports is true for a drained node of the shard's site that maxFullyInformedSiteSize others precede.
+// Undrained nodes come first, then the founders from the shard's index on, then the spares.
+func (simulator *Simulator) isOmittedFromReports(nodeID topology.NodeID, id topology.ShardID) bool {
+	if nodeID.GetSiteIndex() != id.GetSiteIndex() || !simulator.cluster.GetNode(nodeID).Drained {
+		return false
+	}
+	founderCount := simulator.cluster.Sites[id.GetSiteIndex()].ShardCount
+	getRank := func(ranked topology.NodeID) int {
+		if ranked.GetIndex() >= founderCount {
+			return ranked.GetIndex()
+		}
+		return (ranked.GetIndex() - id.GetIndex() + founderCount) % founderCount
+	}
+	return simulator.countNodes(simulator.ListSiteNodes(id.GetSiteIndex()), func(other *node) bool {
+		configured := simulator.cluster.GetNode(other.id)
+		return !configured.IsRemoved() && (!configured.Drained || getRank(other.id) < getRank(nodeID))
+	}) >= maxFullyInformedSiteSize
 }
 
 func (simulator *Simulator) trackDrain(drained topology.NodeID) {
