@@ -10,9 +10,9 @@ a proxy's readiness check failed too, since it gave up before nginx's 2 s connec
 **Fix.** Grant, batch and id calls, which a running node answers in 4 s, are repeated at another node after 6 s. nginx's connect timeout is 750 ms.
 `on-marked-down shutdown-sessions` was rejected: it closes callers' connections without repeating their requests, also on a node that is merely unready.
 
-**A bug that the fix spread.** The same tester then had a pool deleted after its only `DELETE` got `409 pool_in_use`. The balancer had repeated the call, and the
+**A bug that the fix spread.** The same model then had a pool deleted after its only `DELETE` got `409 pool_in_use`. The balancer had repeated the call, and the
 first copy ran when its node resumed. nginx had always done that, and HAProxy did with `response-timeout`. Neither repeats a deletion or a vouch now, so the caller
-gets a `502` or `504`, and knows that the outcome is open. `TestBalancersDoNotRepeatADeletion` shows it. A reviewer then found that HAProxy kept the node's
+gets a `502` or `504`, and knows that the outcome is open. `TestBalancersDoNotRepeatADeletion` shows it. A model that reviewed it then found that HAProxy kept the node's
 connection open after the caller had left, so the node could not drop the deletion. `option abortonclose` ends that (`TestAbandonedDeletionIsClosedAtItsNode`).
 
 **Cost.** A node that takes over 6 s causes up to two more copies of the request. A handshake that takes over 750 ms moves to another node.

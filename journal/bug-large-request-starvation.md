@@ -24,7 +24,7 @@ Under 450 ms nothing changes, so an on-sale is unaffected.
 | Keeping units without reporting the count | **A regression**, found by a model that tested the change: a member that was never emptied kept its sales out of the bound. Its request could not be refused, and one pool gave `503` for 200 s | A gathering member reports its count |
 | Arriving units move on to an older request | **A regression**, found by the same model: with raises and excess demand, units stayed in flight, where they prevent every refusal. 7 of 16 pools had timeouts, and now 0 | Units complete a site's own requests with priority first |
 | A round of priority for every request beside a fallback broker | **A regression**, found by a model that reviewed the change: five excessive orders a second kept one shard first for ever. Orders of 1 unit took 2 s, and 10% timed out | Only a timeout keeps a shard's position. For 2 s after a failed round, larger requests than it gathered get none |
-| Such rounds in the fallback broker's own site | **A regression**, found by the same reviewer: no estimate includes the units that its members keep, so 7% of the orders of 1 unit got a false `rights_unreachable` | That site's shards get no such round. 0 of 630 failed on real processes |
+| Such rounds in the fallback broker's own site | **A regression**, found by the same model: no estimate includes the units that its members keep, so 7% of the orders of 1 unit got a false `rights_unreachable` | That site's shards get no such round. 0 of 630 failed on real processes |
 | Regaining priority as soon as the estimate allows | The estimate counts moving units twice, so during a cut they circulated | The estimate must allow it for 400 ms |
 | Serving smaller requests past the first while yielding; starting all paused invalidations together | The median and p90 of the longest wait hardly moved in 100 seeds | Dropped |
 

@@ -1,6 +1,6 @@
 # A truncated export looked whole to an HTTP/1.0 caller behind a balancer
 
-**Found by** a model that tried a lead on running nodes. An earlier review had dismissed it, having tried only the node and the proxy.
+**Found by** a model that tried a lead on running nodes. Another model's review had dismissed it, having tried only the node and the proxy.
 
 **Symptom.** The nodes were killed during an export of 150,000 grants. Through nginx and HAProxy, in both modes, `curl --http1.0` got 36,000 to 50,000 lines and exited with 0.
 Over HTTP/1.1, and at a node or the proxy, it failed.

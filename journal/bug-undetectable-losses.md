@@ -1,6 +1,6 @@
 # Losses that no node can notice
 
-A model that analysed the known losses gave these arguments, and the author of the recovery rules checked them. Each row has two executions in which every node sees the same.
+A model that analysed the known losses gave these arguments, and the model that wrote the recovery rules checked them. Each row has two executions in which every node sees the same.
 The first must keep selling. Each has an expected failure in `internal/testing/sim/recovery_known_bugs_test.go`.
 
 | Case | Correct execution | Faulty execution |

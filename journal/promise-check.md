@@ -165,7 +165,7 @@ On the 13 machines, the longest waits at a failover were 0.60 s on ordinary pool
 more than 0.6 s after a fault's end got a `503`. The paused site's backlog took 5.2 s, and 5.8 s with 4,000 connections per node.
 
 On one machine, the site pause first failed twice through its own client, which shared the nodes' CPUs: it saw 2.9 s where a separate process saw 116 ms. The client
-now has its own CPUs, which the reviewer found justified.
+now has its own CPUs, which a model that reviewed it found justified.
 
 ## The harness in the repository
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The brief gives each server a durable share of rights. It also says that a server paused for 60 s may
+The requirements give each server a durable share of rights. They also say that a server paused for 60 s may
 hold 3% of a show, that reassigning those rights oversells, and that never reclaiming them undersells.
 The same disk holds the outcomes of the ids decided there, so a retry cannot be answered without it.
 
