@@ -6,11 +6,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net/http/httptrace"
 	"os"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -158,34 +158,41 @@ func (flags *remoteFlags) connectClient(ctx context.Context) (*client.Client, er
 	return connection, nil
 }
 
-// connectWithHedging starts a client.Connect at each connectHedgeInterval, and returns the first result.
-func connectWithHedging(ctx context.Context, config client.Config) (_ *client.Client, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// connectWithHedging starts a client.Connect at each connectHedgeInterval. The first to get a response byte or a
+// result continues alone, so that the copies do not compete for a slow link.
+func connectWithHedging(ctx context.Context, config client.Config) (connection *client.Client, err error) {
+	hedging, stopHedging := context.WithCancel(context.Background())
+	defer stopHedging()
 	var group sync.WaitGroup
-	var firstResult sync.Once
-	var winner atomic.Pointer[client.Client]
+	var selection sync.Once
 	for index := range maxConnectCount {
 		group.Go(func() {
+			copyContext, cancel := context.WithCancel(ctx)
+			defer cancel()
+			detachCopy, isSelected := context.AfterFunc(hedging, cancel), false
+			selectCopy := func() {
+				selection.Do(func() {
+					isSelected = detachCopy()
+					stopHedging()
+				})
+			}
 			select {
 			case <-time.After(time.Duration(index) * connectHedgeInterval):
-			case <-ctx.Done():
+			case <-copyContext.Done():
 			}
-			candidate, connectErr := client.Connect(ctx, config)
-			if connectErr == nil && !winner.CompareAndSwap(nil, candidate) {
+			candidate, connectErr := client.Connect(httptrace.WithClientTrace(copyContext, &httptrace.ClientTrace{GotFirstResponseByte: selectCopy}), config)
+			if index > 0 && ctx.Err() != nil {
+				<-hedging.Done() // At the deadline, the oldest copy has the most informative error.
+			}
+			if selectCopy(); isSelected {
+				connection, err = candidate, connectErr
+			} else if connectErr == nil {
 				candidate.Close()
 			}
-			// At the deadline, the oldest Connect has the most informative error.
-			if index == 0 || ctx.Err() == nil {
-				firstResult.Do(func() { err = connectErr })
-			}
-			cancel()
 		})
 	}
-	if group.Wait(); winner.Load() == nil {
-		return nil, err
-	}
-	return winner.Load(), nil
+	group.Wait()
+	return connection, err
 }
 
 func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
