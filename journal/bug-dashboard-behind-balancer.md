@@ -9,3 +9,5 @@
 **Test.** `TestFirstOverviewHasRates` failed before the fix.
 
 **Cost.** Such a poll takes 0.9 s longer, and requests every node's report twice.
+
+**A second viewer.** A model that reviewed the fix saw a healthy cluster shown as down: only the viewer that started a round waited for it. All now wait for the same rounds, and `TestFirstOverviewHasRates` has three viewers.

@@ -106,10 +106,17 @@ func TestFirstOverviewHasRates(t *testing.T) {
 	}))
 	defer server.Close()
 	cluster.Sites[0].Nodes[0].ClientAddress = server.Listener.Addr().String()
-	overview := New(Config{GetCluster: func() *topology.Cluster { return cluster }}).GetOverview("fra-0", "")
-	if overview.MeasuredNodeCount != 1 {
-		t.Errorf("got MeasuredNodeCount=%d: expected 1", overview.MeasuredNodeCount)
+	dashboard := New(Config{GetCluster: func() *topology.Cluster { return cluster }})
+	var viewers sync.WaitGroup
+	for _, delay := range []time.Duration{0, 0, minRoundInterval / 3} {
+		viewers.Go(func() {
+			time.Sleep(delay)
+			if overview := dashboard.GetOverview("fra-0", ""); overview.MeasuredNodeCount != 1 {
+				t.Errorf("a viewer with delay=%v got MeasuredNodeCount=%d: expected 1", delay, overview.MeasuredNodeCount)
+			}
+		})
 	}
+	viewers.Wait()
 }
 
 func TestRatesNeedTwoRecentReportsOfOneProcess(t *testing.T) {

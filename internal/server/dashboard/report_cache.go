@@ -38,6 +38,9 @@ type reportCache struct {
 	mutex          sync.Mutex
 	sources        map[string]*reportSource
 	roundStartedAt time.Time
+	roundDone      <-chan struct{}
+	// warmUpEnd is the earliest start of the second round after an idle period.
+	warmUpEnd time.Time
 }
 
 // reportSource is the connection to one node, and its latest reports.
@@ -62,15 +65,12 @@ type observation struct {
 // observeNodes returns an observation for each node name. authorization is the caller's verified
 // header, which every node of the cluster accepts.
 func (cache *reportCache) observeNodes(cluster *topology.Cluster, authorization string) map[string]observation {
-	// Behind a balancer each poll reaches another node, which then has no base for rates.
-	if !cache.hasRecentRound() {
-		cache.startRound(cluster, authorization)
-		time.Sleep(minRoundInterval)
+	done, warmUpEnd := cache.startRound(cluster, authorization)
+	if delay := time.Until(warmUpEnd); delay > 0 {
+		time.Sleep(delay)
+		done, _ = cache.startRound(cluster, authorization)
 	}
-	select {
-	case <-cache.startRound(cluster, authorization):
-	case <-time.After(roundTimeout):
-	}
+	<-done
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	observations := make(map[string]observation, len(cache.sources))
@@ -80,22 +80,20 @@ func (cache *reportCache) observeNodes(cluster *topology.Cluster, authorization 
 	return observations
 }
 
-func (cache *reportCache) hasRecentRound() bool {
+// startRound starts a round unless one is recent. done closes when that round has ended or reached roundTimeout.
+func (cache *reportCache) startRound(cluster *topology.Cluster, authorization string) (done <-chan struct{}, warmUpEnd time.Time) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	return time.Since(cache.roundStartedAt) < maxRateInterval-roundTimeout
-}
-
-// startRound returns a channel that closes when the requests that it started have ended.
-func (cache *reportCache) startRound(cluster *topology.Cluster, authorization string) <-chan struct{} {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	now, done := time.Now(), make(chan struct{})
+	now := time.Now()
 	if now.Sub(cache.roundStartedAt) < minRoundInterval {
-		close(done)
-		return done
+		return cache.roundDone, cache.warmUpEnd
 	}
-	cache.roundStartedAt = now
+	// Behind a balancer each poll reaches another node, which then has no base for rates.
+	if now.Sub(cache.roundStartedAt) >= maxRateInterval-roundTimeout {
+		cache.warmUpEnd = now.Add(minRoundInterval)
+	}
+	round, endRound := context.WithTimeout(context.Background(), roundTimeout)
+	cache.roundStartedAt, cache.roundDone = now, round.Done()
 	var fetches sync.WaitGroup
 	for _, site := range cluster.Sites {
 		for _, node := range site.Nodes {
@@ -121,9 +119,9 @@ func (cache *reportCache) startRound(cluster *topology.Cluster, authorization st
 	}
 	go func() {
 		fetches.Wait()
-		close(done)
+		endRound()
 	}()
-	return done
+	return cache.roundDone, cache.warmUpEnd
 }
 
 // getSource requires the mutex.
