@@ -204,3 +204,33 @@ func TestKnownBugSecondBootstrapOnEmptyDirectories(t *testing.T) {
 		scenario.requireNoLoss(0, grant)
 	})
 }
+
+// journal/bug-old-witness-confirms.md explains why the returned directories look old.
+func TestKnownBugRemedyForAHaltLeavesAnotherSiteStalled(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "have no record of this shard", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{5, 3}, SkipsStateChecks: true}, 9000)
+		scenario.RunFor(3 * time.Second)
+		nodes := scenario.GetCluster().ListNodes()
+		scenario.stopAndBackUp((*Simulator).Crash, nodes)
+		var restores []func()
+		for _, id := range scenario.ListSiteNodes(0) {
+			restores = append(restores, scenario.BackUpDisk(id))
+			scenario.WipeDisk(id)
+		}
+		scenario.startNodes(nodes)
+		for index, id := range scenario.ListSiteNodes(0) {
+			restores[index]()
+			scenario.Start(id)
+			scenario.RunFor(3 * time.Second)
+			for range 20 { // Each shard that has resumed decides a request.
+				scenario.Submit(id, protocol.Request{Operation: protocol.OperationCancel, ID: scenario.MakeID(0)}, nil)
+			}
+			scenario.RunFor(3 * time.Second)
+		}
+		for _, id := range scenario.listSiteShards(1) {
+			status, _ := scenario.nodes[topology.MakeNodeID(1, 0)].findReplica(id)
+			scenario.require(status.Problem == "", "problem=%q, expected none", status.Problem)
+		}
+	})
+}
