@@ -134,6 +134,7 @@ func (client *Client) runTicker(canChangeSite bool) {
 		}
 		if canChangeSite {
 			client.router.updateIDSites()
+			client.router.probeFallbackSites()
 		}
 	}
 }

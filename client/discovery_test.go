@@ -292,3 +292,31 @@ func TestSalesOfTheFirstSiteGoStraightThereWithoutANewID(t *testing.T) {
 		waitUntil(t, "id="+id+" is sent to site=fra", func() bool { return fixture.grantUnit(makeContext(t), id) == nil && lastSiteIndex.Load() == 0 })
 	}
 }
+
+// The idle streams to a silent site stay open, so they prove nothing.
+func TestIDsDoNotMoveToASilentSiteBehindABalancer(t *testing.T) {
+	t.Parallel()
+	fixture := startServers(t, apitest.NewCluster(3, "fra", "nyc"), noNode, func(node topology.NodeID, _ protocol.Request) protocol.Response {
+		if node.GetSiteIndex() == 1 {
+			<-t.Context().Done()
+		}
+		return responseOK
+	})
+	siteContext, stopSite := context.WithCancel(t.Context())
+	defer stopSite()
+	firstURL := startIntermediary(t, fixture.getURL(0), func(_ http.ResponseWriter, request *http.Request) bool {
+		*request = *request.WithContext(siteContext)
+		return false
+	})
+	secondURL := startIntermediary(t, fixture.getURL(topology.MakeNodeID(1, 0)), func(http.ResponseWriter, *http.Request) bool { return false })
+	connected := connectToURLs(t, firstURL, secondURL)
+	for index := range 150 {
+		if index == 50 {
+			stopSite()
+		}
+		if id := connected.NewIDForPool("show"); !strings.HasPrefix(id, "@fra") {
+			t.Fatalf("got id=%s at index=%d, expected site=fra", id, index)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}

@@ -27,6 +27,10 @@ func (client *Client) NewIDForPool(pool string) string {
 // selectShard uses the first site that has a reachable shard for pool, or else the first site.
 func (router *router) selectShard(pool string) (first *shardRoute) {
 	for _, selector := range *router.idSelectors.Load() {
+		// Behind load balancers, the first site's failure may be only a reconnect, and a silent site's streams stay open.
+		if first != nil && len(router.balancerLinks) > 0 && !selector.checkResponsive() {
+			continue
+		}
 		shard := selector.selectShard(pool)
 		if selector.checkReachable(shard) {
 			return shard
@@ -60,6 +64,18 @@ func (router *router) updateIDSites() {
 		router.idSelectors.Store(&selectors)
 		if selectors[0] != previous[0] {
 			router.idSiteIndex.Store(int32(selectors[0].siteIndex))
+		}
+	}
+}
+
+// probeFallbackSites verifies the other sites while the first is in doubt, so that the next id can use one at once.
+func (router *router) probeFallbackSites() {
+	selectors := *router.idSelectors.Load()
+	if len(router.balancerLinks) > 0 && len(selectors) > 1 && slices.ContainsFunc(selectors[0].order, func(shard *shardRoute) bool {
+		return shard.isUnreachable.Load() || !router.checkLinkToShard(shard)
+	}) {
+		for _, selector := range selectors[1:] {
+			selector.checkResponsive()
 		}
 	}
 }

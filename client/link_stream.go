@@ -213,6 +213,10 @@ func (link *link) deliverResult(call *itemCall, decoded *result, now time.Durati
 	} else if !decoded.isFailure && call.shard.isUnreachable.Load() {
 		call.shard.isUnreachable.Store(false)
 	}
-	link.client.router.selectors[call.shard.siteIndex].poolShards.RecordWidth(now, call.pool, decoded.Width)
+	selector := link.client.router.selectors[call.shard.siteIndex]
+	if link.isBalancer && !decoded.isFailure {
+		selector.responsiveUntil.Store(int64(now + maxResponseAge))
+	}
+	selector.poolShards.RecordWidth(now, call.pool, decoded.Width)
 	call.completeAttempt(decoded, now)
 }

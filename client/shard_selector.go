@@ -24,6 +24,7 @@ const (
 	delayPenalty = 100 * time.Millisecond
 	// shardProbeTimeout ends the probes of a shard once no id considers it.
 	shardProbeTimeout = 10 * time.Second
+	maxResponseAge    = 2 * time.Second
 )
 
 // shardSelector chooses the shard of each new id in one site. Without a pool it uses a small subset, so that a client
@@ -42,6 +43,8 @@ type shardSelector struct {
 	poolShards affinity.Selector
 	// usesBrokers is set by the first id for a pool. Streams to all brokers then stay open, so a surge waits for no handshake.
 	usesBrokers atomic.Bool
+	// responsiveUntil is maxResponseAge after the last call that the site decided.
+	responsiveUntil atomic.Int64
 }
 
 func newShardSelector(router *router, siteIndex, subsetOffset int) *shardSelector {
@@ -134,6 +137,20 @@ func (selector *shardSelector) checkReachable(shard *shardRoute) bool {
 	if !shard.isUnreachable.Load() && selector.router.checkLinkToShard(shard) {
 		return true
 	}
+	selector.startProbe(shard)
+	return false
+}
+
+// checkResponsive reports whether the site has decided a call within maxResponseAge, and probes it to keep that current.
+func (selector *shardSelector) checkResponsive() bool {
+	remainingTime := time.Duration(selector.responsiveUntil.Load()) - readClock()
+	if remainingTime < maxResponseAge/2 {
+		selector.startProbe(selector.order[rand.N(len(selector.order))])
+	}
+	return remainingTime > 0
+}
+
+func (selector *shardSelector) startProbe(shard *shardRoute) {
 	if client := selector.router.client; shard.isProbing.CompareAndSwap(false, true) {
 		go func() {
 			defer shard.isProbing.Store(false)
@@ -145,7 +162,6 @@ func (selector *shardSelector) checkReachable(shard *shardRoute) bool {
 			client.sleepUnlessEnded(ctx, probeInterval)
 		}()
 	}
-	return false
 }
 
 // checkLinkToShard reports whether the link to the shard's leader is usable. Behind load balancers there may be no such

@@ -14,3 +14,7 @@ The first version passed its test and failed on real processes: the test also ca
 A site that is only silent is still noticed by a call's timeout.
 
 **Test.** `TestIDsLeaveSiteWhoseBalancerHasNoNode` fails without the fix, and with its first version.
+
+**A bug that the fix caused.** A model that reviewed it paused the second site, and later stopped the first one's balancer for 2 s. Every order of those 2 s got an id of the silent site, and failed.
+Behind balancers, new ids now use a later site only if it has decided a call in the last 2 s. The client reads there about once a second while the first site is in doubt, so the move takes a round trip more.
+`TestIDsDoNotMoveToASilentSiteBehindABalancer` shows it.
