@@ -10,9 +10,10 @@
 [marked](bug-damaged-disks-counted-as-logs.md). The first two former disks are, so the shard waits. A mark only prolongs a wait, so the models' safety results stand.
 The first version let an empty replica pass such a run on from another incarnation, which `TestReplicaOfAnotherIncarnationStaysApart` found.
 It also counted runs that had only begun, so restarts of a former machine hid the evidence, as a model that reviewed it showed.
+And the evidence waited for heartbeats, up to 0.2 s after the node was ready. It is now sent at once, though readiness does not wait for the peers to sync it.
 
 **Cost.** Up to 9 bytes per member in each message between replicas, and one WAL record per replica after each recovery.
 
 **Open.** If all three directories move at once, or two do after the first, no former disk has that evidence of two members. See [undetectable losses](bug-undetectable-losses.md).
 
-**Test.** `TestFormerMachinesOfASequentialMoveElectNoLeader` fails without the fix.
+**Tests.** `TestFormerMachinesOfASequentialMoveElectNoLeader` and `TestPeersLearnARecoveredRunAtOnce` fail without the fix.

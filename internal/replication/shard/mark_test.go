@@ -308,3 +308,22 @@ func TestHaltedNodesConfirmNoOtherShardOfTheirSite(t *testing.T) {
 		t.Errorf("shard 0 has a leader on old disks\n%s", s.describe())
 	}
 }
+
+// The next node of a move can stop as soon as this one is ready.
+func TestPeersLearnARecoveredRunAtOnce(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	moved := s.nodes[0]
+	moved.restartWith(disk.NewMemoryFS())
+	for _, shard := range s.cluster.ListShards() {
+		s.waitUntil(5*time.Second, "the replica has recovered", func() bool { return moved.host.findReplica(shard).describeProblem() == "" })
+	}
+	s.runFor(3 * time.Millisecond)
+	for _, r := range moved.host.replicas {
+		for _, peer := range s.nodes[1:] {
+			if known := peer.host.findReplica(r.shard).runs.getRun(r.id); known.RecoveredID != r.recovery.runID {
+				t.Errorf("node=%d has run=%+v in shard=%d, expected recoveredID=%d", peer.id, known, r.shard, r.recovery.runID)
+			}
+		}
+	}
+}

@@ -80,6 +80,7 @@ func (r *replica) recordRecoveredRun() {
 	r.recovery.recordedRunID = runID
 	if r.host.isReplicated() && len(r.selectIndependentWitnesses(r.newest.Voters).listConfirming()) == 0 {
 		r.learnRuns(runTable{{Member: r.id, ID: runID, RecoveredID: runID}})
+		r.sendVoterPolls() // They carry the runs. The next node of a move may stop before a heartbeat would.
 	}
 }
 
