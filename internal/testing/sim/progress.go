@@ -52,8 +52,22 @@ func (simulator *Simulator) vouchForUnconfirmedShards() {
 func (simulator *Simulator) mayLackRecord(id topology.ShardID) bool {
 	return simulator.countNodes(simulator.cluster.ListNodes(), func(node *node) bool {
 		isNew := node.isAdded || node.hasReplacedDisk || node.isCorrupted
-		return isNew && !node.canHaveCurrentRecord(id) || simulator.countUnreplacedNodes(node.id.GetSiteIndex(), id) > 0
-	}) > 0
+		return isNew && !node.isInformed(id, 0) || simulator.countUnreplacedNodes(node.id.GetSiteIndex(), id) > 0
+	}) > 0 || simulator.mayMostWitnessesBeOutdated(id)
+}
+
+// mayMostWitnessesBeOutdated reports whether more remote nodes can know of their rollback than half of a shard's
+// witnesses, which are three or more, equally many in each other site.
+func (simulator *Simulator) mayMostWitnessesBeOutdated(id topology.ShardID) bool {
+	var witnessCount, outdatedCount int
+	for siteIndex := range simulator.cluster.Sites {
+		if nodes, remoteSiteCount := simulator.listUndrainedNodes(siteIndex), len(simulator.cluster.Sites)-1; siteIndex != id.GetSiteIndex() {
+			siteWitnessCount := min(len(nodes), (2+remoteSiteCount)/remoteSiteCount)
+			witnessCount += siteWitnessCount
+			outdatedCount += min(siteWitnessCount, simulator.countNodes(nodes, func(node *node) bool { return slices.Contains(node.outdatedShards, id) }))
+		}
+	}
+	return 2*outdatedCount > witnessCount
 }
 
 // healRunningNodes ends every fault, but leaves stopped nodes and hung disks as they are.
