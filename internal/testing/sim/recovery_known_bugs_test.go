@@ -234,3 +234,34 @@ func TestKnownBugRemedyForAHaltLeavesAnotherSiteStalled(t *testing.T) {
 		}
 	})
 }
+
+// The only undrained witness is a former voter on an old disk. journal/bug-drained-local-records.md has the cause.
+func TestKnownBugOnlyRecordIsOnADrainedNode(t *testing.T) {
+	expectScenarioFailure(t, "have no record of this shard", []int{3}, func(scenario *scenario) {
+		scenario.AddSpare(0)
+		restoreOld := scenario.BackUpDisk(2)
+		scenario.grantAtShard(0, 5)
+		scenario.RunFor(witnessDelay)
+		scenario.Kill(2)
+		scenario.RunFor(20 * time.Second) // Node 3 replaces it.
+		scenario.AddSpare(0)
+		scenario.RunFor(3 * time.Second)
+		scenario.Drain(4)
+		scenario.stopAndBackUp((*Simulator).Crash, []topology.NodeID{0, 1, 3})
+		restoreOld()
+		scenario.startNodes(scenario.ListSiteNodes(0))
+		scenario.WaitForCommits("every voter runs on an intact disk, and node 4 has a record", 0)
+	})
+}
+
+// Nodes 8 and 9 succeed the drained witnesses while no leader reports, so two of five respond with a record.
+func TestKnownBugDrainedLocalWitnessesPassNoRecordOn(t *testing.T) {
+	expectScenarioFailure(t, "waiting for witnesses=[s0-5]", []int{10}, func(scenario *scenario) {
+		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		scenario.Drain(3)
+		scenario.Drain(4)
+		scenario.Kill(5)
+		scenario.startNodes(founders)
+		scenario.WaitForCommits("every voter runs on an intact disk, and four other running nodes have a record", 0)
+	})
+}
