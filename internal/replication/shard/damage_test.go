@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -373,4 +374,38 @@ func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
 	if r := node.host.findReplica(0); r.phase != phaseRemoved || len(node.listFiles("shard-0.records.quarantine")) == 0 {
 		t.Fatalf("phase=%d files=%q, expected a tombstone beside quarantined files", r.phase, node.listFiles("shard-0"))
 	}
+}
+
+// Damage to a frame that wal.bounds does not yet cover equals a torn write.
+func TestKnownBugDamageToTheLastFrameOfTwoWALsLosesAWrite(t *testing.T) {
+	knownbug.ExpectFailure(t, "the shard has a leader", func(t *testing.T) {
+		s := startSiteWithLongLog(t)
+		s.nodes[2].crash()
+		s.runFor(time.Second)
+		s.writeInterval = 0
+		s.runFor(time.Second)
+		leader := s.nodes[0]
+		r := leader.host.findReplica(0)
+		index := r.state.applied.Index + 1
+		leader.runOnLoop(leader.host, func() { r.leadership.PutRow("hold", []byte{1}) })
+		s.waitUntil(time.Second, "the write has committed", func() bool { return r.state.applied.Index == index })
+		damagedCount := 0
+		for _, node := range s.nodes[:2] {
+			node.crash()
+			for _, name := range node.listUsedSegments() {
+				if offset := bytes.LastIndex(node.readFile(name), []byte("hold")); offset >= 0 {
+					node.fs.FlipBit(name, int64(offset), 0)
+					damagedCount++
+				}
+			}
+		}
+		if damagedCount != 2 {
+			t.Fatalf("damagedCount=%d, expected 2", damagedCount)
+		}
+		s.model.isDivergenceAllowed = true
+		s.startAll()
+		if s.runFor(5 * time.Second); s.findLeader(0) != nil {
+			t.Fatalf("the shard has a leader without an intact copy of index=%d", index)
+		}
+	})
 }
