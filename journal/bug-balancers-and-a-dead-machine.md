@@ -17,3 +17,7 @@ request would visit every node.
 **Cost.** A request that fails everywhere is sent 9 times. HAProxy no longer prefers a restarted node for new connections. It also keeps giving paused nodes their share until
 its checks fail. A model that reviewed the change paused 4 of 12 nodes, in one run each: 1,380 grants against 4,697 with `leastconn`, and 32 against 12 calls waited 6 s.
 `roundrobin` stays, since a delay is better than a refusal.
+
+**Eight retries were too few.** `TestBalancersServeWhenAMachineDies` got HAProxy's `503` in one CI run, and in 1 of 72 repeats. Streams that reconnect advance the same rotation,
+so a request can miss the live nodes and meet the dead ones again. The limit is now 16, and 0 of 72 repeats failed. That alone proves little, so 220 shortened runs logged the retries:
+12 requests needed over 8, and one reconnecting stream over 16. In that test 80% of the nodes are dead; no limit excludes a miss, but its chance falls with that share to the power of the attempts.
