@@ -20,3 +20,4 @@ once a quarter of its descriptors is in use, so every request cost a handshake.
 The last works, and the manual describes it. It is not the default, on paper: three nodes would have 384 slots for all pools, which 100 calls a second fill if they wait 4 s at a blocked pool.
 
 `TestKnownBugHAProxyFailsABurstOnOpenConnections` is an expected failure.
+With a core for each node it passed in one CI run, so its nodes now share one core, as the finder's did.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
@@ -104,10 +106,26 @@ func TestHAProxyReusesConnectionsBesideManyIdleCallers(t *testing.T) {
 	}
 }
 
+// startNodesOnOneCore relies on a process inheriting the affinity of the thread that starts it.
+func startNodesOnOneCore(t *testing.T) *fixture {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var allowed, single unix.CPUSet
+	requireNoError(t, unix.SchedGetaffinity(0, &allowed))
+	for index := 0; single.Count() == 0; index++ {
+		if allowed.IsSet(index) {
+			single.Set(index)
+		}
+	}
+	requireNoError(t, unix.SchedSetaffinity(0, &single))
+	defer func() { requireNoError(t, unix.SchedSetaffinity(0, &allowed)) }()
+	return startNodes(t)
+}
+
 // Each concurrent request opens a connection to a node, and the health checks wait behind those handshakes.
 func TestKnownBugHAProxyFailsABurstOnOpenConnections(t *testing.T) {
 	knownbug.ExpectFailure(t, "got no response from a node", func(t *testing.T) {
-		fixture := startNodes(t)
+		fixture := startNodesOnOneCore(t)
 		fixture.startBalancer("../../deploy/haproxy.cfg", terminationHost)
 		requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
 		var calls sync.WaitGroup
