@@ -12,6 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 const cancelBatch = `{"requests":[{"op":"cancel","grant_id":"@fra/0:a"}]}`
@@ -96,11 +97,15 @@ func TestProxyKeepsIncompleteExportVisible(t *testing.T) {
 // A node needs a second to find that a shard is unreachable, and the proxy waits 10 s for each part of a body.
 func TestPartialExportOutlastsTheLossOfALargeSite(t *testing.T) {
 	t.Parallel()
+	checkPartialExportPassesLostSite(t, time.Second)
+}
+
+func checkPartialExportPassesLostSite(t *testing.T, failureDelay time.Duration) {
 	const shardCount = 200
 	cluster, listener := apitest.NewCluster(shardCount, "fra", "nyc", "sin"), apitest.Listen(t, &topology.Node{})
 	node := serveBackend(t, &apitest.Backend{Cluster: cluster, Answer: func(request protocol.Request) protocol.Response {
 		if request.Operation == protocol.OperationListGrants && request.Query.Shard.GetSiteIndex() == 1 {
-			time.Sleep(time.Second)
+			time.Sleep(failureDelay)
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}
 		}
 		return apitest.RespondWithSuccess(request)
@@ -115,4 +120,9 @@ func TestPartialExportOutlastsTheLossOfALargeSite(t *testing.T) {
 	if grantCount := strings.Count(string(body), `"outcome"`); grantCount != 2*shardCount || strings.Count(string(body), "nyc/") != shardCount {
 		t.Errorf("got grantCount=%d, expected %d and the names of the missing shards", grantCount, 2*shardCount)
 	}
+}
+
+func TestKnownBugPartialExportEndsAfterThreeRoundsOfTimeouts(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the names of the missing shards", func(t *testing.T) { checkPartialExportPassesLostSite(t, 4*time.Second) })
 }
