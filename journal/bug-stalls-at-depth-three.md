@@ -34,3 +34,14 @@ The first correction widened the simulator's `mayLackRecord`, so one such direct
 vouches only for a shard of which most remote nodes had replaced disks without any contact before the disaster. `TestOracleClassifiesKnownSequences` runs this one.
 
 **Rejected.** A replaced witness could copy its record from the other two. That would end this stall, but after replacements during a cut the copies would confirm restored volumes, which today stop.
+
+## Still open
+
+At `f802607`, five sequences on layout `3,3` stall after the remedy, because too many witnesses "have no record". The run ends at its fifth failure, after 31,915 of 42,383, so there can be more.
+
+- `cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER`, and the same with `wipe-1`
+- `power-off-remote-site,wipe-0,WIPE-SITE`
+- `power-off-remote-site,restore-0,RESTORE-SITE`, and the same with `REBOOT-AND-WIPE-SITE`
+
+All had passed before the oracle was narrowed and [old witnesses stopped confirming](bug-old-witness-confirms.md). Which of the two changes they follow from was not traced, and no fix was tried.
+`TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact` runs three of them.

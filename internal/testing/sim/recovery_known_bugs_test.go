@@ -265,3 +265,17 @@ func TestKnownBugDrainedLocalWitnessesPassNoRecordOn(t *testing.T) {
 		scenario.WaitForCommits("every voter runs on an intact disk, and four other running nodes have a record", 0)
 	})
 }
+
+// journal/bug-stalls-at-depth-three.md lists these sequences.
+func TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact(t *testing.T) {
+	for _, text := range []string{"cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER", "power-off-remote-site,wipe-0,WIPE-SITE", "power-off-remote-site,restore-0,RESTORE-SITE"} {
+		t.Run(text, func(t *testing.T) {
+			t.Parallel()
+			knownbug.ExpectFailure(t, "have no record of this shard", func(t *testing.T) {
+				if run, result := (sequenceLayout{3, 3}).runSequence(parseSequence(t, text), nil); result != verdictRemedied {
+					t.Errorf("result=%q err=%v", result, run.err)
+				}
+			})
+		})
+	}
+}
