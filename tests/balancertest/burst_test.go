@@ -3,11 +3,17 @@
 package balancertest
 
 import (
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,20 +21,53 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
+// writeRSACertificate returns the path of a trusted certificate and key for the balancer.
+// With 4,096 bits, the balancer's signature is nearly all of a handshake's CPU time.
+func (fixture *fixture) writeRSACertificate() string {
+	t := fixture.t
+	key, err := rsa.GenerateKey(rand.Reader, 4096)
+	requireNoError(t, err)
+	template := &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(terminationHost)}, NotAfter: time.Now().Add(time.Hour)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	requireNoError(t, err)
+	content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+	fixture.tlsConfig.RootCAs.AppendCertsFromPEM(content)
+	content = append(content, pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)})...)
+	path := filepath.Join(t.TempDir(), "balancer.pem")
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+	return path
+}
+
+// measureHandshakeTime returns the shortest of many handshakes with the balancer, which excludes waits for a core.
+func (fixture *fixture) measureHandshakeTime() time.Duration {
+	minTime := callTimeout
+	for range 100 {
+		startTime := time.Now()
+		conn, err := tls.Dial("tcp", net.JoinHostPort(terminationHost, fixture.port), fixture.tlsConfig)
+		requireNoError(fixture.t, err)
+		minTime = min(minTime, time.Since(startTime))
+		_ = conn.Close()
+	}
+	return minTime
+}
+
 // HAProxy interleaves all handshakes, so none ends before its caller's timeout, and each is started again.
+// The number of callers follows the CPU's speed, so that one handshake for each takes burstCPUTime on any machine.
 func TestKnownBugOneThreadOfHAProxyServesNoBurstOfCallers(t *testing.T) {
 	knownbug.ExpectFailure(t, "callers got a grant", func(t *testing.T) {
-		const callerCount, attemptTimeout, duration = 3000, time.Second, 12 * time.Second
-		fixture := startNodes(t)
-		path := filepath.Join(t.TempDir(), "haproxy.cfg")
-		requireNoError(t, os.WriteFile(path, []byte(strings.Replace(readFile(t, "../../deploy/haproxy.cfg"), "\nglobal\n", "\nglobal\nnbthread 1\n", 1)), 0o600))
-		fixture.startBalancer(path, terminationHost)
+		const attemptTimeout, burstCPUTime, duration = 500 * time.Millisecond, 2500 * time.Millisecond, 6 * time.Second
+		fixture, path := startNodes(t), filepath.Join(t.TempDir(), "haproxy.cfg")
+		fixture.balancerURL = fixture.deployment.ListNodes()[0].URL // The CLI does not trust the RSA certificate.
 		requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
+		changes := strings.NewReplacer("\nglobal\n", "\nglobal\nnbthread 1\n", "/etc/escrowd/balancer.pem", fixture.writeRSACertificate())
+		requireNoError(t, os.WriteFile(path, []byte(changes.Replace(readFile(t, "../../deploy/haproxy.cfg"))), 0o600))
+		fixture.startBalancer(path, terminationHost)
+		callerCount := int64(burstCPUTime / fixture.measureHandshakeTime())
 		fixture.http = &http.Client{Timeout: attemptTimeout, Transport: &http.Transport{
 			TLSClientConfig: fixture.tlsConfig, TLSHandshakeTimeout: attemptTimeout, DisableKeepAlives: true,
 		}}
@@ -65,7 +104,9 @@ func TestKnownBugOneThreadOfHAProxyServesNoBurstOfCallers(t *testing.T) {
 		if timeoutCount.Load() < callerCount-grantCount.Load() {
 			t.Fatalf("timeoutCount=%d does not explain grantCount=%d", timeoutCount.Load(), grantCount.Load())
 		}
-		if !requestGrant("after", time.Now().Add(startTimeout)) {
+		// HAProxy first signs every abandoned handshake, perhaps on a tenth of a core.
+		const backlogCPUTime = burstCPUTime * (duration / attemptTimeout)
+		if !requestGrant("after", time.Now().Add(10*backlogCPUTime)) {
 			t.Fatal("a single caller failed after the burst")
 		}
 		t.Errorf("grantCount=%d of %d callers got a grant, with timeoutCount=%d", grantCount.Load(), callerCount, timeoutCount.Load())
@@ -106,40 +147,91 @@ func TestHAProxyReusesConnectionsBesideManyIdleCallers(t *testing.T) {
 	}
 }
 
-// startNodesOnOneCore relies on a process inheriting the affinity of the thread that starts it.
-func startNodesOnOneCore(t *testing.T) *fixture {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var allowed, single unix.CPUSet
-	requireNoError(t, unix.SchedGetaffinity(0, &allowed))
-	for index := 0; single.Count() == 0; index++ {
-		if allowed.IsSet(index) {
-			single.Set(index)
+// delayedWriter waits for delay before each write.
+type delayedWriter struct {
+	io.Writer
+	delay time.Duration
+}
+
+func (writer delayedWriter) Write(data []byte) (int, error) {
+	time.Sleep(writer.delay)
+	return writer.Writer.Write(data)
+}
+
+// startPacedRelay makes the node at target a small one on any CPU: timers set its rate of handshakes and its response time.
+func startPacedRelay(t *testing.T, address, target string) {
+	const handshakesPerSecond, responseDelay = 32, 200 * time.Millisecond
+	listener, err := net.Listen("tcp", address)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	forwardBytes := func(to, from net.Conn, delay time.Duration) {
+		_, _ = io.Copy(delayedWriter{to, delay}, from)
+		_ = to.Close()
+	}
+	go func() {
+		for limiter := rate.NewLimiter(handshakesPerSecond, 4); limiter.Wait(t.Context()) == nil; {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer accepted.Close()
+				if dialed, err := net.Dial("tcp", target); err == nil {
+					go forwardBytes(dialed, accepted, 0)
+					forwardBytes(accepted, dialed, responseDelay)
+				}
+			}()
+		}
+	}()
+}
+
+// checkBurstOnOpenConnections sends one grant from each of 750 connected callers at once.
+// A connection for each fills the relays' queues for 8 s, and three health checks fail within 6 s.
+// The callers and the rate of handshakes are scaled to a quarter, so that no CPU is saturated.
+func checkBurstOnOpenConnections(t *testing.T, config string) {
+	const callerCount, duration = 750, 8 * time.Second
+	fixture, path := startNodes(t), filepath.Join(t.TempDir(), "haproxy.cfg")
+	for index := range fixture.deployment.ListNodes() {
+		startPacedRelay(t, fmt.Sprintf("127.0.3.%d:%s", index+1, fixture.port), fmt.Sprintf("127.0.1.%d:%s", index+1, fixture.port))
+	}
+	// With monitor-uri, the callers connect without a request to a relay.
+	changes := strings.NewReplacer("127.0.1.", "127.0.3.", "mode http\n", "mode http\nmonitor-uri /healthz\n")
+	requireNoError(t, os.WriteFile(path, []byte(changes.Replace(config)), 0o600))
+	fixture.startBalancer(path, terminationHost)
+	requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
+	var failureCount atomic.Int64
+	callers := fixture.connectCallers(callerCount)
+	requestGrant := func(index int) {
+		_, body, err := callers[index].sendRequest(http.MethodPost, fixture.balancerURL+"/v1/grants", fmt.Sprintf(`{"id":"@fra:%d","pool":"show","quantity":1}`, index))
+		if err != nil || !strings.HasPrefix(body, "{") {
+			failureCount.Add(1)
 		}
 	}
-	requireNoError(t, unix.SchedSetaffinity(0, &single))
-	defer func() { requireNoError(t, unix.SchedSetaffinity(0, &allowed)) }()
-	return startNodes(t)
+	var calls sync.WaitGroup
+	startTime := time.Now()
+	for index := range callers {
+		calls.Go(func() { requestGrant(index) })
+	}
+	calls.Wait()
+	t.Logf("the burst ended after elapsed=%v with failureCount=%d", time.Since(startTime), failureCount.Load())
+	// HAProxy's retries can finish the burst before it marks the nodes down.
+	for time.Since(startTime) < duration && failureCount.Load() == 0 {
+		requestGrant(0)
+	}
+	if failureCount.Load() > 0 {
+		t.Errorf("failureCount=%d callers got no response from a node", failureCount.Load())
+	}
 }
 
 // Each concurrent request opens a connection to a node, and the health checks wait behind those handshakes.
 func TestKnownBugHAProxyFailsABurstOnOpenConnections(t *testing.T) {
 	knownbug.ExpectFailure(t, "got no response from a node", func(t *testing.T) {
-		fixture := startNodesOnOneCore(t)
-		fixture.startBalancer("../../deploy/haproxy.cfg", terminationHost)
-		requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
-		var calls sync.WaitGroup
-		var failureCount atomic.Int64
-		for index, caller := range fixture.connectCallers(6000) {
-			calls.Go(func() {
-				_, body, err := caller.sendRequest(http.MethodPost, caller.balancerURL+"/v1/grants", fmt.Sprintf(`{"id":"@fra:%d","pool":"show","quantity":1}`, index))
-				if err != nil || !strings.HasPrefix(body, "{") {
-					failureCount.Add(1)
-				}
-			})
-		}
-		if calls.Wait(); failureCount.Load() > 0 {
-			t.Errorf("failureCount=%d callers got no response from a node", failureCount.Load())
-		}
+		checkBurstOnOpenConnections(t, readFile(t, "../../deploy/haproxy.cfg"))
 	})
+}
+
+// This is the remedy of docs/load-balancers.md, with its limit of 128 scaled alike.
+func TestHAProxyWithAConnectionLimitServesABurst(t *testing.T) {
+	remedy := strings.NewReplacer(":7400 ssl\n", ":7400 ssl maxconn 32\n", "\ndefaults\n", "\ndefaults\ntimeout queue 6s\n")
+	checkBurstOnOpenConnections(t, remedy.Replace(readFile(t, "../../deploy/haproxy.cfg")))
 }
