@@ -189,7 +189,8 @@ func startPacedRelay(t *testing.T, address, target string) {
 // A connection for each fills the relays' queues for 8 s, and three health checks fail within 6 s.
 // The callers and the rate of handshakes are scaled to a quarter, so that no CPU is saturated.
 func checkBurstOnOpenConnections(t *testing.T, config string) {
-	const callerCount, duration = 750, 8 * time.Second
+	// Single grants follow, since HAProxy's retries can finish the burst before it marks the nodes down.
+	const burstSize, probeCount, probeInterval = 750, 36, 250 * time.Millisecond
 	fixture, path := startNodes(t), filepath.Join(t.TempDir(), "haproxy.cfg")
 	for index := range fixture.deployment.ListNodes() {
 		startPacedRelay(t, fmt.Sprintf("127.0.3.%d:%s", index+1, fixture.port), fmt.Sprintf("127.0.1.%d:%s", index+1, fixture.port))
@@ -199,27 +200,23 @@ func checkBurstOnOpenConnections(t *testing.T, config string) {
 	requireNoError(t, os.WriteFile(path, []byte(changes.Replace(config)), 0o600))
 	fixture.startBalancer(path, terminationHost)
 	requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "1000000"))
-	var failureCount atomic.Int64
-	callers := fixture.connectCallers(callerCount)
-	requestGrant := func(index int) {
-		_, body, err := callers[index].sendRequest(http.MethodPost, fixture.balancerURL+"/v1/grants", fmt.Sprintf(`{"id":"@fra:%d","pool":"show","quantity":1}`, index))
-		if err != nil || !strings.HasPrefix(body, "{") {
-			failureCount.Add(1)
-		}
-	}
 	var calls sync.WaitGroup
-	startTime := time.Now()
-	for index := range callers {
-		calls.Go(func() { requestGrant(index) })
+	var burstFailureCount, probeFailureCount atomic.Int64
+	for index, caller := range fixture.connectCallers(burstSize + probeCount) {
+		failureCount := &burstFailureCount
+		if index >= burstSize {
+			failureCount = &probeFailureCount
+			time.Sleep(probeInterval)
+		}
+		calls.Go(func() {
+			_, body, err := caller.sendRequest(http.MethodPost, caller.balancerURL+"/v1/grants", fmt.Sprintf(`{"id":"@fra:%d","pool":"show","quantity":1}`, index))
+			if err != nil || !strings.HasPrefix(body, "{") {
+				failureCount.Add(1)
+			}
+		})
 	}
-	calls.Wait()
-	t.Logf("the burst ended after elapsed=%v with failureCount=%d", time.Since(startTime), failureCount.Load())
-	// HAProxy's retries can finish the burst before it marks the nodes down.
-	for time.Since(startTime) < duration && failureCount.Load() == 0 {
-		requestGrant(0)
-	}
-	if failureCount.Load() > 0 {
-		t.Errorf("failureCount=%d callers got no response from a node", failureCount.Load())
+	if calls.Wait(); burstFailureCount.Load()+probeFailureCount.Load() > 0 {
+		t.Errorf("burstFailureCount=%d and probeFailureCount=%d callers got no response from a node", burstFailureCount.Load(), probeFailureCount.Load())
 	}
 }
 
