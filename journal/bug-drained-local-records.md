@@ -13,15 +13,19 @@ A local drain therefore removes a record from the read quorum, and only a leader
 - 4001313: drains made nodes 11, 13 and 14 witnesses, and no leader reported to them. Three of seven witnesses responded with a record.
   That is no majority, so all had to respond, and node 7 was dead. The drained nodes 6 and 8 responded with records too.
 
-**Not fixed.** No fix was tried: each changes a recovery rule, and the models cover neither drains nor the choice of successors.
-The oracle is unchanged, so other seeds can fail in this way.
+**Two fixes were tried, and both lose grants.** Each ended its stall, but a faulty execution leaves the running nodes with the same disks.
 
-**The fix to try**, after the model has drains:
+| Attempt | Correct execution | Faulty execution | Test that lost the sale |
+| --- | --- | --- | --- |
+| Once all undrained witnesses have responded, a drained node supplies the one record | Witness 4 is drained, a spare is added while the voters reboot, and former voter 2 is rolled back | Witness 4 is switched off and drained, and the spare records a sale. The site is restored from before that, so the spare is empty, and node 4 starts | `TestDrainedNodeConfirmsNoRestoredVoters` |
+| A drained local witness passes its record to a successor | The voters lose power, witnesses 3 and 4 are drained, and 5 stops | 3 and 4 are drained, and all five witnesses record a sale. All nodes but 5, which is down, are restored from before the drains | That one, and `TestDrainedLocalWitnessesCompleteNoMajority`, where node 5 halts the shard today |
 
-1. Extend `planSuccessions` to local witnesses, for the second seed. Their selection includes voters and drained nodes, so the pairing
-   must omit both, and must still count no record twice.
-2. The first seed has no successor. Once all undrained witnesses have responded, let a drained node that still gets reports supply the one record
-   that `hasReadQuorum` needs. The risk is a drained node that was switched off: its old record would confirm restored voters, which today wait.
+A remote witness can pass its record on, because a restore of the shard's site does not undo that. A local one is restored with the voters, and would pass the old record on again.
 
-**Tests.** `TestKnownBugOnlyRecordIsOnADrainedNode` and `TestKnownBugDrainedLocalWitnessesPassNoRecordOn`. In both scenarios the shard commits
-if the drains are left out, or after a vouch.
+**The oracle** permits these two stalls, in a cluster of one site:
+
+- A witness that was rolled back without a reboot, to a disk from before the shard's last commit, counts as having no record until its next contact.
+- Drains have selected new witnesses since the shard's last contact, a witness is down, and the others with a record are no majority. Seed 5003287 was such a case too.
+
+**Tests.** `TestKnownBugOnlyRecordIsOnADrainedNode` and `TestKnownBugDrainedLocalWitnessesPassNoRecordOn` show the stalls. A vouch ends them, and so does an undrain
+(`TestUndrainEndsTheStallAfterLocalWitnessesWereDrained`).

@@ -11,4 +11,4 @@ The first fix never waited under `set -o pipefail`, because the command exits wi
 
 **Test.** `TestHaltRemedyWaitsForAStoppedNode` in `tests/runbooktest`.
 
-A model that reviewed the loop found that it also continued if `cluster status` reached no node. It now waits until five calls in a row have printed a status. `TestHaltRemedyWaitsForAStoppedNode` covers that.
+A model that reviewed the loop found that it also continued if `cluster status` reached no node. It now waits until five calls in a row have printed a status. `TestHaltRemedyWaitsForAStoppedNode` covers that: with the earlier loop in the runbook, its last step prints `continuing` and fails.

@@ -18,7 +18,7 @@ The simulator's oracle permits that stall only after a rollback without a reboot
 
 In the remedy for a halt of four or more nodes, two empty directories can catch up. The latest ones are then behind their watermarks, exactly like backups from before a reboot,
 which would lack later records. Another site that has been stopped throughout then needs a vouch. It resumed by itself before this fix; the oversell was worse.
-The oracle does not permit that: on layout `3,3`, `kill-1,drain-0,undrain,REBOOT-AND-WIPE-CLUSTER` reports it. `TestKnownBugRemedyForAHaltLeavesAnotherSiteStalled` is expected to fail.
+Since records have [their own watermarks](bug-restored-witness-unnoticed.md), that takes a reboot. `TestKnownBugRemedyForAHaltLeavesAnotherSiteStalled` is expected to fail.
 
 **Not covered.** A node that loses power between marking an old disk and its next sync of the WAL.
 

@@ -35,13 +35,27 @@ vouches only for a shard of which most remote nodes had replaced disks without a
 
 **Rejected.** A replaced witness could copy its record from the other two. That would end this stall, but after replacements during a cut the copies would confirm restored volumes, which today stop.
 
-## Still open
+## The remedy outdated current records
 
-At `f802607`, five sequences on layout `3,3` stall after the remedy, because too many witnesses "have no record". The run ends at its fifth failure, after 31,915 of 42,383, so there can be more.
+At `f802607`, five sequences on layout `3,3` stalled after the remedy, because too many witnesses "have no record":
 
-- `cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER`, and the same with `wipe-1`
 - `power-off-remote-site,wipe-0,WIPE-SITE`
 - `power-off-remote-site,restore-0,RESTORE-SITE`, and the same with `REBOOT-AND-WIPE-SITE`
+- `cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER`, and the same with `wipe-1`
 
-All had passed before the oracle was narrowed and [old witnesses stopped confirming](bug-old-witness-confirms.md). Which of the two changes they follow from was not traced, and no fix was tried.
-`TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact` runs three of them.
+**Cause.** One witness of site 1 had lost its record while that site was out of contact. In the remedy, the last node caught up on its wrong directory, so its latest one was behind the watermark.
+Since [old witnesses stopped confirming](bug-old-witness-confirms.md), that outdated the second of three records.
+
+**Fix, without a reboot.** Each record has [its own watermark](bug-restored-witness-unnoticed.md), which proves it current. `TestRemedyWithoutARebootKeepsTheRecordsOfAnotherSite` fails without the fix.
+
+**After a reboot the stall is necessary.** In both of these executions, the sites are cut and node 0 is wiped first.
+
+| Correct execution | Faulty execution |
+| --- | --- |
+| All nodes lose power. Site 0 starts on empty directories, and gets its latest ones back in the order 0, 1, 2 | Site 0 loses power, and every disk is backed up. Node 2 starts, and records a sale of site 1. Both lose power. Site 1 starts on its backups. Site 0 starts on empty directories, and gets its backups in the same order |
+
+Every disk, watermark and response is the same. Node 2 knows that its directory is not the last one that it ran on, and nothing about its record.
+An attempt that trusted a record without a watermark ended the stall, and lost the sale in `TestOldDirectoryThatReturnsLastConfirmsNoOtherSite`.
+
+The sequences now vouch for such a shard, only if fewer than half of its witnesses remain without those that lost their watermarks, caught up on another directory and then got the latest one.
+`TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact` shows the vouch.

@@ -85,6 +85,7 @@ func NewHost(config Config) (*Host, error) {
 	if err := errors.Join(h.saveMarks(), h.beginCanary()); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
+	h.checkWitnessWatermarks()
 	h.planSuccessions() // The next write of a record saves the result.
 	h.beginDiscovery()
 	h.findAwaitedShards()

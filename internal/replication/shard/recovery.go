@@ -73,10 +73,8 @@ func (r *replica) beginRecovery() {
 		failpoint.Count("disk_behind_watermark")
 		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "committed", loaded.Committed.Index)
 		mark := r.selectMark(commitPoint{loaded.Committed, loaded.Records})
-		if r.host.addMark(r.shard, mark); mark == markOld {
-			// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
-			r.host.markRecordsOutdated(listSiteShards(r.host.config.Cluster, r.host.config.Node)...)
-		}
+		r.host.addMark(r.shard, mark)
+		r.host.witness.hasOldDisk = r.host.witness.hasOldDisk || mark == markOld
 	}
 	r.markFormerDisk()
 	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))

@@ -15,6 +15,9 @@ type witness struct {
 	// writtenOffset is the sharedLog offset after the last write of a record.
 	writtenOffset int
 	responses     []deferredWitnessResponse
+	watermarks    []deferredWitnessWatermark
+	// hasOldDisk means that a replica was behind its watermark at the start, and has markOld for it.
+	hasOldDisk bool
 
 	// successors holds the nodes that have yet to confirm a record of this former witness.
 	successors     map[topology.ShardID]topology.NodeID
@@ -84,10 +87,10 @@ func (h *Host) updateWitnessRecord(shard topology.ShardID, known evidence, isOut
 	}
 }
 
-// markRecordsOutdated follows evidence that the WAL is damaged, old or a copy, so that the node may have had later ones.
-func (h *Host) markRecordsOutdated(exemptShards ...topology.ShardID) {
-	for index, record := range h.witness.records {
-		h.witness.records[index].IsOutdated = record.IsOutdated || !slices.Contains(exemptShards, record.Shard)
+// markRecordsOutdated follows evidence that the WAL is damaged or a copy, so that the node may have had later ones.
+func (h *Host) markRecordsOutdated() {
+	for index := range h.witness.records {
+		h.witness.records[index].IsOutdated = true
 	}
 	h.saveWitnessRecords(h.witness.records)
 }
@@ -112,6 +115,7 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 	}
 	if isReport && isChecked {
 		h.saveEvidence(shard, request.Evidence)
+		h.deferWitnessWatermark(shard)
 		known = request.Evidence
 	}
 	record := h.witness.getRecord(shard)
@@ -131,6 +135,7 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 		IsResponse: true, IsDeselected: h.isDeselected(shard), HasNoRecord: !hasRecord, Nonce: request.Nonce, Evidence: known, Displaced: record.Displaced,
 	}}
 	if h.witness.writtenOffset <= h.log.durableOffset || failpoint.IsEnabled("witness_responds_before_fsync") {
+		h.storeDurableWitnessWatermarks()
 		h.sendEnvelope(from, response)
 	} else if !h.isDiskStalled() {
 		h.witness.responses = append(h.witness.responses, deferredWitnessResponse{offset: h.witness.writtenOffset, to: from, envelope: response})
@@ -138,6 +143,7 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 }
 
 func (h *Host) releaseWitnessResponses() {
+	h.storeDurableWitnessWatermarks()
 	h.witness.responses = slices.DeleteFunc(h.witness.responses, func(response deferredWitnessResponse) bool {
 		isDurable := response.offset <= h.log.durableOffset
 		if isDurable {

@@ -69,6 +69,7 @@ func (h *Host) receiveSuccessionMessage(from topology.NodeID, shard topology.Sha
 		record := h.witness.getRecord(shard)
 		record.Selection, record.IsOutdated = nil, true
 		h.replaceWitnessRecord(record)
+		h.deferWitnessWatermark(shard)
 	}
 }
 
@@ -86,4 +87,5 @@ func (h *Host) acceptPassedRecord(shard topology.ShardID, passed evidence) {
 		h.witness.restoreRecords([]witnessRecord{record})
 	}
 	h.updateWitnessRecord(shard, latest, false)
+	h.deferWitnessWatermark(shard)
 }

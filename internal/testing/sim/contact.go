@@ -39,9 +39,11 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 	}
 	tracked.dropSeparatedPeers()
 	simulator.contacts = append(simulator.contacts, tracked)
+	localWitnesses := simulator.listLocalWitnesses(id, nil)
 	simulator.Schedule(witnessDelay, func() {
 		simulator.contacts = simulator.contacts[1:]
 		if simulator.hasLeadership(id) && simulator.committed.getShard(id).term == term {
+			group.contactedWitnesses = localWitnesses
 			for _, peer := range tracked.peers {
 				peer.node.informedIndexes[id] = index
 				peer.node.outdatedShards = slices.DeleteFunc(peer.node.outdatedShards, func(outdated topology.ShardID) bool { return outdated == id })
@@ -51,22 +53,38 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 }
 
 // isOmittedFromReports is true for a drained node of the shard's site that maxFullyInformedSiteSize others precede.
-// Undrained nodes come first, then the founders from the shard's index on, then the spares.
+// Undrained nodes come first.
 func (simulator *Simulator) isOmittedFromReports(nodeID topology.NodeID, id topology.ShardID) bool {
 	if nodeID.GetSiteIndex() != id.GetSiteIndex() || !simulator.cluster.GetNode(nodeID).Drained {
 		return false
 	}
-	founderCount := simulator.cluster.Sites[id.GetSiteIndex()].ShardCount
-	getRank := func(ranked topology.NodeID) int {
-		if ranked.GetIndex() >= founderCount {
-			return ranked.GetIndex()
-		}
-		return (ranked.GetIndex() - id.GetIndex() + founderCount) % founderCount
-	}
 	return simulator.countNodes(simulator.ListSiteNodes(id.GetSiteIndex()), func(other *node) bool {
 		configured := simulator.cluster.GetNode(other.id)
-		return !configured.IsRemoved() && (!configured.Drained || getRank(other.id) < getRank(nodeID))
+		return !configured.IsRemoved() && (!configured.Drained || simulator.getWitnessRank(other.id, id) < simulator.getWitnessRank(nodeID, id))
 	}) >= maxFullyInformedSiteSize
+}
+
+// getWitnessRank orders a site's founders from the shard's index on, and then its spares.
+func (simulator *Simulator) getWitnessRank(nodeID topology.NodeID, id topology.ShardID) int {
+	founderCount := simulator.cluster.Sites[nodeID.GetSiteIndex()].ShardCount
+	if nodeID.GetIndex() >= founderCount {
+		return nodeID.GetIndex()
+	}
+	return (nodeID.GetIndex() - id.GetIndex()%founderCount + founderCount) % founderCount
+}
+
+// listFirstUndrainedNodes returns up to maxCount nodes of a site, by getWitnessRank.
+func (simulator *Simulator) listFirstUndrainedNodes(siteIndex int, id topology.ShardID, maxCount int) []topology.NodeID {
+	nodes := simulator.listUndrainedNodes(siteIndex)
+	slices.SortFunc(nodes, func(left, right topology.NodeID) int {
+		return simulator.getWitnessRank(left, id) - simulator.getWitnessRank(right, id)
+	})
+	return nodes[:min(len(nodes), maxCount)]
+}
+
+func (simulator *Simulator) listLocalWitnesses(id topology.ShardID, excludedNodes []topology.NodeID) []topology.NodeID {
+	nodes := simulator.listFirstUndrainedNodes(id.GetSiteIndex(), id, maxFullyInformedSiteSize)
+	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return slices.Contains(excludedNodes, node) })
 }
 
 func (simulator *Simulator) trackDrain(drained topology.NodeID) {

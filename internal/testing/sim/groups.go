@@ -24,6 +24,8 @@ type raftGroup struct {
 	leaderships map[uint64]leadershipKey
 	// nextContactAt is the time from which trackCommit accepts another commit.
 	nextContactAt time.Duration
+	// contactedWitnesses is listLocalWitnesses at the last commit that nodes have had the opportunity to record.
+	contactedWitnesses []topology.NodeID
 }
 
 // leadershipKey tells apart two processes of one node.

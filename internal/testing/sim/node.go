@@ -45,7 +45,8 @@ type node struct {
 	isAdded         bool
 	// informedIndexes holds the last commit of each shard that the disk has had the opportunity to record.
 	informedIndexes map[topology.ShardID]uint64
-	// outdatedShards holds the shards of other sites that have had no contact since a rollback which a watermark can show.
+	// outdatedShards holds the shards that have had no contact since a rollback which a watermark can show: those of other
+	// sites, and those of its own that have a commit which the disk may not know.
 	outdatedShards []topology.ShardID
 	// drainIndexes holds the last commit of each shard before the node was drained.
 	drainIndexes map[topology.ShardID]uint64
@@ -217,7 +218,9 @@ func (simulator *Simulator) BackUpDisk(id topology.NodeID) (restore func()) {
 		simulator.recordFault("disk rollback", id)
 		node.outdatedShards = slices.Clone(outdatedShards)
 		if (wasRunning || node.fs == original) && node.watermarks != nil { // Otherwise the directory was set aside.
-			node.outdatedShards = slices.DeleteFunc(simulator.cluster.ListShards(), func(shard topology.ShardID) bool { return shard.GetSiteIndex() == id.GetSiteIndex() })
+			node.outdatedShards = slices.DeleteFunc(simulator.cluster.ListShards(), func(shard topology.ShardID) bool {
+				return shard.GetSiteIndex() == id.GetSiteIndex() && informedIndexes[shard] >= simulator.getGroup(shard).status.AppliedIndex
+			})
 		}
 		node.replaceDisk(backup.Clone())
 		node.isCorrupted, node.informedIndexes = isCorrupted, maps.Clone(informedIndexes)

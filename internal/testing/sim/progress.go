@@ -57,17 +57,29 @@ func (simulator *Simulator) mayLackRecord(id topology.ShardID) bool {
 }
 
 // mayMostWitnessesBeOutdated reports whether more remote nodes can know of their rollback than half of a shard's
-// witnesses, which are three or more, equally many in each other site.
+// witnesses, which are three or more, equally many in each other site. In a cluster of one site, it takes all of them.
 func (simulator *Simulator) mayMostWitnessesBeOutdated(id topology.ShardID) bool {
+	isOutdated := func(node *node) bool { return slices.Contains(node.outdatedShards, id) }
+	if len(simulator.cluster.Sites) == 1 {
+		return slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
+			witnesses := simulator.listLocalWitnesses(id, voters)
+			return len(witnesses) > 0 && simulator.countNodes(witnesses, isOutdated) == len(witnesses)
+		})
+	}
 	var witnessCount, outdatedCount int
 	for siteIndex := range simulator.cluster.Sites {
-		if nodes, remoteSiteCount := simulator.listUndrainedNodes(siteIndex), len(simulator.cluster.Sites)-1; siteIndex != id.GetSiteIndex() {
-			siteWitnessCount := min(len(nodes), (2+remoteSiteCount)/remoteSiteCount)
+		if nodes := simulator.listUndrainedNodes(siteIndex); siteIndex != id.GetSiteIndex() {
+			siteWitnessCount := min(len(nodes), simulator.countWitnessesPerRemoteSite())
 			witnessCount += siteWitnessCount
-			outdatedCount += min(siteWitnessCount, simulator.countNodes(nodes, func(node *node) bool { return slices.Contains(node.outdatedShards, id) }))
+			outdatedCount += min(siteWitnessCount, simulator.countNodes(nodes, isOutdated))
 		}
 	}
 	return 2*outdatedCount > witnessCount
+}
+
+func (simulator *Simulator) countWitnessesPerRemoteSite() int {
+	remoteSiteCount := len(simulator.cluster.Sites) - 1
+	return (2 + remoteSiteCount) / remoteSiteCount
 }
 
 // healRunningNodes ends every fault, but leaves stopped nodes and hung disks as they are.

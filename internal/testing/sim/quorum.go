@@ -85,7 +85,8 @@ func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 			confirmingCount, areAllAvailable := simulator.countNodes(others, canConfirm), simulator.countNodes(others, (*node).isAvailable) == len(others)
 			mayHaveLostRecord := simulator.countNodes(others, func(node *node) bool { return node.hasReplacedDisk || node.isCorrupted }) > 0 ||
 				len(simulator.listUndrainedNodes(0)) < len(simulator.ListSiteNodes(0))
-			return len(others) > 0 && 2*confirmingCount <= len(others) && (!areAllAvailable || confirmingCount == 0 && mayHaveLostRecord)
+			return len(others) > 0 && 2*confirmingCount <= len(others) && (!areAllAvailable || confirmingCount == 0 && mayHaveLostRecord) ||
+				simulator.needsStoppedWitnessAfterDrains(id, voters, canConfirm)
 		}
 		var fullSiteCount, confirmingCount, missingCount int
 		for siteIndex := range simulator.cluster.Sites {
@@ -99,4 +100,15 @@ func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 		}
 		return 2*fullSiteCount < len(simulator.cluster.Sites)-1 && (missingCount > 1 || confirmingCount == 0)
 	})
+}
+
+// needsStoppedWitnessAfterDrains reports whether a local witness is down, and the others with a record are no majority
+// because drains have selected further ones since the shard's last contact. That takes more than maxFullyInformedSiteSize nodes.
+func (simulator *Simulator) needsStoppedWitnessAfterDrains(id topology.ShardID, voters []topology.NodeID, canConfirm func(*node) bool) bool {
+	contacted := simulator.getGroup(id).contactedWitnesses
+	witnesses := simulator.listLocalWitnesses(id, voters)
+	wasContacted := func(node *node) bool { return slices.Contains(contacted, node.id) }
+	return len(contacted) == maxFullyInformedSiteSize && simulator.countNodes(witnesses, wasContacted) < len(witnesses) &&
+		simulator.countNodes(witnesses, (*node).isAvailable) < len(witnesses) &&
+		2*simulator.countNodes(witnesses, func(node *node) bool { return wasContacted(node) && canConfirm(node) }) <= len(witnesses)
 }

@@ -238,17 +238,10 @@ func TestKnownBugRemedyForAHaltLeavesAnotherSiteStalled(t *testing.T) {
 // The only undrained witness is a former voter on an old disk. journal/bug-drained-local-records.md has the cause.
 func TestKnownBugOnlyRecordIsOnADrainedNode(t *testing.T) {
 	expectScenarioFailure(t, "have no record of this shard", []int{3}, func(scenario *scenario) {
-		scenario.AddSpare(0)
-		restoreOld := scenario.BackUpDisk(2)
-		scenario.grantAtShard(0, 5)
-		scenario.RunFor(witnessDelay)
-		scenario.Kill(2)
-		scenario.RunFor(20 * time.Second) // Node 3 replaces it.
-		scenario.AddSpare(0)
-		scenario.RunFor(3 * time.Second)
+		voters, restoreWitness := scenario.replaceVoterAndAddSpare()
 		scenario.Drain(4)
-		scenario.stopAndBackUp((*Simulator).Crash, []topology.NodeID{0, 1, 3})
-		restoreOld()
+		scenario.stopAndBackUp((*Simulator).Crash, voters)
+		restoreWitness()
 		scenario.startNodes(scenario.ListSiteNodes(0))
 		scenario.WaitForCommits("every voter runs on an intact disk, and node 4 has a record", 0)
 	})
@@ -257,25 +250,15 @@ func TestKnownBugOnlyRecordIsOnADrainedNode(t *testing.T) {
 // Nodes 8 and 9 succeed the drained witnesses while no leader reports, so two of five respond with a record.
 func TestKnownBugDrainedLocalWitnessesPassNoRecordOn(t *testing.T) {
 	expectScenarioFailure(t, "waiting for witnesses=[s0-5]", []int{10}, func(scenario *scenario) {
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
-		scenario.Drain(3)
-		scenario.Drain(4)
-		scenario.Kill(5)
-		scenario.startNodes(founders)
+		scenario.drainLocalWitnessesDuringOutage()
 		scenario.WaitForCommits("every voter runs on an intact disk, and four other running nodes have a record", 0)
 	})
 }
 
-// journal/bug-stalls-at-depth-three.md lists these sequences.
+// The reboot erases the watermark of the last directory's record. journal/bug-stalls-at-depth-three.md has the details.
 func TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact(t *testing.T) {
-	for _, text := range []string{"cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER", "power-off-remote-site,wipe-0,WIPE-SITE", "power-off-remote-site,restore-0,RESTORE-SITE"} {
-		t.Run(text, func(t *testing.T) {
-			t.Parallel()
-			knownbug.ExpectFailure(t, "have no record of this shard", func(t *testing.T) {
-				if run, result := (sequenceLayout{3, 3}).runSequence(parseSequence(t, text), nil); result != verdictRemedied {
-					t.Errorf("result=%q err=%v", result, run.err)
-				}
-			})
-		})
-	}
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected no vouch", func(t *testing.T) {
+		checkRemedyWithoutVouch(t, "cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER")
+	})
 }

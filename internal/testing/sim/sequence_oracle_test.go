@@ -25,6 +25,8 @@ const (
 
 	remedyStatistic = "event: remedy for a disaster"
 	vouchStatistic  = "event: vouch in a remedy"
+
+	outdatedWitnessStatistic = "event: vouch after a remedy has outdated a witness's record"
 )
 
 // forkPattern matches the violations with which the state checks report a second history of a shard in site 0.

@@ -29,6 +29,8 @@ type sequenceRun struct {
 	hasNoRemoteRecord bool
 	// permitsLoss is set if isLossPermitted held for any shard at the last check before the remedy.
 	permitsLoss bool
+	// outdatedNodes got their latest directories back after they had lost their watermarks and caught up on other directories.
+	outdatedNodes []topology.NodeID
 }
 
 // siteCopy holds the disks and the configuration of site 0 at one instant.
@@ -214,6 +216,10 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 		}) > 0
 	})
 	unwitnessedShards := slices.DeleteFunc(run.listSiteShards(0), run.mayHaveRemoteRecords)
+	informedWitnesses := map[topology.ShardID][]topology.NodeID{}
+	for _, id := range run.cluster.ListShards() {
+		informedWitnesses[id] = slices.DeleteFunc(run.listRemoteWitnesses(id), func(node topology.NodeID) bool { return !run.nodes[node].canHaveCurrentRecord(id) })
+	}
 	if restored != nil {
 		run.disaster.keptIndexes = run.findKeptIndexes(ids, restored)
 	}
@@ -237,7 +243,34 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 				_ = run.Vouch(node, id) // A shard that serves refuses it.
 			}
 		}
+		for _, id := range run.cluster.ListShards() {
+			run.vouchIfRemedyOutdatedWitnesses(id, informedWitnesses[id])
+		}
 	}
+}
+
+// vouchIfRemedyOutdatedWitnesses permits a stall if outdatedNodes leave fewer than half of a shard's witnesses with a record.
+// No node can tell their directories from backups that lack a later record.
+func (run *sequenceRun) vouchIfRemedyOutdatedWitnesses(id topology.ShardID, informedWitnesses []topology.NodeID) {
+	outdatedCount := run.countNodes(informedWitnesses, func(node *node) bool { return slices.Contains(run.outdatedNodes, node.id) })
+	if run.hasLeadership(id) || outdatedCount == 0 || 2*(len(informedWitnesses)-outdatedCount) >= len(run.listRemoteWitnesses(id)) {
+		return
+	}
+	for _, node := range run.ListSiteNodes(id.GetSiteIndex()) {
+		if run.Vouch(node, id) == nil {
+			run.statistics[outdatedWitnessStatistic]++
+		}
+	}
+}
+
+// listRemoteWitnesses returns the nodes of other sites to which docs/replication.md says that a shard reports.
+func (run *sequenceRun) listRemoteWitnesses(id topology.ShardID) (witnesses []topology.NodeID) {
+	for siteIndex := range run.cluster.Sites {
+		if siteIndex != id.GetSiteIndex() {
+			witnesses = append(witnesses, run.listFirstUndrainedNodes(siteIndex, id, run.countWitnessesPerRemoteSite())...)
+		}
+	}
+	return witnesses
 }
 
 // mayHaveRemoteRecords is false if most nodes of the other sites have replaced disks that never had contact with the shard.
@@ -291,11 +324,16 @@ func (run *sequenceRun) vouchForLatestDisks() {
 
 // keepLatestDisk is BackUpDisk for a directory that is set aside, so that it is as intact afterwards as it is now.
 func (run *sequenceRun) keepLatestDisk(node *node) (restore func()) {
-	restoreFiles := run.BackUpDisk(node.id)
+	restoreFiles, bootCount := run.BackUpDisk(node.id), node.bootCount
 	isIntact := !slices.ContainsFunc(run.listSiteShards(node.id.GetSiteIndex()), func(id topology.ShardID) bool {
 		return slices.Contains(run.getGroup(id).status.Voters, node.id) && !node.isIntact(id)
 	})
+	losesWatermarks := node.watermarks == nil || run.move != nil && run.disaster.restored == run.move
 	return func() {
+		hasCaughtUp := slices.ContainsFunc(run.listSiteShards(node.id.GetSiteIndex()), node.isProven)
+		if hasCaughtUp && (losesWatermarks || node.bootCount != bootCount) {
+			run.outdatedNodes = append(run.outdatedNodes, node.id)
+		}
 		restoreFiles()
 		node.hasReplacedDisk = !isIntact
 	}

@@ -150,6 +150,9 @@ func TestFaultSequences(t *testing.T) {
 				if run.statistics[vouchStatistic] > 0 {
 					counts["remedies that needed a vouch, because a disk was outdated before the disaster"]++
 				}
+				if run.statistics[outdatedWitnessStatistic] > 0 {
+					counts["remedies that needed a vouch, because a rebooted witness's directory looked old"]++
+				}
 				if run.hasOmittedAction {
 					counts["sequences without an action that would damage a further disk"]++
 				}
@@ -174,6 +177,23 @@ func TestIdleShardsWaitBesideAPendingHalt(t *testing.T) {
 	sequence := parseSequence(t, "isolate-2,back-up-and-idle,RESTORE-SITE,power-off-site")
 	if run, result := (sequenceLayout{3, 3, 3}).runSequence(sequence, nil); result != verdictRemedied {
 		t.Errorf("verdict=%q err=%v, expected verdict=%q", result, run.err, verdictRemedied)
+	}
+}
+
+// The last directory is behind its watermark, but its records of the stopped site are the latest.
+func TestRemedyWithoutARebootKeepsTheRecordsOfAnotherSite(t *testing.T) {
+	t.Parallel()
+	checkRemedyWithoutVouch(t, "power-off-remote-site,wipe-0,WIPE-SITE")
+	checkRemedyWithoutVouch(t, "power-off-remote-site,restore-0,RESTORE-SITE")
+}
+
+func checkRemedyWithoutVouch(t *testing.T, text string) {
+	t.Helper()
+	run, result := sequenceLayout{3, 3}.runSequence(parseSequence(t, text), nil)
+	if result != verdictRemedied {
+		t.Errorf("sequence=%s has verdict=%q err=%v, expected verdict=%q", text, result, run.err, verdictRemedied)
+	} else if vouchCount := run.statistics["fault: vouch"]; vouchCount > 0 {
+		t.Errorf("sequence=%s has vouchCount=%d, expected no vouch", text, vouchCount)
 	}
 }
 

@@ -372,3 +372,26 @@ func TestWitnessesBehindTheirWatermarksConfirmNothing(t *testing.T) {
 	scenario.startNodes(nodes)
 	scenario.requireNoLoss(0, grant)
 }
+
+// All four nodes start on old volumes. The spare has not rebooted, but has no replica whose watermark could show that.
+func TestRestoredWitnessWithoutAReplicaConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 900)
+	scenario.AddSpare(0)
+	scenario.RunFor(3 * time.Second)
+	nodes := scenario.ListSiteNodes(0)
+	restoreOld, grant := scenario.BackUpDisks(nodes), scenario.grantAtShard(0, 5)
+	scenario.RunFor(witnessDelay)
+	restoreVoters, restoreWitness := scenario.stopAndBackUp((*Simulator).Crash, founders), scenario.stopAndBackUp((*Simulator).Kill, nodes[3:])
+	for range 2 { // A start on the old volume must not lower the watermark.
+		restoreOld()
+		scenario.startNodes(nodes)
+		scenario.requireNoLoss(0, grant)
+		scenario.expectStoppedShard(0, "have no record of this shard")
+		scenario.stopAndBackUp((*Simulator).Crash, founders)
+	}
+	restoreVoters()
+	restoreWitness()
+	scenario.startNodes(nodes)
+	scenario.expectReplay(grant)
+}
