@@ -23,6 +23,14 @@ That departs from the Raft library and needs a new model, so the window of one c
 
 On real processes, a script that kills the second voter as soon as the promotion is logged usually misses that window. On a saturated machine it hit it, and the shard stalled.
 
+## A replacement beside stopped witnesses
+
+A model that tested the core killed two witnesses and then a voter, in a single site of seven nodes. The joint membership never ended, and the next reboot stopped the shard. The documents said that it lasts milliseconds.
+
+Only two of four witnesses can save it. If the leader left it anyway, the former voters could start on old disks, and the witnesses that had been down would confirm them:
+`bug_minority_of_witnesses` in `spec/membership.pml` forms a second group. Running nodes cannot stand in, because former voters know only the witnesses of the configuration. No fix was built.
+A drain removes the dead witnesses from that set (`TestDrainOfStoppedWitnessesEndsAReplacement`). `TestKnownBugReplacementWaitsForStoppedWitnesses` shows the stall.
+
 ## The only witness has a damaged WAL
 
 A site of four nodes is the whole cluster, and all processes restart. The voters match their watermarks, and the fourth node finds its WAL damaged. Or the voters sold on other machines and returned to

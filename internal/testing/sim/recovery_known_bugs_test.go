@@ -262,3 +262,33 @@ func TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact(t *testing.T) 
 		checkRemedyWithoutVouch(t, "cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER")
 	})
 }
+
+// journal/bug-necessary-stalls.md explains why the joint membership cannot end.
+func TestKnownBugReplacementWaitsForStoppedWitnesses(t *testing.T) {
+	expectScenarioFailure(t, "waiting for voters=[s0-2]", []int{7}, func(scenario *scenario) {
+		scenario.killTwoWitnessesAndAVoter()
+		scenario.Crash(1)
+		scenario.Start(1)
+		scenario.WaitForCommits("all three new voters run on intact disks", 0)
+	})
+}
+
+func TestDrainOfStoppedWitnessesEndsAReplacement(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{7}}, 9000)
+	scenario.killTwoWitnessesAndAVoter()
+	scenario.require(len(scenario.getGroup(0).status.OutgoingVoters) > 0, "expected a joint membership")
+	scenario.Drain(6)
+	scenario.Drain(4)
+	scenario.RunFor(progressDelay)
+	scenario.Crash(1)
+	scenario.Start(1)
+	scenario.WaitForCommits("the replacement has ended", 0)
+}
+
+func (scenario *scenario) killTwoWitnessesAndAVoter() {
+	for _, id := range []topology.NodeID{6, 4, 2} {
+		scenario.Kill(id)
+		scenario.RunFor(20 * time.Second)
+	}
+}
