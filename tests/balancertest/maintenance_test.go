@@ -157,21 +157,44 @@ func TestBalancerServesDuringQuickRollingRestart(t *testing.T) {
 	}
 }
 
-// The first node is listed eight times, and so stands for the nodes of one machine.
+// startLargeMachine lists the first node eight times at the balancer, so that it stands for the nodes of one machine.
+func startLargeMachine(t *testing.T, configName, host string) *fixture {
+	fixture := startNodes(t)
+	path := filepath.Join(t.TempDir(), configName)
+	content := regexp.MustCompile(`(?m)^ *server .*127\.0\.1\.1:.*\n`).ReplaceAllStringFunc(readFile(t, "../../deploy/"+configName), func(line string) (lines string) {
+		for index := range 8 {
+			lines += strings.Replace(line, "fra-0", fmt.Sprintf("copy-%d", index), 1)
+		}
+		return lines
+	})
+	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	fixture.startBalancer(path, host)
+	return fixture
+}
+
+// Concurrent requests share HAProxy's rotation, so each attempt reaches a dead node with a probability of about 0.8.
+func TestHAProxyServesConcurrentCallersWhenAMachineDies(t *testing.T) {
+	fixture := startLargeMachine(t, "haproxy.cfg", terminationHost)
+	callers := fixture.connectCallers(32)
+	requireNoError(t, fixture.deployment.KillNode(fixture.deployment.ListNodes()[0]))
+	var calls sync.WaitGroup
+	for _, caller := range callers {
+		calls.Go(func() {
+			for range 30 {
+				if status, body, err := caller.sendRequest(http.MethodGet, caller.balancerURL+"/healthz", ""); status != http.StatusOK {
+					t.Errorf("got status=%d body=%.80q error=%v", status, body, err)
+				}
+			}
+		})
+	}
+	calls.Wait()
+}
+
 func TestBalancersServeWhenAMachineDies(t *testing.T) {
 	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
 		for _, host := range []string{terminationHost, passthroughHost} {
 			t.Run(configName+" at "+host, func(t *testing.T) {
-				fixture := startNodes(t)
-				path := filepath.Join(t.TempDir(), configName)
-				content := regexp.MustCompile(`(?m)^ *server .*127\.0\.1\.1:.*\n`).ReplaceAllStringFunc(readFile(t, "../../deploy/"+configName), func(line string) (lines string) {
-					for index := range 8 {
-						lines += strings.Replace(line, "fra-0", fmt.Sprintf("copy-%d", index), 1)
-					}
-					return lines
-				})
-				requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-				fixture.startBalancer(path, host)
+				fixture := startLargeMachine(t, configName, host)
 				fixture.openStreams(20) // Open connections make the healthy nodes the busiest.
 				requireNoError(t, fixture.deployment.KillNode(fixture.deployment.ListNodes()[0]))
 				for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
