@@ -1,14 +1,35 @@
-# Damage to the last frame of two WALs loses a grant
+# Damage to the last frame of two WALs lost a grant
 
-**Found by** a model that compared the manual with [the cost of an earlier fix](bug-missing-files.md). **It is not fixed.**
+**Found by** a model that compared the manual with [the cost of an earlier fix](bug-missing-files.md).
 
 **Symptom.** On three real nodes, one was down. The other two acknowledged a grant, and were killed at once and lost their watermarks. One bit of that grant's frame was flipped on each.
-The shard resumed without a vouch, and the grant was `404`, in two runs of two. With one damaged disk it was kept.
+The shard resumed without a vouch, the grant was `404`, and 9,001 of 9,000 units were sold, in three runs of three.
 
-**Cause.** A replicated node updates `wal.bounds` every 100 ms. Damage after those bounds that leaves no later frame header equals a torn write, which must be dropped.
+**Cause.** A replicated node updated `wal.bounds` every 100 ms. Damage after those bounds that leaves no later frame header equals a torn write, which must be dropped.
 
-**Attempt.** Updating the bounds before each acknowledgement, as with [`replicas = 1`](bug-single-replica-wal-tail.md), makes the test below pass. Every commit then takes two synced writes,
-and seven other tests of storage and replication fail, among them `TestHandOverOutlastsSlowDisks`, `TestStallsCauseNoElection` and `TestWatermarksHaltASiteOnTheWrongDisks`.
-Their causes were not traced, and the change was not kept.
+**Fix.** Every flush updates the bounds after its frame and before its acknowledgement, as with [`replicas = 1`](bug-single-replica-wal-tail.md). The file stays open, so that no commit needs a free descriptor.
+The same case now gets `503` in three runs of three, and keeps the grant with one damaged disk. A disk that loses both its last frame and the newer block of `wal.bounds` still equals one that was rolled back.
 
-**Test.** `TestKnownBugDamageToTheLastFrameOfTwoWALsLosesAWrite`.
+A first attempt was given up because other tests failed. These were the causes:
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestStallsCauseNoElection` | Two writes of under 3 s counted as one stall | Each completed write is progress |
+| `TestRightsFollowConcentratedIDs`, `TestManySellOutsKeepTheirWaits` | The pacer took the doubled jitter for queueing | It uses the latency per write |
+| `TestHandOverOutlastsSlowDisks` | The successor's flushes outlasted the timeout. A higher cap did not help | Its acknowledgements restart the timeout |
+| `TestElectionFinishesOnSlowDisks` | Elections failed until the backoff covered a vote | The timeout is at least three of the node's own flushes, up to the same cap |
+| `TestWatermarksHaltASiteOnTheWrongDisks` | [Another bug](bug-idle-shards-beside-an-old-disk.md) | |
+| `TestLeaderWithHungDiskIsReplacedWithinOneSecond`, `TestUniformlySlowSiteKeepsItsLeaders` | [Another bug](bug-pacing-hides-a-hung-disk.md) | |
+
+Three tests that count syncs now expect two per flush, and the fixture of `TestWALDropsATornTail` omits the last bounds itself. An expected failure relied on a random order of returning directories, which it now states.
+
+**Cost.** Two consecutive synced writes per flush. In the simulator:
+
+| Case | Before | After |
+| --- | --- | --- |
+| p95 of a grant, with writes of 0.4 ms | 2.0–2.2 ms | 2.9–3.4 ms |
+| Hand-overs that need a further election, with writes of up to 150 ms | 0 of 200 | 4 of 200 |
+| Median and longest of 40 failovers, with writes of up to 1 s | 9 s, 15 s | 10 s, 31 s |
+
+**Tests.** `TestDamageToTheLastFrameOfTwoWALsStopsTheShard` fails without the fix. `TestWALReportsZerosUpToItsEnd` now copies a replicated disk at each acknowledgement too.
+`TestPowerLossOfAllNodesDuringFlushesMarksNoDisk` shows that torn writes need no operator.

@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// WritesPerFlush is the number of consecutive synced writes that a flush waits for.
+	WritesPerFlush = 2
+
 	defaultSegmentSize = 8 << 20
 	// maxSpareBatchCount covers the batch that is being written and the open one.
 	maxSpareBatchCount = 2
@@ -21,9 +24,7 @@ type WALOptions struct {
 	SegmentSize int
 	// KeepValidPrefix quarantines everything from the first damaged frame onward and
 	// sets WALRecovery.Corruption, for a caller that can recover the rest from
-	// peers. Without it, OpenWAL returns ErrCorrupt and changes no file, and a
-	// flush also waits for the file boundsName, which lets OpenWAL tell damage to
-	// the last flushes from a torn write.
+	// peers. Without it, OpenWAL returns ErrCorrupt and changes no file.
 	KeepValidPrefix bool
 	// MustExist makes a directory without segments count as damaged.
 	MustExist bool
@@ -34,12 +35,14 @@ type WALOptions struct {
 
 // WAL is a segmented write-ahead log with group commit. The records of one
 // write are atomic. After any I/O error, every Flush fails.
+//
+// A flush writes its frame and then the file boundsName, which lets OpenWAL tell
+// damage to a completed flush from a torn write. The two writes must not overlap:
+// a torn frame would then count as damage.
 type WAL struct {
 	fs          disk.FS
 	executor    disk.Executor
 	segmentSize int64
-	// isBoundedPerFlush is set without WALOptions.KeepValidPrefix.
-	isBoundedPerFlush bool
 
 	segments       []*segment // ascending, including those prepared for the future
 	appendSegment  uint64     // receives the next record
@@ -85,11 +88,10 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 	}
 	scanner := walScanner{replay: replay}
 	w := &WAL{
-		fs:                fs,
-		executor:          executor,
-		segmentSize:       int64(disk.RoundUpToBlock(cmp.Or(options.SegmentSize, defaultSegmentSize))),
-		isBoundedPerFlush: !options.KeepValidPrefix,
-		appendSegment:     1,
+		fs:            fs,
+		executor:      executor,
+		segmentSize:   int64(disk.RoundUpToBlock(cmp.Or(options.SegmentSize, defaultSegmentSize))),
+		appendSegment: 1,
 	}
 	if len(numbers) > 0 {
 		w.appendSegment = numbers[len(numbers)-1] + 1
@@ -194,7 +196,7 @@ func (w *WAL) computeRetainedSize() (size int64) {
 	return size
 }
 
-// GetSyncCount returns the number of synchronous writes that flushes have waited for.
+// GetSyncCount returns the number of completed writes that flushes have waited for.
 func (w *WAL) GetSyncCount() uint64 { return w.syncCount }
 
 // Close closes the files without flushing. Outstanding flushes fail.
@@ -203,7 +205,7 @@ func (w *WAL) Close() (err error) {
 	for _, open := range w.segments {
 		err = errors.Join(err, open.closeFile())
 	}
-	return err
+	return errors.Join(err, w.bounds.closeFile())
 }
 
 func (w *WAL) recordError(err error) {
@@ -254,7 +256,6 @@ func (w *WAL) reserveFrame(target *segment, frameSize int64) {
 	if target.number >= w.removalLimit {
 		w.retainedSize += frameSize
 	}
-	w.syncCount++
 	// Rotate before a similar frame would extend the file. If the next segment is
 	// not ready, extending this one is faster than waiting for it.
 	if target.number == w.appendSegment && target.length+2*frameSize > target.size && w.findSegment(target.number+1) != nil {
@@ -267,10 +268,10 @@ func (w *WAL) finishWrite(written *batch, err error) {
 	isDurable := w.err == nil && written.hasFrame()
 	if isDurable {
 		w.durableSequence = w.writer.nextSequence - 1
+		w.syncCount++
 	}
 	if isDurable && written.segment != w.durableSegment {
 		w.durableSegment = written.segment
-		w.SaveBounds()
 		for _, earlier := range w.segments {
 			if earlier.number < written.segment {
 				w.recordError(earlier.closeFile())
@@ -280,9 +281,9 @@ func (w *WAL) finishWrite(written *batch, err error) {
 	} else if w.getFillTarget() > w.filling.filledSize {
 		w.maintainSegments()
 	}
-	if isDurable && w.isBoundedPerFlush {
+	if isDurable {
 		w.unboundedBatch = written
-		w.SaveBounds()
+		w.startBoundsWrite()
 		w.completeBoundedBatch()
 	} else {
 		w.completeBatch(written)

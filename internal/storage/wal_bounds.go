@@ -29,9 +29,10 @@ type boundsFile struct {
 	saved     walBounds // zero until the first write
 	nextBlock int
 	isWriting bool
-	// requiredSequence is the lastSequence to save.
-	requiredSequence uint64
+	file      disk.File // stays open, so that no flush waits for a free descriptor
 }
+
+func (b *boundsFile) closeFile() error { return closeOnce(&b.file) }
 
 func (bounds walBounds) encodeBlock() []byte {
 	block := disk.AllocateBlocks(disk.BlockSize)
@@ -86,44 +87,47 @@ func (bounds walBounds) checkLog(firstSegment, lastSequence uint64) error {
 	return nil
 }
 
-// SaveBounds records in the background how far the log is durable, so that OpenWAL reports the loss of those frames
-// even if no later one is left. Without KeepValidPrefix, every flush does so itself.
-func (w *WAL) SaveBounds() {
-	w.bounds.requiredSequence = w.durableSequence
-	w.startBoundsWrite()
-}
-
+// startBoundsWrite saves the current bounds, unless they are saved or a write is in progress.
 func (w *WAL) startBoundsWrite() {
-	saved := w.bounds.saved
-	if w.bounds.isWriting || w.err != nil || w.bounds.requiredSequence == 0 {
+	if w.bounds.isWriting || w.err != nil || w.durableSequence == 0 {
 		return
 	}
 	firstIndex := slices.IndexFunc(w.segments, func(retained *segment) bool { return retained.number >= w.getRemovalLimit() })
 	next := walBounds{firstSegment: w.segments[firstIndex].number, lastSequence: w.durableSequence}
-	if next.firstSegment == saved.firstSegment && saved.lastSequence >= w.bounds.requiredSequence {
+	if next == w.bounds.saved {
 		return
 	}
 	w.bounds.isWriting = true
-	if w.isBoundedPerFlush {
-		w.syncCount++
+	if w.bounds.file != nil {
+		offset := int64(w.bounds.nextBlock * disk.BlockSize)
+		disk.SubmitWrite(w.executor, w.bounds.file, next.encodeBlock(), offset, func(err error) { w.finishBoundsWrite(next, err) })
+		return
 	}
-	offset := int64(w.bounds.nextBlock * disk.BlockSize)
-	w.executor.Submit(func() error {
-		if saved == (walBounds{}) {
-			return next.replaceFile(w.fs)
+	var file disk.File
+	w.executor.Submit(func() (err error) {
+		if err = next.replaceFile(w.fs); err == nil {
+			file, err = w.fs.OpenDirectFile(boundsName)
 		}
-		file, err := w.fs.OpenDirectFile(boundsName)
-		if err != nil {
-			return err
-		}
-		return errors.Join(disk.WriteAndSync(file, next.encodeBlock(), offset), file.Close())
+		return err
 	}, func(err error) {
-		w.bounds.isWriting = false
-		if w.recordError(err); w.err == nil {
-			w.bounds.saved, w.bounds.nextBlock = next, (w.bounds.nextBlock+1)%boundsBlockCount
+		if err == nil {
+			w.bounds.file = file
 		}
-		w.startBoundsWrite()
-		w.maintainSegments()
-		w.completeBoundedBatch()
+		w.finishBoundsWrite(next, err)
 	})
+}
+
+func (w *WAL) finishBoundsWrite(written walBounds, err error) {
+	w.bounds.isWriting = false
+	if w.recordError(err); w.err == nil {
+		w.bounds.saved, w.bounds.nextBlock = written, (w.bounds.nextBlock+1)%boundsBlockCount
+		if w.unboundedBatch != nil {
+			w.syncCount++
+		}
+	} else {
+		w.recordError(w.bounds.closeFile()) // It may have been opened after Close.
+	}
+	w.startBoundsWrite()
+	w.maintainSegments()
+	w.completeBoundedBatch()
 }

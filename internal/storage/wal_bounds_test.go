@@ -51,11 +51,7 @@ func TestWALReportsZerosUpToItsEnd(t *testing.T) {
 			offset := log.findSegment(record.segment).length
 			var damaged *disk.MemoryFS
 			log.Flush(func(error) { damaged = fs.Clone() }) // The moment of the acknowledgement.
-			if log.executor.Drain(); isReplicated {
-				log.SaveBounds()
-				log.executor.Drain()
-				damaged = fs.Clone()
-			}
+			log.executor.Drain()
 			zeroFrom(t, damaged, record.segment, offset)
 			if _, err := openTestWAL(damaged, WALOptions{}); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("isReplicated=%t index=%d: err=%v, expected ErrCorrupt", isReplicated, index, err)

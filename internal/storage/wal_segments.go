@@ -79,12 +79,15 @@ func (s *segment) openFrom(fs disk.FS, oldName string) (err error) {
 	return err
 }
 
-func (s *segment) closeFile() error {
-	file := s.file
+func (s *segment) closeFile() error { return closeOnce(&s.file) }
+
+// closeOnce closes *handle unless it is nil, and sets it to nil.
+func closeOnce(handle *disk.File) error {
+	file := *handle
 	if file == nil {
 		return nil
 	}
-	s.file = nil
+	*handle = nil
 	return file.Close()
 }
 

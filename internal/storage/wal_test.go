@@ -59,7 +59,8 @@ func getTestFrameOffset(frameIndex int) int64 {
 	return int64(firstFrameOffset + frameIndex%2*disk.BlockSize)
 }
 
-// createSmallLog writes segments 1 to 3, each with two frames of testFrameSize. The bounds omit the last frame.
+// createSmallLog writes segments 1 to 3, each with two frames of testFrameSize. The last flush has not
+// written its bounds.
 func createSmallLog(t testing.TB) (fs *disk.MemoryFS, records []walRecord) {
 	fs = disk.NewMemoryFS()
 	log := requireWAL(t, fs, WALOptions{SegmentSize: 8 * disk.BlockSize, KeepValidPrefix: true}, nil)
@@ -70,6 +71,7 @@ func createSmallLog(t testing.TB) (fs *disk.MemoryFS, records []walRecord) {
 		records = append(records, log.appendRecord([]byte{byte(index)}))
 		requireNoError(t, log.flushAndWait())
 	}
+	requireNoError(t, walBounds{firstSegment: 1, lastSequence: 5}.replaceFile(fs))
 	return fs, records
 }
 
@@ -81,8 +83,8 @@ func TestWALGroupsFlushesDuringAWrite(t *testing.T) {
 	}
 	log.executor.Drain()
 	requireNoError(t, log.flushAndWait())
-	if count := log.GetSyncCount(); count != 2 {
-		t.Fatalf("syncCount=%d, expected 2", count)
+	if count := log.GetSyncCount(); count != 4 {
+		t.Fatalf("syncCount=%d, expected 4: two frames and their bounds", count)
 	}
 }
 

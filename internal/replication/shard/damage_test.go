@@ -376,36 +376,56 @@ func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
 	}
 }
 
-// Damage to a frame that wal.bounds does not yet cover equals a torn write.
-func TestKnownBugDamageToTheLastFrameOfTwoWALsLosesAWrite(t *testing.T) {
-	knownbug.ExpectFailure(t, "the shard has a leader", func(t *testing.T) {
-		s := startSiteWithLongLog(t)
-		s.nodes[2].crash()
-		s.runFor(time.Second)
-		s.writeInterval = 0
-		s.runFor(time.Second)
-		leader := s.nodes[0]
-		r := leader.host.findReplica(0)
-		index := r.state.applied.Index + 1
-		leader.runOnLoop(leader.host, func() { r.leadership.PutRow("hold", []byte{1}) })
-		s.waitUntil(time.Second, "the write has committed", func() bool { return r.state.applied.Index == index })
-		damagedCount := 0
-		for _, node := range s.nodes[:2] {
-			node.crash()
-			for _, name := range node.listUsedSegments() {
-				if offset := bytes.LastIndex(node.readFile(name), []byte("hold")); offset >= 0 {
-					node.fs.FlipBit(name, int64(offset), 0)
-					damagedCount++
-				}
+func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
+	s := startSiteWithLongLog(t)
+	s.nodes[2].crash()
+	s.runFor(time.Second)
+	s.writeInterval = 0
+	s.runFor(time.Second)
+	leader := s.nodes[0]
+	r := leader.host.findReplica(0)
+	index := r.state.applied.Index + 1
+	leader.runOnLoop(leader.host, func() { r.leadership.PutRow("hold", []byte{1}) })
+	s.waitUntil(time.Second, "the write has committed", func() bool { return r.state.applied.Index == index })
+	damagedCount := 0
+	for _, node := range s.nodes[:2] {
+		node.crash()
+		for _, name := range node.listUsedSegments() {
+			if offset := bytes.LastIndex(node.readFile(name), []byte("hold")); offset >= 0 {
+				node.fs.FlipBit(name, int64(offset), 0)
+				damagedCount++
 			}
 		}
-		if damagedCount != 2 {
-			t.Fatalf("damagedCount=%d, expected 2", damagedCount)
+	}
+	if damagedCount != 2 {
+		t.Fatalf("damagedCount=%d, expected 2", damagedCount)
+	}
+	s.model.isDivergenceAllowed = true
+	s.startAll()
+	if s.runFor(5 * time.Second); s.findLeader(0) != nil {
+		t.Fatalf("the shard has a leader without an intact copy of index=%d", index)
+	}
+	for _, node := range s.nodes[:2] {
+		if mark := node.host.findReplica(0).getMark(); mark&markDamaged == 0 {
+			t.Errorf("node=%d has mark=%d, expected markDamaged", node.id, mark)
 		}
-		s.model.isDivergenceAllowed = true
+	}
+}
+
+func TestPowerLossOfAllNodesDuringFlushesMarksNoDisk(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = time.Millisecond // Every WAL is always writing a frame or its bounds.
+	for round := range 50 {
+		s.runFor(s.drawDelay(10 * time.Millisecond))
+		for _, node := range s.nodes {
+			node.crash()
+		}
 		s.startAll()
-		if s.runFor(5 * time.Second); s.findLeader(0) != nil {
-			t.Fatalf("the shard has a leader without an intact copy of index=%d", index)
+		for _, node := range s.nodes {
+			if marks := node.host.marks.current; slices.Max(marks) != 0 {
+				t.Fatalf("round=%d: node=%d has marks=%v, expected none", round, node.id, marks)
+			}
 		}
-	})
+		s.waitForCommit(2*time.Second, 0)
+	}
 }

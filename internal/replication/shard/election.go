@@ -25,6 +25,8 @@ const (
 	disconnectDelay = 2 * time.Millisecond
 	// maxBackoffShift bounds the doubling of electionTimeout after elections that found no leader.
 	maxBackoffShift = 3
+	// voteFlushCount covers the flush in progress at a voter, that of its vote, and a margin.
+	voteFlushCount = 3
 )
 
 // election is the timer of a replica that does not lead. Times are Host.clock values.
@@ -56,11 +58,15 @@ func (r *replica) recordLeaderContact(leader memberID) {
 	r.setElectionTimer(timeout)
 }
 
-// resetElectionTimer waits for a full timeout. The backoff lets an election finish on disks whose
-// fsync takes longer than electionTimeout.
-func (r *replica) resetElectionTimer() {
+// resetElectionTimer waits for a full timeout.
+func (r *replica) resetElectionTimer() { r.setElectionTimer(r.getElectionTimeout()) }
+
+// getElectionTimeout includes the backoff, which lets an election finish on disks that need longer than
+// electionTimeout to sync a vote.
+func (r *replica) getElectionTimeout() time.Duration {
 	failedCount := max(r.election.campaignCount-1, 0)
-	r.setElectionTimer(electionTimeout << min(failedCount, maxBackoffShift))
+	timeout := max(electionTimeout<<min(failedCount, maxBackoffShift), voteFlushCount*r.host.log.flushDuration)
+	return min(timeout, electionTimeout<<maxBackoffShift)
 }
 
 // cancelBackoff leaves at most an ordinary timeout. It is for an election that is known to have failed,
@@ -73,7 +79,7 @@ func (r *replica) cancelBackoff() {
 	}
 }
 
-func (r *replica) isBackingOff() bool { return r.election.campaignCount > 1 }
+func (r *replica) isBackingOff() bool { return r.getElectionTimeout() > electionTimeout }
 
 // repeatVoteRequests keeps a lost request or vote from costing the whole backoff. The term must be durable.
 func (r *replica) repeatVoteRequests() {

@@ -181,8 +181,8 @@ func TestBatchCostsOneAppendAndOneAcknowledgementPerFollower(t *testing.T) {
 		return false
 	}
 	s.runFor(time.Second)
-	if count := s.sumCounter(countFsyncs) - fsyncCount; count != 3 {
-		t.Errorf("fsyncCount=%d, expected 3", count)
+	if count := s.sumCounter(countFsyncs) - fsyncCount; count != 6 {
+		t.Errorf("fsyncCount=%d, expected 6: a frame and its bounds on each node", count)
 	}
 }
 

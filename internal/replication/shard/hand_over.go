@@ -9,8 +9,8 @@ const (
 	// stableTicks is the time for which the preferred node must keep up before leadership returns to it,
 	// and the time between two hand-overs.
 	stableTicks = 10
-	// handOverTimeout is the time after which a leader abandons a hand-over and proposes again. Slow commits
-	// extend it up to threefold.
+	// handOverTimeout is the time without progress of the successor after which a leader abandons a hand-over and
+	// proposes again. Slow commits or flushes extend it up to threefold.
 	handOverTimeout = 2 * tickInterval
 )
 
@@ -64,11 +64,16 @@ func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
 		return false
 	}
 	s.handOverTarget = successor
-	s.handOverDeadline = r.host.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
-	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
+	s.resetHandOverTimer()
 	r.raft.TransferLeader(uint64(successor))
 	r.drainReady()
 	return true
+}
+
+func (s *supervisor) resetHandOverTimer() {
+	h := s.replica.host
+	s.handOverDeadline = h.clock + handOverTimeout + 2*min(max(s.commits.summary.UpperQuartile, h.log.flushDuration), handOverTimeout)
+	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
 }
 
 // needsHandOver reports whether stopping now would leave the shard waiting for an election timeout that

@@ -172,7 +172,6 @@ func (h *Host) Advance(now time.Duration) error {
 	}
 	h.measureFlush()
 	if isTick {
-		h.log.wal.SaveBounds()
 		h.sendSuccessions()
 		h.advanceDiscovery()
 		h.updateAwaitedShards()

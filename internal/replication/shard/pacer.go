@@ -4,7 +4,7 @@ import "time"
 
 // journal/flush-pacing.md has the measurements behind these values.
 const (
-	// A flush's latency above its minimum is queueing for a CPU or a disk, which only fewer flushes relieve. The
+	// A write's latency above its minimum is queueing for a CPU or a disk, which only fewer flushes relieve. The
 	// interval is queueingGain times as long.
 	queueingGain = 5
 	// Below minFlushInterval there is no pacing, since timers have a resolution of 1 ms.

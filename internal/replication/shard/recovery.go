@@ -142,10 +142,16 @@ func (r *replica) awaitEvidence() (mayResume bool) {
 		return true
 	}
 	isWaiting := func(other *replica) bool {
-		mayHalt := other != r && other.phase <= phaseCatchingUp && other.leader == 0 && other.lacksCommittedLog(other.findLongestLog(other.hasAnswered))
-		return mayHalt || ((other == r || other.phase == phasePolling) && !other.haveAllWitnessesResponded())
+		return (other != r && other.mayHalt()) || ((other == r || other.phase == phasePolling) && !other.haveAllWitnessesResponded())
 	}
 	return r.findHaltedNeighbor() == nil && (r.host.clock >= r.recovery.witnessDeadline || !slices.ContainsFunc(r.host.replicas, isWaiting))
+}
+
+// mayHalt reports whether a further response can halt the shard. A silent voter may be the only one to know that a write
+// which an old disk lacks was committed.
+func (r *replica) mayHalt() bool {
+	isEvidencePending := r.getMark()&markOld != 0 && len(r.listSilentVoters()) > 0
+	return r.phase <= phaseCatchingUp && r.leader == 0 && (isEvidencePending || r.lacksCommittedLog(r.findLongestLog(r.hasAnswered)))
 }
 
 // findHaltedNeighbor returns a halted replica of another shard on this node, or nil. None counts for a replica

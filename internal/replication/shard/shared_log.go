@@ -28,6 +28,11 @@ type sharedLog struct {
 	// progressTime is the Host.clock value since which the oldest incomplete flush has been the next to complete.
 	progressTime  time.Duration
 	hasProgressed bool
+	// syncTime is the Host.clock value at which the WAL's count of completed writes became syncCount.
+	syncTime  time.Duration
+	syncCount uint64
+	// flushDuration is that of the last flush. It estimates a peer's, for the timeouts that await one.
+	flushDuration time.Duration
 
 	// checkpointOffset and checkpointTime are appendedOffset and Host.clock when the last checkpoint round began.
 	checkpointOffset int
@@ -42,7 +47,7 @@ func (l *sharedLog) hasUnflushedRecords() bool { return l.appendedOffset > l.flu
 func (l *sharedLog) isBacklogged() bool        { return l.appendedOffset-l.durableOffset > maxLogBacklog }
 
 func (h *Host) isDiskStalled() bool {
-	return h.log.durableOffset < h.log.flushedOffset && h.clock-h.log.progressTime >= stallTimeout
+	return h.log.durableOffset < h.log.flushedOffset && h.clock-max(h.log.progressTime, h.log.syncTime) >= stallTimeout
 }
 
 // isPaced reports whether a batch of byteCount bytes, and each record that is waiting, is too small to skip the pacer.
@@ -50,8 +55,9 @@ func (l *sharedLog) isPaced(byteCount int) bool {
 	return l.pacer.nextFlush != 0 && max(l.largestUnflushedSize, byteCount) < unpacedBytes
 }
 
+// isPacedFlushDue waits at most a tick for the flush in progress. A leader notices a slow disk only by its proposals.
 func (l *sharedLog) isPacedFlushDue(now time.Duration) bool {
-	return l.durableOffset == l.flushedOffset && now >= l.pacer.nextFlush
+	return now >= l.pacer.nextFlush && (l.durableOffset == l.flushedOffset || now >= l.pacer.nextFlush+tickInterval)
 }
 
 // FlushPacedWrites starts the flush that Advance leaves on a busy node, if it is due. Call it after each Advance that
@@ -90,8 +96,12 @@ func (h *Host) flushLog() {
 
 // measureFlush follows a flush's callback, which runs before the clock advances.
 func (h *Host) measureFlush() {
+	if count := h.log.wal.GetSyncCount(); count != h.log.syncCount {
+		h.log.syncCount, h.log.syncTime = count, h.clock
+	}
 	if h.log.hasProgressed {
-		h.log.pacer.recordLatency(h.clock - h.log.progressTime)
+		h.log.flushDuration = h.clock - h.log.progressTime
+		h.log.pacer.recordLatency(h.log.flushDuration / storage.WritesPerFlush)
 		h.log.progressTime, h.log.hasProgressed = h.clock, false
 	}
 }

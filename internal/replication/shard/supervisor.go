@@ -144,6 +144,9 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		isRedundant := message.Index > s.durableIndex && sender.match >= s.durableIndex
 		if message.Index > sender.match {
 			sender.match, sender.lastProgress = message.Index, r.host.clock
+			if from == s.handOverTarget {
+				s.resetHandOverTimer() // It has yet to sync its campaign.
+			}
 		}
 		if failpoint.IsEnabled("commit_before_leader_fsync") {
 			return true

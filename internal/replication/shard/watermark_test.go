@@ -278,3 +278,31 @@ func TestRestartBeforeTheRunIsSavedDrawsALaterRun(t *testing.T) {
 		}
 	}
 }
+
+// Only the leader's watermark has the commit. Those of its followers show just that their disks are old.
+func TestIdleShardsAwaitThePollOfAnOldNeighbor(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.writeInterval = 0
+	s.runFor(time.Second + tickInterval/2)
+	var backups []*disk.MemoryFS
+	for _, node := range s.nodes {
+		backups = append(backups, node.fs.Clone())
+	}
+	leader := s.nodes[0]
+	r := leader.host.findReplica(0)
+	index := r.state.applied.Index + 1
+	leader.runOnLoop(leader.host, func() { r.leadership.PutRow("hold", []byte{1}) })
+	s.waitUntil(time.Second, "the write has committed", func() bool { return r.state.applied.Index == index })
+	for nodeIndex, node := range s.nodes {
+		node.kill()
+		node.fs = backups[nodeIndex]
+	}
+	s.nodes[1].start()
+	s.nodes[2].start()
+	s.runFor(witnessTimeout / 2)
+	leader.start()
+	s.runFor(3 * time.Second)
+	if count := s.countElections(); count != 0 || !leader.host.findReplica(0).isHalted() {
+		t.Fatalf("electionCount=%d, expected 0 and a halt of shard 0\n%s", count, s.describe())
+	}
+}

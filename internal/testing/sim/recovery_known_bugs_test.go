@@ -259,7 +259,7 @@ func TestKnownBugDrainedLocalWitnessesPassNoRecordOn(t *testing.T) {
 func TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "expected no vouch", func(t *testing.T) {
-		checkRemedyWithoutVouch(t, "cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER")
+		checkRemedyWithoutVouch(t, "cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER", 0, 5, 3, 1, 2, 4)
 	})
 }
 

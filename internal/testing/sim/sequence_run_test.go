@@ -31,6 +31,8 @@ type sequenceRun struct {
 	permitsLoss bool
 	// outdatedNodes got their latest directories back after they had lost their watermarks and caught up on other directories.
 	outdatedNodes []topology.NodeID
+	// returnOrder, if it is not nil, replaces the random permutation in which the remedy returns the directories.
+	returnOrder []int
 }
 
 // siteCopy holds the disks and the configuration of site 0 at one instant.
@@ -286,7 +288,11 @@ func (run *sequenceRun) returnLatestDisks(ids []topology.NodeID, latestRestores 
 		return
 	}
 	run.statistics[remedyStatistic]++
-	for _, index := range run.random.Perm(len(ids)) {
+	order := run.returnOrder
+	if order == nil {
+		order = run.random.Perm(len(ids))
+	}
+	for _, index := range order {
 		latestRestores[index]()
 		run.Start(ids[index])
 		run.runGrantStep(false)

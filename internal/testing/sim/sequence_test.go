@@ -113,8 +113,8 @@ func (layout sequenceLayout) selectSequences(t *testing.T) (sequences []actionSe
 	}
 }
 
-func (layout sequenceLayout) runSequence(sequence actionSequence, trace io.Writer) (*sequenceRun, verdict) {
-	run := &sequenceRun{hasShortSteps: *hasShortSteps, Simulator: New(Config{
+func (layout sequenceLayout) runSequence(sequence actionSequence, trace io.Writer, returnOrder ...int) (*sequenceRun, verdict) {
+	run := &sequenceRun{hasShortSteps: *hasShortSteps, returnOrder: returnOrder, Simulator: New(Config{
 		Seed: xxhash.Sum64String(sequence.String()) >> 32, ShardCounts: layout, Trace: trace,
 		Tuning: shard.Tuning{ReplacementTimeout: sequenceReplacementTimeout, CheckpointBytes: 256 << 10},
 	})}
@@ -183,13 +183,13 @@ func TestIdleShardsWaitBesideAPendingHalt(t *testing.T) {
 // The last directory is behind its watermark, but its records of the stopped site are the latest.
 func TestRemedyWithoutARebootKeepsTheRecordsOfAnotherSite(t *testing.T) {
 	t.Parallel()
-	checkRemedyWithoutVouch(t, "power-off-remote-site,wipe-0,WIPE-SITE")
-	checkRemedyWithoutVouch(t, "power-off-remote-site,restore-0,RESTORE-SITE")
+	checkRemedyWithoutVouch(t, "power-off-remote-site,wipe-0,WIPE-SITE", 2, 0, 1)
+	checkRemedyWithoutVouch(t, "power-off-remote-site,restore-0,RESTORE-SITE", 0, 2, 1)
 }
 
-func checkRemedyWithoutVouch(t *testing.T, text string) {
+func checkRemedyWithoutVouch(t *testing.T, text string, returnOrder ...int) {
 	t.Helper()
-	run, result := sequenceLayout{3, 3}.runSequence(parseSequence(t, text), nil)
+	run, result := sequenceLayout{3, 3}.runSequence(parseSequence(t, text), nil, returnOrder...)
 	if result != verdictRemedied {
 		t.Errorf("sequence=%s has verdict=%q err=%v, expected verdict=%q", text, result, run.err, verdictRemedied)
 	} else if vouchCount := run.statistics["fault: vouch"]; vouchCount > 0 {
