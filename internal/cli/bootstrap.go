@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
@@ -46,14 +47,12 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 		return status, err
 	}
 	recordPath := filepath.Join(filepath.Dir(configPath), bootstrapRecordName)
-	recordedID, err := config.ReadText(recordPath)
-	switch trimmedID := strings.TrimSpace(string(recordedID)); {
-	case errors.Is(err, os.ErrNotExist):
+	switch isRecorded, err := mayRecordCluster(recordPath, cluster.ID); {
 	case err != nil:
 		return status, err
-	case trimmedID == "" || trimmedID == strings.TrimSpace(cluster.ID): // A truncated record may be this cluster's.
+	case isRecorded:
 		if status, err = waitForShards(ctx, remote); err != nil {
-			err = fmt.Errorf("file=%q shows that the cluster exists, so no shard was created; mount the data directories: %w", recordPath, err)
+			err = fmt.Errorf("file=%q shows that the cluster exists, so no shard was created; mount the data directories, or delete the file if the cluster is new: %w", recordPath, err)
 		}
 		return status, err
 	}
@@ -64,12 +63,29 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	if recordErr == nil && file.Cluster.ID != cluster.ID {
 		recordErr = fmt.Errorf("--config=%q describes another cluster", configPath)
 	} else if recordErr == nil {
-		recordErr = config.ReplaceFile(recordPath, []byte(cluster.ID), 0o644)
+		recordErr = config.ReplaceFile(recordPath, []byte(formatBootstrapRecord(cluster.ID)), 0o644)
 	}
 	if recordErr != nil {
 		remote.command.PrintErrf("The bootstrap is not recorded, so never repeat it on unmounted directories: %v\n", recordErr)
 	}
 	return status, nil
+}
+
+// formatBootstrapRecord prefixes a checksum, so that no damage turns the record into that of another cluster.
+func formatBootstrapRecord(clusterID string) string {
+	clusterID = strings.TrimSpace(clusterID)
+	return fmt.Sprintf("%08x %s", crc32.ChecksumIEEE([]byte(clusterID)), clusterID)
+}
+
+// mayRecordCluster is false only if recordPath does not exist, or is the intact record of a cluster other than clusterID.
+func mayRecordCluster(recordPath, clusterID string) (bool, error) {
+	if _, err := os.Lstat(recordPath); errors.Is(err, os.ErrNotExist) { // A symbolic link's target may be unmounted.
+		return false, nil
+	}
+	content, err := config.ReadText(recordPath)
+	record := strings.TrimSpace(string(content))
+	_, recordedID, _ := strings.Cut(record, " ")
+	return record != formatBootstrapRecord(recordedID) || record == formatBootstrapRecord(clusterID), err
 }
 
 // waitForShards returns the shards that do not serve, once there are none or ctx has ended.

@@ -51,12 +51,40 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 	// An editor or a deployment tool may have saved the record again.
 	requireNoError(t, os.WriteFile(bootstrapRecordName, fmt.Appendf(nil, "\ufeff%s\r\n", readTestFile(t, bootstrapRecordName)), 0o600))
 	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
-	requireNoError(t, os.WriteFile(bootstrapRecordName, nil, 0o600))
-	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
+	for _, damaged := range [][]byte{nil, make([]byte, 16)} {
+		requireNoError(t, os.WriteFile(bootstrapRecordName, damaged, 0o600))
+		checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
+	}
 	checkCommandLine(t, "pool create show 10 --timeout 1s"+urlFlag, true, "")
 	stop()
 
 	// Without one, the watermark does.
 	startInProcessNode(t, serveLine+" --data-dir unmounted")
 	checkCommandLine(t, "cluster bootstrap --timeout 3s --config elsewhere/cluster.toml"+urlFlag, true, "shardCount=1 shards are pending")
+}
+
+func TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const clusterID = "tickets-1"
+	intact := formatBootstrapRecord(clusterID)
+	expectedByContent := map[string]bool{formatBootstrapRecord("tickets-2"): false, intact: true, clusterID: true}
+	for index := range len(intact) {
+		expectedByContent[intact[:index]] = true
+		expectedByContent[intact[:index]+strings.Repeat("\x00", len(intact)-index)] = true
+		for bitIndex := range 8 {
+			flipped := []byte(intact)
+			flipped[index] ^= 1 << bitIndex
+			expectedByContent[string(flipped)] = true
+		}
+	}
+	for content, expected := range expectedByContent {
+		requireNoError(t, os.WriteFile(bootstrapRecordName, []byte(content), 0o600))
+		if isRecorded, err := mayRecordCluster(bootstrapRecordName, clusterID); err != nil || isRecorded != expected {
+			t.Errorf("content=%q: isRecorded=%t err=%v, expected %t", content, isRecorded, err, expected)
+		}
+	}
+	requireNoError(t, os.Symlink("unmounted", "link"))
+	if _, err := mayRecordCluster("link", clusterID); err == nil {
+		t.Error("a dangling symbolic link has err=nil, expected an error")
+	}
 }
