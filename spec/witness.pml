@@ -12,7 +12,6 @@ mtype = {
   bug_witness_watermark_ignored,
   bug_old_disk_needs_no_proof,
   bug_missing_watermark_proves,
-  bug_watermark_before_sync,
   bug_response_before_watermark,
   bug_watermark_ignores_succession,
   bug_old_disk_lowers_watermark,
@@ -46,6 +45,10 @@ inline copy_disk(target, source) {
 inline start_process() {
   unsynced_record = 0; unacknowledged_record = 0;
   if
+  :: is_confirming && is_behind && witness_watermark != PASSED_ON -> disk.record = witness_watermark
+  :: else
+  fi;
+  if
   :: is_confirming && (is_behind || is_old && !is_proven && !is(bug_old_disk_needs_no_proof)) ->
      assert(has_replaced_disk || witness_watermark == PASSED_ON);
      disk.is_outdated = true
@@ -67,8 +70,7 @@ active proctype run_witness() {
   do
   :: d_step { /* A report arrives. */
        unsynced_record == 0 && unacknowledged_record == 0 && latest_record < MAX_RECORD;
-       unsynced_record = latest_record + 1;
-       witness_watermark = (is(bug_watermark_before_sync) -> unsynced_record : witness_watermark)
+       unsynced_record = latest_record + 1
      }
   :: d_step {
        unsynced_record > 0;

@@ -106,7 +106,7 @@ var failpoints = []entry{
 	{"timeout_confirms_watermarks", "testing/sim", "TestMoveRevertedDuringACutSellsNothing"},
 	{"local_witnesses_without_records", "testing/sim", "TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing"},
 	{"outdated_record_counted", "testing/sim", "TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown"},
-	{"witness_watermark_ignored", "testing/sim", "TestRestoredWitnessWithoutAReplicaConfirmsNothing"},
+	{"witness_watermark_ignored", "testing/sim", "TestRestoredWitnessWithoutAReplicaHaltsRestoredVoters"},
 	{"drained_voters_skip_local_witnesses", "testing/sim", "TestDrainedVotersOnRestoredVolumesWaitForTheirSuccessors"},
 	{"witness_record_not_passed_on", "testing/sim", "TestWitnessesThatAreDrainedDuringAnOutagePassTheirRecordsOn"},
 	{"round_spans_a_restart", "replication/shard", "TestAnswersFromBeforeAnotherVotersRestartEndNoRound"},

@@ -12,7 +12,7 @@ import (
 
 // Config.Watermarks has a slot for each shard of the site. A slot holds two copies of a watermark, so that a process
 // which is killed during a store leaves one of them intact. A copy is a checksum and a MessagePack tuple.
-// A witnessWatermark for each shard of the cluster follows the slots.
+// A slot for this node's witness record of each shard of the cluster follows.
 const (
 	watermarkChecksumSize = 4
 	watermarkCopySize     = 64
@@ -21,16 +21,20 @@ const (
 
 // GetWatermarkSize returns the size of a node's Config.Watermarks.
 func GetWatermarkSize(cluster *topology.Cluster, node topology.NodeID) int {
-	return cluster.Sites[node.GetSiteIndex()].ShardCount*watermarkSlotSize + len(cluster.ListShards())*witnessWatermarkSize
+	return (cluster.Sites[node.GetSiteIndex()].ShardCount + len(cluster.ListShards())) * watermarkSlotSize
 }
 
 func (h *Host) getWatermarkSlot(shard topology.ShardID) []byte {
 	return h.config.Watermarks[shard.GetIndex()*watermarkSlotSize:][:watermarkSlotSize]
 }
 
-// loadWatermark returns the zero watermark if the slot holds none.
 func (h *Host) loadWatermark(shard topology.ShardID) watermark {
-	for stored := range slices.Chunk(h.getWatermarkSlot(shard), watermarkCopySize) {
+	return decodeWatermark(h.getWatermarkSlot(shard))
+}
+
+// decodeWatermark returns the zero watermark if slot holds none.
+func decodeWatermark(slot []byte) watermark {
+	for stored := range slices.Chunk(slot, watermarkCopySize) {
 		var loaded watermark
 		payload := stored[watermarkChecksumSize:]
 		if _, err := loaded.UnmarshalMsg(payload); err == nil && binary.LittleEndian.Uint32(stored) == uint32(xxhash.Sum64(payload)) {
@@ -83,7 +87,10 @@ func (r *replica) storeWatermark(next watermark) {
 }
 
 func (h *Host) writeWatermark(shard topology.ShardID, next *watermark) {
-	slot := h.getWatermarkSlot(shard)
+	h.encodeWatermark(h.getWatermarkSlot(shard), next)
+}
+
+func (h *Host) encodeWatermark(slot []byte, next *watermark) {
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
 	h.log.buffer = appendEncoding(h.log.buffer[:0], next)
 	if len(h.log.buffer) > len(payload) {

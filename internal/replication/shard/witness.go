@@ -80,7 +80,9 @@ func (h *Host) saveEvidence(shard topology.ShardID, known evidence) {
 
 func (h *Host) updateWitnessRecord(shard topology.ShardID, known evidence, isOutdated bool) {
 	record := h.witness.getRecord(shard)
-	if known.getPoint() != record.Evidence.getPoint() || known.Incarnation != record.Evidence.Incarnation || isOutdated != record.IsOutdated {
+	isChanged := known.getPoint() != record.Evidence.getPoint() || known.Incarnation != record.Evidence.Incarnation ||
+		known.Membership.Version > record.Evidence.Membership.Version
+	if isChanged || isOutdated != record.IsOutdated {
 		record.Shard, record.Evidence, record.IsOutdated, record.savedAt = shard, known, isOutdated, h.clock
 		record.Selection = h.selectSiteWitnesses(shard, record.Selection)
 		h.replaceWitnessRecord(record)

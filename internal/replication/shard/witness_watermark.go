@@ -1,66 +1,43 @@
 package shard
 
 import (
-	"cmp"
-	"encoding/binary"
-	"math"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-const witnessWatermarkSize = 16
+// Each witness record has a watermark with its commit point. Those of the replicas cannot replace it, because they
+// advance independently of reports. spec/witness.pml is the model.
 
-// witnessWatermark describes the last record of a shard that this machine has synced. It is 0 after a reboot. The replicas'
-// watermarks cannot replace it, because they advance independently of reports. spec/witness.pml is the model.
-type witnessWatermark struct {
-	recordLength uint64
-	// membershipCount is the membership's version plus 1.
-	membershipCount uint64
-}
+// passedOnWatermark means that a successor gets the reports, so that every copy of the record is outdated.
+var passedOnWatermark = watermark{Sequence: 1}
 
 type deferredWitnessWatermark struct {
 	offset    int
 	shard     topology.ShardID
-	watermark witnessWatermark
+	watermark watermark
 }
 
-func (record witnessRecord) getWatermark() witnessWatermark {
-	if record.IsOutdated { // A successor gets the reports, so every copy of the record is behind.
-		return witnessWatermark{math.MaxUint64, math.MaxUint64}
+func (record witnessRecord) getWatermark() watermark {
+	if record.IsOutdated {
+		return passedOnWatermark
 	}
-	return witnessWatermark{uint64(record.Evidence.Records.Length), uint64(record.Evidence.Membership.Version) + 1}
-}
-
-func (mark witnessWatermark) isBefore(other witnessWatermark) bool {
-	return cmp.Or(cmp.Compare(mark.recordLength, other.recordLength), cmp.Compare(mark.membershipCount, other.membershipCount)) < 0
+	known := record.Evidence
+	return watermark{Incarnation: known.Incarnation, HasServed: known.HasServed, Committed: known.Committed, Records: known.Records}
 }
 
 func (h *Host) getWitnessWatermarkSlot(shard topology.ShardID) []byte {
-	sites, index := h.config.Cluster.Sites, shard.GetIndex()
+	sites := h.config.Cluster.Sites
+	index := sites[h.config.Node.GetSiteIndex()].ShardCount + shard.GetIndex()
 	for siteIndex := range shard.GetSiteIndex() {
 		index += sites[siteIndex].ShardCount
 	}
-	return h.config.Watermarks[sites[h.config.Node.GetSiteIndex()].ShardCount*watermarkSlotSize+index*witnessWatermarkSize:][:witnessWatermarkSize]
+	return h.config.Watermarks[index*watermarkSlotSize:][:watermarkSlotSize]
 }
 
-func (h *Host) loadWitnessWatermark(shard topology.ShardID) witnessWatermark {
-	slot := h.getWitnessWatermarkSlot(shard)
-	// The file of an earlier version has its birth time in place of the first recordLength.
-	if membershipCount := binary.LittleEndian.Uint64(slot[8:]); membershipCount != 0 {
-		return witnessWatermark{binary.LittleEndian.Uint64(slot), membershipCount}
-	}
-	return witnessWatermark{}
-}
-
-func (h *Host) storeWitnessWatermark(shard topology.ShardID, next witnessWatermark) {
-	slot := h.getWitnessWatermarkSlot(shard)
-	binary.LittleEndian.PutUint64(slot, next.recordLength)
-	binary.LittleEndian.PutUint64(slot[8:], next.membershipCount)
-}
-
-// deferWitnessWatermark follows a report or a succession. The evidence that a halt saves gets none, because the latest
-// directory would be behind it.
+// deferWitnessWatermark follows a report or a succession. The evidence that a halt saves gets none: it belongs to the
+// directory that halted.
 func (h *Host) deferWitnessWatermark(shard topology.ShardID) {
 	h.witness.watermarks = append(h.witness.watermarks, deferredWitnessWatermark{h.witness.writtenOffset, shard, h.witness.getRecord(shard).getWatermark()})
 }
@@ -68,29 +45,34 @@ func (h *Host) deferWitnessWatermark(shard topology.ShardID) {
 // storeDurableWitnessWatermarks must precede the responses to the reports that they cover.
 func (h *Host) storeDurableWitnessWatermarks() {
 	for w := &h.witness; len(w.watermarks) > 0 && w.watermarks[0].offset <= h.log.durableOffset; w.watermarks = w.watermarks[1:] {
-		h.storeWitnessWatermark(w.watermarks[0].shard, w.watermarks[0].watermark)
+		h.encodeWatermark(h.getWitnessWatermarkSlot(w.watermarks[0].shard), &w.watermarks[0].watermark)
 	}
 }
 
-// checkWitnessWatermarks runs at the start, after every other check of the disk. It marks the records that are behind
-// their watermarks as outdated, and on an old disk also those of other sites that no watermark proves.
+// checkWitnessWatermarks runs at the start, after every other check of the disk.
 func (h *Host) checkWitnessWatermarks() {
-	var changed []witnessRecord
-	for index := range h.witness.records {
-		record := &h.witness.records[index]
-		if record.IsOutdated || !h.config.Cluster.HasShard(record.Shard) {
-			continue
-		}
-		current, loaded := record.getWatermark(), h.loadWitnessWatermark(record.Shard)
-		isRemote := record.Shard.GetSiteIndex() != h.config.Node.GetSiteIndex()
-		// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
-		needsProof := h.witness.hasOldDisk && isRemote
-		if (current.isBefore(loaded) && !failpoint.IsEnabled("witness_watermark_ignored")) || (needsProof && current != loaded) {
-			record.IsOutdated = true
-			changed = append(changed, *record)
-		} else if isRemote { // A record of this site may be a halt's evidence.
-			h.storeWitnessWatermark(record.Shard, current)
+	for _, record := range slices.Clone(h.witness.records) {
+		if !record.IsOutdated && h.config.Cluster.HasShard(record.Shard) {
+			h.checkWitnessWatermark(record)
 		}
 	}
-	h.saveWitnessRecords(changed)
+}
+
+func (h *Host) checkWitnessWatermark(record witnessRecord) {
+	slot, own := h.getWitnessWatermarkSlot(record.Shard), record.Evidence
+	loaded, isRemote := decodeWatermark(slot), record.Shard.GetSiteIndex() != h.config.Node.GetSiteIndex()
+	synced := evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed, Records: loaded.Records}
+	latest := own.merge(synced)
+	// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
+	lacksProof := h.witness.hasOldDisk && isRemote && latest.getPoint() != synced.getPoint()
+	switch {
+	case lacksProof || loaded == passedOnWatermark || areDifferentIncarnations(loaded.Incarnation, own.Incarnation):
+		record.IsOutdated = true
+		h.replaceWitnessRecord(record)
+	case latest.getPoint() != own.getPoint() && !failpoint.IsEnabled("witness_watermark_ignored"):
+		// The membership stays old until the next report, but a log that reaches the commit point has every change before it.
+		h.acceptPassedRecord(record.Shard, latest)
+	case isRemote: // A record of this site may be a halt's evidence.
+		h.encodeWatermark(slot, new(record.getWatermark()))
+	}
 }

@@ -46,7 +46,7 @@ type node struct {
 	// informedIndexes holds the last commit of each shard that the disk has had the opportunity to record.
 	informedIndexes map[topology.ShardID]uint64
 	// outdatedShards holds the shards that have had no contact since a rollback which a watermark can show: those of other
-	// sites, and those of its own that have a commit which the disk may not know.
+	// sites, and those of which the disk has an old log.
 	outdatedShards []topology.ShardID
 	// drainIndexes holds the last commit of each shard before the node was drained.
 	drainIndexes map[topology.ShardID]uint64
@@ -214,12 +214,14 @@ func (simulator *Simulator) BackUpDisk(id topology.NodeID) (restore func()) {
 	node := simulator.nodes[id]
 	backup, isCorrupted, informedIndexes := node.fs.Clone(), node.isCorrupted, maps.Clone(node.informedIndexes)
 	outdatedShards, original, wasRunning := slices.Clone(node.outdatedShards), node.fs, node.process != nil
+	replicas := maps.Clone(node.replicas)
 	return func() {
 		simulator.recordFault("disk rollback", id)
 		node.outdatedShards = slices.Clone(outdatedShards)
 		if (wasRunning || node.fs == original) && node.watermarks != nil { // Otherwise the directory was set aside.
 			node.outdatedShards = slices.DeleteFunc(simulator.cluster.ListShards(), func(shard topology.ShardID) bool {
-				return shard.GetSiteIndex() == id.GetSiteIndex() && informedIndexes[shard] >= simulator.getGroup(shard).status.AppliedIndex
+				hasOldLog := replicas[shard] != nil && replicas[shard].appliedIndex < simulator.getGroup(shard).status.AppliedIndex
+				return shard.GetSiteIndex() == id.GetSiteIndex() && !hasOldLog
 			})
 		}
 		node.replaceDisk(backup.Clone())

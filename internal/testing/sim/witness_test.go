@@ -374,7 +374,7 @@ func TestWitnessesBehindTheirWatermarksConfirmNothing(t *testing.T) {
 }
 
 // All four nodes start on old volumes. The spare has not rebooted, but has no replica whose watermark could show that.
-func TestRestoredWitnessWithoutAReplicaConfirmsNothing(t *testing.T) {
+func TestRestoredWitnessWithoutAReplicaHaltsRestoredVoters(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 900)
 	scenario.AddSpare(0)
@@ -387,11 +387,54 @@ func TestRestoredWitnessWithoutAReplicaConfirmsNothing(t *testing.T) {
 		restoreOld()
 		scenario.startNodes(nodes)
 		scenario.requireNoLoss(0, grant)
-		scenario.expectStoppedShard(0, "have no record of this shard")
+		scenario.expectStoppedShard(0, "halted")
 		scenario.stopAndBackUp((*Simulator).Crash, founders)
 	}
 	restoreVoters()
 	restoreWitness()
 	scenario.startNodes(nodes)
+	scenario.expectReplay(grant)
+}
+
+// Their backups are from before the drain, but their watermarks show that successors have had the reports since.
+func TestRestoreDoesNotUndoASuccession(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 5}, SkipsStateChecks: true}, 900)
+	scenario.RunFor(3 * time.Second)
+	remoteNodes := scenario.ListSiteNodes(1)
+	restoredNodes := slices.Concat(founders, remoteNodes[:2])
+	restoreOld := scenario.BackUpDisks(restoredNodes)
+	for _, id := range remoteNodes[:2] {
+		scenario.Drain(id)
+	}
+	scenario.RunFor(10 * time.Second)
+	grant := scenario.grantAtShard(0, 5)
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Kill, remoteNodes)
+	for _, id := range remoteNodes[:2] {
+		scenario.Undrain(id)
+	}
+	restoreOld()
+	scenario.startNodes(restoredNodes)
+	scenario.requireNoLoss(0, grant)
+	scenario.expectStoppedShard(0, "waiting for witnesses")
+}
+
+func TestRestoredWitnessesConfirmIntactVotersWithTheirWatermarks(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
+	scenario.RunFor(3 * time.Second)
+	witnesses := scenario.ListSiteNodes(1)[:2]
+	restores := []func(){scenario.BackUpDisk(witnesses[0]), scenario.BackUpDisk(witnesses[1])}
+	grant := scenario.grantAtShard(0, 5)
+	scenario.grantAtShard(topology.MakeShardID(1, 0), 5)
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	for index, id := range witnesses {
+		restores[index]()
+		scenario.Start(id)
+		scenario.RunFor(3 * time.Second)
+	}
+	scenario.startNodes(founders)
 	scenario.expectReplay(grant)
 }
