@@ -190,6 +190,13 @@ describe("a dev cluster", () => {
     await page.locator("#pools:not(.stale)").waitFor();
   });
 
+  it("states the status of a load balancer's error page", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await waitForText(page, "#pools th[scope]", /./);
+    await page.route("**/dashboard/overview", (route) => route.fulfill({ status: 502, contentType: "text/html", body: "<h1>Bad Gateway</h1>" }));
+    await waitForText(page, "#connection-error", "(HTTP status 502)");
+  });
+
   it("moves to a node that it paused and a command resumed", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await waitForText(page, "#nodes-scope", "9 of 9 ready");

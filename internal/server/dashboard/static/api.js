@@ -37,8 +37,10 @@ export async function sendRequest(path, options = {}) {
     signal: AbortSignal.timeout(requestTimeoutMillis),
   });
   if (response.status === 401) throw new UnauthorizedError("The token is not valid.");
-  if (!response.ok) throw new (response.status < 500 ? RefusalError : Error)((await response.json()).detail);
-  return response;
+  if (response.ok) return response;
+  // A load balancer's error page has no detail, and does not say whether a node got the request.
+  if (!response.headers.get("Content-Type")?.startsWith("application/problem+json")) throw new Error(`HTTP status ${response.status}`);
+  throw new (response.status < 500 ? RefusalError : Error)((await response.json()).detail);
 }
 
 /**
