@@ -56,7 +56,7 @@ func TestBalancerStreamsLeaveAPartitionedNode(t *testing.T) {
 	}
 }
 
-// The first node may still submit its copy of the call, once the pool or the grant exists.
+// The first node's copy of the call may have taken effect before the pool's deletion. Without a grant it cannot have.
 func TestNotFoundAfterAnAbandonedAttemptLeavesAWriteUnknown(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -66,7 +66,8 @@ func TestNotFoundAfterAnAbandonedAttemptLeavesAWriteUnknown(t *testing.T) {
 		expectedStatus       int
 	}{
 		{`{"op":"grant","id":"@fra/0:a","pool":"show","quantity":1}`, protocol.CodePoolNotFound, client.ErrUnavailable, client.ErrPoolNotFound, 0},
-		{`{"op":"release","grant_id":"@fra/0:a"}`, protocol.CodeGrantNotFound, client.ErrUnavailable, client.ErrGrantNotFound, 0},
+		{`{"op":"release","grant_id":"@fra/0:a"}`, protocol.CodePoolNotFound, client.ErrUnavailable, client.ErrPoolNotFound, 0},
+		{`{"op":"release","grant_id":"@fra/0:a"}`, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable, 404},
 		{`{"op":"get","grant_id":"@fra/0:a"}`, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable, 404},
 	} {
 		t.Run(test.item, func(t *testing.T) {

@@ -7,15 +7,22 @@ import (
 	"slices"
 )
 
-// permanentRefusals hold for every copy of a write, whenever it runs.
-var permanentRefusals = []*Error{ErrSoldOut, ErrCancelled, ErrExpired, ErrReleased, ErrReleaseExceedsGrant, ErrPoolExists, ErrPoolDeleted}
+// permanentRefusals hold for every copy of a write, whenever it runs. ErrPoolNotFound and ErrPoolDeleted do not: a
+// repeat also gets them if an earlier copy took effect before the pool's deletion.
+var permanentRefusals = []*Error{ErrSoldOut, ErrCancelled, ErrExpired, ErrReleased, ErrIDConflict, ErrReleaseExceedsGrant, ErrGrantNotFound, ErrPoolExists}
+
+// isPermanentRefusal reports whether problem proves that no copy of a write took or can take effect. ErrInvalidRequest
+// does only if a shard has saved it, since an intermediary may have corrupted the retry.
+func isPermanentRefusal(problem *Error) bool {
+	return problem.Replayed && problem.Is(ErrInvalidRequest) || slices.ContainsFunc(permanentRefusals, func(refusal *Error) bool { return problem.Is(refusal) })
+}
 
 // maskRefusal converts the result of a write that has an earlier, undecided attempt. That attempt may have taken effect,
 // or may wait in a paused node, so an error that means "nothing changed" becomes ErrUnavailable.
 func maskRefusal(err error) error {
 	problem, isProblem := errors.AsType[*Error](err)
 	isUnknown := errors.Is(err, ErrUnavailable) || isProblem && isEndpointMisconfigured(err)
-	if err == nil || isUnknown || isProblem && slices.ContainsFunc(permanentRefusals, func(refusal *Error) bool { return problem.Is(refusal) }) {
+	if err == nil || isUnknown || isProblem && isPermanentRefusal(problem) {
 		return err
 	}
 	masked := makeUnavailableError("", "an earlier attempt may take or have taken effect, and its retry failed: %v", err)

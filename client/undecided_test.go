@@ -26,6 +26,11 @@ func connectAfterTimeouts(t *testing.T, timeoutCount int64, response protocol.Re
 	}).client
 }
 
+func callCreatePool(ctx context.Context, connection *client.Client) error {
+	_, err := connection.CreatePool(ctx, client.PoolRequest{Name: "show", Limit: 1})
+	return err
+}
+
 func callDeletePool(ctx context.Context, connection *client.Client) error {
 	return connection.DeletePool(ctx, "show", true)
 }
@@ -41,16 +46,20 @@ func TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent(t *testing.T) {
 		code                protocol.Code
 		first, afterTimeout error
 	}{
-		"Grant without a pool":      {callGrant, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
-		"Grant with a conflict":     {callGrant, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
-		"Grant sold out":            {callGrant, protocol.CodeSoldOut, client.ErrSoldOut, client.ErrSoldOut},
-		"Release without a grant":   {callRelease, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable},
-		"Release of too much":       {callRelease, protocol.CodeReleaseExceedsGrant, client.ErrReleaseExceedsGrant, client.ErrReleaseExceedsGrant},
-		"GetGrant":                  {callGetGrant, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrGrantNotFound},
-		"AdjustPool without a pool": {callAdjustPool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
-		"AdjustPool too large":      {callAdjustPool, protocol.CodeLimitTooLarge, client.ErrInvalidRequest, client.ErrUnavailable},
-		"DeletePool in use":         {callDeletePool, protocol.CodePoolInUse, client.ErrPoolInUse, client.ErrUnavailable},
-		"DeletePool without a pool": {callDeletePool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
+		"Grant without a pool":        {callGrant, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
+		"Grant with a conflict":       {callGrant, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
+		"Release with a conflict":     {callRelease, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
+		"AdjustPool with a conflict":  {callAdjustPool, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
+		"CreatePool of another limit": {callCreatePool, protocol.CodePoolExists, client.ErrPoolExists, client.ErrPoolExists},
+		"CreatePool, since deleted":   {callCreatePool, protocol.CodePoolDeleted, client.ErrPoolDeleted, client.ErrUnavailable},
+		"Grant sold out":              {callGrant, protocol.CodeSoldOut, client.ErrSoldOut, client.ErrSoldOut},
+		"Release without a grant":     {callRelease, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrGrantNotFound},
+		"Release of too much":         {callRelease, protocol.CodeReleaseExceedsGrant, client.ErrReleaseExceedsGrant, client.ErrReleaseExceedsGrant},
+		"GetGrant":                    {callGetGrant, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrGrantNotFound},
+		"AdjustPool without a pool":   {callAdjustPool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
+		"AdjustPool too large":        {callAdjustPool, protocol.CodeLimitTooLarge, client.ErrInvalidRequest, client.ErrUnavailable},
+		"DeletePool in use":           {callDeletePool, protocol.CodePoolInUse, client.ErrPoolInUse, client.ErrUnavailable},
+		"DeletePool without a pool":   {callDeletePool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -61,6 +70,13 @@ func TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestSavedRefusalOfARaiseIsFinalAfterAnUndecidedAttempt(t *testing.T) {
+	connected := connectAfterTimeouts(t, 1, protocol.Response{Code: protocol.CodeLimitTooLarge, Replayed: true})
+	if err := callAdjustPool(makeContext(t), connected); !errors.Is(err, client.ErrInvalidRequest) {
+		t.Errorf("got err=%v, expected ErrInvalidRequest", err)
 	}
 }
 

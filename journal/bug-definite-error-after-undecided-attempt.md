@@ -14,8 +14,7 @@ first attempt had succeeded. By reading, so did a retry that met an untrusted ce
 default. Copies are counted by connection, because `net/http` repeats a request with `Idempotency-Key` by itself, and because a refused
 connection must not mask anything. A node marks the `404` for a pool that was deleted as a replay, so the retry of `DeletePool` knows that it is done.
 
-Nodes now [save these refusals](bug-write-after-not-found.md), which would make most of the masking unnecessary. It stays, because `pool_not_found`
-is also the response after an attempt took effect and the pool was deleted.
+Nodes now [save these refusals](bug-write-after-not-found.md), so [some need no masking](bug-masked-final-refusal.md).
 
 **Cost.** A wrong call that meets a failover needs one more repeat to get its definite error.
 

@@ -1,0 +1,29 @@
+# A final refusal became `503` after a failover
+
+**Found by** a model that checked recorded calls against the promises.
+
+**Symptom.** A grant reused an id with other parameters while one node died. The Go client and the proxy gave `503` instead of `422 id_conflict`.
+
+**Cause.** The client [masks](bug-definite-error-after-undecided-attempt.md) a refusal that an earlier attempt could contradict. Its list of safe codes
+did not use the fact that shards [save every refusal](bug-write-after-not-found.md) of a write with an id.
+
+**Fix.** A code is returned if it proves that no attempt took effect or can. The saved refusal stops later attempts, so the question is the earlier ones.
+
+| Code | Returned | Why |
+| --- | --- | --- |
+| `sold_out`, `cancelled`, `expired`, `released`, `release_exceeds_grant`, `pool_exists` | As before | A repeat of a successful attempt replays the success |
+| `id_conflict` | Now | A successful grant, adjustment, release or cancel leaves a permanent record with its own parameters. Only the claim of a rejected raise is removed |
+| `grant_not_found` | Now | A successful confirm or release needs the grant's record, which is permanent |
+| `invalid_request` | Now, if replayed | Only an excessive raise is saved. Its first refusal has the code of a request that an intermediary corrupted |
+| `pool_not_found` | No | An attempt may have succeeded before the pool's deletion |
+| `pool_deleted` | No longer | An attempt may have created the pool before its deletion. The client used to say that nothing changed |
+| `pool_in_use` | No | A deletion has no id, so a late copy can still succeed |
+| `vouch_refused` | No | A successful vouch refuses its repeat |
+| Errors of the token or of HTTP | No | They reach no shard |
+
+The masked codes break no promise: the outcome is unknown, and the documents say so.
+
+**Cost.** The client relies on nodes that save refusals, so nodes are upgraded first.
+
+**Tests.** `TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent` and `TestSavedRefusalOfARaiseIsFinalAfterAnUndecidedAttempt` fail without the fix.
+Both scenarios that showed the bug passed one run each with it.
