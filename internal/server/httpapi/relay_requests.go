@@ -18,8 +18,10 @@ import (
 const (
 	// relayTimeout bounds the wait for a response's header, and for each part of its body. It allows for one
 	// unresponsive node, followed by a call that waits for every site.
-	relayTimeout   = 10 * time.Second
-	relayChunkSize = 16 << 10
+	relayTimeout = 10 * time.Second
+	// relayExportTimeout replaces it in an export's body. That is silent for six rounds of 4 s if 1,000 shards time out.
+	relayExportTimeout = 30 * time.Second
+	relayChunkSize     = 16 << 10
 	// callerPollInterval is less than a caller needs for a retry.
 	callerPollInterval = time.Millisecond
 )
@@ -98,8 +100,12 @@ func (relay *Relay) copyResponse(exchange *exchange, response *http.Response, ti
 		}
 		exchange.http.Response.SetBodyRaw(body)
 	} else {
+		timeout := relayTimeout
+		if response.Header.Get("Content-Type") == contentTypeJSONLines {
+			timeout = relayExportTimeout
+		}
 		exchange.writeLines(func(output []byte) ([]byte, error) {
-			timer.Reset(relayTimeout)
+			timer.Reset(timeout)
 			defer timer.Stop()
 			output = slices.Grow(output, relayChunkSize)[:relayChunkSize]
 			count, err := response.Body.Read(output)

@@ -20,8 +20,8 @@ type Export struct {
 	pending      []protocol.Request
 	// missingShards names the shards that did not list all their grants.
 	missingShards []string
-	// failureCount counts the pages that have failed since the last one that was read.
-	failureCount int
+	// failedRoundCount counts the rounds in which a page has failed, since the last round that had a grant.
+	failedRoundCount int
 }
 
 // StartExport checks that the pool exists and that every shard answers, so that most failures come
@@ -61,22 +61,25 @@ func (export *Export) ReadGrants() ([]protocol.Grant, error) {
 	if len(export.pending) == 0 {
 		return nil, io.EOF
 	}
-	// Rounds double while every page fails. A lost site would otherwise silence the export for longer than a proxy waits.
-	count := min(len(export.pending), exportShardCount+export.failureCount)
-	requests := export.pending[:count]
+	// Rounds double after a failure. Lost shards would otherwise silence the export for longer than its reader waits.
+	count := min(len(export.pending), exportShardCount<<export.failedRoundCount)
+	requests, missingCount := export.pending[:count], len(export.missingShards)
 	export.pending = export.pending[count:]
 	var grants []protocol.Grant
 	for index, response := range executeWithin(export.backend, 2*remoteTimeout, requests...) {
 		if response.Code != protocol.CodeOK {
 			export.addMissingShard(requests[index].Query.Shard)
-			export.failureCount++
 			continue
 		}
-		export.failureCount = 0
 		grants = append(grants, response.Report.Grants...)
 		if cursor := response.Report.NextCursor; cursor != "" {
 			export.pending = append(export.pending, makeNextPageRequest(requests[index], cursor))
 		}
+	}
+	if len(grants) > 0 {
+		export.failedRoundCount = 0
+	} else if len(export.missingShards) > missingCount {
+		export.failedRoundCount++
 	}
 	return grants, nil
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 const cancelBatch = `{"requests":[{"op":"cancel","grant_id":"@fra/0:a"}]}`
@@ -94,7 +93,7 @@ func TestProxyKeepsIncompleteExportVisible(t *testing.T) {
 	}
 }
 
-// A node needs a second to find that a shard is unreachable, and the proxy waits 10 s for each part of a body.
+// A node needs a second to find that a shard is unreachable.
 func TestPartialExportOutlastsTheLossOfALargeSite(t *testing.T) {
 	t.Parallel()
 	checkPartialExportPassesLostSite(t, time.Second)
@@ -122,7 +121,7 @@ func checkPartialExportPassesLostSite(t *testing.T, failureDelay time.Duration) 
 	}
 }
 
-func TestKnownBugPartialExportEndsAfterThreeRoundsOfTimeouts(t *testing.T) {
+func TestPartialExportOutlastsSeveralRoundsOfTimeouts(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the names of the missing shards", func(t *testing.T) { checkPartialExportPassesLostSite(t, 4*time.Second) })
+	checkPartialExportPassesLostSite(t, 4*time.Second)
 }
