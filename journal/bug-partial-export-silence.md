@@ -11,4 +11,4 @@
 **Test.** `TestPartialExportOutlastsTheLossOfALargeSite`.
 
 **Cost.** One round can hold an additional page per failed shard. Rounds that time out take 4 s each, so three can still end the export with an error. Its repeat skips the shards that are unreachable.
-`TestKnownBugPartialExportEndsAfterThreeRoundsOfTimeouts` shows it.
+That was [fixed later](bug-partial-export-timeouts.md).

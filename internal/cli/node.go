@@ -24,7 +24,7 @@ two voters of a shard move at once, copies of their directories need "escrowd cl
 
 func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "Add, replace, drain and remove nodes by editing the configuration file",
-		newNodePlacementCommand("add SITE HOST", "Add a spare node, and issue its certificate", addRisk, addNode),
+		newNodeAddCommand(),
 		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, moveNode),
 		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, drainNode),
 		newNodeEditCommand("undrain", "Let a drained node hold replicas again", undrainRisk, func(cluster *topology.Cluster, id topology.NodeID) error {
@@ -48,12 +48,22 @@ func drainNode(cluster *topology.Cluster, id topology.NodeID) error {
 // nodePlacer gives the node that subject selects its addresses on host.
 type nodePlacer func(file *config.File, subject, host string, basePort int) (*topology.Node, error)
 
-func addNode(file *config.File, site, host string, basePort int) (*topology.Node, error) {
+func newNodeAddCommand() *cobra.Command {
+	var label string
+	command := newNodePlacementCommand("add SITE HOST", "Add a spare node, and issue its certificate", addRisk,
+		func(file *config.File, site, host string, basePort int) (*topology.Node, error) {
+			return addNode(file, site, host, label, basePort)
+		})
+	command.Flags().StringVar(&label, "host-label", "", "the node's failure domain, which all nodes of one machine must share (default: derived from HOST)")
+	return command
+}
+
+func addNode(file *config.File, site, host, label string, basePort int) (*topology.Node, error) {
 	siteIndex, found := file.Cluster.FindSite(site)
 	if !found {
 		return nil, fmt.Errorf("%s: site=%q is not listed, and sites are fixed at creation", file.Path, site)
 	}
-	return config.AppendNode(file.Cluster, siteIndex, host, basePort)
+	return config.AppendLabeledNode(file.Cluster, siteIndex, host, label, basePort)
 }
 
 func moveNode(file *config.File, name, host string, basePort int) (*topology.Node, error) {

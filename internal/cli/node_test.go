@@ -11,7 +11,6 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/config"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // serveClusterStatus returns the URL of a mock node of the current directory's cluster, whose one shard needs no node.
@@ -80,11 +79,11 @@ func TestRemovalIsRefusedWhileAShardMayNeedTheNode(t *testing.T) {
 }
 
 func TestRepairedMachineIsAFailureDomainOfItsOwn(t *testing.T) {
-	for _, hosts := range [][2]string{{"c", "d"}, {"127.0.1.3", "127.0.1.4"}} {
+	for flags, hosts := range map[string][2]string{"--host-label c#2": {"c", "d"}, "": {"127.0.1.3", "127.0.1.4"}} {
 		t.Chdir(t.TempDir())
 		checkCommandLine(t, "init --dir . fra=a,b,"+hosts[0], false, "")
 		checkCommandLine(t, "node replace fra-2 "+hosts[1], false, "Copy it to host "+hosts[1]+".")
-		checkCommandLine(t, "node add fra "+hosts[0], false, "Copy it to host "+hosts[0]+".")
+		checkCommandLine(t, "node add fra "+hosts[0]+" "+flags, false, "Copy it to host "+hosts[0]+".")
 		checkCommandLine(t, "node drain fra-1", false, "")
 		checkCommandLine(t, "node add fra "+hosts[0], false, "")
 		checkCommandLine(t, "node drain fra-0", true, "are on 2")
@@ -102,13 +101,16 @@ func TestLabelThatMayNameItsNodesMachineIsShared(t *testing.T) {
 }
 
 // The file is the same whether alias.example.com is machine c or its successor.
-func TestKnownBugAliasOfAMachineGetsASecondLabel(t *testing.T) {
-	knownbug.ExpectFailure(t, "Its host label is c#2.", func(t *testing.T) {
+func TestAliasOfAMachineGetsNoSecondLabel(t *testing.T) {
+	for _, host := range []string{"c", "127.0.1.3"} {
 		t.Chdir(t.TempDir())
-		checkCommandLine(t, "init --dir . fra=a,b,c", false, "")
+		checkCommandLine(t, "init --dir . fra=a,b,"+host, false, "")
 		checkCommandLine(t, "node replace fra-2 alias.example.com", false, "")
-		checkCommandLine(t, "node add fra c", false, "Its host label is c.")
-	})
+		checkCommandLine(t, "node add fra "+host, true, "--host-label")
+		checkCommandLine(t, "node add fra alias.example.com --host-label other", true, "two replicas of one shard")
+		checkCommandLine(t, "node add fra "+host+" --host-label "+host, false, "Its host label is "+host+".")
+		checkCommandLine(t, "node drain fra-1", true, "are on 2")
+	}
 }
 
 func TestOnlyCopyOfAShardCannotBeDrained(t *testing.T) {

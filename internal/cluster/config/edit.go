@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net"
@@ -20,14 +21,22 @@ var hostNamePattern = regexp.MustCompile(`^[a-z0-9_]([a-z0-9_.-]*[a-z0-9])?$`)
 // AppendNode adds a node on host to the site at siteIndex. The node is named after its site and index,
 // and takes the host's first two unused ports from basePort upward.
 func AppendNode(cluster *topology.Cluster, siteIndex int, host string, basePort int) (*topology.Node, error) {
+	return AppendLabeledNode(cluster, siteIndex, host, "", basePort)
+}
+
+// AppendLabeledNode is AppendNode with the node's Host label. If label is "", it derives one from host.
+func AppendLabeledNode(cluster *topology.Cluster, siteIndex int, host, label string, basePort int) (*topology.Node, error) {
 	addresses, err := allocateAddresses(cluster, host, basePort)
 	if err != nil {
 		return nil, err
 	}
 	site := &cluster.Sites[siteIndex]
+	if label, err = selectHostLabel(site, host, label); err != nil {
+		return nil, err
+	}
 	site.Nodes = append(site.Nodes, topology.Node{
 		Name:          fmt.Sprintf("%s-%d", site.Name, len(site.Nodes)),
-		Host:          selectHostLabel(site, host),
+		Host:          label,
 		ClientAddress: addresses[0],
 		PeerAddress:   addresses[1],
 	})
@@ -87,17 +96,34 @@ func listAddressHosts(node *topology.Node) (hosts []string) {
 }
 
 // selectHostLabel returns the label of a new node on host. It avoids one that a moved node has taken to another machine.
-func selectHostLabel(site *topology.Site, host string) string {
-	if label := findHostLabel(site, host); label != "" {
-		return label
+func selectHostLabel(site *topology.Site, host, requestedLabel string) (string, error) {
+	currentLabel := findHostLabel(site, host)
+	if currentLabel != "" && requestedLabel != "" && currentLabel != requestedLabel {
+		return "", fmt.Errorf("host=%q already has label=%q, so with label=%q it could hold two replicas of one shard", host, currentLabel, requestedLabel)
+	}
+	if label := cmp.Or(currentLabel, requestedLabel); label != "" {
+		return label, nil
+	}
+	owners := listLabelOwners(site, host)
+	if !slices.ContainsFunc(owners, func(node topology.Node) bool { return !mayBeAlias(host, GetPeerHost(&node)) }) {
+		return host, nil
 	}
 	label := host
-	for suffix := 2; slices.ContainsFunc(site.Nodes, func(node topology.Node) bool {
-		return node.Host == label && !node.IsRemoved() && (label != host || !mayBeAlias(host, GetPeerHost(&node)))
-	}); suffix++ {
+	for suffix := 2; len(listLabelOwners(site, label)) > 0; suffix++ {
 		label = fmt.Sprintf("%s#%d", host, suffix)
 	}
-	return label
+	for _, node := range owners {
+		// Only two IP addresses show that the node has moved. A DNS name may be an alias of host.
+		if peerHost := GetPeerHost(&node); net.ParseIP(peerHost) == nil {
+			return "", fmt.Errorf("host=%q is the label of node=%s, whose address is on peer_host=%q; pass --host-label %q if both are one machine, or else --host-label %q",
+				host, node.Name, peerHost, host, label)
+		}
+	}
+	return label, nil
+}
+
+func listLabelOwners(site *topology.Site, label string) []topology.Node {
+	return slices.DeleteFunc(slices.Clone(site.Nodes), func(node topology.Node) bool { return node.Host != label || node.IsRemoved() })
 }
 
 // mayBeAlias reports whether name may be the DNS name or the short name of addressHost, as in a file that an operator wrote.
