@@ -45,7 +45,7 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 		if simulator.hasLeadership(id) && simulator.committed.getShard(id).term == term {
 			group.contactedWitnesses = localWitnesses
 			for _, peer := range tracked.peers {
-				peer.node.informedIndexes[id] = index
+				peer.node.informedIndexes[id], peer.node.watermarkedShards[id] = index, true
 				peer.node.outdatedShards = slices.DeleteFunc(peer.node.outdatedShards, func(outdated topology.ShardID) bool { return outdated == id })
 			}
 		}
@@ -90,6 +90,9 @@ func (simulator *Simulator) listLocalWitnesses(id topology.ShardID, excludedNode
 func (simulator *Simulator) trackDrain(drained topology.NodeID) {
 	if simulator.cluster.GetNode(drained).Drained {
 		return
+	}
+	for _, id := range simulator.ListSiteNodes(drained.GetSiteIndex()) {
+		clear(simulator.nodes[id].watermarkedShards)
 	}
 	node := simulator.nodes[drained]
 	node.drainIndexes = map[topology.ShardID]uint64{}

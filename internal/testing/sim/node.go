@@ -46,8 +46,10 @@ type node struct {
 	// informedIndexes holds the last commit of each shard that the disk has had the opportunity to record.
 	informedIndexes map[topology.ShardID]uint64
 	// outdatedShards holds the shards that have had no contact since a rollback which a watermark can show: those of other
-	// sites, and those of which the disk has an old log.
+	// sites whose record may have no watermark, and those of which the disk has an old log.
 	outdatedShards []topology.ShardID
+	// watermarkedShards holds the shards that have had contact since the node's boot, and since the last drain in its site.
+	watermarkedShards map[topology.ShardID]bool
 	// drainIndexes holds the last commit of each shard before the node was drained.
 	drainIndexes map[topology.ShardID]uint64
 	// blockedActions wait while isDiskHung is set.
@@ -61,7 +63,7 @@ type node struct {
 func (simulator *Simulator) addNode(id topology.NodeID) {
 	simulator.nodes[id] = &node{
 		simulator: simulator, id: id, fs: disk.NewMemoryFS(), diskLatency: simulator.config.DiskLatency,
-		replicas: map[topology.ShardID]*replicaRecord{}, informedIndexes: map[topology.ShardID]uint64{},
+		replicas: map[topology.ShardID]*replicaRecord{}, informedIndexes: map[topology.ShardID]uint64{}, watermarkedShards: map[topology.ShardID]bool{},
 	}
 	simulator.Start(id)
 }
@@ -144,6 +146,7 @@ func (simulator *Simulator) Crash(id topology.NodeID) {
 func (node *node) recordBoot() {
 	node.watermarks = nil
 	node.bootCount++
+	clear(node.watermarkedShards)
 }
 
 // MoveToNewMachine kills a node, and moves it to another machine with a copy of its disk. Calling moveBack kills it
@@ -152,11 +155,12 @@ func (simulator *Simulator) MoveToNewMachine(id topology.NodeID) (moveBack func(
 	simulator.recordFault("move to a new machine", id)
 	node := simulator.nodes[id]
 	node.stopProcess()
-	restore, watermarks := simulator.BackUpDisk(id), node.watermarks
+	restore, watermarks, outdatedShards := simulator.BackUpDisk(id), node.watermarks, slices.Clone(node.outdatedShards)
 	node.recordBoot()
 	return func() {
 		restore()
-		node.watermarks = watermarks
+		node.watermarks, node.outdatedShards = watermarks, slices.Clone(outdatedShards)
+		clear(node.watermarkedShards)
 	}
 }
 
@@ -220,8 +224,11 @@ func (simulator *Simulator) BackUpDisk(id topology.NodeID) (restore func()) {
 		node.outdatedShards = slices.Clone(outdatedShards)
 		if (wasRunning || node.fs == original) && node.watermarks != nil { // Otherwise the directory was set aside.
 			node.outdatedShards = slices.DeleteFunc(simulator.cluster.ListShards(), func(shard topology.ShardID) bool {
+				if shard.GetSiteIndex() != id.GetSiteIndex() {
+					return node.watermarkedShards[shard] && !slices.Contains(outdatedShards, shard)
+				}
 				hasOldLog := replicas[shard] != nil && replicas[shard].appliedIndex < simulator.getGroup(shard).status.AppliedIndex
-				return shard.GetSiteIndex() == id.GetSiteIndex() && !hasOldLog
+				return !hasOldLog
 			})
 		}
 		node.replaceDisk(backup.Clone())
