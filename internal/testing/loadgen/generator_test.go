@@ -102,13 +102,16 @@ func TestPausedNodeDoesNotHoldAttempts(t *testing.T) {
 }
 
 func TestBusyNodeGetsNoSecondTries(t *testing.T) {
+	// This exceeds a busy machine's scheduling delays, during which the node is really silent.
+	const tryTimeout = 500 * time.Millisecond
 	var tryCount atomic.Int64
-	generator := startGenerator(t, 1000, 0.5, delayGrants(&mockSite{}, func() {
+	generator := startGenerator(t, 50/tryTimeout.Seconds(), 10*tryTimeout.Seconds(), delayGrants(&mockSite{}, func() {
 		if tryCount.Add(1)%10 == 0 {
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(2 * tryTimeout)
 		}
 	}))
-	generator.SendTraffic(5 * time.Second)
+	generator.config.TryTimeout = tryTimeout
+	generator.SendTraffic(100 * tryTimeout)
 	// The node falls silent after the last attempt, so the last slow tries are repeated.
 	if attemptCount := int64(len(generator.config.Plan.Attempts)); tryCount.Load()-attemptCount > attemptCount/12 {
 		t.Errorf("tries=%d for attempts=%d, of which a tenth were slow", tryCount.Load(), attemptCount)
