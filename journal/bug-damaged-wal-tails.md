@@ -16,7 +16,7 @@ A first attempt was given up because other tests failed. These were the causes:
 | --- | --- | --- |
 | `TestStallsCauseNoElection` | Two writes of under 3 s counted as one stall | Each completed write is progress |
 | `TestRightsFollowConcentratedIDs`, `TestManySellOutsKeepTheirWaits` | The pacer took the doubled jitter for queueing | It uses the latency per write |
-| `TestHandOverOutlastsSlowDisks` | The successor's flushes outlasted the timeout. A higher cap did not help | Its acknowledgements restart the timeout |
+| `TestHandOverOutlastsSlowDisks` | The successor's flushes outlasted the timeout. A higher cap did not help | Its acknowledgements restart the timeout, which [follows the flushes](bug-hand-over-loop.md) |
 | `TestElectionFinishesOnSlowDisks` | Elections failed until the backoff covered a vote | The timeout is at least three of the node's own flushes, up to the same cap |
 | `TestWatermarksHaltASiteOnTheWrongDisks` | [Another bug](bug-idle-shards-beside-an-old-disk.md) | |
 | `TestLeaderWithHungDiskIsReplacedWithinOneSecond`, `TestUniformlySlowSiteKeepsItsLeaders` | [Another bug](bug-pacing-hides-a-hung-disk.md) | |
@@ -28,7 +28,7 @@ Three tests that count syncs now expect two per flush, and the fixture of `TestW
 | Case | Before | After |
 | --- | --- | --- |
 | p95 of a grant, with writes of 0.4 ms | 2.0–2.2 ms | 2.9–3.4 ms |
-| Hand-overs that need a further election, with writes of up to 150 ms | 0 of 200 | 4 of 200 |
+| Hand-overs that need a further election or over 3 s, with writes of up to 150 ms | 0 of 200 | 1 of 200 |
 | Median and longest of 40 failovers, with writes of up to 1 s | 9 s, 15 s | 10 s, 31 s |
 
 **Tests.** `TestDamageToTheLastFrameOfTwoWALsStopsTheShard` fails without the fix. `TestWALReportsZerosUpToItsEnd` now copies a replicated disk at each acknowledgement too.

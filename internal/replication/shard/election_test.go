@@ -53,3 +53,39 @@ func TestHandOverOutlastsSlowDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestLeadershipReturnsOnlyAfterSlowDisksHaveRecovered(t *testing.T) {
+	for _, maxDiskDelay := range []time.Duration{400 * time.Millisecond, 1200 * time.Millisecond} {
+		s := startTestSite(t, 3, 0)
+		s.setDrained(0, true)
+		s.runFor(time.Second)
+		for _, node := range s.nodes {
+			node.maxDiskDelay = maxDiskDelay
+		}
+		s.runFor(3 * time.Second)
+		before := s.countElections()
+		s.setDrained(0, false)
+		s.runFor(30 * time.Second)
+		if count := s.countElections() - before; count > 0 {
+			t.Errorf("maxDiskDelay=%v: electionCount=%d, expected 0", maxDiskDelay, count)
+		}
+		for _, node := range s.nodes {
+			node.maxDiskDelay = time.Millisecond
+		}
+		s.requireSteadyState(10 * time.Second)
+	}
+}
+
+func TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	for _, node := range s.nodes {
+		node.maxDiskDelay = 500 * time.Millisecond
+	}
+	s.runFor(3 * time.Second)
+	before := s.countElections()
+	s.setDrained(0, true)
+	s.runFor(10 * time.Second)
+	if count := s.countElections() - before; count != 1 || s.findLeader(0) == s.nodes[0] {
+		t.Errorf("electionCount=%d, expected 1 and a new leader", count)
+	}
+}

@@ -10,7 +10,7 @@ const (
 	// and the time between two hand-overs.
 	stableTicks = 10
 	// handOverTimeout is the time without progress of the successor after which a leader abandons a hand-over and
-	// proposes again. Slow commits or flushes extend it up to threefold.
+	// proposes again. Slow commits extend it up to threefold, and slow flushes by the election backoff.
 	handOverTimeout = 2 * tickInterval
 )
 
@@ -36,10 +36,11 @@ func (s *supervisor) checkHandOver() {
 	}
 }
 
+// shouldReturnLeadership is false while commits are slow: the hand-over would stop the shard for seconds, and could fail and repeat.
 func (s *supervisor) shouldReturnLeadership(successor memberID) bool {
 	r := s.replica
 	return successor.getNode() == r.shard.GetPreferredNode() && s.getFollower(successor).currentTicks >= stableTicks &&
-		s.isFitToLead(s.getFollower(successor))
+		s.isFitToLead(s.getFollower(successor)) && s.commits.getCurrentSummary().Median < handOverTimeout
 }
 
 // listSuccessors returns the voters that could lead at once, the most preferred first.
@@ -71,8 +72,9 @@ func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
 }
 
 func (s *supervisor) resetHandOverTimer() {
-	h := s.replica.host
-	s.handOverDeadline = h.clock + handOverTimeout + 2*min(max(s.commits.summary.UpperQuartile, h.log.flushDuration), handOverTimeout)
+	r := s.replica
+	backoff := r.getElectionTimeout() - electionTimeout
+	s.handOverDeadline = r.host.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout) + backoff
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
 }
 
