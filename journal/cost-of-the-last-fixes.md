@@ -11,5 +11,12 @@ Commit `a412ebd` against `35de010`, three alternating runs on an otherwise idle 
 
 ## Again at `f802607`
 
-By the same method, and the source of [the manual's table](../docs/performance.md#against-35de010). CPU per response is 26% above `35de010` on `onsale-15`, and 21% on `resale-churn`.
+By the same method, CPU per response is 26% above `35de010` on `onsale-15`, and 21% on `resale-churn`.
 The median p99s are within 6%. One on-sale had a slow second, with a hot p99 of 44 ms, whose cause was not traced. Its longest grants were 22 to 94 ms, against 22 to 71 ms.
+
+## Again at `241e602`
+
+The source of [the manual's table](../docs/performance.md#against-35de010), after each flush got [a second synced write](bug-damaged-wal-tails.md).
+The on-sale's ordinary p50 rose from 2.5 to 4.1 ms, and its p99 from 7.1 to 9.2 ms. Both rose in each of the three pairs.
+CPU per response is 27% above `35de010` on `onsale-15`, and 12% on `resale-churn`. Fsyncs per response did not double: 1.69 against 1.44, and 1.45 against 1.58.
+Peer messages fell by 14 to 20%, which suggests larger batches. The machine was slower than before for both builds, and its CPUs were contended during the first pair.
