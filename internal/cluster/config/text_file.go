@@ -39,19 +39,35 @@ func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	}
 	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after an error.
 	if previous := new(syscall.Stat_t); syscall.Stat(path, previous) == nil {
-		// Only root may give a file away, and only to a user of its namespace (EINVAL). A member of its group can keep that.
-		err := file.Chown(int(previous.Uid), int(previous.Gid))
-		if err != nil {
-			err = file.Chown(-1, int(previous.Gid))
-		}
-		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
-			return err
+		if err := errors.Join(copyACL(path, file.File), copyOwnership(previous, file.File)); err != nil {
+			return fmt.Errorf("%s is unchanged: %w", path, err)
 		}
 	}
 	if _, err := file.Write(content); err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()
+}
+
+// copyOwnership fails if the owner or the group of previous cannot be kept, and would no longer be able to read file.
+func copyOwnership(previous *syscall.Stat_t, file *os.File) error {
+	// Only root may give a file away, and only to a user of its namespace (EINVAL). A member of its group can keep that.
+	err := file.Chown(int(previous.Uid), int(previous.Gid))
+	if err != nil {
+		err = file.Chown(-1, int(previous.Gid))
+	}
+	if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	var current syscall.Stat_t
+	if err := syscall.Stat(file.Name(), &current); err != nil || previous.Mode&syscall.S_IROTH != 0 {
+		return err
+	}
+	if isGroupReadable := previous.Mode&syscall.S_IRGRP != 0; isGroupReadable && current.Gid != previous.Gid || !isGroupReadable && current.Uid != previous.Uid {
+		return fmt.Errorf("this user cannot keep its uid=%d and gid=%d, which its readers need with mode=%#o; run the command as root, or change the file's ownership",
+			previous.Uid, previous.Gid, previous.Mode&0o777)
+	}
+	return nil
 }
 
 // resolveLinks returns path itself if no file is there yet.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"runtime"
@@ -9,23 +10,66 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestEditByAGroupMemberKeepsTheGroup(t *testing.T) {
-	const editorID, ownerID, name = 65530, 65532, "tokens.toml"
+const editorID, ownerID, editedName = 65530, 65532, "tokens.toml"
+
+// editAsMemberOf replaces a new file with the given owner, mode and the group ownerID, as the user editorID in groups.
+func editAsMemberOf(t *testing.T, groups []int, userID int, mode os.FileMode) error {
 	t.Chdir(t.TempDir())
 	t.Setenv("TMPDIR", ".")
-	if err := errors.Join(os.Chmod(".", 0o777), os.WriteFile(name, nil, 0o600)); err != nil {
+	if err := errors.Join(os.Chmod(".", 0o777), os.WriteFile(editedName, nil, mode), os.Chmod(editedName, mode)); err != nil {
 		t.Fatal(err)
 	}
-	if err := os.Chown(name, ownerID, ownerID); err != nil {
+	if err := os.Chown(editedName, userID, ownerID); err != nil {
 		t.Skipf("the test needs root: %v", err)
 	}
 	result := make(chan error)
 	go func() {
 		runtime.LockOSThread() // The thread ends with the goroutine, and its credentials with it.
-		result <- errors.Join(unix.Setgroups([]int{ownerID}), unix.Setfsgid(editorID), unix.Setfsuid(editorID), ReplaceFile(name, []byte("edited"), 0o600))
+		result <- errors.Join(unix.Setgroups(groups), unix.Setfsgid(editorID), unix.Setfsuid(editorID), ReplaceFile(editedName, []byte("edited"), 0o600))
 	}()
+	return <-result
+}
+
+func TestEditByAGroupMemberKeepsTheGroup(t *testing.T) {
 	var status unix.Stat_t
-	if err := errors.Join(<-result, unix.Stat(name, &status)); err != nil || status.Gid != ownerID {
+	if err := errors.Join(editAsMemberOf(t, []int{ownerID}, ownerID, 0o660), unix.Stat(editedName, &status)); err != nil || status.Gid != ownerID {
 		t.Errorf("gid=%d err=%v, expected gid=%d", status.Gid, err, ownerID)
+	}
+}
+
+func TestEditIsRefusedIfAReaderWouldLoseAccess(t *testing.T) {
+	for name, test := range map[string]struct {
+		groups    []int
+		userID    int
+		mode      os.FileMode
+		isRefused bool
+	}{
+		"private file of another user": {[]int{ownerID}, ownerID, 0o600, true},
+		"owner outside the group":      {nil, editorID, 0o640, true},
+		"private file of the editor":   {nil, editorID, 0o600, false},
+		"public file":                  {nil, ownerID, 0o644, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := editAsMemberOf(t, test.groups, test.userID, test.mode)
+			if content, _ := os.ReadFile(editedName); (err != nil) != test.isRefused || (len(content) == 0) != test.isRefused {
+				t.Errorf("got err=%v and content=%q, expected isRefused=%t", err, content, test.isRefused)
+			}
+		})
+	}
+}
+
+func TestEditKeepsTheACL(t *testing.T) {
+	const attribute = "system.posix_acl_access"
+	// Version 2, and user::rw-,user:0:r--,group::---,mask::r--,other::---.
+	expected := []byte("\x02\x00\x00\x00" + "\x01\x00\x06\x00\xff\xff\xff\xff" + "\x02\x00\x04\x00\x00\x00\x00\x00" +
+		"\x04\x00\x00\x00\xff\xff\xff\xff" + "\x10\x00\x04\x00\xff\xff\xff\xff" + "\x20\x00\x00\x00\xff\xff\xff\xff")
+	t.Chdir(t.TempDir())
+	if err := errors.Join(os.WriteFile(editedName, nil, 0o600), unix.Setxattr(editedName, attribute, expected, 0)); err != nil {
+		t.Skipf("the test needs a file system with ACLs: %v", err)
+	}
+	actual := make([]byte, len(expected))
+	replaceErr := ReplaceFile(editedName, []byte("edited"), 0o600)
+	if _, err := unix.Getxattr(editedName, attribute, actual); replaceErr != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("got acl=%x and err=%v, expected %x", actual, errors.Join(replaceErr, err), expected)
 	}
 }

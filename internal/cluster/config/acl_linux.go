@@ -1,0 +1,22 @@
+package config
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// copyACL gives file the access control list of path, if that has one.
+func copyACL(path string, file *os.File) error {
+	const attribute, maxAttributeSize = "system.posix_acl_access", 64 << 10
+	value := make([]byte, maxAttributeSize)
+	size, err := unix.Getxattr(path, attribute, value)
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	if err == nil {
+		err = unix.Setxattr(file.Name(), attribute, value[:size], 0)
+	}
+	return os.NewSyscallError("copy "+attribute, err)
+}

@@ -1,0 +1,13 @@
+# An edit made a credentials file unreadable to its node
+
+**Found by** a model that reviewed the [previous fix](bug-edit-loses-group.md), on real processes.
+
+**Symptom.** `token revoke` or `cert issue` on a node's own files exited with 0. The node kept the old token or certificate, and failed at its next start.
+
+**Cause.** The new file lacked the old one's ACL. An editor other than root also could not keep another owner, or a group of which it was no member, and that error was ignored.
+
+**Fix.** The ACL is copied on Linux. The edit is refused if the mode gives read access only through an owner or group that cannot be kept. A warning would let a script take the revocation for done.
+
+**Cost.** An operator needs root to replace another user's private file.
+
+**Tests.** `TestEditIsRefusedIfAReaderWouldLoseAccess`, which needs root, and `TestEditKeepsTheACL` fail without the fix.
