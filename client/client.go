@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -120,6 +121,7 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 	if err == nil {
 		usedLink := client.router.table.Load().endpointLinks[endpointIndex]
 		usedLink.node.Store(client.router.findNode(cluster.Node))
+		client.leaveIsolatedNode(ctx, cluster, len(client.endpoints)) // A command asks only the nodes that it was given.
 	}
 	return err
 }
@@ -144,6 +146,7 @@ func (client *Client) refreshLayout() {
 		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
 		if cluster, err := client.GetCluster(ctx); err == nil {
 			client.router.updateNodes(cluster)
+			client.leaveIsolatedNode(ctx, cluster, math.MaxInt)
 		}
 		cancel()
 		client.restoreHTTPTarget(client.lifetime)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -41,6 +42,9 @@ func (route *httpRoute) recordResult(target *httpTarget, err error) {
 	problem, isProblem := errors.AsType[*Error](err)
 	isRefused := errors.Is(err, errNodeUnavailable) || isProblem && problem.Is(ErrUnavailable)
 	hasNoRetry := client.returnsOverload && errors.Is(err, ErrOverloaded)
+	if isProblem && isRefused && !problem.Is(ErrOverloaded) && !problem.Is(ErrRightsUnreachable) {
+		client.closeBalancerConnections()
+	}
 	switch {
 	case isRefused && route.refused == nil && !hasNoRetry:
 		route.refused = target
@@ -104,4 +108,43 @@ func (client *Client) restoreHTTPTarget(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// closeBalancerConnections lets the next call reach another node. Behind TCP passthrough, a connection always ends at the same one.
+func (client *Client) closeBalancerConnections() {
+	if len(client.router.balancerLinks) > 0 {
+		client.connections.CloseIdleConnections()
+	}
+}
+
+// leaveIsolatedNode moves the HTTP calls to a ready target with a cycleIndex below cycleLimit, if the node that has returned
+// cluster lacks a leader in its own site and is not ready. Its reads would be incomplete, which is no failure that moves a call.
+func (client *Client) leaveIsolatedNode(ctx context.Context, cluster Cluster, cycleLimit int) {
+	node := client.router.findNode(cluster.Node)
+	if node == nil || !slices.ContainsFunc(cluster.Shards, func(shard Shard) bool {
+		return shard.LeaderMissing && shard.Site == client.router.layout.Sites[node.siteIndex].Name
+	}) {
+		return
+	}
+	client.closeBalancerConnections()
+	ctx, cancel := context.WithTimeout(ctx, minCallTimeout)
+	defer cancel()
+	current := client.httpTarget.Load()
+	if cycleLimit == 1 || client.connections.CheckReadiness(ctx, current.url) == nil {
+		return
+	}
+	var probes sync.WaitGroup
+	for candidate := (&httpTarget{client.endpoints[0], 0}); ; {
+		probed := candidate
+		probes.Go(func() {
+			if client.connections.CheckReadiness(ctx, probed.url) == nil {
+				client.httpTarget.CompareAndSwap(current, probed)
+				cancel()
+			}
+		})
+		if candidate = client.selectNextTarget(candidate); candidate.cycleIndex == 0 || candidate.cycleIndex >= cycleLimit {
+			break
+		}
+	}
+	probes.Wait()
 }

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 )
 
@@ -33,10 +35,16 @@ func (client *Client) startProbes(ctx context.Context, baseURL string, attemptCo
 	return stop
 }
 
-// probeNode accepts a response of any status.
+// probeNode accepts a response of any status. timeout applies to each round trip, of which a new connection needs three.
 func (client *Client) probeNode(ctx context.Context, baseURL string, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone:      func(string, string, error) { timer.Reset(timeout) },
+		TLSHandshakeDone: func(tls.ConnectionState, error) { timer.Reset(timeout) },
+	})
 	request, err := client.makeRequest(ctx, http.MethodHead, baseURL+"/healthz", nil, nil)
 	if err != nil {
 		return err

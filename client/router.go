@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -144,6 +145,9 @@ func (router *router) updateNodes(cluster Cluster) {
 			if known := shard.leader.Load(); known != nil && status.Term <= shard.term {
 				name = known.name
 			}
+			if previous.nodesByName == nil && siteIndex == router.siteIndex { // Later, the client's own results are better evidence than one node's view.
+				shard.isUnreachable.Store(status.LeaderMissing)
+			}
 			shard.term = max(shard.term, status.Term)
 			shard.setLeader(table.nodesByName[name])
 		}
@@ -194,7 +198,9 @@ func (router *router) findLeaderLink(shard *shardRoute) *link {
 func (router *router) selectLink(call *itemCall) *link {
 	shard := call.shard
 	table, preferred := router.table.Load(), router.findLeaderLink(shard)
-	if localIndex := router.selectEntrySite(shard); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead {
+	// Each stream to a silent site would otherwise cost a timeout. call.err is that of the previous attempt's link.
+	hasFailedLocally := call.attemptCount >= siteCandidateCount && call.err != nil && !errors.Is(call.err, ErrOverloaded)
+	if localIndex := router.selectEntrySite(shard); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead && !hasFailedLocally {
 		preferred = router.findLeaderLink(router.shards[localIndex][shard.index%router.layout.Sites[localIndex].GetBrokerCount()])
 	}
 	if links := router.balancerLinks; preferred == nil && len(links) > 0 {

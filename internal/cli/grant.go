@@ -22,7 +22,7 @@ func newGrantCommand() *cobra.Command {
 		if remote.command.Flags().Changed("ttl") && request.TTL <= 0 {
 			return fmt.Errorf("--ttl=%s must be positive; omit it for a permanent grant", request.TTL)
 		}
-		request.Pool, request.ID = arguments[0], remote.resolveID(request.ID)
+		request.Pool, request.ID = arguments[0], remote.resolveID(ctx, request.ID)
 		grant, err := remote.Grant(ctx, request)
 		if grant.Replayed {
 			remote.command.PrintErrln("replayed: this is the first response for the id, and `escrowd grant get` prints its current state")
@@ -56,7 +56,7 @@ func releaseUnits(ctx context.Context, remote *remote, request client.ReleaseReq
 		if request.Quantity <= 0 {
 			return fmt.Errorf("--quantity=%d must be positive; omit it to release all that remains", request.Quantity)
 		}
-		request.ID = remote.resolveID(request.ID)
+		request.ID = remote.resolveID(ctx, request.ID)
 	}
 	release, err := remote.Release(ctx, request)
 	if err != nil {

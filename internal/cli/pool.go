@@ -62,7 +62,7 @@ func createPool(ctx context.Context, remote *remote, name, limitArgument string,
 }
 
 func adjustPool(ctx context.Context, remote *remote, adjustment client.Adjustment) error {
-	adjustment.ID = remote.resolveID(adjustment.ID)
+	adjustment.ID = remote.resolveID(ctx, adjustment.ID)
 	replayed, err := remote.AdjustPool(ctx, adjustment)
 	if err != nil {
 		return err

@@ -167,3 +167,14 @@ func TestExitCodesOfSecuredNodeWithLeakedUnit(t *testing.T) {
 		{"pool audit show" + authenticated, exitUnbalanced, "does not balance"},
 	})
 }
+
+// A scripted node makes ids of its own shard, which a new client would choose once in 16 times.
+func TestCommandTakesItsIDFromANode(t *testing.T) {
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(16, "fra"), Node: 5, Answer: apitest.RespondWithSuccess}
+	listener := apitest.Listen(t, backend.Cluster.GetNode(backend.Node))
+	for _, id := range backend.Cluster.ListNodes() {
+		backend.Cluster.GetNode(id).ClientAddress = listener.Addr().String()
+	}
+	apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
+	checkCommandLine(t, "grant create show 1 --url http://"+listener.Addr().String(), false, "@fra/5:")
+}

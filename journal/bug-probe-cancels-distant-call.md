@@ -1,0 +1,13 @@
+# A probe cancelled the calls of a distant client
+
+**Found by** a model that tested the commands on real processes.
+
+**Symptom.** With TLS and a round trip of 300 ms, every refused `pool delete` reported an unknown outcome.
+
+**Cause.** The probe for a paused node had 500 ms for the three round trips of a new connection. It cancelled the healthy attempt, and the retry's refusal was masked.
+
+**Fix.** The timeout restarts after the TCP and the TLS handshake.
+
+**Cost.** A paused node is noticed one round trip later. A round trip of over 500 ms still costs a retry.
+
+**Test.** `TestProbeTimesOutEachRoundTripOfANewConnection` fails without the fix.
