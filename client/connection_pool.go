@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 // Clients with different tokens can share one. It is safe for concurrent use.
 type ConnectionPool struct {
 	current atomic.Pointer[transportSet]
+	// handshakeDuration is that of the latest TLS handshake of a call.
+	handshakeDuration atomic.Int64
 }
 
 // transportSet is immutable.
@@ -54,7 +57,19 @@ func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, 
 	if request.Method == http.MethodGet && strings.HasSuffix(request.URL.EscapedPath(), exportSuffix) {
 		sender.Transport = transports.exports
 	}
-	return sender.Do(request)
+	return sender.Do(request.WithContext(pool.measureHandshakes(request.Context())))
+}
+
+func (pool *ConnectionPool) measureHandshakes(ctx context.Context) context.Context {
+	var startedAt atomic.Pointer[time.Time] // The dials of one request can overlap.
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		TLSHandshakeStart: func() { startedAt.Store(new(time.Now())) },
+		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
+			if err == nil {
+				pool.handshakeDuration.Store(int64(time.Since(*startedAt.Load())))
+			}
+		},
+	})
 }
 
 // SetTLS applies config to every later connection, streams included. Open streams and calls in progress continue.

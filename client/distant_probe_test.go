@@ -34,3 +34,28 @@ func TestProbeTimesOutEachRoundTripOfANewConnection(t *testing.T) {
 		})
 	}
 }
+
+// Behind a nearby TCP proxy, the TLS handshake also waits for the proxy's own connection.
+func TestProbeAllowsForTheObservedHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newClient(Config{}, nil)
+		defer client.Close()
+		transports := client.connections.current.Load()
+		transports.calls.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+			trace := httptrace.ContextClientTrace(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+				ConnectDone: func(string, string, error) {}, TLSHandshakeStart: func() {}, TLSHandshakeDone: func(tls.ConnectionState, error) {},
+			}))
+			trace.ConnectDone("tcp", "", nil)
+			trace.TLSHandshakeStart()
+			time.Sleep(minProbeTimeout * 6 / 5)
+			trace.TLSHandshakeDone(tls.ConnectionState{}, nil)
+			return nil, net.ErrClosed
+		}
+		transports.probes.DialContext = transports.calls.DialContext
+		client.readLayout(t.Context(), "https://127.0.0.1", time.Minute)
+		if err := client.probeNode(t.Context(), "https://127.0.0.1", minProbeTimeout); !errors.Is(err, net.ErrClosed) {
+			t.Errorf("got err=%v, expected the probe to outlast its handshake", err)
+		}
+		time.Sleep(minProbeTimeout)
+	})
+}

@@ -41,8 +41,9 @@ func (client *Client) probeNode(ctx context.Context, baseURL string, timeout tim
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
+	handshakeTimeout := max(timeout, 2*time.Duration(client.connections.handshakeDuration.Load())) // A TCP proxy adds its own round trip.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		ConnectDone:      func(string, string, error) { timer.Reset(timeout) },
+		ConnectDone:      func(string, string, error) { timer.Reset(handshakeTimeout) },
 		TLSHandshakeDone: func(tls.ConnectionState, error) { timer.Reset(timeout) },
 	})
 	request, err := client.makeRequest(ctx, http.MethodHead, baseURL+"/healthz", nil, nil)

@@ -6,8 +6,9 @@
 
 **Cause.** The probe for a paused node had 500 ms for the three round trips of a new connection. It cancelled the healthy attempt, and the retry's refusal was masked.
 
-**Fix.** The timeout restarts after the TCP and the TLS handshake.
+**Fix.** The timeout restarts after the TCP and the TLS handshake. That alone still failed behind a TCP proxy, where the TLS handshake takes two round trips,
+so it also gets twice the time of a call's latest one.
 
 **Cost.** A paused node is noticed one round trip later. A round trip of over 500 ms still costs a retry.
 
-**Test.** `TestProbeTimesOutEachRoundTripOfANewConnection` fails without the fix.
+**Tests.** `TestProbeTimesOutEachRoundTripOfANewConnection` and `TestProbeAllowsForTheObservedHandshake` fail without the fix.

@@ -16,7 +16,7 @@ A model that reviewed it noted what is left: a label beside an unrelated DNS ali
 Both have the same file and command, so `node add` now refuses that case, and asks for `--host-label`. It makes a second label by itself only if both
 hosts are IP addresses. A DNS lookup was rejected: names with different addresses can be one machine, and the operator's machine may resolve neither.
 
-**Cost.** Adding a repaired machine by its name needs the flag.
+**Cost.** A new flag, without which the refused case could not be added at all. Adding a repaired machine by its name needs the flag.
 
 **Tests.** `TestRepairedMachineIsAFailureDomainOfItsOwn`, and `TestLabelThatMayNameItsNodesMachineIsShared` for the exception.
 `TestAliasOfAMachineGetsNoSecondLabel` fails without the refusal.
