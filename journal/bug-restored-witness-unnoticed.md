@@ -14,8 +14,16 @@ At a start, a record that is behind takes that point, and is then current on any
 Outdating a record that is behind was safe, but stalled `drain-0,REBOOT-AND-WIPE-CLUSTER,add-spare`, in which the wrong directories had received a later report.
 
 **Cost.** 128 bytes of tmpfs per shard of the cluster.
-The watermark file grows at the upgrade, so that one start does not check whether the file is a copy.
 
 **Not covered.** A witness that reboots on its snapshot. A record of the node's own site gets its first watermark of a boot with the first report.
 
 **Tests.** `TestRestoredWitnessWithoutAReplicaHaltsRestoredVoters` and `TestRestoredWitnessesConfirmIntactVotersWithTheirWatermarks` fail without the fix. `TestRestoreDoesNotUndoASuccession` checks its limit.
+
+## What a review found
+
+A model that reviewed the fix showed both of these losses on real processes.
+
+- **A regression.** The watermark file had grown, so its birth time was no longer at its end. A copy from before the upgrade then proved a restored directory.
+  After a reverted upgrade, the earlier version erased the file. The witness watermarks now have a second file (`TestWatermarkSizeMatchesReleasedVersions`).
+- **Surviving watermarks were still ignored** for a copied or damaged record, on an empty directory, and on a spare that had become a voter since its snapshot. Each now contradicts the voters.
+  The model had checked only what a witness confirms. `TestSurvivingWatermarkOfAWitnessHaltsRestoredVoters` and `TestSurvivingWatermarkOfAPromotedSpareHaltsRestoredVoters` fail without the change.

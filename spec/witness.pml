@@ -5,7 +5,8 @@
  * their watermark shows a disk to be old.
  *
  * Properties: the witness confirms with an earlier record than it has acknowledged only if a reboot had erased
- * every watermark that could show the restore; and a restart on the latest disk outdates no record.
+ * every watermark that could show the restore; its response knows every record that it has acknowledged in this
+ * boot, unless a successor has it; and a restart on the latest disk outdates no record.
  */
 mtype = {
   correct,
@@ -16,6 +17,8 @@ mtype = {
   bug_watermark_ignores_succession,
   bug_old_disk_lowers_watermark,
   bug_start_stores_no_watermark,
+  bug_outdated_record_not_updated,
+  bug_empty_disk_omits_watermark,
   reach_returned_directory_confirms
 };
 #include "variant.h"
@@ -36,6 +39,7 @@ bool has_unnoticed_restore, has_replaced_disk;
 #define is_confirming (disk.record > 0 && !disk.is_outdated)
 #define is_behind (disk.record < witness_watermark && !is(bug_witness_watermark_ignored))
 #define is_proven (disk.record == witness_watermark || witness_watermark == 0 && is(bug_missing_watermark_proves))
+#define response_record (disk.record > 0 || is(bug_empty_disk_omits_watermark) -> disk.record : witness_watermark)
 #define is_old (disk.sequence < replica_watermark)
 
 inline copy_disk(target, source) {
@@ -45,7 +49,7 @@ inline copy_disk(target, source) {
 inline start_process() {
   unsynced_record = 0; unacknowledged_record = 0;
   if
-  :: is_confirming && is_behind && witness_watermark != PASSED_ON -> disk.record = witness_watermark
+  :: (is_confirming || disk.record > 0 && !is(bug_outdated_record_not_updated)) && is_behind && witness_watermark != PASSED_ON -> disk.record = witness_watermark
   :: else
   fi;
   if
@@ -63,7 +67,8 @@ inline start_process() {
      boot_record = disk.record;
      witness_watermark = (is(bug_start_stores_no_watermark) -> witness_watermark : disk.record)
   :: else -> witness_watermark = (is(bug_old_disk_lowers_watermark) -> disk.record : witness_watermark)
-  fi
+  fi;
+  assert(response_record >= boot_record || witness_watermark == PASSED_ON)
 }
 
 active proctype run_witness() {
@@ -101,6 +106,10 @@ active proctype run_witness() {
        :: copy_disk(disk, copies[0]); has_replaced_disk = true
        :: copy_disk(disk, copies[1]); has_replaced_disk = true
        :: disk.record = 0; disk.sequence = 0; disk.is_outdated = false; has_replaced_disk = true
+       :: skip
+       fi;
+       if
+       :: disk.is_outdated = disk.record > 0; has_replaced_disk = true /* damage, or a copy of the files */
        :: skip
        fi;
        start_process()

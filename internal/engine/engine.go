@@ -30,7 +30,7 @@ type Config struct {
 	Logger   *slog.Logger
 	Tuning   shard.Tuning
 	// Watermarks is described in shard.Config.
-	Watermarks []byte
+	Watermarks, WitnessWatermarks []byte
 	// DiskWrittenAt is the time of the last write to FS before this process started, or zero.
 	DiskWrittenAt time.Time
 	// Send transmits a packet, which is valid only during the call.
@@ -78,7 +78,7 @@ func New(config Config) (*Engine, error) {
 	engine.host, err = shard.NewHost(shard.Config{
 		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
-		Watermarks: config.Watermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
+		Watermarks: config.Watermarks, WitnessWatermarks: config.WitnessWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
 	})
 	if err != nil {
 		return nil, err

@@ -21,6 +21,8 @@ type Config struct {
 	// zeroed whenever it may have missed one. It is no part of FS, and no copy of it is ever restored.
 	// If it is nil, every start counts as one after a reboot.
 	Watermarks []byte
+	// WitnessWatermarks is the same for the witness records, and has GetWitnessWatermarkSize bytes.
+	WitnessWatermarks []byte
 	// RankRow defines the indexes of the rows. Followers keep them too, so that any of them can lead at once.
 	RankRow rowtable.RankFunc
 	// ReadIncarnation returns the random number that a shard's rows have held since its creation, or 0, and

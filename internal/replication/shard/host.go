@@ -68,6 +68,9 @@ func NewHost(config Config) (*Host, error) {
 	if config.Watermarks == nil {
 		config.Watermarks = make([]byte, GetWatermarkSize(config.Cluster, config.Node))
 	}
+	if config.WitnessWatermarks == nil {
+		config.WitnessWatermarks = make([]byte, GetWitnessWatermarkSize(config.Cluster))
+	}
 	h := &Host{
 		config:    config,
 		identity:  describeIdentity(config.Cluster, config.Node),

@@ -60,7 +60,7 @@ func (r *replica) beginRecovery() {
 	}
 	r.readIncarnation()
 	loaded := r.host.loadWatermark(r.shard)
-	r.learnEvidence(evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed, Records: loaded.Records})
+	r.learnEvidence(loaded.getEvidence())
 	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
 	if r.matchesWatermark(loaded) && !r.getMark().isProofVoid() {
 		failpoint.Count("watermark_matched")

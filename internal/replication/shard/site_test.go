@@ -116,7 +116,7 @@ func startTestSite(t testing.TB, shardCount, spareCount int) *testSite {
 }
 
 func (s *testSite) addNode(id topology.NodeID) *testNode {
-	node := &testNode{site: s, id: id, fs: disk.NewMemoryFS(), watermarks: make([]byte, GetWatermarkSize(s.cluster, id)), maxDiskDelay: time.Millisecond}
+	node := &testNode{site: s, id: id, fs: disk.NewMemoryFS(), watermarks: make([]byte, GetWatermarkSize(s.cluster, id)+GetWitnessWatermarkSize(s.cluster)), maxDiskDelay: time.Millisecond}
 	s.nodes = append(s.nodes, node)
 	return node
 }
@@ -249,7 +249,8 @@ func (n *testNode) getConfig() Config {
 	}
 	return Config{
 		Cluster: s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
-		Watermarks: n.watermarks, ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
+		Watermarks: n.watermarks[:GetWatermarkSize(n.site.cluster, n.id)], WitnessWatermarks: n.watermarks[GetWatermarkSize(n.site.cluster, n.id):],
+		ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
 		Logger: slog.New(handler).With("node", n.id),
 		Send:   func(to topology.NodeID, message []byte) { s.send(n.id, to, message) },
 	}

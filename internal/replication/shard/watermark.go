@@ -12,7 +12,6 @@ import (
 
 // Config.Watermarks has a slot for each shard of the site. A slot holds two copies of a watermark, so that a process
 // which is killed during a store leaves one of them intact. A copy is a checksum and a MessagePack tuple.
-// A slot for this node's witness record of each shard of the cluster follows.
 const (
 	watermarkChecksumSize = 4
 	watermarkCopySize     = 64
@@ -21,7 +20,7 @@ const (
 
 // GetWatermarkSize returns the size of a node's Config.Watermarks.
 func GetWatermarkSize(cluster *topology.Cluster, node topology.NodeID) int {
-	return (cluster.Sites[node.GetSiteIndex()].ShardCount + len(cluster.ListShards())) * watermarkSlotSize
+	return cluster.Sites[node.GetSiteIndex()].ShardCount * watermarkSlotSize
 }
 
 func (h *Host) getWatermarkSlot(shard topology.ShardID) []byte {

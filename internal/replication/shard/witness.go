@@ -129,6 +129,9 @@ func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID,
 	if hasRecord && record.savedAt == 0 && shard.GetSiteIndex() == h.config.Node.GetSiteIndex() {
 		hasRecord = !slices.ContainsFunc(h.replicas, (*replica).isHaltPending) // The record is as old as that replica.
 	}
+	if known.Committed.Index == 0 { // The directory may have been emptied since the last report.
+		known = decodeWatermark(h.getWitnessWatermarkSlot(shard)).getEvidence()
+	}
 	if r := h.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
 		hasRecord = hasRecord || r.hasLog(r.id)
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.

@@ -81,11 +81,15 @@ func (h *Host) acceptPassedRecord(shard topology.ShardID, passed evidence) {
 	if own.Committed.Index == 0 || areDifferentIncarnations(own.Incarnation, passed.Incarnation) {
 		return
 	}
-	latest := own
+	h.extendWitnessRecord(record, passed, false)
+	h.deferWitnessWatermark(shard)
+}
+
+func (h *Host) extendWitnessRecord(record witnessRecord, passed evidence, isOutdated bool) {
+	own, latest := record.Evidence, record.Evidence
 	if own.getPoint().extendTo(passed.getPoint()) != own.getPoint() {
 		latest, record.Displaced = passed, cmp.Or(record.Displaced, new(own.omitMembership()))
 		h.witness.restoreRecords([]witnessRecord{record})
 	}
-	h.updateWitnessRecord(shard, latest, false)
-	h.deferWitnessWatermark(shard)
+	h.updateWitnessRecord(record.Shard, latest, isOutdated)
 }

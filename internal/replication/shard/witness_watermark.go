@@ -27,13 +27,21 @@ func (record witnessRecord) getWatermark() watermark {
 	return watermark{Incarnation: known.Incarnation, HasServed: known.HasServed, Committed: known.Committed, Records: known.Records}
 }
 
+func (stored watermark) getEvidence() evidence {
+	return evidence{Incarnation: stored.Incarnation, HasServed: stored.HasServed, Committed: stored.Committed, Records: stored.Records}
+}
+
+// GetWitnessWatermarkSize returns the size of Config.WitnessWatermarks.
+func GetWitnessWatermarkSize(cluster *topology.Cluster) int {
+	return len(cluster.ListShards()) * watermarkSlotSize
+}
+
 func (h *Host) getWitnessWatermarkSlot(shard topology.ShardID) []byte {
-	sites := h.config.Cluster.Sites
-	index := sites[h.config.Node.GetSiteIndex()].ShardCount + shard.GetIndex()
+	sites, index := h.config.Cluster.Sites, shard.GetIndex()
 	for siteIndex := range shard.GetSiteIndex() {
 		index += sites[siteIndex].ShardCount
 	}
-	return h.config.Watermarks[index*watermarkSlotSize:][:watermarkSlotSize]
+	return h.config.WitnessWatermarks[index*watermarkSlotSize:][:watermarkSlotSize]
 }
 
 // deferWitnessWatermark follows a report or a succession. The evidence that a halt saves gets none: it belongs to the
@@ -52,7 +60,7 @@ func (h *Host) storeDurableWitnessWatermarks() {
 // checkWitnessWatermarks runs at the start, after every other check of the disk.
 func (h *Host) checkWitnessWatermarks() {
 	for _, record := range slices.Clone(h.witness.records) {
-		if !record.IsOutdated && h.config.Cluster.HasShard(record.Shard) {
+		if h.config.Cluster.HasShard(record.Shard) {
 			h.checkWitnessWatermark(record)
 		}
 	}
@@ -61,18 +69,23 @@ func (h *Host) checkWitnessWatermarks() {
 func (h *Host) checkWitnessWatermark(record witnessRecord) {
 	slot, own := h.getWitnessWatermarkSlot(record.Shard), record.Evidence
 	loaded, isRemote := decodeWatermark(slot), record.Shard.GetSiteIndex() != h.config.Node.GetSiteIndex()
-	synced := evidence{Incarnation: loaded.Incarnation, HasServed: loaded.HasServed, Committed: loaded.Committed, Records: loaded.Records}
+	synced := loaded.getEvidence()
+	if r := h.findReplica(record.Shard); !isRemote && (r == nil || r.phase == phaseRemoved) {
+		synced = synced.merge(h.loadWatermark(record.Shard).getEvidence()) // The node may have been a voter since, and those get no reports.
+	}
 	latest := own.merge(synced)
 	// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
 	lacksProof := h.witness.hasOldDisk && isRemote && latest.getPoint() != synced.getPoint()
 	switch {
-	case lacksProof || loaded == passedOnWatermark || areDifferentIncarnations(loaded.Incarnation, own.Incarnation):
-		record.IsOutdated = true
-		h.replaceWitnessRecord(record)
+	case lacksProof || loaded == passedOnWatermark || areDifferentIncarnations(synced.Incarnation, own.Incarnation):
+		if !record.IsOutdated {
+			record.IsOutdated = true
+			h.replaceWitnessRecord(record)
+		}
 	case latest.getPoint() != own.getPoint() && !failpoint.IsEnabled("witness_watermark_ignored"):
 		// The membership stays old until the next report, but a log that reaches the commit point has every change before it.
-		h.acceptPassedRecord(record.Shard, latest)
-	case isRemote: // A record of this site may be a halt's evidence.
+		h.extendWitnessRecord(record, latest, record.IsOutdated)
+	case isRemote && !record.IsOutdated: // A record of this site may be a halt's evidence.
 		h.encodeWatermark(slot, new(record.getWatermark()))
 	}
 }

@@ -49,15 +49,17 @@ type Node struct {
 	startedAt  time.Time
 	directory  *disk.Directory
 	watermarks *disk.BootMemory
-	transport  *transport.Transport
-	aggregator *poolview.Aggregator
-	inbox      inbox
-	stopped    chan struct{}
-	refusals   refusalPacer
-	timer      *time.Timer
-	surveys    singleflight.Group
-	querySlots chan struct{}
-	lastStatus atomic.Pointer[protocol.NodeStatus]
+	// witnessWatermarks is a second file, because earlier versions expect the birth time at the end of the first.
+	witnessWatermarks *disk.BootMemory
+	transport         *transport.Transport
+	aggregator        *poolview.Aggregator
+	inbox             inbox
+	stopped           chan struct{}
+	refusals          refusalPacer
+	timer             *time.Timer
+	surveys           singleflight.Group
+	querySlots        chan struct{}
+	lastStatus        atomic.Pointer[protocol.NodeStatus]
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64
@@ -122,7 +124,7 @@ func (node *Node) close() {
 }
 
 func (node *Node) releaseLocks() error {
-	return errors.Join(node.watermarks.Close(), node.directory.Close())
+	return errors.Join(node.watermarks.Close(), node.witnessWatermarks.Close(), node.directory.Close())
 }
 
 // runOnLoop waits until the loop has run action, and reports false if the loop ended first.

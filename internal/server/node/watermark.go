@@ -14,7 +14,10 @@ import (
 // DefaultWatermarkDirectory is a tmpfs on Linux.
 const DefaultWatermarkDirectory = "/dev/shm"
 
-const watermarkCheckInterval = time.Second
+const (
+	watermarkCheckInterval = time.Second
+	witnessKeySuffix       = " witness"
+)
 
 func formatWatermarkKey(cluster *topology.Cluster, id topology.NodeID) string {
 	return fmt.Sprintf("%q %d", cluster.ID, id)
@@ -25,6 +28,9 @@ func (node *Node) openWatermarks() (err error) {
 	key, size := formatWatermarkKey(config.Cluster, config.Node), shard.GetWatermarkSize(config.Cluster, config.Node)
 	if node.watermarks, err = disk.OpenBootMemory(config.WatermarkDirectory, key, size); err != nil {
 		return err
+	}
+	if node.witnessWatermarks, err = disk.OpenBootMemory(config.WatermarkDirectory, key+witnessKeySuffix, shard.GetWitnessWatermarkSize(config.Cluster)); err != nil {
+		return errors.Join(err, node.watermarks.Close())
 	}
 	hasWatermark := slices.ContainsFunc(node.watermarks.Bytes, func(value byte) bool { return value != 0 })
 	if names, _ := node.directory.List(); len(names) > 0 && !hasWatermark { // The engine reports an error of List.
@@ -38,7 +44,7 @@ func (node *Node) openWatermarks() (err error) {
 func (node *Node) keepWatermarkFile() {
 	var wasDeleted, isErrorLogged bool
 	var err error
-	for node.runOnLoop(func() { wasDeleted, err = node.watermarks.RestoreFile() }) {
+	for node.runOnLoop(func() { wasDeleted, err = node.restoreWatermarkFiles() }) {
 		if err != nil && !isErrorLogged {
 			node.config.Logger.Error("cannot restore the watermark file, so the next start will count as a reboot", "error", err)
 		} else if err == nil && wasDeleted {
@@ -49,10 +55,17 @@ func (node *Node) keepWatermarkFile() {
 	}
 }
 
+func (node *Node) restoreWatermarkFiles() (wasDeleted bool, err error) {
+	wasDeleted, err = node.watermarks.RestoreFile()
+	wasWitnessFileDeleted, witnessErr := node.witnessWatermarks.RestoreFile()
+	return wasDeleted || wasWitnessFileDeleted, errors.Join(err, witnessErr)
+}
+
 // RemoveWatermarks deletes the watermarks of a stopped cluster. Each node's next start then counts as a reboot.
 func RemoveWatermarks(directory string, cluster *topology.Cluster) (err error) {
 	for _, id := range cluster.ListNodes() {
-		err = errors.Join(err, disk.RemoveBootMemory(directory, formatWatermarkKey(cluster, id)))
+		key := formatWatermarkKey(cluster, id)
+		err = errors.Join(err, disk.RemoveBootMemory(directory, key), disk.RemoveBootMemory(directory, key+witnessKeySuffix))
 	}
 	return err
 }

@@ -22,6 +22,7 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 		scenario.WipeDisk(node)
 	}
 	for _, witness := range scenario.ListSiteNodes(1) {
+		scenario.Crash(witness)
 		scenario.WipeDisk(witness)
 		scenario.Start(witness)
 		scenario.RunFor(3 * time.Second)

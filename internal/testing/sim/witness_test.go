@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
 )
 
 func TestRestoredSiteHaltsDespiteAWitnessWithoutARecord(t *testing.T) {
@@ -413,6 +414,7 @@ func TestRestoreDoesNotUndoASuccession(t *testing.T) {
 	scenario.stopAndBackUp((*Simulator).Kill, remoteNodes)
 	for _, id := range remoteNodes[:2] {
 		scenario.Undrain(id)
+		clear(scenario.nodes[id].watermarks[:shard.GetWatermarkSize(scenario.cluster, id)]) // As on a node without replicas.
 	}
 	restoreOld()
 	scenario.startNodes(restoredNodes)

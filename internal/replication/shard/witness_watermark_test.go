@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+// Four nodes reboot on snapshots, so only the watermarks of node 4 know of the later commits.
+func TestSurvivingWatermarkOfAWitnessHaltsRestoredVoters(t *testing.T) {
+	for name, replaceDisk := range map[string]func(*testNode){
+		"damaged": (*testNode).corruptLastSegment,
+		"empty":   func(witness *testNode) { witness.fs = disk.NewMemoryFS() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startTestSite(t, 3, 2)
+			s.runFor(5 * reportInterval)
+			snapshots := s.cloneDisks()
+			s.runFor(2 * reportInterval)
+			s.restoreDisksAndRebootAllButLast(snapshots)
+			replaceDisk(s.nodes[4])
+			s.startAll()
+			s.requireNoLeader(2 * time.Second)
+		})
+	}
+}
+
+// The snapshot of node 3 is from its time as a witness, and it has had no report since its reboot.
+func TestSurvivingWatermarkOfAPromotedSpareHaltsRestoredVoters(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.runFor(2 * reportInterval)
+	snapshots := s.cloneDisks()
+	s.nodes[2].crash()
+	s.waitForVoters(20*time.Second, 0, 1, 3)
+	s.runFor(time.Second)
+	s.nodes[3].crash()
+	s.nodes[3].start()
+	s.runFor(2 * time.Second)
+	s.restoreDisksAndRebootAllButLast(snapshots)
+	s.startAll()
+	s.requireNoLeader(2 * time.Second)
+}
+
+func (s *testSite) cloneDisks() (snapshots []*disk.MemoryFS) {
+	for _, node := range s.nodes {
+		snapshots = append(snapshots, node.fs.Clone())
+	}
+	return snapshots
+}
+
+func (s *testSite) restoreDisksAndRebootAllButLast(snapshots []*disk.MemoryFS) {
+	for index, node := range s.nodes {
+		if index == len(s.nodes)-1 {
+			node.kill()
+		} else {
+			node.crash()
+		}
+		node.fs = snapshots[index]
+	}
+}
+
+// Released versions keep the file's birth time after these bytes. At another offset, a copy of the file would go unnoticed.
+func TestWatermarkSizeMatchesReleasedVersions(t *testing.T) {
+	if size := GetWatermarkSize(newTestCluster(3, 0, 3), 0); size != 3*128 {
+		t.Errorf("size=%d, expected 128 bytes for each of 3 shards", size)
+	}
+}
