@@ -14,7 +14,8 @@ The first version compared the record byte for byte, so a line end that an edito
 without a sync, and dropped the warning under `--json`. A model that reread the change found all three.
 Another then oversold with a cluster id that ends in a space, and with an empty record. Both sides are now trimmed, and an empty record counts as this cluster's.
 
-A record that was filled with NULs, or otherwise damaged, still looked like another cluster's, as a further review found. The record now has a checksum, and only an intact one of another cluster permits a bootstrap.
+A record that was filled with NULs, or otherwise damaged, still looked like another cluster's, as a further review found. The record now has a checksum in `bootstrapped.checksum`, and only an intact one of another cluster permits a bootstrap.
+With the checksum inside the record, as at first, a reviewer oversold with the command of `8cd837c`, which saw another cluster's id there.
 A dangling symbolic link is an error. The cost: before a new cluster is created beside an earlier version's record, that must be deleted.
 
 **Test.** `TestBootstrapCreatesTheShardsOnce`, which fails on a record of NULs without the checksum, and `TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap`. `TestKnownBugSecondBootstrapOnEmptyDirectories` is expected to fail.

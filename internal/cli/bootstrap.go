@@ -20,8 +20,10 @@ import (
 const (
 	// bootstrapRecordName is the file beside the configuration that holds the id of the cluster that has been created.
 	// Nodes on unmounted directories cannot know that.
-	bootstrapRecordName   = "bootstrapped"
-	bootstrapPollInterval = 200 * time.Millisecond
+	bootstrapRecordName = "bootstrapped"
+	// bootstrapChecksumSuffix names a separate file, because earlier commands compare the whole record with the id.
+	bootstrapChecksumSuffix = ".checksum"
+	bootstrapPollInterval   = 200 * time.Millisecond
 )
 
 func addBootstrapCommand(group *cobra.Command, flags *remoteFlags) {
@@ -63,7 +65,7 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	if recordErr == nil && file.Cluster.ID != cluster.ID {
 		recordErr = fmt.Errorf("--config=%q describes another cluster", configPath)
 	} else if recordErr == nil {
-		recordErr = config.ReplaceFile(recordPath, []byte(formatBootstrapRecord(cluster.ID)), 0o644)
+		recordErr = writeBootstrapRecord(recordPath, cluster.ID)
 	}
 	if recordErr != nil {
 		remote.command.PrintErrf("The bootstrap is not recorded, so never repeat it on unmounted directories: %v\n", recordErr)
@@ -71,10 +73,15 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	return status, nil
 }
 
-// formatBootstrapRecord prefixes a checksum, so that no damage turns the record into that of another cluster.
-func formatBootstrapRecord(clusterID string) string {
-	clusterID = strings.TrimSpace(clusterID)
-	return fmt.Sprintf("%08x %s", crc32.ChecksumIEEE([]byte(clusterID)), clusterID)
+func writeBootstrapRecord(recordPath, clusterID string) error {
+	if err := config.ReplaceFile(recordPath, []byte(clusterID), 0o644); err != nil {
+		return err
+	}
+	return config.ReplaceFile(recordPath+bootstrapChecksumSuffix, []byte(formatIDChecksum(clusterID)), 0o644)
+}
+
+func formatIDChecksum(clusterID string) string {
+	return fmt.Sprintf("crc32=%08x", crc32.ChecksumIEEE([]byte(strings.TrimSpace(clusterID))))
 }
 
 // mayRecordCluster is false only if recordPath does not exist, or is the intact record of a cluster other than clusterID.
@@ -83,9 +90,9 @@ func mayRecordCluster(recordPath, clusterID string) (bool, error) {
 		return false, nil
 	}
 	content, err := config.ReadText(recordPath)
-	record := strings.TrimSpace(string(content))
-	_, recordedID, _ := strings.Cut(record, " ")
-	return record != formatBootstrapRecord(recordedID) || record == formatBootstrapRecord(clusterID), err
+	checksum, _ := config.ReadText(recordPath + bootstrapChecksumSuffix) // Without it, the record counts as damaged.
+	recordedID := strings.TrimSpace(string(content))
+	return recordedID == strings.TrimSpace(clusterID) || strings.TrimSpace(string(checksum)) != formatIDChecksum(recordedID), err
 }
 
 // waitForShards returns the shards that do not serve, once there are none or ctx has ended.

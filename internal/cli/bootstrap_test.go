@@ -45,6 +45,10 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 	checkCommandLine(t, "pool create show 11"+urlFlag, true, "pool_exists")
 	stop()
 
+	if record := string(readTestFile(t, bootstrapRecordName)); record != "listen " {
+		t.Errorf("record=%q, expected only the cluster id, which earlier commands compare it with", record)
+	}
+
 	// After a reboot, only the command's record shows that this directory is the wrong one.
 	stop = startInProcessNode(t, serveLine+" --data-dir unmounted --watermark-dir "+t.TempDir())
 	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
@@ -65,9 +69,9 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 
 func TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap(t *testing.T) {
 	t.Chdir(t.TempDir())
-	const clusterID = "tickets-1"
-	intact := formatBootstrapRecord(clusterID)
-	expectedByContent := map[string]bool{formatBootstrapRecord("tickets-2"): false, intact: true, clusterID: true}
+	const clusterID, intact = "new", "tickets-1"
+	requireNoError(t, writeBootstrapRecord(bootstrapRecordName, intact))
+	expectedByContent := map[string]bool{intact: false, clusterID: true}
 	for index := range len(intact) {
 		expectedByContent[intact[:index]] = true
 		expectedByContent[intact[:index]+strings.Repeat("\x00", len(intact)-index)] = true
