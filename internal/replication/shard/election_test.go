@@ -89,3 +89,29 @@ func TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor(t *testing.T) {
 		t.Errorf("electionCount=%d, expected 1 and a new leader", count)
 	}
 }
+
+func TestLeaderWithAStalledWriteYieldsToSlowFollowers(t *testing.T) {
+	for _, maxDiskDelay := range []time.Duration{35 * time.Millisecond, 70 * time.Millisecond} {
+		s := startTestSite(t, 3, 0)
+		for _, node := range s.nodes {
+			node.maxDiskDelay = maxDiskDelay
+		}
+		s.runFor(3 * time.Second)
+		s.nodes[0].maxDiskDelay = time.Hour
+		s.waitUntil(2*time.Second, "node 1 or 2 leads shard 0", func() bool {
+			leader := s.findLeader(0)
+			return leader != nil && leader != s.nodes[0]
+		})
+	}
+}
+
+func TestEarlierSlowFlushExtendsNoReturnOfLeadership(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	host := s.nodes[0].host
+	leader := host.findReplica(0).supervisor
+	host.log.flushDuration = time.Second
+	hasStarted := leader.handOver(leader.selectSuccessor())
+	if timeout := leader.handOverDeadline - host.clock; !hasStarted || timeout > 3*handOverTimeout {
+		t.Errorf("hasStarted=%t timeout=%v, expected a hand-over of at most %v", hasStarted, timeout, 3*handOverTimeout)
+	}
+}

@@ -10,7 +10,7 @@ const (
 	// and the time between two hand-overs.
 	stableTicks = 10
 	// handOverTimeout is the time without progress of the successor after which a leader abandons a hand-over and
-	// proposes again. Slow commits extend it up to threefold, and slow flushes by the election backoff.
+	// proposes again. Slow commits extend it up to threefold.
 	handOverTimeout = 2 * tickInterval
 )
 
@@ -73,8 +73,10 @@ func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
 
 func (s *supervisor) resetHandOverTimer() {
 	r := s.replica
-	backoff := r.getElectionTimeout() - electionTimeout
-	s.handOverDeadline = r.host.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout) + backoff
+	s.handOverDeadline = r.host.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
+	if r.host.isDrained(r.id.getNode()) { // It must succeed however slow the site's flushes are.
+		s.handOverDeadline += r.getElectionTimeout() - electionTimeout
+	}
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
 }
 

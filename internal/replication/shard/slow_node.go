@@ -20,7 +20,7 @@ const (
 	// stalledWriteFactor replaces slowFactor when a single write is compared with the longest of a window.
 	stalledWriteFactor = 4
 	// maxSuccessorLatency excludes sites in which all nodes are so slow that a window holds few independent samples.
-	maxSuccessorLatency = 60 * time.Millisecond
+	maxSuccessorLatency = 120 * time.Millisecond
 )
 
 func isMuchHigher(latency, reference time.Duration) bool {
@@ -107,7 +107,7 @@ func (s *supervisor) shouldYieldTo(candidate *follower) bool {
 	if s.ownWrites.currentWait >= electionTimeout {
 		// One write is as late as a failed leader. Reports would be out of date, and a backoff would cost more than it saves.
 		writes := &candidate.writes
-		return s.ownWrites.currentWait > stalledWriteFactor*slices.Max(writes.samples[:]) && writes.summary.UpperQuartile < maxSuccessorLatency
+		return s.ownWrites.currentWait > stalledWriteFactor*slices.Max(writes.samples[:]) && writes.summary.UpperQuartile < electionTimeout
 	}
 	// An idle shard delays no request, so an election would gain nothing.
 	return s.ownWrites.idleTicks <= maxYieldIdleTicks && candidate.fasterSince != 0 &&
