@@ -12,6 +12,9 @@ more, and a hold from before one keeps the time that it then had left, on the mo
 A model that reviewed this showed that a backward jump before the forward one still made a hold early, or late. A leader now remembers both kinds, and uses the periods that contain the hold's
 time of grant. `TestHoldKeepsItsTTLAcrossBackwardAndForwardJumps` failed before.
 
+Another model that reviewed it showed that this left gaps. A new leader's slow clock could jump over an inherited hold's time of grant, which was then in no period, and a second
+forward jump expired the hold. Skipped times now belong to the next period. `TestInheritedHoldKeepsItsTTLAcrossTwoForwardJumps` failed before.
+
 The cost: a leader cannot tell a jump from a suspend that only its monotonic clock missed. If it still leads afterwards, its holds outlast `expires_at` by up to their
 remaining time. That delays a resale, while an early expiry refuses a buyer who may have paid. `TestStoredDirectoriesOpen` had used a jump to expire a hold, and now restarts the node at the later time.
 

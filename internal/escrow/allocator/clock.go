@@ -35,7 +35,9 @@ func (reading Time) getWallOffset() time.Duration {
 func (allocator *Allocator) getTimeToExpiry(record *ledger.Record) time.Duration {
 	wallOffset, grantedAtMillis := allocator.now.getWallOffset(), record.ExpiresAtMillis-record.TTLMillis
 	for index, jump := range allocator.wallJumps {
-		if grantedAtMillis <= jump.before.WallMillis && (index == 0 || grantedAtMillis >= allocator.wallJumps[index-1].after.WallMillis) {
+		// An earlier leader can have granted the hold at a time that the previous jump skipped.
+		previous := allocator.wallJumps[max(index-1, 0)]
+		if grantedAtMillis <= jump.before.WallMillis && (index == 0 || grantedAtMillis >= min(previous.before.WallMillis+1, previous.after.WallMillis)) {
 			wallOffset = min(wallOffset, jump.before.getWallOffset())
 		}
 	}

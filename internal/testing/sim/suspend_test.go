@@ -142,3 +142,20 @@ func TestHoldKeepsItsTTLAcrossBackwardAndForwardJumps(t *testing.T) {
 		scenario.expectUnits(0, 0)
 	}
 }
+
+// The new leader's first jump corrects a slow clock, and skips the hold's time of grant.
+func TestInheritedHoldKeepsItsTTLAcrossTwoForwardJumps(t *testing.T) {
+	t.Parallel()
+	const ttl = 20 * time.Second
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1)
+	home := scenario.GetCluster().GetOrigin(showPool)
+	hold := scenario.expectCode(protocol.CodeOK, 0, makeHold(scenario.MakeHomedID(home), 1, ttl))
+	scenario.Kill(scenario.GetLeader(home))
+	for _, offset := range []time.Duration{-time.Minute, 0, time.Hour} {
+		for _, id := range founders {
+			scenario.SetWallOffset(id, offset)
+		}
+		scenario.RunFor(2 * time.Second)
+	}
+	scenario.expectCode(protocol.CodeOK, scenario.GetLeader(home).GetIndex(), protocol.Request{Operation: protocol.OperationConfirm, ID: hold.Request.ID})
+}
