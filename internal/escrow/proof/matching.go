@@ -28,7 +28,9 @@ func (pool *Pool) GetReleaseRouter(now time.Duration) release.Router {
 	for _, current := range pool.subscribers {
 		roundTrip := pool.GetRoundTrip(current.Shard.GetSiteIndex())
 		router.InvalidationTime = max(router.InvalidationTime, roundTrip)
-		if !pool.isMember(current) && current.hasRecentHints(now) && !pool.tree.Peers.IsSuspected(current.Shard) {
+		// A resale of another site's release needs an overdraft, which a fallback broker cannot get.
+		isRemotePrimary := !pool.isMember(current) && pool.tree.IsPrimary(pool.name, current.Shard)
+		if isRemotePrimary && current.hasRecentHints(now) && !pool.tree.Peers.IsSuspected(current.Shard) {
 			if current.shortage.IsRateAtMembers {
 				roundTrip *= 2 // The release returns home before it goes to the member.
 			}

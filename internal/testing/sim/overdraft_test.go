@@ -69,3 +69,42 @@ func TestOverdraftRequestSurvivesFailover(t *testing.T) {
 	}
 	resale.finish()
 }
+
+// A fallback broker can get no overdraft, so the units that it grants must raise its site's count.
+func TestUnitsResoldByFallbackBrokerAreReleasedDuringLaterCut(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		const limit, ttl = 10, 14 * time.Second
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{5, 5}, MaxRoundTrip: 80 * time.Millisecond}, limit)
+		origin := scenario.GetCluster().GetOrigin(showPool)
+		broker := scenario.GetCluster().GetBroker(showPool, 1-origin.GetSiteIndex())
+		home := scenario.findDistantShard(broker)
+		grants := scenario.grantAll(origin, limit)
+		scenario.stopShard(broker)
+		scenario.RunFor(2 * time.Second)
+		for index, grant := range grants {
+			scenario.Schedule(3*time.Second+time.Duration(index)*100*time.Millisecond, func() {
+				scenario.submitAtHome(makeRelease(grant.Request.ID, "", 0), nil)
+			})
+		}
+		holds := selectCalls(scenario.runArrivals(time.Millisecond, 5*time.Second, func() *Call {
+			return scenario.submitAtHome(makeHold(scenario.MakeHomedID(home), 1, ttl), nil)
+		}), protocol.CodeOK)
+		scenario.require(len(holds) == limit, "holdCount=%d, expected %d", len(holds), limit)
+		for _, node := range scenario.ListSiteNodes(home.GetSiteIndex()) {
+			scenario.Start(node)
+		}
+		scenario.RunFor(7 * time.Second)
+
+		scenario.Partition(scenario.ListSiteNodes(home.GetSiteIndex()))
+		for _, hold := range holds[:limit/2] {
+			release := scenario.submitOnce(scenario.GetLeader(home), makeRelease(hold.Request.ID, "", 0))
+			scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
+		}
+		scenario.RunFor(ttl)
+		for _, hold := range holds[limit/2:] {
+			read := scenario.submitOnce(scenario.GetLeader(home), protocol.Request{Operation: protocol.OperationGetGrant, ID: hold.Request.ID})
+			scenario.require(read.Response.Grant.State == protocol.StateExpired, "%v, expected state=expired", read)
+		}
+		scenario.finish()
+	})
+}
