@@ -35,7 +35,7 @@ test-alerts:
 test-balancers: build
 	go test -tags balancers -count 1 ./tests/balancertest
 
-# Runs the procedures of docs/runbook.md and docs/deployment.md. Needs Linux and curl. The tests mostly wait.
+# Runs the procedures of docs/runbook.md and docs/deployment.md. Needs Linux, curl and rsync. The tests mostly wait.
 test-runbook: build
 	go test -tags runbook -count 1 -parallel 9 ./tests/runbooktest
 

@@ -59,6 +59,15 @@ func TestTokenRotation(t *testing.T) {
 	f.verifyRecovery()
 }
 
+func TestRevocationInALinkedTokensFileReachesTheNodes(t *testing.T) {
+	f := startFixture(t)
+	const readPool = "escrowd pool get show-1 --token-file private/reader.token"
+	f.requireResult(f.runAsOperator("escrowd token issue reader --role read >private/reader.token; copy_files"), 0)
+	f.waitForResult(readPool, 0)
+	f.requireResult(f.runAsOperator("mv credentials/tokens.toml private/; ln -s ../private/tokens.toml credentials/; escrowd token revoke reader; copy_files"), 0)
+	f.waitForResult(readPool, 5, "unauthorized")
+}
+
 func TestCertificateRenewalAndCAReplacement(t *testing.T) {
 	f := startFixture(t)
 	f.requireResult(f.runAsOperator("cp credentials/ca.pem old-ca.pem"), 0)

@@ -12,15 +12,12 @@ ssh() (
   eval "$command"
 )
 
-# rsync -R [--chown USER] FILE... HOST:DIRECTORY
+# rsync OPTIONS [--chown USER] FILE... HOST:DIRECTORY
 rsync() {
-  local destination=${*: -1} file target
-  [[ $1 == -R* && -d $HOST_ROOTS/${destination%%:*} ]] || return 255
+  local options=$1 destination=${*: -1}
+  [[ -d $HOST_ROOTS/${destination%%:*} ]] || return 255
   [[ $2 != --chown ]] || shift 2
-  for file in "${@:2:$#-2}"; do
-    target=$HOST_ROOTS/${destination/:/}$file
-    mkdir -p "${target%/*}" && cp -p "$file" "$target.new" && mv "$target.new" "$target" || exit
-  done
+  command rsync "$options" "${@:2:$#-2}" "$HOST_ROOTS/${destination/:/}"
 }
 
 # systemctl VERB [--now] UNIT
