@@ -40,11 +40,15 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 	tracked.dropSeparatedPeers()
 	simulator.contacts = append(simulator.contacts, tracked)
 	localWitnesses := simulator.listLocalWitnesses(id, nil)
+	reportedNodes := simulator.listLocalWitnesses(id, slices.Concat(simulator.listVoterSets(id)...))
 	simulator.Schedule(witnessDelay, func() {
 		simulator.contacts = simulator.contacts[1:]
 		if simulator.hasLeadership(id) && simulator.committed.getShard(id).term == term {
 			group.contactedWitnesses = localWitnesses
 			for _, peer := range tracked.peers {
+				if slices.Contains(reportedNodes, peer.node.id) && !slices.Contains(peer.node.recordedShards, id) {
+					peer.node.recordedShards = append(peer.node.recordedShards, id)
+				}
 				peer.node.informedIndexes[id], peer.node.watermarkedShards[id] = index, true
 				peer.node.outdatedShards = slices.DeleteFunc(peer.node.outdatedShards, func(outdated topology.ShardID) bool { return outdated == id })
 			}
@@ -98,6 +102,15 @@ func (simulator *Simulator) trackDrain(drained topology.NodeID) {
 	node.drainIndexes = map[topology.ShardID]uint64{}
 	for _, id := range simulator.cluster.ListShards() {
 		node.drainIndexes[id] = simulator.getGroup(id).status.AppliedIndex
+	}
+	if len(simulator.ListSiteNodes(drained.GetSiteIndex())) > maxFullyInformedSiteSize {
+		simulator.Schedule(maxLayoutDelay, func() { // An idle shard reports to its new witnesses too.
+			for _, id := range simulator.cluster.ListShards() {
+				if id.GetSiteIndex() == drained.GetSiteIndex() {
+					simulator.trackCommit(id, simulator.getGroup(id).status.AppliedIndex)
+				}
+			}
+		})
 	}
 	if node.process == nil {
 		return

@@ -50,6 +50,8 @@ type node struct {
 	outdatedShards []topology.ShardID
 	// watermarkedShards holds the shards that have had contact since the node's boot, and since the last drain in its site.
 	watermarkedShards map[topology.ShardID]bool
+	// recordedShards holds the shards of the node's site that have reported to this disk as a witness.
+	recordedShards []topology.ShardID
 	// drainIndexes holds the last commit of each shard before the node was drained.
 	drainIndexes map[topology.ShardID]uint64
 	// blockedActions wait while isDiskHung is set.
@@ -218,7 +220,7 @@ func (simulator *Simulator) BackUpDisk(id topology.NodeID) (restore func()) {
 	node := simulator.nodes[id]
 	backup, isCorrupted, informedIndexes := node.fs.Clone(), node.isCorrupted, maps.Clone(node.informedIndexes)
 	outdatedShards, original, wasRunning := slices.Clone(node.outdatedShards), node.fs, node.process != nil
-	replicas := maps.Clone(node.replicas)
+	replicas, recordedShards := maps.Clone(node.replicas), slices.Clone(node.recordedShards)
 	return func() {
 		simulator.recordFault("disk rollback", id)
 		node.outdatedShards = slices.Clone(outdatedShards)
@@ -227,11 +229,13 @@ func (simulator *Simulator) BackUpDisk(id topology.NodeID) (restore func()) {
 				if shard.GetSiteIndex() != id.GetSiteIndex() {
 					return node.watermarkedShards[shard] && !slices.Contains(outdatedShards, shard)
 				}
-				hasOldLog := replicas[shard] != nil && replicas[shard].appliedIndex < simulator.getGroup(shard).status.AppliedIndex
-				return !hasOldLog
+				hasOnlyOldLog := !slices.Contains(recordedShards, shard) &&
+					replicas[shard] != nil && replicas[shard].appliedIndex < simulator.getGroup(shard).status.AppliedIndex
+				return !hasOnlyOldLog
 			})
 		}
 		node.replaceDisk(backup.Clone())
+		node.recordedShards = slices.Clone(recordedShards)
 		node.isCorrupted, node.informedIndexes = isCorrupted, maps.Clone(informedIndexes)
 	}
 }
@@ -251,7 +255,7 @@ func (simulator *Simulator) BackUpDisks(ids []topology.NodeID) (restore func()) 
 
 func (node *node) replaceDisk(fs *disk.MemoryFS) {
 	node.stopProcess()
-	node.fs, node.hasReplacedDisk = fs, true
+	node.fs, node.hasReplacedDisk, node.recordedShards = fs, true, nil
 	clear(node.replicas)
 	clear(node.informedIndexes)
 	fs.SetFaults(node.diskFaults)

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -239,13 +240,15 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 		run.Start(id)
 	}
 	run.disaster.applyRemedy = func() {
+		// A shard that serves reports to the returned directories, so it has no reason to stall.
+		stoppedShards := slices.DeleteFunc(run.cluster.ListShards(), run.hasLeadership)
 		run.returnLatestDisks(ids, latestRestores)
 		for _, id := range unwitnessedShards { // These needed a vouch after a power loss even without the disaster.
 			for _, node := range run.ListSiteNodes(0) {
 				_ = run.Vouch(node, id) // A shard that serves refuses it.
 			}
 		}
-		for _, id := range run.cluster.ListShards() {
+		for _, id := range stoppedShards {
 			run.vouchIfRemedyOutdatedWitnesses(id, informedWitnesses[id])
 		}
 	}
@@ -259,7 +262,8 @@ func (run *sequenceRun) vouchIfRemedyOutdatedWitnesses(id topology.ShardID, info
 		return
 	}
 	for _, node := range run.ListSiteNodes(id.GetSiteIndex()) {
-		if run.Vouch(node, id) == nil {
+		// A stall for any other reason must stay a violation.
+		if status, _ := run.nodes[node].findReplica(id); strings.Contains(status.Problem, "have no record") && run.Vouch(node, id) == nil {
 			run.statistics[outdatedWitnessStatistic]++
 		}
 	}

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// The spare's backup is from its time as a voter, but also has the record from before that.
+func TestRestoredWitnessWithARecordPermitsNoStall(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 9000)
+	scenario.AddSpare(0)
+	scenario.grantAndWaitForReports()
+	scenario.Drain(2)
+	scenario.RunFor(10 * time.Second)
+	restoreWitness := scenario.BackUpDisk(3)
+	scenario.Undrain(2)
+	scenario.RunFor(40 * time.Second)
+	scenario.grantAndWaitForReports()
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	restoreWitness()
+	scenario.startNodes(scenario.ListSiteNodes(0))
+	scenario.require(scenario.canConfirmDisks(0), "canConfirmDisks=false, expected true")
+	scenario.WaitForCommits("the witness has a record and its watermark", 0)
+}
+
+func TestDrainsBesideAnIdleLeaderPermitNoStall(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{10}}, 9000)
+	scenario.grantAndWaitForReports()
+	scenario.RunFor(20 * time.Second)
+	scenario.Drain(3)
+	scenario.Drain(4)
+	scenario.RunFor(10 * time.Second)
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.Kill(5)
+	scenario.startNodes(founders)
+	scenario.require(scenario.canConfirmDisks(0), "canConfirmDisks=false, expected true")
+	scenario.WaitForCommits("the new witnesses have had reports", 0)
+}
+
+func (scenario *scenario) grantAndWaitForReports() {
+	scenario.RunFor(time.Second)
+	scenario.grantAtShard(0, 1)
+	scenario.RunFor(3 * time.Second)
+}
