@@ -127,5 +127,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // A run has a small heap and allocates fast.
+	// The parallel tests of large clusters would otherwise take over 50 GB.
+	debug.SetMemoryLimit(20 << 30)
 	m.Run()
 }
