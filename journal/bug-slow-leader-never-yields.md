@@ -10,3 +10,9 @@
 Without any limit, `TestStallsCauseNoElection` had an election.
 
 **Test.** `TestLeaderWithAStalledWriteYieldsToSlowFollowers` fails without the fix.
+
+## Still open: needless yields on erratic disks
+
+The same model gave every disk a random 0 to 400 or 800 ms per write, under sparse load. Leaders changed in 0 of 6 runs before the second write, in 3 of 7 with it, and in 2 of 7 after the fix above, when a grant waited up to 10 s.
+One flush probably exceeds four times a follower's few samples. Giving a yield the [longer timeout](bug-hand-over-loop.md) too left changes in 2 of 8 runs, and a wait of 7.9 s.
+The lower limit is worse, since one slow disk then stops a shard. `TestKnownBugEquallySlowDisksCauseYieldsUnderSparseLoad` is expected to fail.

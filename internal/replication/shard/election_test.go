@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func TestElectionTimeoutFollowsMessageGaps(t *testing.T) {
@@ -107,11 +108,36 @@ func TestLeaderWithAStalledWriteYieldsToSlowFollowers(t *testing.T) {
 
 func TestEarlierSlowFlushExtendsNoReturnOfLeadership(t *testing.T) {
 	s := startTestSite(t, 3, 0)
-	host := s.nodes[0].host
+	s.setDrained(0, true)
+	s.runFor(time.Second)
+	host := s.nodes[1].host
 	leader := host.findReplica(0).supervisor
 	host.log.flushDuration = time.Second
-	hasStarted := leader.handOver(leader.selectSuccessor())
-	if timeout := leader.handOverDeadline - host.clock; !hasStarted || timeout > 3*handOverTimeout {
-		t.Errorf("hasStarted=%t timeout=%v, expected a hand-over of at most %v", hasStarted, timeout, 3*handOverTimeout)
+	for nodeIndex, expectsBackoff := range map[int]bool{0: false, 2: true} {
+		leader.handOverTarget = s.nodes[nodeIndex].host.findReplica(0).id
+		leader.resetHandOverTimer()
+		if timeout := leader.handOverDeadline - host.clock; (timeout > 3*handOverTimeout) != expectsBackoff {
+			t.Errorf("nodeIndex=%d: timeout=%v, but expectsBackoff=%t", nodeIndex, timeout, expectsBackoff)
+		}
 	}
+}
+
+// One flush exceeds four times the few samples of a follower.
+func TestKnownBugEquallySlowDisksCauseYieldsUnderSparseLoad(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected no election", func(t *testing.T) {
+		s := startTestSite(t, 3, 0)
+		s.writeInterval = time.Second
+		before := s.countElections()
+		for range 20 {
+			for _, maxDiskDelay := range []time.Duration{time.Millisecond, 400 * time.Millisecond} {
+				for _, node := range s.nodes {
+					node.maxDiskDelay = maxDiskDelay
+				}
+				s.runFor(20 * time.Second)
+			}
+			if count := s.countElections() - before; count > 0 {
+				t.Fatalf("time=%v electionCount=%d, expected no election", s.now, count)
+			}
+		}
+	})
 }

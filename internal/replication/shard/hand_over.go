@@ -74,7 +74,8 @@ func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
 func (s *supervisor) resetHandOverTimer() {
 	r := s.replica
 	s.handOverDeadline = r.host.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
-	if r.host.isDrained(r.id.getNode()) { // It must succeed however slow the site's flushes are.
+	// A return to the preferred node starts only while commits are fast, so a slow flush is then out of date.
+	if s.handOverTarget.getNode() != r.shard.GetPreferredNode() || r.host.isDrained(r.id.getNode()) {
 		s.handOverDeadline += r.getElectionTimeout() - electionTimeout
 	}
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
