@@ -16,6 +16,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/transport/emulation"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 const (
@@ -64,9 +65,7 @@ func newTestNetwork(tb testing.TB, options networkOptions) *testNetwork {
 	for siteIndex := range options.siteCount {
 		site := topology.Site{Name: fmt.Sprint("site", siteIndex), ShardCount: options.nodesPerSite}
 		for index := range options.nodesPerSite {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			network.requireNoError(err)
-			tb.Cleanup(func() { _ = listener.Close() })
+			listener := apitest.Listen(tb, &topology.Node{})
 			network.listeners[topology.MakeNodeID(siteIndex, index)] = listener
 			name, address := fmt.Sprintf("%s-%d", site.Name, index), listener.Addr().String()
 			site.Nodes = append(site.Nodes, topology.Node{Name: name, Host: name, ClientAddress: address, PeerAddress: address})

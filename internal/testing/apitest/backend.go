@@ -71,8 +71,28 @@ func Listen(t testing.TB, node *topology.Node) net.Listener {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
+	reservePort(t, listener)
 	node.ClientAddress, node.PeerAddress = listener.Addr().String(), "127.0.0.1:1"
 	return listener
+}
+
+// reservePort holds one connection of listener until the test ends. After a test closes the listener, the kernel
+// would otherwise give its port to a concurrent test, which would receive the dials to the stopped node.
+func reservePort(t testing.TB, listener net.Listener) {
+	t.Helper()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { dialed.Close() })
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = accepted.(*net.TCPConn).SetLinger(0) // TIME_WAIT would hold the port for a minute more.
+		accepted.Close()
+	})
 }
 
 // Server is the part of httpapi.Server that Serve uses.
