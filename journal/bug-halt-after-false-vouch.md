@@ -19,6 +19,8 @@ Every node sees the same in both.
 | A durable `diverged` state that answers no poll | It misses a voter that first returns with the restart. It would also silence the first latest directory that returns after an undetected restore |
 | A command that overrides a halt | It is a new procedure, and must erase the evidence at every voter and witness |
 
-The runbook says to empty a doubtful voter before it starts.
+The runbook said to empty a doubtful voter before it starts. A model that reviewed the procedure on real processes found that the voter's watermark survives that, and halts even a serving shard.
+Since [witness records have watermarks](bug-restored-witness-unnoticed.md), an emptied witness does the same to a shard without a leader. That is kept, because the same evidence stops an oversell.
+The runbook now also says to reboot both, which avoided the halt in the review's runs.
 
-**Test.** `TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk` is expected to fail.
+**Tests.** `TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk` and `TestKnownBugEmptiedWitnessHaltsAShardAfterAFalseVouch` are expected to fail.

@@ -27,3 +27,6 @@ A model that reviewed the fix showed both of these losses on real processes.
   After a reverted upgrade, the earlier version erased the file. The witness watermarks now have a second file (`TestWatermarkSizeMatchesReleasedVersions`).
 - **Surviving watermarks were still ignored** for a copied or damaged record, on an empty directory, and on a spare that had become a voter since its snapshot. Each now contradicts the voters.
   The model had checked only what a witness confirms. `TestSurvivingWatermarkOfAWitnessHaltsRestoredVoters` and `TestSurvivingWatermarkOfAPromotedSpareHaltsRestoredVoters` fail without the change.
+
+A second review found that a former replica's watermark then halted a healthy shard at a plain restart, if a vouch had given its grants up. A later report now supersedes it
+(`TestReportOfALaterTermSupersedesAFormerReplicasWatermark`). The model has no former replicas, so only tests cover both rules. An emptied witness [can still halt](bug-halt-after-false-vouch.md) such a shard.

@@ -71,7 +71,10 @@ func (h *Host) checkWitnessWatermark(record witnessRecord) {
 	loaded, isRemote := decodeWatermark(slot), record.Shard.GetSiteIndex() != h.config.Node.GetSiteIndex()
 	synced := loaded.getEvidence()
 	if r := h.findReplica(record.Shard); !isRemote && (r == nil || r.phase == phaseRemoved) {
-		synced = synced.merge(h.loadWatermark(record.Shard).getEvidence()) // The node may have been a voter since, and those get no reports.
+		// The node may have been a voter since its last report. If that report is later, a vouch may have given the replica up.
+		if former := h.loadWatermark(record.Shard); !former.Committed.isBefore(loaded.Committed) {
+			synced = synced.merge(former.getEvidence())
+		}
 	}
 	latest := own.merge(synced)
 	// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.

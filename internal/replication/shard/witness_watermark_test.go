@@ -80,3 +80,20 @@ func TestEachShardHasItsOwnWitnessWatermarkSlot(t *testing.T) {
 		}
 	}
 }
+
+// The node was emptied after a vouch that lost its grants. Their commit point would halt the shard at each restart.
+func TestReportOfALaterTermSupersedesAFormerReplicasWatermark(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	witness := s.nodes[3]
+	lost := witness.host.witness.getRecord(0).getWatermark()
+	lost.Committed.Index, lost.Records.Length = lost.Committed.Index+1e6, lost.Records.Length+1e9
+	s.nodes[0].kill()
+	s.waitForCommit(2*time.Second, 0)
+	s.nodes[0].start()
+	s.runFor(2 * reportInterval)
+	witness.host.writeWatermark(0, &lost)
+	witness.kill()
+	witness.start()
+	s.runFor(2 * reportInterval)
+	s.waitForCommit(2*time.Second, 0)
+}

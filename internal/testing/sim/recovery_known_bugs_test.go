@@ -292,3 +292,28 @@ func (scenario *scenario) killTwoWitnessesAndAVoter() {
 		scenario.RunFor(20 * time.Second)
 	}
 }
+
+// journal/bug-halt-after-false-vouch.md explains why the watermark must count.
+func TestKnownBugEmptiedWitnessHaltsAShardAfterAFalseVouch(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "halted", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 9000)
+		scenario.AddSpare(0)
+		scenario.RunFor(3 * time.Second)
+		restoreOld := scenario.BackUpDisks(founders)
+		scenario.grantAtShard(0, 5)
+		scenario.RunFor(witnessDelay)
+		scenario.WipeDisk(3)
+		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		restoreOld()
+		scenario.startNodes(founders)
+		scenario.RunFor(time.Second)
+		for _, id := range founders {
+			_ = scenario.Vouch(id, 0) // WaitUntil reports a refusal.
+		}
+		scenario.WaitUntil("shard 0 has a leader", progressDelay, func() bool { return scenario.hasLeadership(0) })
+		scenario.stopAndBackUp((*Simulator).Kill, founders)
+		scenario.startNodes(scenario.ListSiteNodes(0))
+		scenario.WaitForCommits("the witness has an empty directory", 0)
+	})
+}
