@@ -27,7 +27,7 @@ type Pool struct {
 	Held int64 `json:"held"`
 	// Available counts only the units of the shards that answer, unless Complete is set.
 	Available int64 `json:"available"`
-	// Complete is false if some shards' figures are missing, old or inconsistent.
+	// Complete is false if some shards' figures are missing or old.
 	Complete bool `json:"complete"`
 }
 

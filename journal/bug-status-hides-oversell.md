@@ -11,15 +11,17 @@ the excess is real and a complete status shows it.
 
 | Option | Verdict |
 | --- | --- |
-| Show every sum | Ordinary resales of a sold-out pool would look oversold |
+| Show every sum, or mark an excess as incomplete | Ordinary resales of a sold-out pool would look oversold or incomplete |
 | Audit after each excess | Every node would load every shard during a sell-out |
 | Believe an excess that persists | A steady flow of units from one site to another causes a steady excess |
 | Compare the totals of two consecutive sums | Sound, but the first read would wait for a second refresh |
 
-That still capped an unproven excess and called it complete, which was wrong for 3 s after an oversold pool's rights had moved. A correct pool can have the same
-readings, so no figure is certain: such a status is now incomplete. An incomplete status stays capped, and the audit clamps no `allocated`.
+**Limit.** An oversold pool still shows `allocated` equal to `limit` for 3 s after rights have moved, and while its status is incomplete: a correct pool can have the same readings then.
+The audit clamps no `allocated`. `TestKnownBugStatusShowsOversellWhileRightsMove` shows both.
 
-**Cost.** One byte per reading, and no message. A correct pool is sometimes incomplete, and `pool get` then exits with 4. On nine processes in three sites, 18 buyers
-kept a pool of 300 expiring holds sold out, and 1 of 403 reads was incomplete.
+**Failed attempt.** Marking an unproven excess as incomplete was implemented and undone. With expiring holds it marked 1 of 403 reads of a correct pool. But a model that reviewed it
+resold one site's releases in another, 10 a second: a quarter of that site's reads were incomplete, and `pool get` exited with 4. That is worse than a capped figure after a disaster.
+
+**Cost.** One byte per reading, and no message.
 
 **Tests.** `TestStatusExceedsTheLimitOnlyForAProvenOversell` and `TestSlowListShowsNoFalseOversell`; `TestCreditIsRecentAfterATransferOrALeaderChange` in the simulator.

@@ -27,7 +27,7 @@ const exitCodeHelp = `Exit codes:
   6  a complete audit does not balance`
 
 var (
-	errIncomplete = errors.New("the result is incomplete: some shards did not answer, or their figures are inconsistent")
+	errIncomplete = errors.New("the result is incomplete: some shards did not answer")
 	errDegraded   = errors.New("the cluster is degraded")
 	errNodeNeeded = errors.New("the cluster may still need it")
 	errUnbalanced = errors.New("the audit does not balance")

@@ -627,7 +627,7 @@ components:
         available:
           allOf: [{$ref: "#/components/schemas/Units"}]
           description: limit - allocated, but at least 0, if complete is true. Otherwise only the units of the shards that answer.
-        complete: {type: boolean, description: "False if some shards' figures are missing, old or inconsistent."}
+        complete: {type: boolean, description: False if some shards' figures are missing or old.}
     Audit:
       type: object
       additionalProperties: false

@@ -180,8 +180,8 @@ func TestStatusExceedsTheLimitOnlyForAProvenOversell(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 				cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{Pool: "show", Limit: 10, Allocated: 10})
 				cluster.setCounters(cluster.selectRemoteShard("show", 0), protocol.PoolCounters{Pool: "show", Allocated: 3, HasRecentCredit: hasRecentCredit})
-				if status := read(New(cluster.makeBackend(0))); status != (PoolStatus{Name: "show", Limit: 10, Allocated: allocated, Complete: !hasRecentCredit}) {
-					t.Errorf("%s, has_recent_credit=%t: got status=%+v, expected allocated=%d and complete=%t", name, hasRecentCredit, status, allocated, !hasRecentCredit)
+				if status := read(New(cluster.makeBackend(0))); status != (PoolStatus{Name: "show", Limit: 10, Allocated: allocated, Complete: true}) {
+					t.Errorf("%s, has_recent_credit=%t: got status=%+v, expected allocated=%d", name, hasRecentCredit, status, allocated)
 				}
 			})
 		}

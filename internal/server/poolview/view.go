@@ -26,7 +26,7 @@ type PoolStatus struct {
 	Held      int64
 	// Available is Limit - Allocated, but at least 0, if Complete is set, and otherwise the rights of the shards that answer.
 	Available int64
-	// Complete is false if some shards' figures are missing or more than one second old, may lack a completed release, or exceed Limit without proof.
+	// Complete is false if some shards' figures are missing or more than one second old, or may lack a completed release.
 	Complete bool
 }
 
@@ -134,8 +134,8 @@ func (view *View) readSites(readings []reading, pool string, notBefore time.Time
 func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool, readDuration time.Duration) PoolStatus {
 	complete = complete && !sum.HadDetachedHandoff
 	limit, allocated := max(getLimit(&sum, complete), 0), max(sum.Allocated, 0)
-	if isConsistent := complete && !sum.HasRecentCredit && readDuration < protocol.RecentCreditInterval; !isConsistent && allocated > limit {
-		complete = false // The excess may or may not be real.
+	if isConsistent := complete && !sum.HasRecentCredit && readDuration < protocol.RecentCreditInterval; !isConsistent {
+		allocated = min(allocated, limit)
 	}
 	available := max(limit-allocated, 0)
 	if !complete {
