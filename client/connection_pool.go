@@ -65,7 +65,7 @@ func (pool *ConnectionPool) measureHandshakes(ctx context.Context) context.Conte
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		TLSHandshakeStart: func() { startedAt.Store(new(time.Now())) },
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
-			if err == nil {
+			if err == nil && ctx.Err() == nil { // An abandoned dial may have waited for a paused node.
 				pool.handshakeDuration.Store(int64(time.Since(*startedAt.Load())))
 			}
 		},

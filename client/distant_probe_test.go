@@ -37,6 +37,15 @@ func TestProbeTimesOutEachRoundTripOfANewConnection(t *testing.T) {
 
 // Behind a nearby TCP proxy, the TLS handshake also waits for the proxy's own connection.
 func TestProbeAllowsForTheObservedHandshake(t *testing.T) {
+	checkProbeAfterHandshake(t, minProbeTimeout*6/5, time.Minute, net.ErrClosed)
+}
+
+func TestHandshakeWithAPausedNodeDoesNotDisableProbes(t *testing.T) {
+	checkProbeAfterHandshake(t, 3*minProbeTimeout, time.Minute, context.DeadlineExceeded)
+	checkProbeAfterHandshake(t, minProbeTimeout*6/5, minProbeTimeout, context.DeadlineExceeded)
+}
+
+func checkProbeAfterHandshake(t *testing.T, handshakeDuration, callTimeout time.Duration, expected error) {
 	synctest.Test(t, func(t *testing.T) {
 		client := newClient(Config{}, nil)
 		defer client.Close()
@@ -47,15 +56,16 @@ func TestProbeAllowsForTheObservedHandshake(t *testing.T) {
 			}))
 			trace.ConnectDone("tcp", "", nil)
 			trace.TLSHandshakeStart()
-			time.Sleep(minProbeTimeout * 6 / 5)
+			time.Sleep(handshakeDuration)
 			trace.TLSHandshakeDone(tls.ConnectionState{}, nil)
 			return nil, net.ErrClosed
 		}
 		transports.probes.DialContext = transports.calls.DialContext
-		client.readLayout(t.Context(), "https://127.0.0.1", time.Minute)
-		if err := client.probeNode(t.Context(), "https://127.0.0.1", minProbeTimeout); !errors.Is(err, net.ErrClosed) {
-			t.Errorf("got err=%v, expected the probe to outlast its handshake", err)
+		client.readLayout(t.Context(), "https://127.0.0.1", callTimeout)
+		time.Sleep(handshakeDuration)
+		if err := client.probeNode(t.Context(), "https://127.0.0.1", minProbeTimeout); !errors.Is(err, expected) {
+			t.Errorf("handshakeDuration=%v, callTimeout=%v: got err=%v, expected %v", handshakeDuration, callTimeout, err, expected)
 		}
-		time.Sleep(minProbeTimeout)
+		time.Sleep(handshakeDuration)
 	})
 }

@@ -41,7 +41,7 @@ func (client *Client) probeNode(ctx context.Context, baseURL string, timeout tim
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
-	handshakeTimeout := max(timeout, 2*time.Duration(client.connections.handshakeDuration.Load())) // A TCP proxy adds its own round trip.
+	handshakeTimeout := max(timeout, 2*min(timeout, time.Duration(client.connections.handshakeDuration.Load()))) // A TCP proxy adds its own round trip.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		ConnectDone:      func(string, string, error) { timer.Reset(handshakeTimeout) },
 		TLSHandshakeDone: func(tls.ConnectionState, error) { timer.Reset(timeout) },
