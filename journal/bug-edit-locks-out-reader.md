@@ -7,6 +7,7 @@
 **Cause.** The new file lacked the old one's ACL. An editor other than root also could not keep another owner, or a group of which it was no member, and that error was ignored.
 
 **Fix.** The ACL is copied on Linux. The edit is refused if the mode gives read access only through an owner or group that cannot be kept. A warning would let a script take the revocation for done.
+The first version assumed that a file's owner is in its group, as another reviewing model found. That is now looked up.
 
 **Cost.** An operator needs root to replace another user's private file.
 

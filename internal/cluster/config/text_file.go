@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -63,11 +65,23 @@ func copyOwnership(previous *syscall.Stat_t, file *os.File) error {
 	if err := syscall.Stat(file.Name(), &current); err != nil || previous.Mode&syscall.S_IROTH != 0 {
 		return err
 	}
-	if isGroupReadable := previous.Mode&syscall.S_IRGRP != 0; isGroupReadable && current.Gid != previous.Gid || !isGroupReadable && current.Uid != previous.Uid {
+	isGroupReadable := previous.Mode&syscall.S_IRGRP != 0
+	if isGroupReadable && current.Gid != previous.Gid || current.Uid != previous.Uid && (!isGroupReadable || !hasGroupAccess(previous.Uid, previous.Gid)) {
 		return fmt.Errorf("this user cannot keep its uid=%d and gid=%d, which its readers need with mode=%#o; run the command as root, or change the file's ownership",
 			previous.Uid, previous.Gid, previous.Mode&0o777)
 	}
 	return nil
+}
+
+// hasGroupAccess reports whether userID is root or a member of groupID. An unlisted user, as in a container, counts
+// as a member only of the group with its own id.
+func hasGroupAccess(userID, groupID uint32) bool {
+	account, err := user.LookupId(fmt.Sprint(userID))
+	if userID == 0 || err != nil {
+		return userID == 0 || userID == groupID
+	}
+	groupIDs, _ := account.GroupIds() // After an error, the edit is refused.
+	return slices.Contains(groupIDs, fmt.Sprint(groupID))
 }
 
 // resolveLinks returns path itself if no file is there yet.

@@ -44,10 +44,11 @@ func TestEditIsRefusedIfAReaderWouldLoseAccess(t *testing.T) {
 		mode      os.FileMode
 		isRefused bool
 	}{
-		"private file of another user": {[]int{ownerID}, ownerID, 0o600, true},
-		"owner outside the group":      {nil, editorID, 0o640, true},
-		"private file of the editor":   {nil, editorID, 0o600, false},
-		"public file":                  {nil, ownerID, 0o644, false},
+		"private file of another user":  {[]int{ownerID}, ownerID, 0o600, true},
+		"owner outside the group":       {nil, editorID, 0o640, true},
+		"private file of the editor":    {nil, editorID, 0o600, false},
+		"other owner outside the group": {[]int{ownerID}, ownerID - 1, 0o660, true},
+		"public file":                   {nil, ownerID, 0o644, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			err := editAsMemberOf(t, test.groups, test.userID, test.mode)
