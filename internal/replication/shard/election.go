@@ -59,13 +59,15 @@ func (r *replica) recordLeaderContact(leader memberID) {
 }
 
 // resetElectionTimer waits for a full timeout.
-func (r *replica) resetElectionTimer() { r.setElectionTimer(r.getElectionTimeout()) }
+func (r *replica) resetElectionTimer() {
+	r.setElectionTimer(r.getElectionTimeout(r.host.log.sustainedFlushDuration))
+}
 
 // getElectionTimeout includes the backoff, which lets an election finish on disks that need longer than
 // electionTimeout to sync a vote.
-func (r *replica) getElectionTimeout() time.Duration {
+func (r *replica) getElectionTimeout(flushDuration time.Duration) time.Duration {
 	failedCount := max(r.election.campaignCount-1, 0)
-	timeout := max(electionTimeout<<min(failedCount, maxBackoffShift), voteFlushCount*r.host.log.flushDuration)
+	timeout := max(electionTimeout<<min(failedCount, maxBackoffShift), voteFlushCount*flushDuration)
 	return min(timeout, electionTimeout<<maxBackoffShift)
 }
 
@@ -79,7 +81,9 @@ func (r *replica) cancelBackoff() {
 	}
 }
 
-func (r *replica) isBackingOff() bool { return r.getElectionTimeout() > electionTimeout }
+func (r *replica) isBackingOff() bool {
+	return r.getElectionTimeout(r.host.log.sustainedFlushDuration) > electionTimeout
+}
 
 // repeatVoteRequests keeps a lost request or vote from costing the whole backoff. The term must be durable.
 func (r *replica) repeatVoteRequests() {

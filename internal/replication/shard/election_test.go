@@ -122,6 +122,19 @@ func TestEarlierSlowFlushExtendsNoReturnOfLeadership(t *testing.T) {
 	}
 }
 
+func TestOneStalledFlushExtendsNoElectionTimeout(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	s.runFor(time.Second)
+	node := s.nodes[1]
+	node.maxDiskDelay = time.Minute
+	s.waitUntil(3*time.Minute, "a stalled flush has ended", func() bool { return node.host.log.flushDuration > time.Second })
+	r := node.host.findReplica(0)
+	r.resetElectionTimer() // As when the vote that awaited this flush is sent.
+	if timeout := r.election.deadline - node.host.clock; timeout > time.Second {
+		t.Errorf("timeout=%v, expected at most 1s", timeout)
+	}
+}
+
 // One flush exceeds four times the few samples of a follower.
 func TestKnownBugEquallySlowDisksCauseYieldsUnderSparseLoad(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected no election", func(t *testing.T) {

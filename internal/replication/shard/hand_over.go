@@ -76,7 +76,7 @@ func (s *supervisor) resetHandOverTimer() {
 	s.handOverDeadline = r.host.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
 	// A return to the preferred node starts only while commits are fast, so a slow flush is then out of date.
 	if s.handOverTarget.getNode() != r.shard.GetPreferredNode() || r.host.isDrained(r.id.getNode()) {
-		s.handOverDeadline += r.getElectionTimeout() - electionTimeout
+		s.handOverDeadline += r.getElectionTimeout(r.host.log.flushDuration) - electionTimeout
 	}
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
 }

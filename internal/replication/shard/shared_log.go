@@ -33,6 +33,8 @@ type sharedLog struct {
 	syncCount uint64
 	// flushDuration is that of the last flush. It estimates a peer's, for the timeouts that await one.
 	flushDuration time.Duration
+	// sustainedFlushDuration is the shorter of the last two, so that one stall of this disk delays no election.
+	sustainedFlushDuration time.Duration
 
 	// checkpointOffset and checkpointTime are appendedOffset and Host.clock when the last checkpoint round began.
 	checkpointOffset int
@@ -100,8 +102,9 @@ func (h *Host) measureFlush() {
 		h.log.syncCount, h.log.syncTime = count, h.clock
 	}
 	if h.log.hasProgressed {
-		h.log.flushDuration = h.clock - h.log.progressTime
-		h.log.pacer.recordLatency(h.log.flushDuration / storage.WritesPerFlush)
+		duration := h.clock - h.log.progressTime
+		h.log.flushDuration, h.log.sustainedFlushDuration = duration, min(duration, h.log.flushDuration)
+		h.log.pacer.recordLatency(duration / storage.WritesPerFlush)
 		h.log.progressTime, h.log.hasProgressed = h.clock, false
 	}
 }
