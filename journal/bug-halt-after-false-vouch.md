@@ -23,4 +23,5 @@ The runbook said to empty a doubtful voter before it starts. A model that review
 Since [witness records have watermarks](bug-restored-witness-unnoticed.md), an emptied witness does the same to a shard without a leader. That is kept, because the same evidence stops an oversell.
 The runbook now also says to reboot both, which avoided the halt in the review's runs.
 
-**Tests.** `TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk` and `TestKnownBugEmptiedWitnessHaltsAShardAfterAFalseVouch` are expected to fail.
+**Tests.** `TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk`, `TestKnownBugEmptiedWitnessHaltsAShardAfterAFalseVouch` and
+`TestKnownBugEmptiedVoterHaltsAServingShardAfterAFalseVouch` are expected to fail. `TestEmptiedAndRebootedVoterHaltsNoShardAfterAFalseVouch` checks the runbook's advice.

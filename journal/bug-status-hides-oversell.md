@@ -17,7 +17,7 @@ the excess is real and a complete status shows it.
 | Compare the totals of two consecutive sums | Sound, but the first read would wait for a second refresh |
 
 **Limit.** An oversold pool still shows `allocated` equal to `limit` for 3 s after rights have moved, and while its status is incomplete: a correct pool can have the same readings then.
-The audit clamps no `allocated`. `TestKnownBugStatusShowsOversellWhileRightsMove` shows both.
+The audit clamps no `allocated`. `TestKnownBugStatusShowsOversellWhileRightsMove` and `TestKnownBugIncompleteStatusHidesAnOversell` show the two cases.
 
 **Failed attempt.** Marking an unproven excess as incomplete was implemented and undone. With expiring holds it marked 1 of 403 reads of a correct pool. But a model that reviewed it
 resold one site's releases in another, 10 a second: a quarter of that site's reads were incomplete, and `pool get` exited with 4. That is worse than a capped figure after a disaster.

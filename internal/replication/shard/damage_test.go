@@ -376,15 +376,16 @@ func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
 	}
 }
 
-func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
-	s := startSiteWithLongLog(t)
+// damageLastFrameOfTwoWALs returns a stopped site. Only nodes 0 and 1 synced the row "hold", which committed at index.
+func damageLastFrameOfTwoWALs(t *testing.T) (s *testSite, index uint64) {
+	s = startSiteWithLongLog(t)
 	s.nodes[2].crash()
 	s.runFor(time.Second)
 	s.writeInterval = 0
 	s.runFor(time.Second)
 	leader := s.nodes[0]
 	r := leader.host.findReplica(0)
-	index := r.state.applied.Index + 1
+	index = r.state.applied.Index + 1
 	leader.runOnLoop(leader.host, func() { r.leadership.PutRow("hold", []byte{1}) })
 	s.waitUntil(time.Second, "the write has committed", func() bool { return r.state.applied.Index == index })
 	damagedCount := 0
@@ -401,6 +402,11 @@ func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
 		t.Fatalf("damagedCount=%d, expected 2", damagedCount)
 	}
 	s.model.isDivergenceAllowed = true
+	return s, index
+}
+
+func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
+	s, index := damageLastFrameOfTwoWALs(t)
 	s.startAll()
 	if s.runFor(5 * time.Second); s.findLeader(0) != nil {
 		t.Fatalf("the shard has a leader without an intact copy of index=%d", index)
@@ -410,6 +416,23 @@ func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
 			t.Errorf("node=%d has mark=%d, expected markDamaged", node.id, mark)
 		}
 	}
+}
+
+// Without wal.bounds, a damaged last frame equals a torn write.
+func TestKnownBugTwoWALsWithoutLastFrameAndBoundsLoseACommit(t *testing.T) {
+	knownbug.ExpectFailure(t, "the leader lacks the committed row", func(t *testing.T) {
+		s, index := damageLastFrameOfTwoWALs(t)
+		for _, node := range s.nodes[:2] {
+			node.requireNoError(node.fs.Remove("wal.bounds"))
+		}
+		s.startAll()
+		s.runFor(5 * time.Second)
+		if leader := s.findLeader(0); leader != nil {
+			if _, hasRow := leader.host.CloneCommittedRows(0).Get("hold"); !hasRow {
+				t.Errorf("the leader lacks the committed row of index=%d", index)
+			}
+		}
+	})
 }
 
 func TestPowerLossOfAllNodesDuringFlushesMarksNoDisk(t *testing.T) {

@@ -317,3 +317,39 @@ func TestKnownBugEmptiedWitnessHaltsAShardAfterAFalseVouch(t *testing.T) {
 		scenario.WaitForCommits("the witness has an empty directory", 0)
 	})
 }
+
+// The spare replaces node 2, whose watermark outlives its directory.
+func TestKnownBugEmptiedVoterHaltsAServingShardAfterAFalseVouch(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "but no voter holds it", func(t *testing.T) { checkEmptiedVoterAfterFalseVouch(t, (*Simulator).Kill) })
+}
+
+func TestEmptiedAndRebootedVoterHaltsNoShardAfterAFalseVouch(t *testing.T) {
+	t.Parallel()
+	checkEmptiedVoterAfterFalseVouch(t, (*Simulator).Crash)
+}
+
+func checkEmptiedVoterAfterFalseVouch(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
+	scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 9000)
+	scenario.AddSpare(0)
+	scenario.RunFor(3 * time.Second)
+	scenario.Kill(3) // It must get no report of the grants, or the vouch is refused.
+	scenario.Kill(1)
+	for range 20 {
+		scenario.grantAtShard(0, 5)
+	}
+	scenario.Crash(0)
+	stopNode(scenario.Simulator, 2)
+	scenario.WipeDisk(0)
+	scenario.startNodes([]topology.NodeID{0, 1, 3})
+	scenario.RunFor(3 * time.Second)
+	for _, id := range founders[:2] {
+		_ = scenario.Vouch(id, 0) // WaitUntil reports a refusal.
+	}
+	scenario.WaitUntil("shard 0 has a leader", progressDelay, func() bool { return scenario.hasLeadership(0) })
+	scenario.RunFor(20 * time.Second)
+	scenario.WipeDisk(2)
+	scenario.Start(2)
+	scenario.RunFor(5 * time.Second)
+	scenario.WaitForCommits("the replaced voter has an empty directory", 0)
+}
