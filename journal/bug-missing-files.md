@@ -23,7 +23,7 @@ successor has caught up. A tombstone keeps the quarantined files too: the same m
 segment. Writing the bounds at start would give one too, if an operator returns an unconverted node to the previous build, which does not
 maintain them. They are first written after the first frame.
 
-**Cost.** One more synced block per 100 ms while a replicated node writes, and before it retires segments. No commit waits for it, so the loss
-of only the last 100 ms of a WAL still looks like a torn tail. At 2,000 grants/s on three nodes, neither waits nor CPU changed beyond the noise.
+**Cost.** One more synced block per 100 ms while a replicated node writes, and before it retires segments. No commit waited for it, so the loss
+of only the last 100 ms of a WAL looked like a torn tail, until [every flush saved the bounds](bug-damaged-wal-tails.md). At 2,000 grants/s on three nodes, neither waits nor CPU changed beyond the noise.
 
 **Tests.** `TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered` and `TestWALReportsTheLossOfAnyUsedSegment`.

@@ -10,6 +10,6 @@
 so it also gets twice the time of a call's latest one. A model that reviewed this found that a handshake with a paused node then delayed later failovers by 4 s.
 The allowance is now at most twice the timeout, and abandoned dials do not count (`TestHandshakeWithAPausedNodeDoesNotDisableProbes`).
 
-**Cost.** A paused node is noticed one round trip later. A round trip of over 500 ms still costs a retry.
+**Cost.** A paused node is noticed one round trip later. A round trip of over 500 ms still costs a retry, which masks a refused deletion (`TestKnownBugProbeCancelsTheFirstAttemptAtADistantNode`).
 
 **Tests.** `TestProbeTimesOutEachRoundTripOfANewConnection` and `TestProbeAllowsForTheObservedHandshake` fail without the fix.
