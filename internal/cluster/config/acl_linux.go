@@ -8,15 +8,15 @@ import (
 )
 
 // copyACL gives file the access control list of path, if that has one.
-func copyACL(path string, file *os.File) error {
+func copyACL(path string, file *os.File) (hasACL bool, err error) {
 	const attribute, maxAttributeSize = "system.posix_acl_access", 64 << 10
 	value := make([]byte, maxAttributeSize)
 	size, err := unix.Getxattr(path, attribute, value)
 	if errors.Is(err, unix.ENODATA) || errors.Is(err, errors.ErrUnsupported) {
-		return nil
+		return false, nil
 	}
 	if err == nil {
 		err = unix.Setxattr(file.Name(), attribute, value[:size], 0)
 	}
-	return os.NewSyscallError("copy "+attribute, err)
+	return true, os.NewSyscallError("copy "+attribute, err)
 }

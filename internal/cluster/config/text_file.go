@@ -41,7 +41,8 @@ func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	}
 	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after an error.
 	if previous := new(syscall.Stat_t); syscall.Stat(path, previous) == nil {
-		if err := errors.Join(copyACL(path, file.File), copyOwnership(previous, file.File)); err != nil {
+		hasACL, err := copyACL(path, file.File)
+		if err := errors.Join(err, copyOwnership(previous, file.File, hasACL)); err != nil {
 			return fmt.Errorf("%s is unchanged: %w", path, err)
 		}
 	}
@@ -52,7 +53,7 @@ func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 }
 
 // copyOwnership fails if the owner or the group of previous cannot be kept, and would no longer be able to read file.
-func copyOwnership(previous *syscall.Stat_t, file *os.File) error {
+func copyOwnership(previous *syscall.Stat_t, file *os.File, hasACL bool) error {
 	// Only root may give a file away, and only to a user of its namespace (EINVAL). A member of its group can keep that.
 	err := file.Chown(int(previous.Uid), int(previous.Gid))
 	if err != nil {
@@ -66,7 +67,8 @@ func copyOwnership(previous *syscall.Stat_t, file *os.File) error {
 		return err
 	}
 	isGroupReadable := previous.Mode&syscall.S_IRGRP != 0
-	if isGroupReadable && current.Gid != previous.Gid || current.Uid != previous.Uid && (!isGroupReadable || !hasGroupAccess(previous.Uid, previous.Gid)) {
+	// With an ACL, the group's bits are only a mask, so they do not show that its members can read.
+	if isGroupReadable && current.Gid != previous.Gid || current.Uid != previous.Uid && (!isGroupReadable || hasACL || !hasGroupAccess(previous.Uid, previous.Gid)) {
 		return fmt.Errorf("this user cannot keep its uid=%d and gid=%d, which its readers need with mode=%#o; run the command as root, or change the file's ownership",
 			previous.Uid, previous.Gid, previous.Mode&0o777)
 	}

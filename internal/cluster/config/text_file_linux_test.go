@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,10 @@ func editAsMemberOf(t *testing.T, groups []int, userID int, mode os.FileMode) er
 	if err := os.Chown(editedName, userID, ownerID); err != nil {
 		t.Skipf("the test needs root: %v", err)
 	}
+	return replaceAsMemberOf(groups)
+}
+
+func replaceAsMemberOf(groups []int) error {
 	result := make(chan error)
 	go func() {
 		runtime.LockOSThread() // The thread ends with the goroutine, and its credentials with it.
@@ -73,4 +78,13 @@ func TestEditKeepsTheACL(t *testing.T) {
 	if _, err := unix.Getxattr(editedName, attribute, actual); replaceErr != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("got acl=%x and err=%v, expected %x", actual, errors.Join(replaceErr, err), expected)
 	}
+	t.Run("owner that the group's entry excludes", func(t *testing.T) {
+		t.Setenv("TMPDIR", ".")
+		if err := errors.Join(os.Chmod(".", 0o777), os.Chown(editedName, ownerID, ownerID)); err != nil {
+			t.Skipf("the test needs root: %v", err)
+		}
+		if err := replaceAsMemberOf([]int{ownerID}); err == nil || !strings.Contains(err.Error(), "cannot keep its uid") {
+			t.Errorf("got err=%v, expected a refusal", err)
+		}
+	})
 }
