@@ -1,4 +1,4 @@
-# A byte order mark inside a CA bundle hides a certificate (open)
+# A byte order mark inside a CA bundle hides a certificate
 
 **Found by** a model that tested the operator's tools, on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Only a file's leading mark is removed. `pem.Decode` skips a block whose `BEGIN` does not start a line, and so does the count of blocks in `readPEMBlocks`.
 
-**Not fixed.** It was found too late for a change. Removing every mark before decoding should fix it, but was not tried.
+**Fix.** Every mark in a CA file or a key pair counts as a line break.
 
-**Test.** `TestKnownBugByteOrderMarkInsideABundleHidesACertificate` is expected to fail.
+**Test.** `TestBundleOfFilesWithByteOrderMarksKeepsEveryCertificate` fails without the fix.

@@ -145,7 +145,7 @@ func (authority *Authority) VerifyCertificate(path, nodeName string) error {
 }
 
 func loadKeyPair(path string) (tls.Certificate, error) {
-	content, err := config.ReadText(path)
+	content, err := readPEMText(path)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -218,8 +218,14 @@ func LoadClientAuthorities(path string) (*x509.CertPool, error) {
 	return pool, nil
 }
 
-func readPEMBlocks(path string) (blocks []*pem.Block, err error) {
+// readPEMText also removes the byte order marks of concatenated files, each of which would hide the block after it.
+func readPEMText(path string) ([]byte, error) {
 	content, err := config.ReadText(path)
+	return bytes.ReplaceAll(content, []byte("\ufeff"), []byte("\n")), err
+}
+
+func readPEMBlocks(path string) (blocks []*pem.Block, err error) {
+	content, err := readPEMText(path)
 	if err != nil {
 		return nil, err
 	}
