@@ -9,6 +9,7 @@
 **Fix.** The ACL is copied on Linux. The edit is refused if the mode gives read access only through an owner or group that cannot be kept. A warning would let a script take the revocation for done.
 The first version assumed that a file's owner is in its group, as another reviewing model found. That is now looked up.
 A third found that the group bits of a file with an ACL are its mask, so such a file must keep its owner.
+A fourth found that a file without an ACL inherited its directory's default, which is now removed, and that an ACL can exclude a group from a file that others may read.
 
 **Cost.** An operator needs root to replace another user's private file.
 

@@ -63,7 +63,7 @@ func copyOwnership(previous *syscall.Stat_t, file *os.File, hasACL bool) error {
 		return err
 	}
 	var current syscall.Stat_t
-	if err := syscall.Stat(file.Name(), &current); err != nil || previous.Mode&syscall.S_IROTH != 0 {
+	if err := syscall.Stat(file.Name(), &current); err != nil || previous.Mode&syscall.S_IROTH != 0 && !hasACL {
 		return err
 	}
 	isGroupReadable := previous.Mode&syscall.S_IRGRP != 0

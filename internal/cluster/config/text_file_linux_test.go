@@ -78,13 +78,26 @@ func TestEditKeepsTheACL(t *testing.T) {
 	if _, err := unix.Getxattr(editedName, attribute, actual); replaceErr != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("got acl=%x and err=%v, expected %x", actual, errors.Join(replaceErr, err), expected)
 	}
+	t.Run("file without one in a directory with a default", func(t *testing.T) {
+		const path = "nested/" + editedName
+		t.Setenv("TMPDIR", "nested")
+		if err := errors.Join(os.Mkdir("nested", 0o700), os.WriteFile(path, nil, 0o600),
+			unix.Setxattr("nested", "system.posix_acl_default", expected, 0), ReplaceFile(path, nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := unix.Getxattr(path, attribute, nil); !errors.Is(err, unix.ENODATA) {
+			t.Errorf("got err=%v, expected no ACL", err)
+		}
+	})
 	t.Run("owner that the group's entry excludes", func(t *testing.T) {
 		t.Setenv("TMPDIR", ".")
 		if err := errors.Join(os.Chmod(".", 0o777), os.Chown(editedName, ownerID, ownerID)); err != nil {
 			t.Skipf("the test needs root: %v", err)
 		}
-		if err := replaceAsMemberOf([]int{ownerID}); err == nil || !strings.Contains(err.Error(), "cannot keep its uid") {
-			t.Errorf("got err=%v, expected a refusal", err)
+		for _, mode := range []os.FileMode{0o640, 0o644} {
+			if err := errors.Join(os.Chmod(editedName, mode), replaceAsMemberOf([]int{ownerID})); err == nil || !strings.Contains(err.Error(), "cannot keep its uid") {
+				t.Errorf("mode=%#o: got err=%v, expected a refusal", mode, err)
+			}
 		}
 	})
 }
