@@ -9,3 +9,6 @@
 **Fix.** Every mark in a CA file or a key pair counts as a line break.
 
 **Test.** `TestBundleOfFilesWithByteOrderMarksKeepsEveryCertificate` fails without the fix.
+
+**Still open.** A reviewing model joined a file in UTF-8 and one in UTF-16, and the second is ignored in either order. No fix was tried.
+`TestKnownBugBundleOfMixedEncodingsHidesACertificate` shows it.

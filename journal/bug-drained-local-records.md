@@ -29,3 +29,5 @@ A remote witness can pass its record on, because a restore of the shard's site d
 
 **Tests.** `TestKnownBugOnlyRecordIsOnADrainedNode` and `TestKnownBugDrainedLocalWitnessesPassNoRecordOn` show the stalls. A vouch ends them, and so does an undrain
 (`TestUndrainEndsTheStallAfterLocalWitnessesWereDrained`).
+
+Seed 6004746 fails with the same status: two voters had rebooted, and the only undrained witness was new. The oracle does not permit that stall, and was not widened for it.

@@ -27,3 +27,6 @@ The masked codes break no promise: the outcome is unknown, and the documents say
 
 **Tests.** `TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent` and `TestSavedRefusalOfARaiseIsFinalAfterAnUndecidedAttempt` fail without the fix.
 Both scenarios that showed the bug passed one run each with it.
+
+**Still open.** A model that repeated the promise check saw one creation of a deleted pool get `503` in a failover, where a decided response is promised.
+The refusal could be false, so it stays masked. `TestKnownBugCreationOfADeletedPoolIsUndecidedAfterAFailover` shows it.
