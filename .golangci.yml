@@ -4,6 +4,7 @@ run:
     - balancers
     - failpoints
     - runbook
+    - upgrade
 linters:
   default: standard
   enable:
@@ -38,9 +39,9 @@ linters:
         raft:
           files:
             - "$all"
-            - "!**/internal/replication/**"
+            - "!**/internal/replication/raftnode/**"
           deny:
-            - { pkg: go.etcd.io/raft, desc: only replication uses the Raft library }
+            - { pkg: go.etcd.io/raft, desc: only raftnode uses the Raft library }
         base:
           files:
             - "**/internal/base/**"
@@ -78,6 +79,13 @@ linters:
             - { pkg: github.com/escrowd/escrowd/internal/escrow, desc: not a lower layer }
             - { pkg: github.com/escrowd/escrowd/internal/engine, desc: not a lower layer }
             - { pkg: github.com/escrowd/escrowd/internal/server, desc: not a lower layer }
+        recovery:
+          files:
+            - "**/internal/replication/group/**"
+            - "**/internal/replication/recovery/**"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/storage, desc: the rules of recovery do no I/O }
+            - { pkg: github.com/escrowd/escrowd/internal/replication/raftnode, desc: the rules of recovery do not drive Raft }
         engine:
           files:
             - "**/internal/engine/**"
@@ -91,6 +99,8 @@ linters:
             - "**/internal/escrow/transfer/**"
             - "!$test"
           deny:
+            - { pkg: github.com/escrowd/escrowd/internal/cluster/affinity, desc: safety must not depend on tuning policy }
+            - { pkg: github.com/escrowd/escrowd/internal/escrow/rate, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/broker, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/proof, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/release, desc: safety must not depend on tuning policy }
@@ -102,11 +112,18 @@ linters:
             - "!$test"
           deny:
             - { pkg: github.com/escrowd/escrowd/client, desc: nodes share only package api with the client }
+        api:
+          files:
+            - "**/api/*.go"
+            - "!$test"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal, desc: the public types depend on no other package }
         client:
           files:
             - "**/client/*.go"
-            - "!$test" # Exception: client still imports cluster/protocol.
+            - "!$test"
           deny:
+            - { pkg: github.com/escrowd/escrowd/internal/cluster/protocol, desc: the client imports no peer protocol }
             - { pkg: github.com/escrowd/escrowd/internal/storage, desc: the client depends only on the public API }
             - { pkg: github.com/escrowd/escrowd/internal/escrow, desc: the client depends only on the public API }
             - { pkg: github.com/escrowd/escrowd/internal/replication, desc: the client depends only on the public API }

@@ -2,7 +2,7 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './build/*' -not -path './node_modules/*'))
 
-.PHONY: build test promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook model lint lint-js generate
+.PHONY: build test promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
@@ -38,6 +38,10 @@ test-balancers: build
 # Runs the procedures of docs/runbook.md and docs/deployment.md. Needs Linux, curl and rsync. The tests mostly wait.
 test-runbook: build
 	go test -tags runbook -count 1 -parallel 9 ./tests/runbooktest
+
+# Upgrades a cluster under load to a synthetic next release, and rolls it back. Needs Linux.
+test-upgrade:
+	go test -tags upgrade -count 1 ./tests/upgradetest
 
 # Needs spin and a C compiler.
 model:

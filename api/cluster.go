@@ -3,13 +3,15 @@ package api
 // Cluster is the layout of a cluster, and one node's view of it.
 type Cluster struct {
 	ID string `json:"id"`
-	// Node names the node that answered. Links and Replicas are its own.
+	// Node names the node that responded. Links and Replicas are its own.
 	Node     string    `json:"node"`
 	Sites    []Site    `json:"sites"`
 	Nodes    []Node    `json:"nodes"`
 	Shards   []Shard   `json:"shards"`
 	Links    []Link    `json:"links"`
 	Replicas []Replica `json:"replicas"`
+	// MapVersion is the newest version of the cluster map whose shards are known to have started serving.
+	MapVersion uint32 `json:"map_version,omitzero"`
 }
 
 // Site is a region.
@@ -36,10 +38,12 @@ type Shard struct {
 	Site   string `json:"site"`
 	Index  int    `json:"index"`
 	Leader string `json:"leader"`
-	// Term is 0 if the answering node has heard of no leader. Leader is then the preferred node.
+	// Term is 0 if the responding node has heard of no leader. Leader is then the preferred node.
 	Term uint64 `json:"term"`
-	// LeaderMissing is set if the answering node finds no leader now. Leader is then the last known one.
+	// LeaderMissing is set if the responding node finds no leader now. Leader is then the last known one.
 	LeaderMissing bool `json:"leader_missing"`
+	// MapVersion is the version of the cluster map that added the shard, or 0 for an initial one.
+	MapVersion uint32 `json:"map_version,omitzero"`
 }
 
 // Link is the path between two nodes.

@@ -29,6 +29,8 @@ type ClusterStatus struct {
 	Shards   []ShardStatus `json:"shards"`
 	Links    []Link        `json:"links"`
 	Replicas []Replica     `json:"replicas"`
+	// ClusterVersion is the highest that a responding node has saved. It selects the formats that nodes write.
+	ClusterVersion int `json:"cluster_version"`
 	// Findings is empty if the cluster is healthy. Those that stop sales come first.
 	Findings []Finding `json:"findings"`
 }
@@ -39,6 +41,9 @@ type NodeStatus struct {
 	State string `json:"state"`
 	// Version is that of the node's build, or "" if the node is unreachable.
 	Version string `json:"version"`
+	// MinClusterVersion and MaxClusterVersion are the range that the build supports, or 0 if the node is unreachable.
+	MinClusterVersion int `json:"min_cluster_version,omitzero"`
+	MaxClusterVersion int `json:"max_cluster_version,omitzero"`
 }
 
 // ShardStatus is a shard and its state. Its Leader is "" unless a responding node leads it.

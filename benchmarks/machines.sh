@@ -16,8 +16,8 @@ set -euo pipefail
 : "${ESCROWD:=bin/escrowd}" "${ESCROWD_SERVER:=$ESCROWD}" "${PATHFLOOR:=bin/pathfloor}"
 : "${DATA_DIRECTORY:=/var/tmp/escrowd-trial}" "${OUTPUT_DIRECTORY:=trial-output}"
 : "${SCALE:=1}" "${PARTS_PER_HOST:=1}" "${NODES_PER_HOST:=1}" "${ROUTING:=adaptive}" "${FLOOR_CLIENT_COUNT:=42}"
-# FAULT is KILL or STOP, which one server of the hot site gets 8 s into the traffic, or the seconds for which one
-# server in ten stops after every 100 ms.
+# FAULT is KILL or STOP, which one server of the hot site gets from 8 s into the traffic to its end, or the seconds
+# for which one server in ten stops after every 100 ms.
 : "${FAULT:=}"
 # SERVER_ENVIRONMENT holds assignments such as GOMAXPROCS=1. BOOTSTRAP=false is for a baseline without that command.
 # AUDIT_DURING_TRAFFIC=true repeats the audit of every pool for as long as the traffic lasts.
@@ -70,6 +70,7 @@ inject_fault() {
     [[ $site == "${sites[0]}" && $host_index == 3 ]] || return 0
     sleep_until $((TRAFFIC_OFFSET + 8))
     kill -s "$FAULT" "$@"
+    [[ $FAULT == KILL ]] || { sleep_until "$traffic_end_offset" && kill -s CONT "$@"; }
     ;;
   *)
     ((host_index % 10 == 3)) || return 0

@@ -12,7 +12,7 @@ import (
 )
 
 // startAffinityFixture returns two sites of twelve shards on three hosts, once the streams to fra's six brokers are open.
-func startAffinityFixture(t *testing.T, respond answerFunc) *fixture {
+func startAffinityFixture(t *testing.T, respond respondFunc) *fixture {
 	cluster := apitest.NewCluster(12, "fra", "nyc")
 	cluster.Sites[0].BrokerCount = 6
 	for index := range cluster.Sites[0].Nodes {
@@ -64,11 +64,11 @@ func TestIDsNameBrokersAndNeedNoOtherStream(t *testing.T) {
 	}
 }
 
-func TestOneResultFromOwnSiteWidensItsPool(t *testing.T) {
+func TestOneResultFromOwnSiteSpreadsItsPool(t *testing.T) {
 	t.Parallel()
 	fixture := startAffinityFixture(t, func(topology.NodeID, protocol.Request) protocol.Response {
 		response := responseOK
-		response.Width = 6
+		response.Routing.IsSpread = true
 		return response
 	})
 	for pool, id := range map[string]string{"local": "@fra/0:a", "remote": "@nyc/0:a"} {
@@ -80,9 +80,9 @@ func TestOneResultFromOwnSiteWidensItsPool(t *testing.T) {
 	if expected := `{"id":"@fra/0:b","pool":"relayed","quantity":1,"outcome":"granted"}`; err != nil || string(response.Body) != expected {
 		t.Fatalf("body=%s, err=%v, expected %s", response.Body, err, expected)
 	}
-	for pool, isWide := range map[string]bool{"local": true, "relayed": true, "remote": false, "unused": false} {
-		if shardCount := fixture.countSelectedShards(pool); shardCount > 1 != isWide {
-			t.Errorf("pool=%s has ids at shardCount=%d, expected isWide=%t", pool, shardCount, isWide)
+	for pool, isSpread := range map[string]bool{"local": true, "relayed": true, "remote": false, "unused": false} {
+		if shardCount := fixture.countSelectedShards(pool); shardCount > 1 != isSpread {
+			t.Errorf("pool=%s has ids at shardCount=%d, expected isSpread=%t", pool, shardCount, isSpread)
 		}
 	}
 }

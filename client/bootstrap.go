@@ -8,7 +8,7 @@ import (
 
 const bootstrapInterval = 200 * time.Millisecond
 
-// Bootstrap creates the shards of a new cluster, and waits until they serve. It changes nothing in a cluster that has
+// Bootstrap creates new and added shards, and waits until they serve. It changes nothing in a cluster that has
 // them. With an error, it returns the last status that it read.
 func (client *Client) Bootstrap(ctx context.Context) (BootstrapStatus, error) {
 	var last BootstrapStatus
@@ -17,6 +17,8 @@ func (client *Client) Bootstrap(ctx context.Context) (BootstrapStatus, error) {
 		if _, err := client.executeCall(ctx, call{method: http.MethodPost, path: "/v1/cluster/bootstrap", output: &status}); err != nil {
 			return last, err
 		}
+		// After a failed attempt the call goes to other nodes, which may not have loaded an added shard yet.
+		status.Complete = status.Complete && status.MapVersion >= client.router.table.Load().layout.GetMapVersion()
 		if last = status; last.Complete {
 			return last, nil
 		}

@@ -14,6 +14,14 @@ import (
 	"crypto/tls"
 	"math"
 	"math/rand/v2"
+<<<<<<< HEAD
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	"net/http"
+=======
+	"net"
+	"net/http"
+	"runtime"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"slices"
 	"strconv"
 	"strings"
@@ -45,8 +53,10 @@ type Config struct {
 	TLS *tls.Config
 	// Connections replaces TLS for a program that reloads its CA file, or has many clients. Close leaves it open.
 	Connections *ConnectionPool
+	// DialStream opens the TCP connection of each stream. The default is a net.Dialer.
+	DialStream func(ctx context.Context, network, address string) (net.Conn, error)
 	// ReturnOverload makes a call return ErrOverloaded at once, so that the caller can shed the load. By
-	// default it is retried until its context ends.
+	// default it is retried until its context ends, unless thousands of calls already wait in a sustained overload.
 	ReturnOverload bool
 }
 
@@ -62,8 +72,15 @@ type Client struct {
 
 	connections     *ConnectionPool
 	ownsConnections bool
+<<<<<<< HEAD
 	httpTarget      atomic.Pointer[httpTarget]
 	httpFallback    atomic.Pointer[httpTarget]
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	httpNodeIndex   atomic.Uint32
+=======
+	dialSocket      func(ctx context.Context, network, address string) (net.Conn, error)
+	httpNodeIndex   atomic.Uint32
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	httpRetries     *retryQueue
 
 	// lifetime ends at Close.
@@ -97,7 +114,7 @@ func newClient(config Config, endpoints []string) *Client {
 		client.connections, client.ownsConnections = NewConnectionPool(config.TLS), true
 	}
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
-	client.httpRetries = newRetryQueue(1)
+	client.httpRetries, client.dialSocket = newRetryQueue(1), config.DialStream
 	return client
 }
 
@@ -118,8 +135,16 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 		subsetOffset = rand.Uint64N(1 << 16)
 	}
 	client.router, err = newRouter(client, cluster, !hasNodeEndpoint(ctx, client.endpoints, result.baseURL, cluster), int(subsetOffset))
+<<<<<<< HEAD
 	if err == nil {
 		usedLink := client.router.table.Load().endpointLinks[endpointIndex]
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if err == nil {
+		usedLink := client.router.table.Load().endpointLinks[slices.Index(client.endpoints, result.baseURL)]
+=======
+	if err == nil && len(client.router.balancerLinks) == 0 { // A load balancer may select another node for the next connection.
+		usedLink := client.router.table.Load().endpointLinks[slices.Index(client.endpoints, result.baseURL)]
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		usedLink.node.Store(client.router.findNode(cluster.Node))
 		client.leaveIsolatedNode(ctx, cluster, len(client.endpoints)) // A command asks only the nodes that it was given.
 	}
@@ -128,10 +153,12 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 
 func (client *Client) runTicker(canChangeSite bool) {
 	for client.sleepUnlessEnded(client.lifetime, tickInterval) {
+		// A timer's goroutine skips the run queue, in which the readers of a saturated process wait with their results.
+		runtime.Gosched()
 		for _, link := range client.router.table.Load().links {
 			link.handleTick()
 		}
-		for _, selector := range client.router.selectors {
+		for _, selector := range client.router.table.Load().selectors {
 			selector.handleTick()
 		}
 		if canChangeSite {
@@ -143,10 +170,28 @@ func (client *Client) runTicker(canChangeSite bool) {
 
 func (client *Client) refreshLayout() {
 	for client.sleepUnlessEnded(client.lifetime, drawBackoff(layoutInterval, layoutInterval, 0)) {
+<<<<<<< HEAD
 		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
 		if cluster, err := client.GetCluster(ctx); err == nil {
 			client.router.updateNodes(cluster)
 			client.leaveIsolatedNode(ctx, cluster, math.MaxInt)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
+		if cluster, err := client.GetCluster(ctx); err == nil {
+			client.router.updateNodes(cluster)
+		}
+		if client.httpNodeIndex.Load() != 0 {
+			if _, err := client.exchangeJSON(ctx, client.endpoints[0], call{method: http.MethodGet, path: "/readyz", output: &struct{}{}}); err == nil {
+				client.httpNodeIndex.Store(0)
+			}
+=======
+		ctx, cancel := context.WithTimeout(client.lifetime, layoutTimeout)
+		_ = client.readLayout(ctx) // The known layout stays valid.
+		if client.httpNodeIndex.Load() != 0 {
+			if _, err := client.exchangeJSON(ctx, client.endpoints[0], call{method: http.MethodGet, path: "/readyz", output: &struct{}{}}); err == nil {
+				client.httpNodeIndex.Store(0)
+			}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 		cancel()
 		client.restoreHTTPTarget(client.lifetime)
@@ -158,7 +203,7 @@ func (client *Client) Close() {
 	client.endLifetime()
 	client.httpRetries.removeLimit()
 	if client.router != nil {
-		for _, shard := range slices.Concat(client.router.shards...) {
+		for _, shard := range slices.Concat(client.router.table.Load().shards...) {
 			shard.retries.removeLimit()
 		}
 	}

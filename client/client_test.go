@@ -16,7 +16,7 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
-func TestConcurrentCallsReachTheirNodeAndGetTheirOwnAnswers(t *testing.T) {
+func TestConcurrentCallsReachTheirNodeAndGetTheirOwnResponses(t *testing.T) {
 	layout := apitest.NewCluster(3, "fra", "nyc")
 	fixture := startFixture(t, noNode, func(node topology.NodeID, request protocol.Request) protocol.Response {
 		// Replayed marks a call that missed its node, as one may after a spurious timeout. An id
@@ -86,28 +86,28 @@ func TestPausedNodeIsAvoidedUntilItResumes(t *testing.T) {
 		return protocol.Response{Code: protocol.CodeOK, Released: int64(node)}
 	})
 	ctx := makeContext(t)
-	getAnsweringNode := func() topology.NodeID {
+	getRespondingNode := func() topology.NodeID {
 		release, err := fixture.client.Release(ctx, client.ReleaseRequest{GrantID: fixture.makeID(1)})
 		if err != nil {
 			t.Fatal(err)
 		}
 		return topology.NodeID(release.Released)
 	}
-	// Only the first call waits for the silence timeout; 20 such waits would take 6 s.
+	// Only the first call waits for the response timeout; 20 such waits would take 6 s.
 	startedAt := time.Now()
 	for range 20 {
-		getAnsweringNode()
+		getRespondingNode()
 	}
 	if elapsed := time.Since(startedAt); elapsed > 3*time.Second {
 		t.Errorf("the calls took %s", elapsed)
 	}
 	fixture.resume()
-	for getAnsweringNode() != pausedNode {
+	for getRespondingNode() != pausedNode {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
 
-func TestOnlyUndecidedAnswersAreRetried(t *testing.T) {
+func TestOnlyUndecidedResponsesAreRetried(t *testing.T) {
 	for code, expected := range map[protocol.Code]error{
 		protocol.CodeOverloaded:        nil,
 		protocol.CodeTimeout:           nil,

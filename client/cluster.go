@@ -15,7 +15,7 @@ func (client *Client) GetCluster(ctx context.Context) (Cluster, error) {
 }
 
 // Vouch declares the named node's disk current for a stalled shard, so that the shard resumes
-// without its silent replica. If that disk is older than an acknowledged write, the write is lost
+// without its unresponsive replica. If that disk is older than an acknowledged write, the write is lost
 // and a pool can be oversold.
 func (client *Client) Vouch(ctx context.Context, nodeName, shard string) error {
 	cluster, err := client.GetCluster(ctx)

@@ -18,8 +18,8 @@ import (
 )
 
 // startSecuredNode returns the endpoints of a one-node cluster.
-func startSecuredNode(t *testing.T, created apitest.Credentials, answer func(protocol.Request) protocol.Response) []string {
-	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Answer: answer}
+func startSecuredNode(t *testing.T, created apitest.Credentials, respond func(protocol.Request) protocol.Response) []string {
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Respond: respond}
 	listener := apitest.Listen(t, backend.Cluster.GetNode(0))
 	apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler), Credentials: created.Store}), listener)
 	return []string{"https://" + listener.Addr().String()}

@@ -25,7 +25,7 @@ func (client *Client) dialStream(url string, timeout time.Duration) (conn *lines
 	}
 	var refusal error
 	dialer := ws.Dialer{
-		Timeout: timeout, TLSConfig: client.connections.current.Load().tlsConfig, Header: ws.HandshakeHeaderHTTP(request.Header),
+		NetDial: client.dialSocket, Timeout: timeout, TLSConfig: client.connections.current.Load().tlsConfig, Header: ws.HandshakeHeaderHTTP(request.Header),
 		OnHeader: func(key, value []byte) error {
 			if strings.EqualFold(string(key), linestream.NodeHeader) {
 				nodeName = string(value)

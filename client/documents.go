@@ -20,6 +20,8 @@ type (
 	Audit           = api.Audit
 	ShardAudit      = api.ShardAudit
 	AuditList       = api.AuditList
+	Event           = api.Event
+	EventPage       = api.EventPage
 	BootstrapStatus = api.BootstrapStatus
 	PendingShard    = api.PendingShard
 )

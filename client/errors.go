@@ -13,7 +13,11 @@ type Error struct {
 	// Reason is set if Code is "unavailable".
 	Reason string `json:"reason,omitempty"`
 	Detail string `json:"detail"`
-	// Replayed is set if an earlier request saved this answer.
+	// PendingSites names the sites that have not yet applied a saved deletion, open or close.
+	PendingSites []string `json:"pending_sites,omitempty"`
+	// Pool names the item that made a cart fail.
+	Pool string `json:"pool,omitempty"`
+	// Replayed is set if an earlier request saved this response.
 	Replayed bool `json:"-"`
 	// document is the body of an HTTP response.
 	document string
@@ -21,7 +25,7 @@ type Error struct {
 	maskedRefusal *Error
 }
 
-// Final answers.
+// Final responses.
 var (
 	// ErrSoldOut means that the whole pool had too few units. It is the id's permanent outcome.
 	ErrSoldOut = &Error{Code: "sold_out"}
@@ -31,6 +35,8 @@ var (
 	ErrExpired = &Error{Code: "expired"}
 	// ErrReleased means that the hold was released before it was confirmed.
 	ErrReleased = &Error{Code: "released"}
+	// ErrConfirmed means that Extend or CancelIfHeld found a confirmed grant.
+	ErrConfirmed = &Error{Code: "confirmed"}
 	// ErrIDConflict means that the id was used with other parameters.
 	ErrIDConflict = &Error{Code: "id_conflict"}
 	// ErrReleaseExceedsGrant means that the quantity is more than remains.
@@ -39,7 +45,7 @@ var (
 	ErrGrantNotFound = &Error{Code: "grant_not_found"}
 	// ErrPoolNotFound means that the pool was never created, or was deleted.
 	ErrPoolNotFound = &Error{Code: "pool_not_found"}
-	// ErrPoolExists means that the pool was created with another limit.
+	// ErrPoolExists means that the pool was created with another limit or OpensAt.
 	ErrPoolExists = &Error{Code: "pool_exists"}
 	// ErrPoolDeleted means that the name belonged to a deleted pool.
 	ErrPoolDeleted = &Error{Code: "pool_deleted"}
@@ -52,6 +58,9 @@ var (
 	// ErrForbidden means that the token's role is too low.
 	ErrForbidden = &Error{Code: "forbidden"}
 )
+
+// ErrPoolClosed means that the pool is not on sale. It is not saved: the same id can be granted later, unless it is cancelled.
+var ErrPoolClosed = &Error{Code: "pool_closed"}
 
 // Errors that leave the outcome unknown.
 var (
@@ -75,6 +84,9 @@ func (err *Error) Error() string {
 	message := "escrowd: " + err.Code
 	if err.Reason != "" {
 		message += " (" + err.Reason + ")"
+	}
+	if err.Pool != "" {
+		message += " in pool=" + err.Pool
 	}
 	if err.Detail != "" {
 		message += ": " + err.Detail

@@ -70,12 +70,12 @@ func TestIDsUseNextSiteWhileFirstHasNoLeaders(t *testing.T) {
 	})
 	remoteNode := topology.MakeNodeID(1, 0)
 	fixture.client = fixture.connectClient(t, "", 0, remoteNode)
-	pinned := fixture.connectClient(t, "fra", 0, remoteNode)
+	fixed := fixture.connectClient(t, "fra", 0, remoteNode)
 	isLeaderless.Store(true)
 	fixture.waitForIDSite(t, "nyc")
 	for range 75 {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-		_, err := pinned.Grant(ctx, client.GrantRequest{ID: pinned.NewIDForPool("show"), Pool: "show", Quantity: 1})
+		_, err := fixed.Grant(ctx, client.GrantRequest{ID: fixed.NewIDForPool("show"), Pool: "show", Quantity: 1})
 		cancel()
 		if id, keyID := fixture.client.NewIDForPool("show"), fixture.client.MakeID("a"); !strings.HasPrefix(id, "@nyc/") || keyID != "@fra:a" || err == nil {
 			t.Fatalf("during the outage: id=%s and keyID=%s; a client with Site=fra got err=%v", id, keyID, err)

@@ -25,32 +25,32 @@ type fixture struct {
 	stallNotices chan topology.NodeID
 }
 
-type answerFunc func(node topology.NodeID, request protocol.Request) protocol.Response
+type respondFunc func(node topology.NodeID, request protocol.Request) protocol.Response
 
 const noNode = ^topology.NodeID(0)
 
 var responseOK = protocol.Response{Code: protocol.CodeOK, Grant: protocol.Grant{Outcome: protocol.OutcomeGranted}}
 
 // startFixture connects a client to fra-0. The kernel accepts connections for pausedNode, which
-// answers nothing, as it does for a process that was sent SIGSTOP.
-func startFixture(t *testing.T, pausedNode topology.NodeID, answer answerFunc) *fixture {
-	return startClusterFixture(t, apitest.NewCluster(3, "fra", "nyc"), pausedNode, answer)
+// never responds, as it does for a process that was sent SIGSTOP.
+func startFixture(t *testing.T, pausedNode topology.NodeID, respond respondFunc) *fixture {
+	return startClusterFixture(t, apitest.NewCluster(3, "fra", "nyc"), pausedNode, respond)
 }
 
-func startClusterFixture(t *testing.T, cluster *topology.Cluster, pausedNode topology.NodeID, answer answerFunc) *fixture {
-	fixture := startServers(t, cluster, pausedNode, answer)
+func startClusterFixture(t *testing.T, cluster *topology.Cluster, pausedNode topology.NodeID, respond respondFunc) *fixture {
+	fixture := startServers(t, cluster, pausedNode, respond)
 	fixture.client = fixture.connectClient(t, "", 0)
 	return fixture
 }
 
-func startServers(t *testing.T, cluster *topology.Cluster, pausedNode topology.NodeID, answer answerFunc) *fixture {
+func startServers(t *testing.T, cluster *topology.Cluster, pausedNode topology.NodeID, respond respondFunc) *fixture {
 	fixture := &fixture{cluster: cluster, stallNotices: make(chan topology.NodeID)}
 	listeners := map[topology.NodeID]net.Listener{}
 	for _, id := range fixture.cluster.ListNodes() {
 		listeners[id] = apitest.Listen(t, fixture.cluster.GetNode(id))
 	}
 	for id, listener := range listeners {
-		backend := &apitest.Backend{Cluster: fixture.cluster, Node: id, Answer: func(request protocol.Request) protocol.Response { return answer(id, request) }}
+		backend := &apitest.Backend{Cluster: fixture.cluster, Node: id, Respond: func(request protocol.Request) protocol.Response { return respond(id, request) }}
 		backend.StallNotices = fixture.stallNotices
 		backend.Observe = func(submission *protocol.Submission, index int) {
 			if home, _ := fixture.cluster.GetHomeShard(submission.Requests[index].ID); home.GetPreferredNode() != id && home.GetSiteIndex() == id.GetSiteIndex() {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -10,8 +11,11 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// maxNameLength is the server's limit on ids and pool names. It also bounds the size of a line.
-const maxNameLength = 255
+// These are the server's limits on ids and pool names, and on a cart. They also bound the size of a line.
+const (
+	maxNameLength = 255
+	maxCartItems  = 16
+)
 
 // Outcome is the permanent decision for an id.
 type Outcome string
@@ -35,19 +39,31 @@ const (
 	StateNone      State = "none"
 )
 
-// GrantRequest asks for units of a pool.
+// Item is a cart's part of one pool.
+type Item struct {
+	Pool     string `json:"pool"`
+	Quantity int64  `json:"quantity"`
+	// Remaining is ignored in a request.
+	Remaining int64 `json:"remaining"`
+}
+
+// GrantRequest asks for units of one pool, or of several.
 type GrantRequest struct {
 	// ID makes the request idempotent. Build it with MakeID or NewID, and keep it: it is the only
 	// handle on the grant, also when the call fails.
 	ID       string
 	Pool     string
 	Quantity int64
+	// Items replaces Pool and Quantity with a cart of 1 to 16 distinct pools, which is granted whole or not at all.
+	// List the scarcest pool first.
+	Items []Item
 	// TTL, if it is not 0, makes the grant a hold that expires unless it is confirmed. It is
 	// rounded up to a millisecond.
 	TTL time.Duration
 }
 
-// Grant describes an id.
+// Grant describes an id. A cart has Items instead of Pool, Quantity and Remaining, except in a pool's export, where
+// those describe the item of that pool.
 type Grant struct {
 	ID        string  `json:"id"`
 	Pool      string  `json:"pool"`
@@ -55,10 +71,23 @@ type Grant struct {
 	Outcome   Outcome `json:"outcome"`
 	State     State   `json:"state"`
 	Remaining int64   `json:"remaining"`
+	// Items is sorted by pool.
+	Items []Item `json:"items,omitzero"`
 	// ExpiresAt is set in StateHeld and StateExpired.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
-	// Replayed is set if an earlier request saved this answer. That may be an attempt of the same call.
+	// Replayed is set if an earlier request saved this response. That may be an attempt of the same call.
 	Replayed bool `json:"replayed,omitzero"`
+	// CurrentState is set by Confirm and Extend. It differs from State if the grant has changed since the replayed call.
+	CurrentState State `json:"grant_state,omitzero"`
+}
+
+// ExtendRequest prolongs a hold.
+type ExtendRequest struct {
+	GrantID string
+	// ID makes the extension idempotent, and is scoped to the grant.
+	ID string
+	// TTL is how long from now the hold lasts at least. It is rounded up to a millisecond.
+	TTL time.Duration
 }
 
 // ReleaseRequest returns units of a grant.
@@ -66,9 +95,11 @@ type ReleaseRequest struct {
 	GrantID string
 	// ID makes the release idempotent, and is scoped to the grant. It is required with Quantity.
 	ID string
+	// Pool restricts the release to one item of a cart, where it is required with Quantity.
+	Pool string
 	// Quantity is the number of units to release. With ID it must be positive, unless All is set.
 	Quantity int64
-	// All releases all that remains, and excludes Quantity. A request with only GrantID implies it.
+	// All releases all that remains, and excludes Quantity. A request without ID implies it.
 	All bool
 }
 
@@ -76,37 +107,61 @@ type ReleaseRequest struct {
 type Release struct {
 	Released  int64 `json:"released"`
 	Remaining int64 `json:"remaining"`
-	// Replayed is set if an earlier request saved this answer.
+	// Replayed is set if an earlier request saved this response.
 	Replayed bool `json:"replayed,omitzero"`
 }
 
-// Grant takes units from a pool, or returns ErrSoldOut. The result describes the grant as it was
+// Grant takes units from a pool or from all of a cart's, or returns ErrSoldOut. The result describes the grant as it was
 // first decided; GetGrant reads its current state.
 func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, error) {
 	item := startItem("grant")
-	item.pool = request.Pool
 	item.addName("id", request.ID)
-	item.addName("pool", request.Pool)
-	item.addInteger("quantity", request.Quantity)
+	if len(request.Items) == 0 || request.Pool != "" || request.Quantity != 0 {
+		item.pool = request.Pool
+		item.addName("pool", request.Pool)
+		item.addInteger("quantity", request.Quantity)
+	}
+	if len(request.Items) > 0 {
+		item.addCart(request.Items)
+	}
 	if request.TTL != 0 {
-		item.addInteger("ttl_ms", (request.TTL + time.Millisecond - 1).Milliseconds())
+		item.addTTL(request.TTL)
 	}
 	grant, err := client.executeGrantItem(ctx, request.ID, item)
 	if err != nil {
 		return Grant{}, err
 	}
 	grant.State, grant.Remaining = StateConfirmed, grant.Quantity
+	for index, granted := range grant.Items {
+		grant.Items[index].Remaining = granted.Quantity
+	}
 	if request.TTL != 0 {
 		grant.State = StateHeld
 	}
 	return grant, nil
 }
 
-// Confirm makes a hold permanent, or returns ErrExpired.
+// Confirm makes a hold permanent, or returns ErrExpired. A repeat succeeds even if the grant has since been released, so
+// check CurrentState.
 func (client *Client) Confirm(ctx context.Context, id string) (Grant, error) {
 	item := startItem("confirm")
 	item.addName("grant_id", id)
-	return client.executeGrantItem(ctx, id, item)
+	return client.executeHoldItem(ctx, id, item)
+}
+
+// Extend prolongs a hold, and never shortens it. If the grant is not held, it returns ErrExpired, ErrReleased or ErrConfirmed.
+func (client *Client) Extend(ctx context.Context, request ExtendRequest) (Grant, error) {
+	item := startItem("extend")
+	item.addName("grant_id", request.GrantID)
+	item.addName("id", request.ID)
+	item.addTTL(request.TTL)
+	return client.executeHoldItem(ctx, request.GrantID, item)
+}
+
+func (client *Client) executeHoldItem(ctx context.Context, id string, item *itemCall) (Grant, error) {
+	grant, err := client.executeGrantItem(ctx, id, item)
+	grant.CurrentState = cmp.Or(grant.CurrentState, grant.State)
+	return grant, err
 }
 
 // Cancel ensures that the id holds nothing and never will, whether or not its grant request has
@@ -114,6 +169,14 @@ func (client *Client) Confirm(ctx context.Context, id string) (Grant, error) {
 func (client *Client) Cancel(ctx context.Context, id string) (Grant, error) {
 	item := startItem("cancel")
 	item.addName("grant_id", id)
+	return client.executeGrantItem(ctx, id, item)
+}
+
+// CancelIfHeld is Cancel, except that a confirmed grant keeps its units and gets ErrConfirmed.
+func (client *Client) CancelIfHeld(ctx context.Context, id string) (Grant, error) {
+	item := startItem("cancel")
+	item.addName("grant_id", id)
+	item.addName("if_state", string(StateHeld))
 	return client.executeGrantItem(ctx, id, item)
 }
 
@@ -129,6 +192,9 @@ func (client *Client) Release(ctx context.Context, request ReleaseRequest) (Rele
 	item.addName("grant_id", request.GrantID)
 	if request.ID != "" {
 		item.addName("id", request.ID)
+	}
+	if request.Pool != "" {
+		item.addName("pool", request.Pool)
 	}
 	if request.Quantity != 0 {
 		item.addInteger("quantity", request.Quantity)
@@ -147,8 +213,23 @@ func (client *Client) GetGrant(ctx context.Context, id string) (Grant, error) {
 }
 
 func (client *Client) executeGrantItem(ctx context.Context, id string, item *itemCall) (grant Grant, err error) {
-	grant.Replayed, err = client.executeAndDecode(ctx, id, item, &grant)
+	err = client.executeItem(ctx, id, item, func(response Response) (err error) {
+		if response.Status < http.StatusMultipleChoices {
+			grant, err = decodeGrant(response, id)
+			grant.Replayed, grant.CurrentState = response.Replayed, response.GrantState
+		}
+		return err
+	})
 	return grant, err
+}
+
+func decodeGrant(response Response, id string) (Grant, error) {
+	if scanned, isScanned := scanDecision(response.Body, id); isScanned {
+		return scanned, nil
+	}
+	var decoded Grant // This one escapes to the heap.
+	err := decodeBody(response, &decoded)
+	return decoded, err
 }
 
 // executeAndDecode decodes the body of a success into output.
@@ -157,19 +238,17 @@ func (client *Client) executeAndDecode(ctx context.Context, id string, item *ite
 		if response.Status >= http.StatusMultipleChoices {
 			return nil
 		}
-		if grant, isGrant := output.(*Grant); isGrant {
-			if scanned, isScanned := scanDecision(response.Body, id); isScanned {
-				*grant, replayed = scanned, response.Replayed
-				return nil
-			}
-		}
-		if json.Unmarshal(response.Body, output) != nil {
-			return makeUnexpectedBodyError(response)
-		}
 		replayed = response.Replayed
-		return nil
+		return decodeBody(response, output)
 	})
 	return replayed, err
+}
+
+func decodeBody(response Response, output any) error {
+	if json.Unmarshal(response.Body, output) != nil {
+		return makeUnexpectedBodyError(response)
+	}
+	return nil
 }
 
 // startItem begins to encode a call without reflection.
@@ -186,6 +265,26 @@ func (call *itemCall) addKey(key string) {
 func (call *itemCall) addInteger(key string, value int64) {
 	call.addKey(key)
 	call.line = strconv.AppendInt(call.line, value, 10)
+}
+
+func (call *itemCall) addTTL(ttl time.Duration) {
+	call.addInteger("ttl_ms", (ttl + time.Millisecond - 1).Milliseconds())
+}
+
+func (call *itemCall) addCart(items []Item) {
+	if len(items) > maxCartItems {
+		call.err = makeInvalidRequestError("Items has %d elements, expected at most %d", len(items), maxCartItems)
+		return
+	}
+	call.pool = items[0].Pool
+	call.addKey("items")
+	separator := byte('[')
+	for _, item := range items {
+		call.line = strconv.AppendInt(append(append(call.line, separator), `{"quantity":`...), item.Quantity, 10)
+		call.addName("pool", item.Pool)
+		call.line, separator = append(call.line, '}'), ','
+	}
+	call.line = append(call.line, ']')
 }
 
 // addName rejects invalid UTF-8, because replacing it would make distinct ids equal.

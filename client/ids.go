@@ -24,6 +24,14 @@ func (client *Client) NewIDForPool(pool string) string {
 	return shard.idPrefix + rand.Text()
 }
 
+// NewIDForItems is NewIDForPool for a cart. Its shard holds the rights of the first item, and fetches those of the others.
+func (client *Client) NewIDForItems(items []Item) string {
+	if len(items) == 0 {
+		return client.NewID()
+	}
+	return client.NewIDForPool(items[0].Pool)
+}
+
 // selectShard uses the first site that has a reachable shard for pool, or else the first site.
 func (router *router) selectShard(pool string) (first *shardRoute) {
 	for _, selector := range *router.idSelectors.Load() {
@@ -46,11 +54,25 @@ func (router *router) selectShard(pool string) (first *shardRoute) {
 func (router *router) updateIDSites() {
 	var selectors []*shardSelector
 	table, previous := router.table.Load(), *router.idSelectors.Load()
+<<<<<<< HEAD
 	isOpen := func(link *link) bool { return link.isOpen.Load() }
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	previous := *router.idSelectors.Load()
+	for _, link := range router.table.Load().endpointLinks {
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for _, link := range table.endpointLinks {
 		switch node := link.node.Load(); {
+<<<<<<< HEAD
 		case node == nil:
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		case node == nil || !link.isOpen.Load() && !slices.Contains(previous, router.selectors[node.siteIndex]):
+=======
+		case node != nil && node.siteIndex >= len(table.servingLayout.Sites):
+		case node == nil || !link.isOpen.Load() && !slices.Contains(previous, table.selectors[node.siteIndex]):
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			link.ensureDialled()
+<<<<<<< HEAD
 		case !slices.Contains(previous, router.selectors[node.siteIndex]) && !isOpen(link) && !slices.ContainsFunc(table.siteLinks[node.siteIndex], isOpen):
 			link.ensureDialled()
 			if siteLinks := table.siteLinks[node.siteIndex]; link.isFailing.Load() && len(siteLinks) > 0 {
@@ -58,6 +80,13 @@ func (router *router) updateIDSites() {
 			}
 		case !slices.Contains(selectors, router.selectors[node.siteIndex]):
 			selectors = append(selectors, router.selectors[node.siteIndex])
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		case !slices.Contains(selectors, router.selectors[node.siteIndex]):
+			selectors = append(selectors, router.selectors[node.siteIndex])
+=======
+		case !slices.Contains(selectors, table.selectors[node.siteIndex]):
+			selectors = append(selectors, table.selectors[node.siteIndex])
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 	}
 	if len(selectors) > 0 {

@@ -15,14 +15,20 @@ import (
 	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
-// maxItemSize leaves room in a line for timeout_ms. A valid item is far smaller.
-const maxItemSize = linestream.MaxLineSize / 2
+const (
+	// maxItemSize leaves room in a line for timeout_ms. The largest cart has under 10 KiB.
+	maxItemSize = linestream.MaxLineSize * 3 / 4
+	// typicalItemSize holds a grant, or its response.
+	typicalItemSize = 160
+)
 
 // Response is a node's response to one item.
 type Response struct {
 	Status int
 	// Replayed is set if an earlier request saved this response.
 	Replayed bool
+	// GrantState is the current state, beside a replayed confirm or extension.
+	GrantState State
 	// Body is a JSON document, exactly as the node sent it.
 	Body []byte
 }
@@ -31,20 +37,26 @@ type Response struct {
 // It adds timeout_ms, and retries the call like any other. It is for relays, which need the response's
 // bytes. A Response whose Status is not 0 is the last one from a node, also if there is an error.
 func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Response, error) {
+<<<<<<< HEAD
 	line := jsontext.Value(item).Clone()
 	if err := line.Compact(); err != nil || !utf8.Valid(line) || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
 		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes of UTF-8", item, maxItemSize)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	line := jsontext.Value(item).Clone()
+	if err := line.Compact(); err != nil || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
+		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes", item, maxItemSize)
+=======
+	operation, pool := readItemHeader(item)
+	call := takeItemCall(operation)
+	line := jsontext.Value(append(call.line, item...))
+	if err := line.Compact(); err != nil || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
+		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes", item, maxItemSize)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
-	var header struct {
-		Operation string `json:"op"`
-		Pool      string `json:"pool"`
-	}
-	_ = json.Unmarshal(line, &header) // The node rejects an invalid item.
-	call := takeItemCall(header.Operation)
-	call.line, call.pool = append(call.line, line[:len(line)-1]...), header.Pool
+	call.line, call.pool = line[:len(line)-1], pool
 	var response Response
 	err := client.executeItem(ctx, id, call, func(received Response) error {
-		response = Response{received.Status, received.Replayed, append(response.Body[:0], received.Body...)}
+		response = Response{received.Status, received.Replayed, received.GrantState, append(response.Body[:0], received.Body...)}
 		return nil
 	})
 	if errors.Is(err, ErrUnavailable) && response.Status < http.StatusInternalServerError {
@@ -63,6 +75,8 @@ type itemCall struct {
 	// pool is "" unless the call is a grant.
 	pool string
 
+	// next belongs to the callQueue that holds the call.
+	next         *itemCall
 	attemptCount int
 	ticket       latencyTicket
 	isInWindow   bool
@@ -75,7 +89,11 @@ type itemCall struct {
 	done chan struct{}
 }
 
-var itemCallPool = sync.Pool{New: func() any { return &itemCall{done: make(chan struct{}, 1)} }}
+// The caller allocates the response's buffer, so that the link's reader does not have to.
+var itemCallPool = sync.Pool{New: func() any {
+	buffer := make([]byte, 2*typicalItemSize)
+	return &itemCall{line: buffer[:0:typicalItemSize], response: Response{Body: buffer[typicalItemSize:]}, done: make(chan struct{}, 1)}
+}}
 
 func takeItemCall(operation string) *itemCall {
 	call := itemCallPool.Get().(*itemCall)
@@ -89,9 +107,9 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 	if call.err != nil {
 		return call.err
 	}
-	shard, err := client.router.findShard(id)
+	shard, err := client.findShard(ctx, id)
 	if err != nil {
-		return makeInvalidRequestError("%v", err)
+		return err
 	}
 	call.ctx, call.shard = ctx, shard
 	isAbandoned := false
@@ -142,12 +160,19 @@ func (body *grantBody) isRecognized() bool {
 	return json.Unmarshal(body.Value, &grant) == nil && grant.isRecognized()
 }
 
-// getTimeout returns the time that remains until the call's deadline.
-func (call *itemCall) getTimeout(now time.Duration) time.Duration {
-	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
+// getTimeout returns the time that remains until the deadline of ctx.
+func getTimeout(ctx context.Context, now time.Duration) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		return deadline.Sub(clockOrigin) - now
 	}
 	return math.MaxInt64
+}
+
+// minTimeoutPerDelay is the least multiple of a backlog's delay that the timeout of a call must be to join it.
+const minTimeoutPerDelay = 8
+
+func isDelayExcessive(ctx context.Context, delay time.Duration) bool {
+	return delay > 0 && delay > getTimeout(ctx, readClock())/minTimeoutPerDelay
 }
 
 // failAttempt ends an attempt that got no response.
@@ -157,6 +182,10 @@ func (call *itemCall) failAttempt(err error) {
 	} else {
 		call.shard.latency.forgetRequest(call.ticket)
 	}
+	call.endAttempt(err)
+}
+
+func (call *itemCall) endAttempt(err error) {
 	call.err = err
 	call.done <- struct{}{}
 }
@@ -170,7 +199,7 @@ func (call *itemCall) completeAttempt(result *result, now time.Duration) {
 	default:
 		call.shard.latency.recordResponse(call.ticket, now)
 	}
-	call.response, call.err = Response{result.Status, result.Replayed, append(call.response.Body[:0], result.Body...)}, nil
+	call.response, call.err = Response{result.Status, result.Replayed, result.GrantState, append(call.response.Body[:0], result.Body...)}, nil
 	call.done <- struct{}{}
 }
 

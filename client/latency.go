@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +34,9 @@ type latencyTracker struct {
 	mutex sync.Mutex
 	// startTimes lists the sent requests that have neither ended nor been overtaken. An overtaken request
 	// waits for something other than the shard.
-	startTimes   []time.Duration
+	startTimes []time.Duration
+	// buffer is the whole array of startTimes, which is reused so that the writer does not allocate.
+	buffer       []time.Duration
 	droppedCount int64
 }
 
@@ -47,6 +50,10 @@ type latencyTicket struct {
 func (tracker *latencyTracker) recordSend(ticket *latencyTicket) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
+	if count := len(tracker.startTimes); count == cap(tracker.startTimes) {
+		tracker.buffer = slices.Grow(tracker.buffer, 2*count+1)
+		tracker.startTimes = append(tracker.buffer, tracker.startTimes...)
+	}
 	if tracker.startTimes = append(tracker.startTimes, ticket.startedAt); len(tracker.startTimes) == 1 {
 		tracker.oldestStart.Store(int64(ticket.startedAt))
 	}

@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/linestream"
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/base/wakeup"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
 
 const (
@@ -33,12 +34,20 @@ const (
 	suspicionPeriod = time.Second
 	// keepaliveInterval is below the idle timeouts of load balancers.
 	keepaliveInterval = 20 * time.Second
+<<<<<<< HEAD
 	// maxQueuedCalls bounds the unsent calls of a link, including those whose callers have left.
 	maxQueuedCalls = 1 << 16
 	// maxQueuedCallsInOverload is enough to keep the node busy.
 	maxQueuedCallsInOverload = 2 * windowSize
 	// A call joins a backlog only if its timeout is at least this multiple of the backlog's delay.
 	minTimeoutPerQueueDelay = 4
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// maxQueuedCalls bounds the unsent calls of a link, including those whose callers have left.
+	maxQueuedCalls = 1 << 16
+	// A call joins a backlog only if its timeout is at least this multiple of the backlog's delay.
+	minTimeoutPerQueueDelay = 4
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 var errQueueFull = makeUnavailableError(ErrOverloaded.Reason, "the client has more calls for a node than that can take in time")
@@ -49,20 +58,21 @@ type link struct {
 	client     *Client
 	url        string
 	isBalancer bool
-	wakeup     protocol.Wakeup
+	wakeup     wakeup.Channel
 
 	// The router reads these without the mutex. isFailing lasts from a timeout or a failed connection to
 	// the next message or handshake.
 	isOpen, isFailing atomic.Bool
 	suspectedUntil    atomic.Int64
-	// backlogCount is the length of queued while the writer cannot empty it, and otherwise 0.
-	backlogCount atomic.Int64
+	// hasStream is set while conn is.
+	hasStream atomic.Bool
 	// node is nil until the layout or a handshake has named it.
 	node atomic.Pointer[nodeRoute]
 
+	queue callQueue
+
 	mutex sync.Mutex
-	// queued holds the unsent calls, and pending the sent ones by index.
-	queued  []*itemCall
+	// pending holds the sent calls by index.
 	pending map[int64]*itemCall
 	// windowCount is the number of pending calls that count against windowSize.
 	windowCount int
@@ -79,9 +89,9 @@ type link struct {
 	redialAt     time.Duration
 
 	responseTimeout time.Duration
-	// silentTime runs from the last message while one is owed, waitingTime also restarts at each timeout,
+	// unresponsiveTime runs from the last message while one is owed, waitingTime also restarts at each timeout,
 	// and idleTime runs from the last write.
-	silentTime, waitingTime, idleTime time.Duration
+	unresponsiveTime, waitingTime, idleTime time.Duration
 	// stalledTime runs from the last final result while one is owed, and throughout mayBePartitioned.
 	stalledTime time.Duration
 	// mayBePartitioned is set behind a load balancer while the last result says that its shard is unreachable.
@@ -90,7 +100,7 @@ type link struct {
 
 func newLink(client *Client, url string, isBalancer bool) *link {
 	return &link{
-		client: client, url: url, isBalancer: isBalancer, wakeup: make(protocol.Wakeup, 1),
+		client: client, url: url, isBalancer: isBalancer, wakeup: make(wakeup.Channel, 1),
 		pending: map[int64]*itemCall{}, responseTimeout: minResponseTimeout,
 	}
 }
@@ -112,27 +122,34 @@ func (link *link) suspectNode() { link.suspectedUntil.Store(int64(readClock() + 
 
 // addCall starts an attempt, which ends with exactly one send on call.done.
 func (link *link) addCall(call *itemCall) {
+	if link.queue.isFull(call) {
+		call.endAttempt(errQueueFull)
+		return
+	}
+	if link.queue.pushCall(call) {
+		link.wakeup.Signal()
+	}
+	// The end of a stream clears hasStream before it empties the queue, so no call is left behind.
+	if !link.hasStream.Load() {
+		link.dispatchWithoutStream()
+	}
+}
+
+func (link *link) dispatchWithoutStream() {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	link.startDial()
 	switch {
 	case link.client.lifetime.Err() != nil:
-		call.failAttempt(ErrClosed)
-	case !link.isRunning && !link.usesBatches:
-		call.failAttempt(link.lastErr)
-	case link.isQueueFull(call):
-		call.failAttempt(errQueueFull)
-	default:
-		if link.queued = append(link.queued, call); link.usesBatches {
-			link.startBatch()
-		} else if len(link.queued) == 1 {
-			link.wakeup.Signal()
-		} else if link.backlogCount.Load() > 0 {
-			link.backlogCount.Add(1)
-		}
+		link.failCalls(ErrClosed)
+	case link.usesBatches:
+		link.startBatch()
+	case !link.isRunning:
+		link.failCalls(link.lastErr)
 	}
 }
 
+<<<<<<< HEAD
 // isQueueFull keeps a long queue from sending each call just before its deadline, too late for the response. It
 // requires the mutex.
 func (link *link) isQueueFull(call *itemCall) bool {
@@ -143,6 +160,21 @@ func (link *link) isQueueFull(call *itemCall) bool {
 	return queuedCount >= maxQueuedCalls ||
 		queuedCount >= maxQueuedCallsInOverload && call.shard.retries.isOverloadSustained(call.ctx) ||
 		link.backlogCount.Load() > 0 && len(link.queued) > 0 && now-link.queued[0].ticket.startedAt > call.getTimeout(now)/minTimeoutPerQueueDelay
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// isQueueFull keeps a long queue from sending each call just before its deadline, too late for the response. It
+// requires the mutex.
+func (link *link) isQueueFull(call *itemCall) bool {
+	now := call.ticket.startedAt
+	return len(link.queued) >= maxQueuedCalls ||
+		link.backlogCount.Load() > 0 && len(link.queued) > 0 && now-link.queued[0].ticket.startedAt > call.getTimeout(now)/minTimeoutPerQueueDelay
+=======
+// recordBacklog follows each removal of calls from the queue. isBlocked means that the writer waits for a result or
+// a write, and then continues by itself. It requires the mutex.
+func (link *link) recordBacklog(isBlocked bool) {
+	if link.queue.recordBacklog(isBlocked) && !isBlocked {
+		link.wakeup.Signal()
+	}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // ensureDialled connects in the background, so that no call is spent on a node that is still down.
@@ -182,6 +214,7 @@ func (link *link) runConnection(dialTimeout time.Duration) {
 	defer link.mutex.Unlock()
 	link.isRunning, link.conn, link.usesBatches = false, nil, errors.Is(err, errNoStream)
 	link.lastErr = fmt.Errorf("escrowd: stream to url=%s: %w", link.url, err)
+	link.hasStream.Store(false)
 	link.isOpen.Store(link.usesBatches)
 	link.isFailing.Store(!link.usesBatches)
 	maxBackoff := maxRedialBackoff
@@ -212,9 +245,13 @@ func (link *link) failCalls(err error) {
 	for _, call := range link.pending {
 		call.failAttempt(err)
 	}
-	for _, call := range link.queued {
-		call.failAttempt(err)
+	// The bound keeps retries that return to this link from prolonging the loop.
+	for range link.queue.length.Load() {
+		if call := link.queue.popCall(); call != nil {
+			call.failAttempt(err)
+		}
 	}
+<<<<<<< HEAD
 	for index, queue := range link.batchQueues {
 		for _, call := range queue.calls {
 			call.failAttempt(err)
@@ -223,11 +260,18 @@ func (link *link) failCalls(err error) {
 	}
 	link.queued, link.pending, link.windowCount, link.waitingTime = nil, map[int64]*itemCall{}, 0, 0
 	link.backlogCount.Store(0)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	link.queued, link.pending, link.windowCount, link.waitingTime = nil, map[int64]*itemCall{}, 0, 0
+	link.backlogCount.Store(0)
+=======
+	link.pending, link.windowCount, link.waitingTime = map[int64]*itemCall{}, 0, 0
+	link.recordBacklog(false)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // markResponsive requires the mutex.
 func (link *link) markResponsive() {
-	link.silentTime, link.waitingTime = 0, 0
+	link.unresponsiveTime, link.waitingTime = 0, 0
 	if link.isFailing.Load() {
 		link.isFailing.Store(false)
 		link.wakeup.Signal()
@@ -256,8 +300,8 @@ func (link *link) handleTick() {
 	if link.conn != nil && len(link.pending) == 0 && !link.isFailing.Load() {
 		return
 	}
-	link.silentTime += tickInterval
-	if link.conn != nil && link.silentTime >= link.getConnectionTimeout() {
+	link.unresponsiveTime += tickInterval
+	if link.conn != nil && link.unresponsiveTime >= link.getConnectionTimeout() {
 		link.conn.Close()
 	}
 	if link.waitingTime += tickInterval; link.waitingTime >= link.responseTimeout {
@@ -281,7 +325,7 @@ func (link *link) recordProgress(final *result) {
 func (link *link) closeIfStalled() {
 	if link.conn == nil || len(link.pending) == 0 && !link.mayBePartitioned {
 		link.stalledTime, link.mayBePartitioned = 0, false
-	} else if link.stalledTime += tickInterval; link.stalledTime >= serverTimeout+2*link.responseTimeout {
+	} else if link.stalledTime += tickInterval; link.stalledTime >= timing.NodeCallTimeout+2*link.responseTimeout {
 		link.suspectNode()
 		link.conn.Close()
 	}

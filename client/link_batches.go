@@ -21,10 +21,26 @@ const (
 	maxUpgradeBackoff = time.Minute
 )
 
+<<<<<<< HEAD
 // batchQueue holds the unsent calls of one home site, so that an unreachable site takes no connection from another.
 type batchQueue struct {
 	calls       []*itemCall
 	senderCount int
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// startBatch requires the mutex.
+func (link *link) startBatch() {
+	if len(link.queued) > 0 && link.batchCount < maxBatchesPerLink {
+		link.batchCount++
+		go link.sendBatches()
+	}
+=======
+// startBatch requires the mutex.
+func (link *link) startBatch() {
+	if link.queue.peekCall() != nil && link.batchCount < maxBatchesPerLink {
+		link.batchCount++
+		go link.sendBatches()
+	}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // startBatch moves the link's queued calls to their sites' queues. It requires the mutex.
@@ -59,9 +75,18 @@ func (link *link) takeBatch(queue *batchQueue) (calls []*itemCall, body []byte) 
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	body = append(body, `{"requests":[`...)
+<<<<<<< HEAD
 	takenCount := 0
 	for ; takenCount < len(queue.calls) && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize; takenCount++ {
 		switch call := queue.calls[takenCount]; {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	takenCount := 0
+	for ; takenCount < len(link.queued) && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize; takenCount++ {
+		switch call := link.queued[takenCount]; {
+=======
+	for link.queue.peekCall() != nil && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize {
+		switch call := link.queue.popCall(); {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		case call.ctx.Err() != nil:
 			call.failAttempt(call.ctx.Err())
 		case call.isRead:
@@ -71,9 +96,17 @@ func (link *link) takeBatch(queue *batchQueue) (calls []*itemCall, body []byte) 
 			calls, body = append(calls, call), append(append(body, call.line...), "},"...)
 		}
 	}
+<<<<<<< HEAD
 	clear(queue.calls[:takenCount])
 	if queue.calls = queue.calls[takenCount:]; len(calls) == 0 {
 		queue.senderCount--
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if link.dropQueued(takenCount); len(calls) == 0 {
+		link.batchCount--
+=======
+	if len(calls) == 0 {
+		link.batchCount--
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	return calls, append(body[:len(body)-1], "]}"...)
 }

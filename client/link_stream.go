@@ -10,14 +10,13 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
 
 const (
 	// windowSize bounds the calls in progress at the node's own shards, below the burst that a node admits.
 	// Waiting here is cheaper than a refusal and a retry. Forwarded and parked calls do not count.
 	windowSize = 3072
-	// serverTimeout is the node's own limit on a call. A later deadline is not worth sending.
-	serverTimeout = 4 * time.Second
 )
 
 // runStream reads results until the stream fails.
@@ -25,6 +24,7 @@ func (link *link) runStream(conn *linestream.Conn) (err error) {
 	defer context.AfterFunc(link.client.lifetime, conn.Close)()
 	link.mutex.Lock()
 	link.conn, link.usesBatches = conn, false
+	link.hasStream.Store(true)
 	link.isOpen.Store(true)
 	link.markResponsive()
 	link.mutex.Unlock()
@@ -45,17 +45,19 @@ func (link *link) runStream(conn *linestream.Conn) (err error) {
 	return err
 }
 
-// writeCalls sends whatever is queued, so messages grow with the load and a lone call is not delayed.
+// writeCalls sends all queued calls together, so messages grow with the load and a lone call is not delayed.
 func (link *link) writeCalls(conn *linestream.Conn, ended <-chan struct{}) {
 	var message []byte
 	var nextIndex int64
 	for {
+		link.waitUntilCallsAreDue()
 		var isDue bool
 		if message, isDue = link.takeMessage(message[:0], &nextIndex); !isDue {
 			select {
 			case <-link.wakeup:
 				// The results of one message wake many callers. Yielding lets their next calls share a write.
-				if link.hasPendingCalls() {
+				// With a backlog it would only put the writer behind every runnable caller.
+				if link.queue.getBacklogLength() == 0 && link.hasPendingCalls() {
 					runtime.Gosched()
 				}
 			case <-ended:
@@ -82,15 +84,15 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 	if link.isFailing.Load() {
 		return message, false // Copies of its calls would only add to the backlog of an unresponsive node.
 	}
-	takenCount, now := 0, readClock()
-	for ; takenCount < len(link.queued) && len(message) < linestream.FullMessageSize && link.windowCount < windowSize; takenCount++ {
-		call := link.queued[takenCount]
+	isBlocked := func() bool { return len(message) >= linestream.FullMessageSize || link.windowCount >= windowSize }
+	for now := readClock(); !isBlocked() && link.queue.peekCall() != nil; {
+		call := link.queue.popCall()
 		if err := call.ctx.Err(); err != nil {
 			call.failAttempt(err)
 			continue
 		}
-		timeout := call.getTimeout(now)
-		if message = append(message, call.line...); timeout < serverTimeout {
+		timeout := getTimeout(call.ctx, now)
+		if message = append(message, call.line...); timeout < timing.NodeCallTimeout {
 			message = strconv.AppendInt(append(message, `,"timeout_ms":`...), max(timeout.Milliseconds(), 0)+1, 10)
 		}
 		if call.isInWindow = !link.client.returnsOverload && link.endsAtNode(call.shard.leader.Load()); call.isInWindow {
@@ -101,22 +103,11 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 		link.pending[*nextIndex] = call
 		*nextIndex++
 	}
-	link.dropQueued(takenCount)
-	link.backlogCount.Store(int64(len(link.queued)))
+	link.recordBacklog(isBlocked())
 	if isDue = len(message) > 0 || link.idleTime >= keepaliveInterval; isDue {
 		link.idleTime = 0
 	}
 	return message, isDue
-}
-
-// dropQueued requires the mutex.
-func (link *link) dropQueued(count int) {
-	clear(link.queued[:count])
-	if count == len(link.queued) {
-		link.queued = link.queued[:0]
-	} else {
-		link.queued = link.queued[count:]
-	}
 }
 
 // resultReader holds the reusable buffers of handleLines.
@@ -179,7 +170,7 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 			}
 		}
 	}
-	if len(link.queued) > 0 {
+	if link.queue.peekCall() != nil {
 		link.wakeup.Signal()
 	}
 	return completions
@@ -213,10 +204,16 @@ func (link *link) deliverResult(call *itemCall, decoded *result, now time.Durati
 	} else if !decoded.isFailure && call.shard.isUnreachable.Load() {
 		call.shard.isUnreachable.Store(false)
 	}
+<<<<<<< HEAD
 	selector := link.client.router.selectors[call.shard.siteIndex]
 	if link.isBalancer && !decoded.isFailure {
 		selector.responsiveUntil.Store(int64(now + maxResponseAge))
 	}
 	selector.poolShards.RecordWidth(now, call.pool, decoded.Width)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	link.client.router.selectors[call.shard.siteIndex].poolShards.RecordWidth(now, call.pool, decoded.Width)
+=======
+	link.client.router.table.Load().selectors[call.shard.siteIndex].recordResult(call.pool, decoded)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	call.completeAttempt(decoded, now)
 }

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 func TestShardOrderIsAPermutationThatStartsOnDistinctHosts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		hosts := rapid.SliceOfN(rapid.StringMatching(`[a-h]`), 1, 50).Draw(t, "hosts")
-		order := orderShards(hosts, rapid.IntRange(0, math.MaxUint16).Draw(t, "offset"))
+		order := orderShards(hosts, rapid.IntRange(0, math.MaxUint16).Draw(t, "offset"), topology.ComputeStride(len(hosts)))
 		hostCount, firstHosts := len(slices.Compact(slices.Sorted(slices.Values(hosts)))), map[string]bool{}
 		for _, index := range order[:hostCount] {
 			firstHosts[hosts[index]] = true
@@ -33,7 +35,7 @@ func TestSubsetsCoverTheSiteEvenly(t *testing.T) {
 			hosts[index] = strconv.Itoa(index)
 		}
 		for offset := range shardCount {
-			for _, index := range orderShards(hosts, offset)[:minSubsetSize] {
+			for _, index := range orderShards(hosts, offset, topology.ComputeStride(shardCount))[:minSubsetSize] {
 				clientCounts[index]++
 			}
 		}
@@ -88,14 +90,14 @@ func TestResultsNameTheLeader(t *testing.T) {
 	}
 	client := &Client{endpoints: []string{cluster.Nodes[0].URL}, site: "fra"}
 	client.router, _ = newRouter(client, cluster, false, 0)
-	shard, node := client.router.shards[0][0], client.router.findNode("b")
+	shard, node := client.router.table.Load().shards[0][0], client.router.findNode("b")
 	node.link.node.Store(node)
 	for _, test := range []struct {
 		decoded  result
 		expected string
 	}{{result{Status: 503}, "a"}, {result{Status: 201}, "b"}, {result{Status: 409, Leader: "a"}, "a"}} {
 		node.link.learnLeader(shard, &test.decoded)
-		client.router.updateNodes(cluster) // A layout with a known term changes nothing.
+		_ = client.router.updateNodes(cluster) // A layout with a known term changes nothing.
 		if leader := shard.leader.Load().name; leader != test.expected {
 			t.Errorf("result=%+v: got leader=%s, expected %s", test.decoded, leader, test.expected)
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -25,16 +26,12 @@ type Pool struct {
 	Allocated int64  `json:"allocated"`
 	// Held is the unconfirmed part of Allocated.
 	Held int64 `json:"held"`
-	// Available counts only the units of the shards that answer, unless Complete is set.
+	// Available counts only the units of the shards that respond, unless Complete is set.
 	Available int64 `json:"available"`
+	Open      bool  `json:"open"`
+	// OpensAt is zero if the pool has none, or if a call has opened or closed it.
+	OpensAt time.Time `json:"opens_at,omitzero"`
 	// Complete is false if some shards' figures are missing or old.
-	Complete bool `json:"complete"`
-}
-
-// PoolList lists pools by name.
-type PoolList struct {
-	Pools []Pool `json:"pools"`
-	// Complete is false if some shards did not answer, so that pools may be missing.
 	Complete bool `json:"complete"`
 }
 
@@ -44,6 +41,8 @@ type PoolRequest struct {
 	Limit int64  `json:"limit"`
 	// SiteWeights optionally gives each site's relative part of the first distribution of rights.
 	SiteWeights map[string]int64 `json:"site_weights,omitempty"`
+	// OpensAt, unless it is zero, is the time before which grants get ErrPoolClosed.
+	OpensAt time.Time `json:"opens_at,omitzero"`
 }
 
 // Adjustment changes a pool's limit.
@@ -63,7 +62,7 @@ func makePoolCall(method, pool, suffix string, input, output any, parameters ...
 }
 
 // CreatePool creates a pool. It also succeeds, with created false, if the pool was created with the
-// same limit, perhaps by an earlier attempt of this call.
+// same limit and any given OpensAt, perhaps by an earlier attempt of this call.
 func (client *Client) CreatePool(ctx context.Context, request PoolRequest) (created bool, err error) {
 	result, err := client.executeCall(ctx, makePoolCall(http.MethodPut, request.Name, "", request, &Pool{}))
 	return result.status == http.StatusCreated, err
@@ -79,13 +78,6 @@ func (client *Client) GetPool(ctx context.Context, name string) (Pool, error) {
 	return pool, err
 }
 
-// ListPools reads the status of every pool.
-func (client *Client) ListPools(ctx context.Context) (PoolList, error) {
-	var list PoolList
-	_, err := client.executeCall(ctx, call{method: http.MethodGet, path: "/v1/pools", output: &list, minTimeout: clusterWideTimeout})
-	return list, err
-}
-
 // AdjustPool raises or lowers a pool's limit. A decrease that exceeds the unallocated units returns ErrSoldOut.
 func (client *Client) AdjustPool(ctx context.Context, adjustment Adjustment) (replayed bool, err error) {
 	result, err := client.executeCall(ctx, makePoolCall(http.MethodPost, adjustment.Pool, "/adjustments", adjustment, &Adjustment{}))
@@ -93,7 +85,13 @@ func (client *Client) AdjustPool(ctx context.Context, adjustment Adjustment) (re
 }
 
 // DeletePool deletes a pool and retires its name. Without force it returns ErrPoolInUse while units
+<<<<<<< HEAD
 // are allocated. It returns ErrPoolNotFound if the pool was never created, or was deleted before the call.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// are allocated. It returns ErrPoolNotFound if an earlier attempt succeeded and its answer was lost.
+=======
+// are allocated. It returns ErrPoolNotFound if an earlier attempt succeeded and its response was lost.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (client *Client) DeletePool(ctx context.Context, name string, force bool) error {
 	_, err := client.executeCall(ctx, makePoolCall(http.MethodDelete, name, "", nil, nil, fmt.Sprintf("force=%t", force)))
 	switch problem, _ := errors.AsType[*Error](err); {
@@ -129,17 +127,39 @@ func (client *Client) verifyDeletion(ctx context.Context, name string) error {
 // ExportGrants iterates over every granted id of a pool, released ones too, in no order. An export
 // that is incomplete ends with ErrUnavailable or ErrClosed. It is retried only until its first line arrives.
 func (client *Client) ExportGrants(ctx context.Context, name string) iter.Seq2[Grant, error] {
-	return client.exportGrants(ctx, name, false)
+	return client.FindGrants(ctx, GrantFilter{Pool: name})
 }
 
 // ExportReachableGrants is like ExportGrants, but does not wait for unreachable shards. If there are
 // any, it yields the grants of all others, and then an ErrUnavailable that names the missing shards.
 func (client *Client) ExportReachableGrants(ctx context.Context, name string) iter.Seq2[Grant, error] {
-	return client.exportGrants(ctx, name, true)
+	return client.FindGrants(ctx, GrantFilter{Pool: name, AllowPartial: true})
 }
 
+<<<<<<< HEAD
 func (client *Client) exportGrants(ctx context.Context, name string, allowPartial bool) iter.Seq2[Grant, error] {
 	path := formatPoolTarget(name, exportSuffix, fmt.Sprintf("partial=%t", allowPartial))
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (client *Client) exportGrants(ctx context.Context, name string, allowPartial bool) iter.Seq2[Grant, error] {
+	path := formatPoolTarget(name, "/grants", fmt.Sprintf("partial=%t", allowPartial))
+=======
+// GrantFilter selects granted ids of one pool.
+type GrantFilter struct {
+	Pool string
+	// State is "" for every state.
+	State State
+	// AllowPartial has the effect of ExportReachableGrants.
+	AllowPartial bool
+}
+
+// FindGrants is like ExportGrants, for the grants that filter selects, such as the open holds.
+func (client *Client) FindGrants(ctx context.Context, filter GrantFilter) iter.Seq2[Grant, error] {
+	parameters := []string{fmt.Sprintf("partial=%t", filter.AllowPartial)}
+	if filter.State != "" {
+		parameters = append(parameters, "state="+url.QueryEscape(string(filter.State)))
+	}
+	path := formatPoolTarget(filter.Pool, "/grants", parameters...)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return func(yield func(Grant, error) bool) {
 		response, err := client.openResponse(ctx, true, maxCallTimeout, func(ctx context.Context, baseURL string, _ int) (*http.Response, error) {
 			return client.sendChecked(ctx, http.MethodGet, baseURL+path, contentTypeJSONLines, nil, nil)

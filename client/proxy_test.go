@@ -10,14 +10,15 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-func connectThroughProxy(t *testing.T, answer answerFunc) (*client.Client, *apitest.Proxy) {
-	proxy := apitest.StartProxy(t, "http://"+startFixture(t, noNode, answer).cluster.GetNode(0).ClientAddress)
+func connectThroughProxy(t *testing.T, respond respondFunc) (*client.Client, *apitest.Proxy) {
+	proxy := apitest.StartProxy(t, "http://"+startFixture(t, noNode, respond).cluster.GetNode(0).ClientAddress)
 	connected, err := client.Connect(makeContext(t), client.Config{
 		Endpoints: []string{proxy.URL}, TLS: proxy.Client().Transport.(*http.Transport).TLSClientConfig,
 	})
@@ -64,7 +65,7 @@ func TestProxyResponseIsNeverTakenForANodeResponse(t *testing.T) {
 }
 
 func TestNamesSurviveANormalisingProxy(t *testing.T) {
-	for _, name := range []string{"u/../victim", "..", "victim/", "/a+b&c", protocol.NamePlaceholder} {
+	for _, name := range []string{"u/../victim", "..", "victim/", "/a+b&c", pathname.Placeholder} {
 		var isDeleted atomic.Bool
 		connected, _ := connectThroughProxy(t, func(_ topology.NodeID, request protocol.Request) protocol.Response {
 			names := []string{request.ID, request.Pool}

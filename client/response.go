@@ -25,6 +25,8 @@ func isRecognized(document any) bool {
 		return len(document.Sites) > 0 && len(document.Nodes) > 0
 	case *Audit:
 		return len(document.Shards) > 0
+	case *EventPage:
+		return document.NextCursor != ""
 	case *AuditList:
 		return document.Audits != nil
 	case interface{ isRecognized() bool }:

@@ -15,12 +15,14 @@ import (
 type result struct {
 	Index int64 `json:"index"`
 	// Count is the number of consecutive calls that have this result.
-	Count    int64          `json:"count"`
-	Leader   string         `json:"leader"`
-	Width    int            `json:"width"`
-	Status   int            `json:"status"`
-	Replayed bool           `json:"replayed"`
-	Body     jsontext.Value `json:"body"`
+	Count      int64          `json:"count"`
+	Leader     string         `json:"leader"`
+	IsSpread   bool           `json:"spread"`
+	Load       int64          `json:"load"`
+	Status     int            `json:"status"`
+	Replayed   bool           `json:"replayed"`
+	GrantState State          `json:"grant_state"`
+	Body       jsontext.Value `json:"body"`
 	// Stalled names a node in a line that belongs to no call.
 	Stalled string `json:"stalled"`
 	// isFailure is set for a 503 that the shard or the node caused, and isUnreachable unless that was an overload.

@@ -8,8 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-
-	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"time"
 )
 
 // siteCandidateCount is how many nodes of a site are dialled for one shard.
@@ -18,14 +17,9 @@ const siteCandidateCount = 3
 // router chooses the link for each call. Any node gives the right response, because nodes forward;
 // the choice saves a hop and avoids nodes that do not respond.
 type router struct {
-	client *Client
-	// layout is only what routes an id to its shard, which never changes.
-	layout    *topology.Cluster
-	siteIndex int
-	// shards is indexed by site, then by shard.
-	shards [][]*shardRoute
-	// selectors is indexed by site. idSelectors lists those that new ids may use, in order of preference.
-	selectors   []*shardSelector
+	client                  *Client
+	siteIndex, subsetOffset int
+	// idSelectors lists the selectors that new ids may use, in order of preference.
 	idSelectors atomic.Pointer[[]*shardSelector]
 	// idSiteIndex is the site of the latest new id.
 	idSiteIndex atomic.Int32
@@ -34,10 +28,16 @@ type router struct {
 	table         atomic.Pointer[nodeTable]
 	// rotation spreads attempts over links that are all failing.
 	rotation atomic.Uint32
+
+	// layoutLock guards updateNodes, and the time and result of readLayout.
+	layoutLock   chan struct{}
+	nextLayoutAt time.Duration
+	layoutErr    error
 }
 
 // nodeTable is immutable.
 type nodeTable struct {
+	shardMap
 	nodesByName map[string]*nodeRoute
 	linksByURL  map[string]*link
 	hostsByName map[string]*hostRoute
@@ -82,49 +82,46 @@ func (shard *shardRoute) setLeader(leader *nodeRoute) {
 }
 
 func newRouter(client *Client, cluster Cluster, isBehindBalancer bool, subsetOffset int) (*router, error) {
-	router := &router{client: client, layout: &topology.Cluster{}}
-	for siteIndex, site := range cluster.Sites {
-		if site.ShardCount < 1 || site.BrokerCount < 0 || site.BrokerCount > site.ShardCount {
-			return nil, fmt.Errorf("escrowd: site=%q has shard_count=%d and broker_count=%d", site.Name, site.ShardCount, site.BrokerCount)
-		}
-		router.layout.Sites = append(router.layout.Sites, topology.Site{Name: site.Name, ShardCount: site.ShardCount, BrokerCount: site.BrokerCount})
-		shards := make([]*shardRoute, site.ShardCount)
-		for index := range shards {
-			shards[index] = &shardRoute{siteIndex: siteIndex, index: index, idPrefix: fmt.Sprintf("@%s/%d:", site.Name, index), retries: newRetryQueue(site.ShardCount)}
-		}
-		router.shards = append(router.shards, shards)
+	router := &router{client: client, subsetOffset: subsetOffset, layoutLock: make(chan struct{}, 1), nextLayoutAt: readClock() + minLayoutInterval}
+	layout, err := parseLayout(cluster)
+	if err != nil {
+		return nil, err
 	}
 	var found bool
-	if router.siteIndex, found = router.layout.FindSite(client.site); !found {
+	if router.siteIndex, found = layout.FindSite(client.site); !found {
 		return nil, fmt.Errorf("escrowd: site=%q is not in the cluster", client.site)
 	}
 	for index := 0; isBehindBalancer && index < max(minSubsetSize, len(client.endpoints)); index++ {
 		router.balancerLinks = append(router.balancerLinks, newLink(client, client.endpoints[index%len(client.endpoints)], true))
 	}
 	router.table.Store(&nodeTable{links: router.balancerLinks, linksByURL: map[string]*link{}, hostsByName: map[string]*hostRoute{}})
-	router.updateNodes(cluster)
-
-	for siteIndex := range cluster.Sites {
-		router.selectors = append(router.selectors, newShardSelector(router, siteIndex, subsetOffset))
+	if err := router.updateNodes(cluster); err != nil {
+		return nil, err
 	}
-	router.idSelectors.Store(&[]*shardSelector{router.selectors[router.siteIndex]})
+	router.idSelectors.Store(&[]*shardSelector{router.table.Load().selectors[router.siteIndex]})
 	router.idSiteIndex.Store(int32(router.siteIndex))
 	return router, nil
 }
 
-// updateNodes adopts a layout's nodes and leaders. Calls must not overlap.
-func (router *router) updateNodes(cluster Cluster) {
+// updateNodes adopts a layout's shards, nodes and leaders. Calls must not overlap.
+func (router *router) updateNodes(cluster Cluster) error {
+	layout, err := parseLayout(cluster)
+	if err != nil {
+		return err
+	}
 	previous, client := router.table.Load(), router.client
+	extended := router.extendMap(previous.shardMap, layout, cluster.MapVersion)
 	table := &nodeTable{
+		shardMap:    extended,
 		nodesByName: map[string]*nodeRoute{}, linksByURL: maps.Clone(previous.linksByURL), links: slices.Clone(previous.links),
-		endpointLinks: router.balancerLinks, siteLinks: make([][]*link, len(router.shards)), hostsByName: maps.Clone(previous.hostsByName),
+		endpointLinks: router.balancerLinks, siteLinks: make([][]*link, len(extended.shards)), hostsByName: maps.Clone(previous.hostsByName),
 	}
 	isDirect := len(router.balancerLinks) == 0
 	for index := 0; isDirect && index < len(client.endpoints); index++ {
 		table.endpointLinks = append(table.endpointLinks, table.ensureLink(client, client.endpoints[index]))
 	}
 	for _, node := range cluster.Nodes {
-		siteIndex, _ := router.layout.FindSite(node.Site)
+		siteIndex, _ := table.layout.FindSite(node.Site)
 		host := node.Site + "/" + node.Host
 		if table.hostsByName[host] == nil {
 			table.hostsByName[host] = &hostRoute{name: host}
@@ -137,11 +134,10 @@ func (router *router) updateNodes(cluster Cluster) {
 		}
 		table.nodesByName[node.Name] = route
 	}
-	router.table.Store(table)
 	for _, status := range cluster.Shards {
-		if siteIndex, found := router.layout.FindSite(status.Site); found && status.Index >= 0 && status.Index < len(router.shards[siteIndex]) {
+		if siteIndex, found := table.layout.FindSite(status.Site); found && status.Index >= 0 && status.Index < len(table.shards[siteIndex]) {
 			// Unless the term is new, a result may have named a later leader.
-			shard, name := router.shards[siteIndex][status.Index], status.Leader
+			shard, name := table.shards[siteIndex][status.Index], status.Leader
 			if known := shard.leader.Load(); known != nil && status.Term <= shard.term {
 				name = known.name
 			}
@@ -152,6 +148,8 @@ func (router *router) updateNodes(cluster Cluster) {
 			shard.setLeader(table.nodesByName[name])
 		}
 	}
+	router.table.Store(table)
+	return nil
 }
 
 func (table *nodeTable) ensureLink(client *Client, url string) *link {
@@ -171,11 +169,12 @@ func (client *Client) hasEndpointScheme(url string) bool {
 func (router *router) findNode(name string) *nodeRoute { return router.table.Load().nodesByName[name] }
 
 func (router *router) findShard(id string) (*shardRoute, error) {
-	shard, err := router.layout.GetHomeShard(id)
+	table := router.table.Load()
+	shard, err := table.layout.GetHomeShard(id)
 	if err != nil {
 		return nil, err
 	}
-	return router.shards[shard.GetSiteIndex()][shard.GetIndex()], nil
+	return table.shards[shard.GetSiteIndex()][shard.GetIndex()], nil
 }
 
 // findLeaderLink returns a link that ends at the shard's leader, or nil.
@@ -198,10 +197,18 @@ func (router *router) findLeaderLink(shard *shardRoute) *link {
 func (router *router) selectLink(call *itemCall) *link {
 	shard := call.shard
 	table, preferred := router.table.Load(), router.findLeaderLink(shard)
+<<<<<<< HEAD
 	// Each stream to a silent site would otherwise cost a timeout. call.err is that of the previous attempt's link.
 	hasFailedLocally := call.attemptCount >= siteCandidateCount && call.err != nil && !errors.Is(call.err, ErrOverloaded)
 	if localIndex := router.selectEntrySite(shard); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead && !hasFailedLocally {
 		preferred = router.findLeaderLink(router.shards[localIndex][shard.index%router.layout.Sites[localIndex].GetBrokerCount()])
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if localIndex := int(router.idSiteIndex.Load()); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead {
+		preferred = router.findLeaderLink(router.shards[localIndex][shard.index%router.layout.Sites[localIndex].GetBrokerCount()])
+=======
+	if localIndex := int(router.idSiteIndex.Load()); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead {
+		preferred = router.findLeaderLink(table.shards[localIndex][shard.index%table.layout.Sites[localIndex].GetBrokerCount()])
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	if links := router.balancerLinks; preferred == nil && len(links) > 0 {
 		links[shard.index%len(links)].ensureDialled()

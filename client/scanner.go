@@ -40,6 +40,25 @@ func (scanner *scanner) readInteger(prefix string) (value int64) {
 	return value
 }
 
+func (scanner *scanner) readOptionalInteger(prefix string) int64 {
+	if !scanner.skipOptional(prefix) {
+		return 0
+	}
+	return scanner.readInteger("")
+}
+
+// readItems returns nil unless the next member is items.
+func (scanner *scanner) readItems() (items []Item) {
+	if !scanner.skipOptional(`,"items":[{`) {
+		return nil
+	}
+	for hasMore := true; hasMore; hasMore = scanner.skipOptional("},{") {
+		items = append(items, Item{scanner.readString(`"pool":"`), scanner.readInteger(`,"quantity":`), scanner.readOptionalInteger(`,"remaining":`)})
+	}
+	scanner.skipRequired("}]")
+	return items
+}
+
 // readString reads prefix, which ends with a quote, and the rest of a string of printable ASCII. To save an
 // allocation, it returns the element of expected that equals the string, if there is one.
 func (scanner *scanner) readString(prefix string, expected ...string) string {
@@ -67,9 +86,8 @@ func (scanner *scanner) finishObject() bool {
 func scanResult(line []byte, target *result) (isScanned bool) {
 	scanner := scanner{unread: line}
 	scanned := result{Index: scanner.readInteger(`{"index":`), Count: 1, Body: target.Body[:0]}
-	if scanner.skipOptional(`,"width":`) {
-		scanned.Width = int(scanner.readInteger(""))
-	}
+	scanned.IsSpread = scanner.skipOptional(`,"spread":true`)
+	scanned.Load = scanner.readOptionalInteger(`,"load":`)
 	scanned.Status = int(scanner.readInteger(`,"status":`))
 	scanner.skipRequired(`,"body":`)
 	body, hasSuffix := bytes.CutSuffix(scanner.unread, []byte("}\n"))
@@ -80,11 +98,19 @@ func scanResult(line []byte, target *result) (isScanned bool) {
 	return isScanned
 }
 
-// scanDecision reads the response to a grant of id.
+// scanDecision reads a response that describes a granted id.
 func scanDecision(body []byte, id string) (grant Grant, isScanned bool) {
 	scanner := scanner{unread: body}
-	grant = Grant{ID: scanner.readString(`{"id":"`, id), Pool: scanner.readString(`,"pool":"`), Quantity: scanner.readInteger(`,"quantity":`), Outcome: OutcomeGranted}
-	scanner.skipRequired(`,"outcome":"granted"`)
+	grant = Grant{ID: scanner.readString(`{"id":"`, id), Outcome: OutcomeGranted}
+	if scanner.skipOptional(`,"pool":`) {
+		grant.Pool, grant.Quantity = scanner.readString(`"`), scanner.readInteger(`,"quantity":`)
+	} else {
+		grant.Items = scanner.readItems()
+	}
+	if scanner.skipRequired(`,"outcome":"granted"`); grant.Items == nil && scanner.skipOptional(`,"state":`) {
+		grant.State = State(scanner.readString(`"`, string(StateHeld), string(StateConfirmed)))
+		grant.Remaining, grant.Items = scanner.readOptionalInteger(`,"remaining":`), scanner.readItems()
+	}
 	var err error
 	if scanner.skipOptional(`,"expires_at":`) {
 		var expiresAt time.Time
@@ -98,4 +124,22 @@ func scanSoldOut(body []byte) (detail string, isScanned bool) {
 	scanner := scanner{unread: body}
 	detail = scanner.readString(`{"type":"about:blank","title":"Conflict","status":409,"code":"sold_out","detail":"`)
 	return detail, scanner.finishObject()
+}
+
+// readItemHeader returns zero values for an invalid item, which the node rejects. It scans a proxy's layout of a grant.
+func readItemHeader(item []byte) (operation, pool string) {
+	scanner := scanner{unread: item}
+	if pool = scanner.readString(`{"op":"grant","pool":"`); !scanner.isFailed {
+		return "grant", pool
+	}
+	var header struct {
+		Operation string `json:"op"`
+		Pool      string `json:"pool"`
+		Items     []Item `json:"items"`
+	}
+	_ = json.Unmarshal(item, &header)
+	if len(header.Items) > 0 {
+		return header.Operation, header.Items[0].Pool
+	}
+	return header.Operation, header.Pool
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -10,10 +11,19 @@ import (
 func FuzzScannerAgreesWithJSON(f *testing.F) {
 	const decision = `{"id":"a","pool":"show","quantity":20,"outcome":"granted","expires_at":"2027-01-15T08:00:00.123Z"}`
 	const soldOut = `{"type":"about:blank","title":"Conflict","status":409,"code":"sold_out","detail":"id=a was refused"}`
-	const line = `{"index":10,"width":17,"status":201,"body":` + decision + "}\n"
+	const line = `{"index":10,"spread":true,"load":17,"status":201,"body":` + decision + "}\n"
 	_, isDecision := scanDecision([]byte(decision), "a")
 	if _, isSoldOut := scanSoldOut([]byte(soldOut)); !isDecision || !isSoldOut || !scanResult([]byte(line), &result{}) {
 		f.Fatal("the scanner does not read a node's layout")
+	}
+	for _, cart := range []string{
+		`{"id":"a","items":[{"pool":"p","quantity":2},{"pool":"q","quantity":1}],"outcome":"granted"}`,
+		`{"id":"a","outcome":"granted","state":"confirmed","items":[{"pool":"p","quantity":2,"remaining":1}]}`,
+	} {
+		if _, isScanned := scanDecision([]byte(cart), "a"); !isScanned {
+			f.Fatalf("the scanner does not read cart=%s", cart)
+		}
+		f.Add([]byte(cart))
 	}
 	for _, seed := range []string{decision, soldOut, line, `{"id":"\u0061","pool":"é","quantity":01,"outcome":"granted"}`} {
 		f.Add([]byte(seed))
@@ -21,7 +31,7 @@ func FuzzScannerAgreesWithJSON(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var grant Grant
 		if scanned, isScanned := scanDecision(input, "a"); isScanned &&
-			(json.Unmarshal(input, &grant) != nil || !scanned.ExpiresAt.Equal(grant.ExpiresAt) || scanned.ID != grant.ID || scanned.Pool != grant.Pool || scanned.Quantity != grant.Quantity) {
+			(json.Unmarshal(input, &grant) != nil || !reflect.DeepEqual(scanned, grant)) {
 			t.Errorf("input=%q: got grant=%+v, expected %+v", input, scanned, grant)
 		}
 		var problem Error
@@ -30,7 +40,7 @@ func FuzzScannerAgreesWithJSON(f *testing.F) {
 		}
 		var scanned, decoded result
 		if scanResult(input, &scanned) && scanned.Body.IsValid() &&
-			(json.Unmarshal(input, &decoded) != nil || scanned.Index != decoded.Index || scanned.Status != decoded.Status || scanned.Width != decoded.Width ||
+			(json.Unmarshal(input, &decoded) != nil || scanned.Index != decoded.Index || scanned.Status != decoded.Status || scanned.IsSpread != decoded.IsSpread || scanned.Load != decoded.Load ||
 				!bytes.Equal(bytes.TrimSpace(scanned.Body), decoded.Body)) {
 			t.Errorf("input=%q: got result=%+v, expected %+v", input, scanned, decoded)
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
-	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,46 +27,58 @@ const (
 	maxResponseAge    = 2 * time.Second
 )
 
-// shardSelector chooses the shard of each new id in one site. Without a pool it uses a small subset, so that a client
-// needs few streams and each carries many calls. See journal/adaptive-client.md.
+// shardSelector chooses the shard of each new id in one site. Unless the id belongs at a broker, it uses a small
+// subset, so that each stream carries many calls. See journal/adaptive-client.md.
 type shardSelector struct {
 	router    *router
 	siteIndex int
-	// order lists the site's shards. The subset is its first usable ones.
-	order []*shardRoute
+	order     atomic.Pointer[[]rankedShard]
 	// subset is nil until the first id.
 	subset  atomic.Pointer[[]*shardRoute]
 	idCount atomic.Int64
 	// idRate is per second. Only handleTick uses it.
 	idRate float64
 
-	poolShards affinity.Selector
+	width       affinity.Width
+	spreadPools affinity.SpreadSet
 	// usesBrokers is set by the first id for a pool. Streams to all brokers then stay open, so a surge waits for no handshake.
 	usesBrokers atomic.Bool
 	// responsiveUntil is maxResponseAge after the last call that the site decided.
 	responsiveUntil atomic.Int64
 }
 
-func newShardSelector(router *router, siteIndex, subsetOffset int) *shardSelector {
-	selector, shards := &shardSelector{router: router, siteIndex: siteIndex}, router.shards[siteIndex]
+// rankedShard is within each width that exceeds its rank. The first ranks are on distinct hosts, however the nodes are listed.
+type rankedShard struct {
+	route *shardRoute
+	rank  int
+}
+
+// getOrder returns the site's serving shards. The subset is its first usable ones within the width.
+func (selector *shardSelector) getOrder() []rankedShard {
+	table := selector.router.table.Load()
+	shards := table.shards[selector.siteIndex][:table.servingLayout.Sites[selector.siteIndex].ShardCount]
+	if cached := selector.order.Load(); cached != nil && len(*cached) == len(shards) {
+		return *cached
+	}
 	hosts := make([]string, len(shards))
 	for index, shard := range shards {
 		if leader := shard.leader.Load(); leader != nil {
 			hosts[index] = leader.host.name
 		}
 	}
-	for _, index := range orderShards(hosts, subsetOffset) {
-		selector.order = append(selector.order, shards[index])
+	order, indexesByRank := make([]rankedShard, len(shards)), orderShards(hosts, 0, 1)
+	for position, index := range orderShards(hosts, selector.router.subsetOffset, topology.ComputeStride(len(shards))) {
+		order[position] = rankedShard{shards[index], slices.Index(indexesByRank, index)}
 	}
-	return selector
+	selector.order.Store(&order)
+	return order
 }
 
 // orderShards returns the indexes of shards with the given hosts, in the order of the client at offset.
 // A stride keeps neighbours, which share replicas, apart. Clients with evenly spread offsets cover the site
 // evenly. A host appears again only after all others have.
-func orderShards(hosts []string, offset int) []int {
+func orderShards(hosts []string, offset, stride int) []int {
 	count := len(hosts)
-	stride := topology.ComputeStride(count)
 	order, ranks, hostCounts := make([]int, count), make([]int, count), map[string]int{}
 	for position := range order {
 		index := (offset%count + position) * stride % count
@@ -78,12 +90,12 @@ func orderShards(hosts []string, offset int) []int {
 }
 
 func (selector *shardSelector) selectShard(pool string) *shardRoute {
-	if pool != "" {
-		return selector.selectPoolShard(pool)
+	if pool != "" && !selector.spreadPools.HasPool(pool) {
+		return selector.selectBroker(pool)
 	}
 	selector.idCount.Add(1)
 	if selector.subset.Load() == nil {
-		selector.updateSubset(minSubsetSize)
+		selector.updateSubset(minSubsetSize, affinity.MinWidth)
 	}
 	var best *shardRoute
 	now, bestLatency := readClock(), time.Duration(math.MaxInt64)
@@ -96,13 +108,21 @@ func (selector *shardSelector) selectShard(pool string) *shardRoute {
 	return best
 }
 
-func (selector *shardSelector) selectPoolShard(pool string) *shardRoute {
+// recordResult takes the hints of a call's result. pool is empty unless the call is a grant.
+func (selector *shardSelector) recordResult(pool string, decoded *result) {
+	if pool != "" && decoded.Status < http.StatusInternalServerError {
+		selector.spreadPools.RecordResult(pool, decoded.IsSpread)
+		selector.width.RecordLoad(uint8(decoded.Load))
+	}
+}
+
+func (selector *shardSelector) selectBroker(pool string) *shardRoute {
 	if !selector.usesBrokers.Load() {
 		selector.usesBrokers.Store(true)
 	}
-	router, now := selector.router, readClock()
-	shards := router.shards[selector.siteIndex]
-	selected := selector.poolShards.SelectShard(now, router.layout, selector.siteIndex, pool, rand.Uint32(), func(id topology.ShardID, isFallback bool) time.Duration {
+	table, now := selector.router.table.Load(), readClock()
+	shards := table.shards[selector.siteIndex]
+	selected := affinity.SelectBroker(table.servingLayout, selector.siteIndex, pool, func(id topology.ShardID, isFallback bool) time.Duration {
 		shard := shards[id.GetIndex()]
 		latency := selector.estimateLatency(shard, now)
 		if isFallback { // The estimate of an unused shard decays to 0, which would make any broker look stalled.
@@ -127,7 +147,7 @@ func (selector *shardSelector) estimateLatency(shard *shardRoute, now time.Durat
 	case int64(now) < shard.leader.Load().host.stalledUntil.Load():
 		return latency + delayPenalty
 	default:
-		return latency + time.Duration(link.backlogCount.Load())*queueLatency
+		return latency + time.Duration(link.queue.getBacklogLength())*queueLatency
 	}
 }
 
@@ -184,30 +204,36 @@ func (router *router) checkLinkToShard(shard *shardRoute) bool {
 
 // updateSubset replaces a shard that is unreachable, but not one that is only slow. Behind a
 // load balancer it takes the shards that the connected nodes lead.
-func (selector *shardSelector) updateSubset(size int) {
-	subset := make([]*shardRoute, 0, size)
+func (selector *shardSelector) updateSubset(size, width int) {
+	order, subset := selector.getOrder(), make([]*shardRoute, 0, size)
 	for _, link := range selector.router.balancerLinks {
 		link.ensureDialled()
 	}
 	failureCount := 0
-	for _, shard := range selector.order {
-		if link := selector.router.findLeaderLink(shard); link != nil && len(subset) < size && failureCount < affinity.MaxCandidateCount {
-			if link.ensureDialled(); selector.checkReachable(shard) {
-				subset, failureCount = append(subset, shard), 0
-			} else {
-				failureCount++
+	for _, isWithinWidth := range []bool{true, false} {
+		for _, ranked := range order {
+			shard := ranked.route
+			if link := selector.router.findLeaderLink(shard); ranked.rank < width == isWithinWidth && link != nil && len(subset) < size && failureCount < affinity.MaxCandidateCount {
+				if link.ensureDialled(); selector.checkReachable(shard) {
+					subset, failureCount = append(subset, shard), 0
+				} else {
+					failureCount++
+				}
 			}
 		}
 	}
 	if len(subset) == 0 {
-		subset = selector.order[:min(size, len(selector.order))]
+		for _, ranked := range order[:min(size, len(order))] {
+			subset = append(subset, ranked.route)
+		}
 	}
 	selector.subset.Store(&subset)
 }
 
 func (selector *shardSelector) handleTick() {
 	if router := selector.router; selector.usesBrokers.Load() {
-		for _, broker := range router.shards[selector.siteIndex][:router.layout.Sites[selector.siteIndex].GetBrokerCount()] {
+		table := router.table.Load()
+		for _, broker := range table.shards[selector.siteIndex][:table.layout.Sites[selector.siteIndex].GetBrokerCount()] {
 			if link := router.findLeaderLink(broker); link != nil {
 				link.ensureDialled()
 			}
@@ -222,5 +248,6 @@ func (selector *shardSelector) handleTick() {
 	}
 	rate := float64(selector.idCount.Swap(0)) / tickInterval.Seconds()
 	selector.idRate = max(selector.idRate*rateDecay, selector.idRate+rateWeight*(rate-selector.idRate))
-	selector.updateSubset(max(minSubsetSize, min(len(selector.order), int(selector.idRate/idsPerShardSecond))))
+	shardCount := len(selector.getOrder())
+	selector.updateSubset(max(minSubsetSize, min(shardCount, int(selector.idRate/idsPerShardSecond))), selector.width.Update(shardCount))
 }

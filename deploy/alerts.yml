@@ -115,9 +115,8 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
           runbook: expiring-certificate
 
-      # These series come from node_exporter. Set the mount point of the data directories.
       - alert: EscrowdDiskFilling
-        expr: node_filesystem_avail_bytes{mountpoint="/var/lib/escrowd"} / node_filesystem_size_bytes < 0.2
+        expr: escrowd_disk_available_bytes / escrowd_disk_size_bytes < 0.2
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -100,8 +100,8 @@ tests:
       - {series: 'escrowd_http_request_duration_seconds_bucket{route="/v1/grants", le="+Inf"}', values: 0+1000x80}
       - {series: 'escrowd_elections_total{instance="a"}', values: 0+1x80}
       - {series: 'escrowd_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x80}
-      - {series: 'node_filesystem_avail_bytes{mountpoint="/var/lib/escrowd"}', values: 10x80}
-      - {series: 'node_filesystem_size_bytes{mountpoint="/var/lib/escrowd"}', values: 100x80}
+      - {series: 'escrowd_disk_available_bytes{instance="a"}', values: 10x80}
+      - {series: 'escrowd_disk_size_bytes{instance="a"}', values: 100x80}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m

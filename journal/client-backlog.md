@@ -43,6 +43,49 @@ varied by up to a factor of two within a run. Figures are the lowest second's go
 
 - **Wrong guess:** that the pollers were the whole cause. At 250,000 arrivals a second, the callers' goroutines, contexts and timers help to fill four
   cores, and calls then wait in Go's run queue, which the client does not control.
-- The goal of 80% in every second is met at about 115,000 arrivals a second, and missed from 150,000. In a traced run, each low second held a garbage collection
-  of 0.5 to 1.1 s. A caller at that rate should set `ReturnOverload`, so that refused calls hold no stack; that was not measured.
+- These changes kept 80% in every second at about 115,000 arrivals a second, and not from 150,000.
 - Formatting the error of each expired call took 7% of the CPU. It is now formatted on demand, which showed no gain above the noise.
+
+## Sustained overload
+
+At twice a capacity of 110,000 a second, with deadlines of 2 s, 220,000 goroutines waited for a slot that almost none would get. An execution
+trace showed what that costs. A collection took 330 to 480 ms, every allocating caller had to assist it, and the run queue grew. The links' readers
+sat in that queue for up to 320 ms, with results in their sockets, and a link completes at most one window per trip through it. Go has no priorities,
+so the only cure is a shorter collection, which means fewer goroutines.
+
+| Option | Assessment |
+| --- | --- |
+| Refuse a call only if the queue cannot drain before its deadline | Rejected by calculation: the queue still grows to rate × timeout |
+| A fixed limit on waiting calls | Rejected: a job that starts 400,000 calls with a long deadline must succeed |
+| One limit per client, once it has been exceeded for a while | Built first. A cut would fill it, and make healthy shards shed |
+| **A limit per shard, once the shard has been deciding calls beside its waiters for an eighth of the new call's timeout** | Bursts, outages and calls without a deadline lose nothing |
+
+Lowest second's goodput in percent, one run each unless several are listed. The first three rows ran on a busy machine, against a capacity that was
+measured with 4,096 callers. That understated it, and the benchmark now uses 12,000.
+
+| Change | Client cores | Arrivals, thousands/s | Before | After |
+| --- | --- | --- | --- | --- |
+| Callers queue without the link's mutex, and the reader and writer allocate nothing | 6 | 210–220 | 38 | 48 |
+| Shedding after a quarter of the timeout | 6 | 215–220 | 48 | 87 |
+| | 4 | 224 | | 72 |
+| That, and a link queue of two windows meanwhile; an idle machine | 8 | 225, 223, 321 | | 80, 91, 67 |
+| A sixteenth of the timeout | 8 | 226, 253, 316 | | 79, 84, 76 |
+| A sixty-fourth | 8 | 220, 204, 282 | | 73, 95, 79 |
+
+The short link queue took the scanned stacks from 160–235 MB to mostly 40–60. Shedding sooner gains little, and refuses calls in overloads that
+would have ended in time, so the choice is an eighth.
+
+- **Wrong guess:** that the readers mostly waited for the link's mutex behind the callers. Removing that gained little by itself.
+- **A limit that remains:** over half of the process's CPU goes to the callers' own goroutines, contexts and timers. When the host withheld CPU,
+  the benchmark fell 2 s behind its schedule, its calls expired before the client saw them, and goodput was 0 to 5%. It now prints that delay.
+- With four scheduling goroutines instead of one, new goroutines crowd out the readers while stacks are first allocated. The first second then had
+  27 to 72%, and later ones 27 to 126% with a quarter and 63 to 117% with a sixteenth.
+- A starved reader can let the response timeout expire. Failing the whole queue is probably what held a link's mutex for 350 ms in the trace. The ticker
+  now passes through the run queue too. That was not measured by itself.
+
+In three runs that alternated on an idle machine, the lowest second had 59, 76 and 88% at 294,000 to 358,000 arrivals a second, and `8ae7aad`
+had 0, 0 and 2%. The goal of 80% was met in 31 of 36 seconds.
+
+With 400,000 calls across a cut, one second in three runs still had a local p99 of 275 ms. In an earlier run with the collector's log, such a second
+held a collection that the last arrivals had started. A forced one costs 18 to 19 ms, and 16 to 17 with as many goroutines that only sleep, so the client
+cannot remove it while each call has a goroutine.

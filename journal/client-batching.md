@@ -53,3 +53,24 @@ handler, waiting for the commit. **Wrong guess:** that the client's garbage coll
 
 With 32 callers, the longest call across a paused leader took 377 and 390 ms, and across a killed one
 372 and 382 ms.
+
+## Coalescing on a stream
+
+A stream first sent each call at once, so messages grew only when a node had stopped reading. On one core that is too late: the core stays
+saturated with packets, and every call waits in its queues. A call now waits until the queued calls are a given share of those in flight to
+its shard, or number 16. Results and new calls end the wait, and a timer only bounds it.
+
+Twelve one-core nodes took the hot site's rates per node from 40 clients, for 10 s with TLS. Each figure is the p50 and p99 of one run, in ms.
+
+| Queued calls leave at | The peak | Ten times the peak | Thirty times |
+| --- | --- | --- | --- |
+| Once | 7.0, 19.3 | 30, 92 | 177, 9,961, before [active shards](active-shards.md) and on other machines |
+| A third of those in flight, or 8 ms | 6.9, 18.8 | 20, 59 | 38, 90 |
+| As many, or 8 ms; 20 ms at thirty times | 6.8, 18.3 | 17, 56 | 31, 89 |
+| A bare replicated write | | 14, 48 | |
+
+The choice is between these rows: a half, or 16 ms. A stream with two calls in flight, which is common at the peak, then never waits.
+
+The first version also waited when the oldest call was only forwarded. A shard in another site has many calls in flight because it is distant, so its
+calls held up the node's own. Against scripted nodes, with 250 local calls a second and as many that took 150 ms, the local ones had a p50 of 6.7 ms and a
+p99 of 15.7. Only a call for the node's own shard now waits.

@@ -47,3 +47,23 @@ The node passes the fault to the supervisor and is stopped before it can answer,
 pass on `resume`. Sending the browser to another node with the fault in the URL would let any link inject
 faults. Instead the page sends the fault with `keepalive` and then navigates to a node that answers. It
 refuses if there is none.
+
+## Ranking by requests
+
+The first version ranked pools by the change of `allocated` between two scans. A page that was opened during an on-sale had no earlier
+scan, and a pool that had sold out, or whose holds expired, left the list just when it mattered.
+
+| Option | Result |
+| --- | --- |
+| A rate in each row of the scan | Rejected on paper: 200 s old with 20,000 pools on 200 shards. |
+| Count requests by pool in the HTTP server | Rejected on paper: a map lookup and a lock on every grant. |
+| Each shard reports its 16 busiest pools | Chosen. The leader already estimates each pool's rate for rebalancing. It lists the pools with a recent attempt, so a read skips the idle ones. |
+
+That estimate has a time constant of 0.3 s, so the page ranks by a peak that halves in 30 s. In a screenshot 1.5 s after navigation, the
+hot show was first among 400. Pools with a few requests a second are in no exact order.
+
+The page used to derive shard problems by itself, and gave two dead nodes of a site the same amber text as one. It now renders
+`GET /v1/cluster/status`, so it cannot disagree with the command. The price is that a cut-off site shows only as unreachable. The cost of
+an open page has not been measured again since it gained that poll.
+
+Screenshots of an on-sale, two outages and a secured cluster, at 1,360 and 390 px, were model-reviewed.

@@ -63,7 +63,7 @@ A first threshold of 4 ms mistook the jitter of a test's network for that.
 On `onsale-200`, in three alternating runs, this rule alone took the ordinary p99 from 180–187 ms to 147–173 ms.
 That is less than the table promised, since only one site in five is saturated.
 
-## Choice: pace each node's WAL
+## Second choice: pace each node's WAL
 
 **Wrong guess: pacing proposals is enough.** A node also follows two other leaders, whose batches arrive at other times, and each
 caused an fsync and a message of its own. One paced flush per node carries all three. Three sites of 21 one-core machines took 433
@@ -88,6 +88,43 @@ The interval is five times the flush latency above its minimum, from 2 to 8 ms. 
 - `onsale-15` on an idle machine went from 3.4 to 5.3 ms. Pacing now needs a machine that is over 40% busy, with under four idle cores.
 - 256 callers on a saturated machine fell to 23,000/s. Batches of 4 KiB are not paced, which gave 29,000 to 35,000/s.
 
-**Open:** the excess latency was 0.5 to 0.6 ms at every load, so it is a weak signal. At ten times the on-sale's rate on 200 machines,
-the p50 is 20 to 22 ms. The floor's is 10.5, and an earlier commit had 10 with one client per shard. The interval probably
-overshoots there; that was not isolated.
+The excess latency was 0.5 to 0.6 ms at every load, so it was a weak signal. The CPU condition read `/proc/stat`, which in a container
+describes the host.
+
+## Choice: a small batch waits for the commit in flight
+
+This is Nagle's algorithm. The commit latency already contains every kind of queueing, a CPU quota included, so the rule needs no meter and no
+timer. It became possible once a batch went to [one follower](third-copy.md): a node then follows about one busy leader, and not two.
+
+Half of setup B: two sites of five four-core machines with 20 nodes each, one hot, at the on-sale's rates per node, for 14 s with TLS.
+These are single runs in this order, and the machines sped up during the series: the floor's p99 was 13 before it and 11.5 to 15 after.
+
+| Appends go to | A small batch waits for | p50, p99, ms | CPU per response, µs | fsyncs |
+| --- | --- | --- | --- | --- |
+| Both followers | The paced flush | 7.7, 20.5 | 715 | 1.33 |
+| | Nothing | 7.1, 18.9 | 764 | 1.82 |
+| | The commit | 8.2, 20.9 | 719 | 1.55 |
+| One follower | Nothing | 7.8, 18.0 | 702 | 1.51 |
+| | **The commit** | 7.7, 19.1 | 633 | 1.19 |
+| | The commit, or a timer at the mean latency | 7.9, 19.3 | 656 | 1.26 |
+
+**Wrong guess: a timer would keep a slow commit from doubling the tail.** It only added wake-ups. A size does that instead: a batch that is
+large enough leaves at once. With [few active shards](active-shards.md), on other machines:
+
+| Records that make a batch large enough | p50, p99, ms | CPU, µs | p99 inside the node in the cold site, ms |
+| --- | --- | --- | --- |
+| Any | 5.0, 12.5 | 553 | 5.4 |
+| **512 bytes** | 5.5, 11.6; 6.2, 12.9 | 530; 511 | 6.5; 8.0 |
+| 2 KiB | 5.5, 11.5 | 503 | 7.1 |
+
+So the rule by itself saves 6 to 10% of the CPU and a quarter of the fsyncs, and costs about 0.5 ms at the median. Where commits take under 3 ms it
+[gains less than it costs](cpu-per-response.md#the-local-on-sales-p99), and is off.
+
+Twelve one-core nodes at the hot site's rates, one run of each, as p99 in ms:
+
+| | Go client | Ten times the rate | Plain HTTP | Twice the rate |
+| --- | --- | --- | --- | --- |
+| Paced flushes | 15.9 | 105 | 48 | 905 |
+| The commit | 15.7 | 114 | 54 | 643 |
+
+Plain HTTP makes 1.11 fsyncs per response instead of 0.73, since followers no longer wait. Its CPU rose by 3%.

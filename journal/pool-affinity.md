@@ -45,6 +45,8 @@ spread over the hosts. The prototype's order left the brokers at rank 1; this on
 
 ## The width
 
+[active-shards.md](active-shards.md) has since replaced it.
+
 The prototype weighted each attempt by the current width. Clients learn a new width one response later, so meanwhile it counted the same surge again.
 That was reasoned, and not run. The estimator now scales a sample only by a width that is 50 ms old, and a sample is 64 attempts, not an interval.
 In the model of `width_test.go`, with 5 ms per response, all 40 clients use at least 10 shards 50 ms after a step to 13,000 attempts/s. The width

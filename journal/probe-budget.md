@@ -81,3 +81,9 @@ Recovery from a partition inside a remote site is the cost.
 - A call that a node without a leader promptly redirects is still repeated every 25 ms, until its shard counts as unreachable.
 - Admission is still decided per node and shard, not per site, and the event loop has no priorities.
 - A TCP proxy between two nodes acknowledges data during a cut, which delays the redial by 8 s. The relay is not delayed.
+
+## Prompt responses earn queries
+
+In one seed, most shards of five sites had no quorum. A request then needed about 70 leader queries to find its fallback brokers, and timed out at 10 a second.
+Each response to a query that arrives within 250 ms now adds one query to that budget. An overloaded site gives none. With the change switched on only
+at that request, the seed's original schedule passes.

@@ -209,7 +209,61 @@ client's backoff of up to 0.4 s, were 1.5 to 2.2 s, so they neither confirm nor 
 The first run failed progress everywhere, probably through its own fault: six clusters shared a client with four threads, which hedged every 500 ms without
 limit. The delay now doubles with each open attempt, and the default is 60 orders a second instead of 100, with one cluster for each four cores.
 
+## Carts, sales, the feed and growth
+
+A further model, which had written none of the product, listed the promises about these features from the manual and extended the harness.
+It read server code only to choose failpoints and to diagnose failures.
+
+| Decision | Reason |
+| --- | --- |
+| The new calls are in every scenario's load, as a second stream of orders | Every existing fault then applies to them, and the first stream keeps its rate. CI gains only one scenario |
+| A cart is checked as one grant for each item | Oversell, `sold_out`, durability and the audit apply unchanged. A partial cart fails an audit, and a refused one that keeps units makes a `sold_out` false |
+| The feed is compared exactly, not with bounds | The read-back decides every write, so each change must have one event, and each event one request |
+| Responses that end after the start of their pool's deletion count as undecided, except `sold_out` | The manual lets each shard forget the pool's ids at its own time |
+| An outcome after `503 overloaded` is counted, and is no violation | The manual promises only "not decided, or not known to be". None of 49,936 such ids, in three runs, had one |
+
+### Can it fail?
+
+The unit tests plant 99 new defects in correct records, and each is reported. Real clusters also ran with one failpoint each:
+
+| Failpoint | Result |
+| --- | --- |
+| `extension_not_applied`, `cancel_ignores_condition`, `cursor_skips_rest_of_cart`, `rights_arrive_without_sale`, `waiter_outlives_close`, `cart_release_intent_not_saved`, `compaction_drops_existing_pool` | Detected by the first run of `restarts` |
+| `cart_dropped_with_its_first_pool` | **Missed at first**: the deleted pools' names sorted last in every cart. Detected since they sort between the others |
+| `sold_out_before_opening` | **Missed at first.** Detected since `sale-during-cut` requests 2 units of a closed pool of 1 |
+| `read_ignores_map_version` | **Missed at first**: all nodes shared one file. `outdated-configuration` detects it, and `map_version_not_saved` |
+| `deleted_pool_is_leased` | Detected in one run of three |
+| `cart_retains_out_of_order`, `broadcast_ignores_map_version`, `misrouted_id_executed`, `added_shard_skips_registrars`, `sale_call_stamped_by_wall_clock` | **Not detected**, in one or two runs each. They rely on their own tests |
+
+### Findings
+
+| Finding | Frequency | Cause |
+| --- | --- | --- |
+| A restarted node logged that its shard was halted with lost data, and then served normally | 3 of 18 runs of `restarts --rate 150`; 0 of 18 after 4ccca4d | A witness's position was newer than the voters' earlier responses. No client could see it. It was noticed in the log of a failpoint run, and the check now reads the logs |
+| Overlapping attempts of one close each got `200` without `Idempotent-Replayed`. The effect was right | Once by chance; then in both runs of `sale-during-cut`, which passed after f819b88 | Several shards can each take the call before they learn of the others |
+| A cart's `404 pool_not_found` lacked `pool`. The pool had been deleted | One call in `random-cuts` | Probably a resent request, for which the shard repeats only the code of its rejection |
+
+Two first failures were the harness's own. A grant without `items` has one implicit release id, with or without `pool`. And the confirm of a
+cancelled hold gets `409 cancelled`, as in 8ae7aad, which the checker took for a second outcome. **That check was changed**: the code now implies
+no outcome on a confirm, but requires an earlier cancel request. The manual states it.
+
+At daafbe4, 35 of 36 scenarios passed; the other had the third finding. They made 740,808 calls, with 3,618 granted and 4,601 sold-out carts,
+6,653 extensions that won and 1,432 that lost to the expiry, 268 closes, 98 deletions and 135,553 events. Three clusters at a time took 5.2 minutes
+at a machine load of 20 to 60 on 32 cores. The slowest shard recovered in 1.3 s. The longest wait, with backoff, was 2.2 s, in `upgrade-dead-voter`.
+
+With five clusters at up to 2.5 times the rate and a load of 80, one recovery took 8.5 s. Its leaders had begun within 0.3 s, and the script itself
+stalled for 9 s, so the client was probably starved.
+
 ## Not checked
 
-`tests/promisecheck/` omits overload, full disks, pool deletion, replacement of the CA, streamed batches outside the Go client, and the loss of unsynced writes. It has not
+`tests/promisecheck/` omits full disks, clock skew, carts of more than three items, logs of more than one segment, growth during a cut, replacement of the CA, streamed batches outside the Go client, and the loss of unsynced writes. It has not
 run on separate machines. No check covers failed fsyncs on real disks; more than 25 nodes, where only the project's own checker has run; the dashboard, systemd and Docker.
+
+## Two open failures
+
+A model-labelled run at `9875c6f` passed 34 of 36 scenarios, with 742,385 calls. Neither failure has been rerun or fixed.
+
+- **`overload` reported a false `sold_out`.** An id got `423` as its pool opened, and a replay 17 s later found a saved refusal. The check ignores single attempts that got `423`,
+  so it judged only the replay's interval. The record passes if that interval starts at the `423`. A delayed copy of the request would explain it, and the API allows one. That copy is
+  inferred, and was not seen. Either the check must allow it, or the product must prevent it.
+- **`upgrade-moved-replicas`** found a transient halt in the log of the old build. The check should read only the lines after the upgrade.

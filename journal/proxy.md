@@ -30,8 +30,9 @@ Its first run crashed the proxy: a streamed batch ended by calling a metrics hoo
 
 The first version passed its parity test and failed in operation. Figures are from single runs of both builds on one busy machine.
 
-**The split.** Exporting the node's parsers, exchange and problems for a second package would have made most of `httpapi` public.
-Instead `httpapi.Relay` keeps the HTTP side and calls a five-method `Upstream`. Tokens, limits and monitoring are in `proxy`.
+**The split.** The relay was first in `httpapi`, behind a five-method `Upstream` interface, to keep that package's types private.
+That put two servers in one package, so it moved to `proxy` and the interface was removed. The cost is a wider API: `httpapi`
+exports `Frontend`, `Exchange`, `Route`, `Batch` and `Problem`, with the methods that the relay calls. The JSON parsers stay private.
 
 **One limit for all sites.** A call across a cut lasts 5 s, so 4,000 batch items a second filled the 16,000 slots, and 23 of 100
 local batches got `503`. With a limit per home site none did, and peak memory was 305 MB instead of 234. The node's `quota.Table`
@@ -79,3 +80,29 @@ The noise exceeds any difference in waits here. A node's own ids save a quarter 
 
 The proxy's CPU time covers two HTTP requests per grant, and about 30 ms for each process's start. It was not profiled.
 `GOMAXPROCS=1` lowered it to 786 and 305 µs in one run each, which suggests that waking threads is a third of it.
+
+## CPU per grant
+
+A grant is three wake-ups: the request for an id, the grant request, and the node's result. Each has one read and one write, and on loopback a write
+also wakes its receiver. A throwaway C program that does only that, with `epoll`, is the floor. Eight proxies at 167 grants a second each, which is
+the mean of `onsale-200`, without TLS. All rows ran at the same time, three times, on a machine whose load rose to 39.
+
+| Change, each added to the last | µs per response | Gain by itself |
+| --- | --- | --- |
+| None | 559, 650, 717 | |
+| `GOMAXPROCS` follows the load | 414, 493, 549 | 24% |
+| Raw socket calls on the streams | 322, 382, 421 | 23% |
+| `SendItem` reads a grant's pool without reflection | 313, 369, 412 | 3% |
+| The floor | 90, 112, 132 | |
+
+A fixed single thread would gain the same, but would cap a proxy that takes large batches.
+
+`strace` now counts 3.0 writes, 3.1 polls and 5.1 reads per grant. The kernel has half of the samples. The rest is flat: the runtime has 15%,
+fasthttp 6%, and the relay, the client, JSON and the metrics 3% each. That code takes a few microseconds in a loop, so the cost is probably
+caches that are cold after each sleep. Reaching 200 µs at this rate would take a hand-written event loop and a second client, and was not tried.
+
+Plain HTTP at a node has even less to gain. At 440 requests a second, all of its handling is 15% of the node's CPU, of which the handler is 4
+points and the response's write 7.
+
+Side by side with `8ae7aad`, the proxy took 384, 389 and 449 µs against 659, 670 and 739. At 1,333 grants a second it took 203, 221 and 252
+against 453, 483 and 575.

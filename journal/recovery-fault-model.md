@@ -43,6 +43,17 @@ This removed the rules for creation during a poll, for drained witnesses beside 
 
 A cluster of one site still requires them, since nothing else stops restored former voters. Its initial nodes now come before its spares.
 
+So after a power loss, such a cluster still stalls while most of a shard's other witnesses are down. Dropping that requirement was tried, and
+gave a second leader in one term in both of these sequences. Each has one mistake, and no witness confirms the copies, so the fault model permits no loss.
+
+| Nodes | Sequence | Test |
+| --- | --- | --- |
+| Six | Voters A, B and C are copied, and then replaced by D, E and F, which sell. A, B and C start on the copies while cut off from the others. Both groups sell the same rights. | `TestFormerVotersFormNoSecondGroup` |
+| Four | C stops, and A and B are copied. D replaces B, and A and D sell. D stops. A and B reboot on the copies, and C starts. They agree on a log without those sales. | `TestOnlyWitnessOfAFourNodeSiteIsRequired` |
+
+In both, the disks of A, B and C, and the responses that they get, are exactly those of a power loss after which the spares stay off. No rule can
+serve in one case and wait in the other. A drained node is not required, so draining a dead node avoids the stall, and one vouch ends it.
+
 ## An index does not identify a history
 
 A quorum that has been down waits up to 1 s for its witnesses, proven or not. In the simulator the reverted move went from about 520
@@ -83,3 +94,17 @@ copies. A replica that supersedes a fork is now exempt.
 
 `TestPacedNodeSharesOneFlushAmongItsReplicas` failed when the bootstrap shifted the random sequence. It failed on the unchanged code with 8 of 20
 other seeds, because it counted the fsyncs of WAL rotations. Without checkpoints it passes with 20 of 20, at the same limits.
+
+## A false halt
+
+In 3 of 18 rolling restarts on real processes, a restarted node logged that its shard had lost committed state, and recovered within 150 ms. The shard
+had committed an entry after a voter responded to the poll, and a witness then reported it. A missing entry now halts a shard only in a round that began
+after the evidence arrived. A real halt takes one more round trip inside the site.
+
+## A run that only a peer remembers
+
+In one seed, a rebooted node polled with a new run id, and was killed before it had saved that. Its next process drew a lower id, and was vouched for. A peer then
+reported the higher one, so the replica discarded its proof and needed a second vouch. Our first guess, an unsaved run beside a stored watermark, was wrong.
+
+A replica without a watermark now stores one that holds only its run id. It matches no member, so it proves nothing, and the next process begins a later run. With
+that switched on only at those restarts, the seed's original schedule passes. A power loss between the two processes can still cost the second vouch.

@@ -60,3 +60,31 @@ The machine is 49 to 67% busy in all. Little is batched at that rate, so the cos
 queueing for the core. On 200 such machines a response through the Go client costs 3.3 to 3.6 peer messages and 1.7 to 1.9 fsyncs,
 averaged over one hot and four lightly loaded sites. Its p99 was 0.95 to 1.13 times that of a bare 2-of-3 write in the same series.
 Plain HTTP adds a forwarding hop and unbatched packets, and was 3.8 to 6.1 times the floor.
+
+## The on-sale in wake-ups, packets and fsyncs
+
+`perf` ran on four-core virtual machines with four one-thread nodes each and TLS. The profile is flat: the costliest function, the
+virtual disk's doorbell, has 5 to 7%. The same code is about ten times slower than in batches, presumably because each wake-up starts with
+cold caches. These are rounded estimates from the profile's shares and the counts of system calls:
+
+| Event | CPU, µs |
+| --- | --- |
+| A wake-up, with its read and one loop iteration | 60 |
+| A packet sent | 35 |
+| An fsync submitted | 55 |
+
+| Unit | Wake-ups | Packets | fsyncs | Sum, µs |
+| --- | --- | --- | --- | --- |
+| A request, with 55 µs to parse, decide and store it | 1 | 1 | | 150 |
+| A batch to both followers | 7 | 4 | 3 | 725 |
+| A batch to [one follower](third-copy.md) | 4 | 2 | 2 | 420 |
+
+Runs that differ only in their number of batches give 350 µs for the last row. No acknowledged write can have fewer packets or fsyncs,
+and only one of its wake-ups, the leader's for its own disk, could be saved. What is left is the number of batches. A leader that
+[waits for its commit](flush-pacing.md) makes about 400 a second however busy it is, so each [active shard](active-shards.md) costs 0.14 cores.
+
+With five active shards in each site, the peak's floor is thus 150 + 110 = 260 µs per response, plus the [idle cost](cpu-per-response.md#idle-nodes)
+of 200 nodes.
+
+On one core the limit is the clients' packets. At thirty times the peak, [coalesced](client-batching.md#coalescing-on-a-stream) to a few per round trip, a
+response costs its nodes 28 µs, and the tunnel about 11 more. At 13,000 a second that is half of the core, and the hypervisor took up to a fifth.

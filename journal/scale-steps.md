@@ -88,8 +88,29 @@ In seed 23425 a broker spread its first credit to a member without a quorum, whi
 that fix still failed, which exposed the second: a recall that asked only for counts was never sent. One oversized request therefore gathered the rights
 of every site, and was refused after 264 ms instead of 112.
 
+## After the work on repeats and on the request path
+
+[saturated-hosts.md](saturated-hosts.md) ended the collapse. With it, at `f675263` plus the wait for the commit in flight, `tiers-1000` with hashed ids had a p99 of 473 and
+3.7 messages, and with 12 brokers 1,475 and 4.9. Ten brokers again saved a quarter of the CPU of `tiers-200` (649 and 714 µs against 918), at the same p99.
+
+The current tables are from `d24a1ff`, except that A's first row adds the change for one-core machines in [active-shards.md](active-shards.md). A, B and C ran at the same
+time on three sets of machines.
+
+| Comparison on one set of machines | Ordinary p99 | Ratio | Target |
+| --- | --- | --- | --- |
+| `tiers-1000` on C; `tiers-200` on B | 25.6, 26.0, 24.6; 23.2 | 1.10 | 1.15 |
+| `tiers-200`; `onsale-200`, on B | 20.4; 15.6 | 1.31 | 1.15 |
+| The same on A | 33.0, 24.8; 21.0, 19.7 | 1.57, 1.26 | 1.15 |
+| `onsale-200` on B; `8ae7aad`; the floor | 15.6; 14.3; 11.2 | 1.09; 1.39 | 1.0; 1.2 |
+| With nonstop audits; without | 28.3, 30.3, 30.1; as in the first row | 1.18 | 1.2 |
+
+Tiers cost more because a sixth of their requests go to small pools, each alone in its batch at one of 40 brokers. `bulk-cancel-200` on A had a release p99 of 379.
+`overload-tiers` is only 1.4 times C's capacity, and B carried it at a p99 of 60. The load machines cannot offer five times the capacity of either.
+
 ## Lost runs
 
+- The second and third runs on B were lost, because their output exceeded the size of one collection and the machines were returned unchecked. Most of B's rows have one run.
+- Two runs of a million attempts a second on C ended before their read-back did. Their logs show a p99 near 1 s in the hot site, and a backlog of 11 s.
 - A rehearsal reported "nothing acknowledged lost" as violated. Its schedule had killed `bench setup` before the last pools existed, and the
   checker assumes that all were created. `series.sh report` now names a failed setup.
 - One series missed its start, because copying 3,400 certificates to 64 machines took 22 s. Copy first, and then choose the start time.

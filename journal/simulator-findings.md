@@ -34,6 +34,17 @@ slower disks. Ending the backoff at the first rejection was not built either: on
 share most terms, and the rival's rejection arrives before the deciding vote. With fsyncs of up to 0.5, 1 and
 2.5 s at both survivors, the median failover over 60 seeds went from 2.9, 7.4 and 23.6 s to 2.9, 7.4 and 22.9 s.
 
+### Snapshot chunks ended with a segment
+
+In seed 901516 at `7980585`, a shard committed nothing for 2 s after a vouch, while its only follower fetched 291 KB of
+records. The first guess, a throttled transfer, was wrong: the chunks were urgent, but held 828 bytes of a permitted
+3,624, because `ReadRaw` read one segment and the seed's segments are 561 bytes. Each chunk cost a disk read, 9 ms.
+
+A chunk now continues into the next segments. That shifts the seed's schedule, so the fix was also enabled only from the
+vouch on: the snapshot was installed after 0.92 s, and the shard served after 1.19 s. Full segments of the default 64 MiB
+gain little. The check still allows 2 s whatever the size of the transfer, so a seed with smaller chunks and more
+records could fail it without a defect.
+
 ## Checks that were wrong
 
 Each of these changes makes a check accept more, so each is listed with its reason. All are

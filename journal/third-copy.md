@@ -5,7 +5,7 @@
 A commit needs the leader's disk and one follower's. Sending every batch to the second follower at once
 costs two more messages and one more fsync, in exchange for the faster of two answers.
 
-## Options
+## The first attempt
 
 Commit 896673b holds the last follower's appends for up to 20 ms, and sends them after 3 ms if the batch
 has not committed. Three alternating runs of `onsale-15` against its parent, on a 32-core virtual machine:
@@ -20,11 +20,34 @@ has not committed. Three alternating runs of `onsale-15` against its parent, on 
 
 The worst run of each coincided with the host taking CPU away.
 
-## Choice
-
-Both at once. The waits are indistinguishable, and batching saves a tenth of the messages and at most 4%
+It was not kept. The waits are indistinguishable, and batching saves a tenth of the messages and at most 4%
 of the CPU. For that it adds a timer, leaves acknowledged grants on only two disks for 20 ms, and makes
 the last follower's log too short to win an election.
 
 The guess was a third fewer fsyncs. But a node's three replicas already share one log, so most of the
 third copy's writes were riding on a flush that happened anyway.
+
+## The second attempt, which is kept
+
+Two things were wrong with the first. At about 100 batches a second, 20 ms merges only two. And in a site of three nodes every packet and fsync is
+already shared, unlike in a ring of 40. The third copy now waits for the next heartbeat, whose packets it shares, as one merged append.
+[replication-cost.md](replication-cost.md) has its counts in the simulator. On real machines, without flush pacing:
+
+| | Both at once | One at once |
+| --- | --- | --- |
+| 40 nodes on four-core machines, one adjacent run each: ordinary p99, ms | 18.9 | 18.0 |
+| CPU in µs; messages; fsyncs, per response | 764; 3.29; 1.82 | 702; 1.99; 1.51 |
+| `onsale-15` on a quiet machine, three runs: p99, ms | 4.2–5.0 | 3.85–3.92 |
+| CPU per response, µs | 695–725 | 596–627 |
+
+A commit no longer takes the faster of two followers, which adds 0.6 to 1.2 ms to its p99. An acknowledged write is on only two disks for up to a
+heartbeat interval.
+
+- **The hedge timeout tracks a quantile.** A fixed one would double the packets whenever the machines are slow. This one grows by a quarter when it
+  expires and otherwise shrinks by a fortieth, so it expires for a tenth of the batches at any latency.
+- **Choosing the primary only by races was uneven.** Nodes sent 97 to 151 packets a second, depending on how many shards had chosen them. Each tick
+  now restores the next node of the ring if it was prompt.
+- **One sample per tick hid a mildly slow node.** One that stalled for 25 of every 115 ms kept its shard. A follower whose longest recent sample is far
+  above the commits' now gets every batch.
+- **The planned gap lengthened every election timeout to 350 ms**, since the roles alternate. Each message now names the primary, and a follower
+  discounts that gap. The primary also campaigns first, because it has the longest log.

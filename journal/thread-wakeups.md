@@ -45,6 +45,7 @@ submission that waits for the file system's journal then holds up everything.
 
 - The WAL uses the kernel's asynchronous I/O with `RWF_DSYNC`, and waits for an eventfd in the network
   poller. `io_uring` was not tried, because container runtimes block it by default.
+  [frozen-file-systems.md](frozen-file-systems.md) later replaced this and the next rule with it.
 - After a submission that took over 5 ms, the next 1,000 use an ordinary system call, so that a slow
   disk does not freeze a processor. [throughput.md](throughput.md) removes two more hand-offs.
 - Pacing starts only at a commit latency of 2 ms. Go's timers have a resolution of 1 ms on an idle

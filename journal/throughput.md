@@ -100,3 +100,19 @@ Pacing ends when a hold is 750 ms overdue, because its units must be on sale wit
 
 Creating and auditing the 30,000 pools of `small-pools` took 75 s because the tool had 200 calls in progress
 and each waits for inter-site round trips. With 1,000 it takes 15 s, on a busy machine.
+
+## Index inserts off the loop
+
+In batches, index inserts were 30% of the event loop. Two thirds belong to followers, which look nothing up. Each 4,096 queued entries now go to a
+goroutine, and any lookup waits for it, so no result depends on timing. An insert that must read the log returns to the loop.
+
+By itself, on a busy machine, that gave 544, 412 and 508 thousand a second against 489, 425 and 412. The loop is still about 87% busy. The leader's
+lookups and its own inserts are a quarter of it. Prefetching the lookups of a whole batch was not tried.
+
+| Alternating on an idle machine, thousands/s | `8ae7aad` | With this and all other changes | Best peer | Goal |
+| --- | --- | --- | --- | --- |
+| 256 callers | 84, 93, 99 | 71, 72, 92 | 30, 29, 30 | 119 |
+| Batches | 527, 527, 598 | 539, 536, 636 | 68, 69, 87 | 692 |
+
+Both goals are missed, and single requests became slower. Their rate is 256 divided by the latency, which rose from 2.6 to 3.3 ms. The median of
+light plain HTTP traffic rose too, by 0.4 ms, so the cause is probably in the commit path and not in the client.

@@ -29,3 +29,22 @@ The check now measures each shard's first grant separately. The slowest over all
 | Processes restart, also two of three | 0.56 |
 | An upgrade | 0.81 |
 | A site reboots while a remote node is down | 1.17 |
+
+## A snapshot that commits wait for
+
+Seed 24224 committed nothing for 2 s after two voters restarted while the third stayed down. One second was the wait for a stopped
+witness, which is for safety. In the rest, the only follower fetched a snapshot under the throttle that protects a shard's sales, although
+this shard had none until the transfer ended. The leader now marks such chunks as urgent: four times the size, and no pauses.
+
+| | Before | After |
+| --- | --- | --- |
+| The seed's slowest snapshot | Over 0.78 s | 0.23 s |
+| First commit with a follower that is 20 s behind, on links of up to 30 ms | 38.4 s | 1.04 s |
+
+Fetching during the wait for witnesses was rejected. The peer may be on a history that a witness is about to halt, and its records
+would make the follower diverge from the right disks. The copy still takes the time that its bytes need.
+
+## Two waits for one stopped witness
+
+Two restarted voters waited 1 s for a stopped witness, and meanwhile the third lost power with the only copy of their target. The round that
+replaced the target waited another second for the same witness. Such rounds now keep the first deadline, and that seed commits after 1.3 s.

@@ -6,7 +6,7 @@ Every answer waits for a flush on two machines. A raw 4 KiB write and `fdatasync
 
 ## How a frame is written
 
-`go test ./internal/storage -run '^$' -bench WALFlush -cpu 2 -benchtime 20000x` flushes 1,000 bytes at a time through a goroutine executor. The machine was a 32-core EPYC VM with ext4 on a virtio disk, busy with other work (load average 10–110). The tables give three alternating runs, in µs.
+`go test ./internal/storage/wal -run '^$' -bench WALFlush -cpu 2 -benchtime 20000x` flushes 1,000 bytes at a time through a goroutine executor. The machine was a 32-core EPYC VM with ext4 on a virtio disk, busy with other work (load average 10–110). The tables give three alternating runs, in µs.
 
 | Mode | 1 writer, p50 | p99 | 15 processes, p50 | p99 |
 | --- | --- | --- | --- | --- |

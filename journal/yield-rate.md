@@ -34,3 +34,23 @@ Neither this nor the limit above has been measured on those machines.
 
 A new leader still tells its whole site. That is the signal above, it spares each node a probe, and it opens the connections that
 a later failover needs. The number of leader changes at the start of 1,000 real nodes was not measured again.
+
+## Saturated machines
+
+With hashed ids, 1,000 real nodes still had 882 elections in 20 s. The simulator reproduces that with `LimitCPU`: half of `tiers-1000`'s pools and rates
+in two sites of 100 nodes on ten hosts each, for 20 s, one seed. Each cell has the elections, and the ordinary p99 in ms.
+
+| Cores per host | 0.55 | 0.35 | 0.28 |
+| --- | --- | --- | --- |
+| Before | 15; 133 | 80; 1,709 | |
+| No yields at all | 0; 94 | 0; 1,328 | |
+| A prompt yield in an unstable site needs six times the successor's latency, not two | 7; 117 | 24; 1,594 | 126; 7,410 |
+| **Also a timeout of twice the leader's recent stall, up to 700 ms** | 7; 117 | 25; 1,656 | 11; 2,640 |
+| Three times the stall, up to 1.4 s, and no return to a node above 60 ms | | | 10; 2,715 |
+
+- **At moderate saturation every election came from a yield**, its return or a transfer that failed, and yields made the waits worse. The leaders were
+  brokers, 2 to 5 times as slow as their followers because of the load that then moved. A host that stops for 200 of every 300 ms is over six times as slow
+  as a follower under 25 ms, so it still loses its shards at once.
+- **At deep saturation nearly all were timeouts**, since no follower is fast enough for a yield.
+- **Wrong guess:** that the longer timeout was useless. At 0.35 cores it alone only took 80 elections to 73, and it was dropped until the last column was run.
+- The price is a failover of up to 0.8 s for a leader that fails within seconds of a long stall. Real machines have not been measured with either change.

@@ -24,7 +24,7 @@ mtype = {
   bug_fallback_floor_is_origins,      /* CALLS */
   bug_origin_floor_before_creation,   /* CALLS */
   bug_raise_ignores_slack,            /* CALLS */
-  bug_mint_outside_origin,            /* CALLS */
+  bug_limit_increased_outside_origin, /* CALLS */
   bug_floor_added_twice,              /* CALLS */
   bug_sum_uses_latest_expiry,         /* CALLS */
   bug_clock_read_before_floor,        /* CALLS */
@@ -81,7 +81,7 @@ inline receive_report(total) {
 active [SHARDS] proctype run_shard() {
   do
   :: d_step { /* The first mint needs no slack. */
-       limit < MAX_LIMIT && (_pid == ORIGIN || limit > 0 && is(bug_mint_outside_origin)) &&
+       limit < MAX_LIMIT && (_pid == ORIGIN || limit > 0 && is(bug_limit_increased_outside_origin)) &&
        (limit == 0 || has_slack || is(bug_raise_ignores_slack));
        limit++; unallocated++; counts[_pid]--
      }

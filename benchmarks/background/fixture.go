@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	showName, seatCount     = "exported", 60_000
+	showName, unitCount     = "exported", 60_000
 	holdPoolName, holdCount = "held", 100_000
 	poolCount               = 20_000
 	readCount               = 10_000
@@ -39,7 +39,7 @@ func createFixture(ctx context.Context, cluster *bench.Cluster) (*fixture, error
 		}
 		fixture.clients = append(fixture.clients, connected)
 	}
-	pools := []client.PoolRequest{{Name: showName, Limit: seatCount}, {Name: holdPoolName, Limit: 2 * holdCount}}
+	pools := []client.PoolRequest{{Name: showName, Limit: unitCount}, {Name: holdPoolName, Limit: 2 * holdCount}}
 	for index := len(pools); index < poolCount; index++ {
 		pools = append(pools, client.PoolRequest{Name: "listed-" + strconv.Itoa(index), Limit: 100})
 	}
@@ -50,7 +50,7 @@ func createFixture(ctx context.Context, cluster *bench.Cluster) (*fixture, error
 	if err != nil {
 		return nil, err
 	}
-	return fixture, fixture.callConcurrently(seatCount, func(connected *client.Client, _ int) error {
+	return fixture, fixture.callConcurrently(unitCount, func(connected *client.Client, _ int) error {
 		_, err := connected.Grant(ctx, client.GrantRequest{ID: connected.NewID(), Pool: showName, Quantity: 1})
 		return err
 	})
@@ -106,8 +106,8 @@ func (fixture *fixture) exportShow(ctx context.Context) error {
 		}
 		grantCount++
 	}
-	if grantCount != seatCount {
-		return fmt.Errorf("the export has grantCount=%d, expected %d", grantCount, seatCount)
+	if grantCount != unitCount {
+		return fmt.Errorf("the export has grantCount=%d, expected %d", grantCount, unitCount)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,7 @@ func (run *benchmark) measureCut(ctx context.Context) error {
 	// The first second may hold a garbage collection that the arrivals started.
 	fmt.Printf("%d calls waiting: local p99 %v in the first second, then %v\n",
 		int64(run.waitingCount)-endedCount.Load(), run.measureLocalP99(ctx, 1), run.measureLocalP99(ctx, phaseSeconds))
+	run.measureCollection(ctx, "the waiting calls")
 	if err := devcluster.SendFault(context.WithoutCancel(ctx), run.directory, devcluster.Fault{Action: "heal"}); err != nil {
 		return err
 	}
@@ -44,7 +46,26 @@ func (run *benchmark) measureCut(ctx context.Context) error {
 		localP99 := run.measureLocalP99(ctx, 1)
 		fmt.Printf("%4.1f s after the heal: %6d calls ended, local p99 %v\n", time.Since(healedAt).Seconds(), endedCount.Load(), localP99)
 	}
-	return remoteCalls.Wait()
+	if err := remoteCalls.Wait(); err != nil {
+		return err
+	}
+	// The control shows what the Go runtime costs for as many goroutines outside the client.
+	for range run.waitingCount {
+		go time.Sleep(time.Hour)
+	}
+	runtime.GC() // This one frees what the calls have left.
+	run.measureCollection(ctx, "as many sleeping goroutines")
+	return nil
+}
+
+func (run *benchmark) measureCollection(ctx context.Context, label string) {
+	duration := make(chan time.Duration)
+	go func() {
+		start := time.Now()
+		runtime.GC()
+		duration <- time.Since(start).Round(time.Millisecond)
+	}()
+	fmt.Printf("a forced garbage collection with %s: local p99 %v in its first second, duration %v\n", label, run.measureLocalP99(ctx, 1), <-duration)
 }
 
 // measureLocalP99 counts a failed call as the longest possible wait.

@@ -170,7 +170,7 @@ func (escrowd *escrowdSystem) openClientSession(siteClient *client.Client) decid
 			if outcomes[0] = err == nil; err == nil || errors.Is(err, client.ErrSoldOut) {
 				return nil
 			}
-			// The client itself retries every other undecided answer.
+			// The client itself retries every other undecided response.
 			if !errors.Is(err, client.ErrRightsUnreachable) || sleepUntil(ctx, time.Now().Add(retryDelay)) != nil {
 				return err
 			}

@@ -70,7 +70,7 @@ func TestChecksDetectEachDefect(t *testing.T) {
 			if err := loop.preload(t.Context(), 1000); err != nil {
 				t.Fatal(err)
 			}
-			err = loop.checkAnswers(t.Context())
+			err = loop.checkResponses(t.Context())
 			if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 				t.Fatalf("error=%v: expected %q", err, test.expectedError)
 			}
@@ -78,9 +78,9 @@ func TestChecksDetectEachDefect(t *testing.T) {
 	}
 }
 
-func TestSalesDuringCutNeedAnAnswerBeforeTheHeal(t *testing.T) {
-	makeAttempt := func(siteIndex int, arrival, answer time.Duration, quantity int64, isGranted bool) siteAttempt {
-		return siteAttempt{decidedBatch{[]buyRequest{{quantity: quantity}}, []bool{isGranted}}, siteIndex, arrival * time.Second, answer * time.Second}
+func TestSalesDuringCutNeedAResponseBeforeTheHeal(t *testing.T) {
+	makeAttempt := func(siteIndex int, arrival, end time.Duration, quantity int64, isGranted bool) siteAttempt {
+		return siteAttempt{decidedBatch{[]buyRequest{{quantity: quantity}}, []bool{isGranted}}, siteIndex, arrival * time.Second, end * time.Second}
 	}
 	metrics, err := summarizeAttempts([]siteAttempt{
 		makeAttempt(0, 0, 1, 1, true), makeAttempt(1, 0, 2, 1, true),

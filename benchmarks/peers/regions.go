@@ -21,7 +21,7 @@ const (
 	replayStride = 200
 )
 
-// deployment is a system as the buyers of several sites reach it.
+// deployment is a system as the clients of several sites reach it.
 type deployment struct {
 	system system
 	// decideFuncs is indexed by site. Each is safe for concurrent use.
@@ -33,8 +33,8 @@ type deployment struct {
 // siteAttempt is one buy attempt. Its times run from the start of the traffic.
 type siteAttempt struct {
 	decidedBatch
-	siteIndex       int
-	arrival, answer time.Duration
+	siteIndex         int
+	arrival, response time.Duration
 }
 
 // measureRegions sends the buy attempts of a workload file in an open loop. It leaves out the file's
@@ -60,7 +60,7 @@ func measureRegions(ctx context.Context, options *options, processes *processGro
 	if err != nil {
 		return nil, err
 	}
-	if err := deployment.checkAnswers(ctx, attempts, file.ListLimits()); err != nil {
+	if err := deployment.checkResponses(ctx, attempts, file.ListLimits()); err != nil {
 		return nil, err
 	}
 	metrics, err := summarizeAttempts(attempts, file.Cluster.SiteCount, options.cutStart-cutMargin, cut)
@@ -124,7 +124,7 @@ func (links *remoteLinks) wrapSession(decide decideFunc, roundTrip time.Duration
 // interval runs from the start of the traffic.
 type interval struct{ start, end time.Duration }
 
-// sendAttempts returns when every attempt is answered. cut is the time in which all links were cut.
+// sendAttempts returns when every attempt has a response. cut is the time in which all links were cut.
 func (deployment *deployment) sendAttempts(ctx context.Context, options *options, plan []workload.Attempt) (attempts []siteAttempt, cut interval, err error) {
 	attempts = make([]siteAttempt, len(plan))
 	group, ctx := errgroup.WithContext(ctx)
@@ -153,7 +153,7 @@ func (deployment *deployment) sendAttempts(ctx context.Context, options *options
 			attempt.requests[0] = buyRequest{id: generateID(time.Now()), poolIndex: int(planned.Pool), quantity: planned.Quantity}
 			group.Go(func() error {
 				err := deployment.decideFuncs[attempt.siteIndex](ctx, attempt.requests, attempt.outcomes)
-				attempt.answer = time.Since(startTime)
+				attempt.response = time.Since(startTime)
 				return err
 			})
 		}
@@ -163,7 +163,7 @@ func (deployment *deployment) sendAttempts(ctx context.Context, options *options
 	return attempts, cut, err
 }
 
-func (deployment *deployment) checkAnswers(ctx context.Context, attempts []siteAttempt, limits []int64) error {
+func (deployment *deployment) checkResponses(ctx context.Context, attempts []siteAttempt, limits []int64) error {
 	total := make(tally, len(limits))
 	var replays errgroup.Group
 	for index, attempt := range attempts {
@@ -185,11 +185,11 @@ func summarizeAttempts(attempts []siteAttempt, siteCount int, waitsEnd time.Dura
 	var requestedUnits, soldUnits float64
 	for _, attempt := range attempts {
 		if attempt.arrival < waitsEnd {
-			waitsBySite[attempt.siteIndex] = append(waitsBySite[attempt.siteIndex], attempt.answer-attempt.arrival)
+			waitsBySite[attempt.siteIndex] = append(waitsBySite[attempt.siteIndex], attempt.response-attempt.arrival)
 		}
 		if attempt.siteIndex != peerSiteIndex && attempt.arrival >= cut.start && attempt.arrival < cut.end {
 			quantity := float64(attempt.requests[0].quantity)
-			if requestedUnits += quantity; attempt.outcomes[0] && attempt.answer < cut.end {
+			if requestedUnits += quantity; attempt.outcomes[0] && attempt.response < cut.end {
 				soldUnits += quantity
 			}
 		}

@@ -13,7 +13,7 @@ import (
 
 const maxQuantity = 4
 
-// caller is one closed loop: it sends its next batch when the previous one is answered.
+// caller is one closed loop: it sends its next batch when the previous one has a response.
 type caller struct {
 	options *options
 	decide  decideFunc
@@ -51,7 +51,7 @@ func measureThroughput(ctx context.Context, options *options, processes *process
 	if err != nil {
 		return nil, err
 	}
-	if err := loop.checkAnswers(ctx); err != nil {
+	if err := loop.checkResponses(ctx); err != nil {
 		return nil, err
 	}
 	rows := []row{{options.label, metrics}}
@@ -140,7 +140,7 @@ func (loop *closedLoop) measureWindow(ctx context.Context, warmupDuration, windo
 }
 
 // measureStore measures escrowd's memory, then a crash of all nodes. The restart ends when every node
-// is ready and every shard has answered the replays.
+// is ready and every shard has responded to the replays.
 func (loop *closedLoop) measureStore(ctx context.Context, escrowd *escrowdSystem) ([]metric, error) {
 	var storedCount float64
 	for _, caller := range loop.callers {
@@ -156,7 +156,7 @@ func (loop *closedLoop) measureStore(ctx context.Context, escrowd *escrowdSystem
 	}
 	restartDuration := time.Since(startTime)
 	if err == nil {
-		err = loop.checkAnswers(ctx)
+		err = loop.checkResponses(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("after the restart: %w", err)
@@ -180,7 +180,7 @@ func (loop *closedLoop) checkReplays(ctx context.Context) error {
 	})
 }
 
-func (loop *closedLoop) checkAnswers(ctx context.Context) error {
+func (loop *closedLoop) checkResponses(ctx context.Context) error {
 	if err := loop.checkReplays(ctx); err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (tally tally) addOutcome(request buyRequest, isGranted bool) {
 	}
 }
 
-// checkConservation compares each pool with the answers. No units are released in a run, so a refusal
+// checkConservation compares each pool with the responses. No units are released in a run, so a refusal
 // is wrong if the pool could still serve it at the end.
 func (tally tally) checkConservation(ctx context.Context, system system, limits []int64) error {
 	remainingUnits, err := system.readRemainingUnits(ctx)
@@ -54,7 +54,7 @@ func (tally tally) checkConservation(ctx context.Context, system system, limits 
 	return nil
 }
 
-// decidedBatch is one call with its answers.
+// decidedBatch is one call with its responses.
 type decidedBatch struct {
 	requests []buyRequest
 	outcomes []bool

@@ -6,14 +6,14 @@ import (
 	"math/rand/v2"
 	"unsafe"
 
-	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
-// logStore drives a storage.RecordStore and is its disk.Executor.
+// logStore drives a recordlog.Store and is its disk.Executor.
 type logStore struct {
 	directory     *disk.Directory
-	records       *storage.RecordStore
+	records       *recordlog.Store
 	completions   chan func()
 	durableLength int64
 }
@@ -30,8 +30,8 @@ func (s *logStore) open(path string) (err error) {
 		return err
 	}
 	s.completions = make(chan func(), 1)
-	options := storage.RecordStoreOptions{DurableLength: s.durableLength, HashKey: [2]uint64{rand.Uint64(), rand.Uint64()}}
-	s.records, err = storage.OpenRecordStore(s.directory, s, "records", options)
+	options := recordlog.Options{DurableLength: s.durableLength, HashKey: [2]uint64{rand.Uint64(), rand.Uint64()}}
+	s.records, err = recordlog.Open(s.directory, s, "records", options)
 	return err
 }
 

@@ -33,7 +33,7 @@ type store interface {
 	open(path string) error
 	// putNew looks up key, fails if it exists, and stores value.
 	putNew(key, value []byte) error
-	// finishBatch ends one turn of the event loop, and applies back-pressure.
+	// finishBatch ends one iteration of the event loop, and applies back-pressure.
 	finishBatch() error
 	get(key []byte) ([]byte, error)
 	// close makes every record durable.

@@ -10,7 +10,7 @@ import (
 )
 
 // pebbleStore is tuned for lookup misses: Bloom filters on every level, one
-// iterator and one write batch per loop turn, no compression, and no log of its
+// iterator and one write batch per loop iteration, no compression, and no log of its
 // own, because the node's WAL already has the records.
 type pebbleStore struct {
 	database *pebble.DB

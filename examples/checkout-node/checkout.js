@@ -1,4 +1,5 @@
-// Sells tickets through a checkout: hold, pay, then confirm or cancel. It needs only Node.js 20.
+// Sells tickets through a checkout: it holds a cart, extends the hold for the payment, and confirms it.
+// A sweeper returns the carts of abandoned orders. It needs only Node.js 20.
 //
 // Start `escrowd dev` and `escrowd proxy`, then run:
 //
@@ -13,11 +14,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 const baseUrl = process.env.ESCROWD_URL ?? "http://127.0.0.1:7400";
 const token = process.env.ESCROWD_TOKEN;
-const holdMillis = 10 * 60 * 1000;
+const cartMillis = 2 * 60 * 1000;
+const paymentMillis = 10 * 60 * 1000;
 const attemptTimeoutMillis = 6000;
 const maxAttemptCount = 6;
 
-/** @typedef {{status: number, code: string, reason?: string, detail: string}} Problem */
+/** @typedef {{status: number, code: string, reason?: string, pool?: string, detail: string}} Problem */
 
 /** An RFC 9457 problem document from escrowd. */
 class ProblemError extends Error {
@@ -76,61 +78,84 @@ async function callApi(method, path, member, body) {
 }
 
 /**
- * Holds the seats while the buyer pays. If the process dies, the hold expires by itself.
+ * Posts a call on a grant.
  * @param {string} id
- * @param {string} show
- * @param {number} seatCount
- * @param {() => Promise<boolean>} chargeCard
- * @returns {Promise<string>} A message for the buyer.
+ * @param {"extensions" | "confirm" | "cancel"} action
+ * @param {object} [body]
+ * @returns {Promise<{state: string}>}
  */
-async function checkOut(id, show, seatCount, chargeCard) {
-  const grantPath = `/v1/grants/${encodeURIComponent(id)}`;
-  let isPaid;
-  try {
-    await callApi("POST", "/v1/grants", "outcome", { id, pool: show, quantity: seatCount, ttl_ms: holdMillis });
-    isPaid = await chargeCard();
-  } catch (error) {
-    if (error instanceof ProblemError && error.problem.code === "sold_out") {
-      return `fewer than ${seatCount} seats are left`;
-    }
-    // Cancel is right even if the grant's outcome is unknown: it also defeats a late request.
-    await callApi("POST", `${grantPath}/cancel`, "outcome");
-    throw error;
-  }
-  if (!isPaid) {
-    await callApi("POST", `${grantPath}/cancel`, "outcome");
-    return "card declined, seats returned";
-  }
-  // On the code "expired" the seats are gone, and the payment must be refunded.
-  await callApi("POST", `${grantPath}/confirm`, "outcome");
-  return `bought ${seatCount} seats`;
+async function changeGrant(id, action, body) {
+  return /** @type {{state: string}} */ (await callApi("POST", `/v1/grants/${encodeURIComponent(id)}/${action}`, "state", body));
 }
 
 /**
- * Returns an unused id at the shard that is responding fastest. Get it just before the grant.
- * @param {string} pool
- * @returns {Promise<string>}
+ * Returns the problem of an error that has the expected code, and throws any other error.
+ * @param {unknown} error
+ * @param {string} expectedCode
+ * @returns {Problem}
  */
-async function fetchId(pool) {
-  const { ids } = /** @type {{ids: [string]}} */ (await callApi("POST", "/v1/ids", "ids", { pool }));
-  return ids[0];
+function expectProblem(error, expectedCode) {
+  if (error instanceof ProblemError && error.problem.code === expectedCode) return error.problem;
+  throw error;
+}
+
+/**
+ * Extends the hold first, so that no card is charged for a cart that has expired or is about to.
+ * @param {string} id
+ * @param {() => Promise<void>} chargeCard
+ * @returns {Promise<void>}
+ */
+async function payOrder(id, chargeCard) {
+  // Another payment attempt needs another extension id.
+  await changeGrant(id, "extensions", { id: "payment-1", ttl_ms: paymentMillis });
+  await chargeCard();
+  // After the code "expired" or "cancelled" the payment must be refunded.
+  await changeGrant(id, "confirm");
+}
+
+/**
+ * Ends orders that look abandoned. It is safe while a payment completes, and for a grant whose outcome is unknown.
+ * @param {string[]} ids
+ * @returns {Promise<void>}
+ */
+async function sweepOrders(ids) {
+  for (const id of ids) {
+    try {
+      const { state } = await changeGrant(id, "cancel", { if_state: "held" });
+      if (state === "released") console.log(`${id}: abandoned, so the sweeper returns its cart`);
+    } catch (error) {
+      expectProblem(error, "confirmed");
+      console.log(`${id}: paid, so the sweeper keeps it`);
+    }
+  }
 }
 
 const show = `example-${randomUUID()}`;
-await callApi("PUT", `/v1/pools/${show}`, "limit", { limit: 6 });
+const [seats, parking] = [`${show}-seats`, `${show}-parking`];
+await callApi("PUT", `/v1/pools/${seats}`, "limit", { limit: 6 });
+await callApi("PUT", `/v1/pools/${parking}`, "limit", { limit: 1 });
 
-const orders = [
-  { seatCount: 4, isCardValid: false },
-  { seatCount: 4, isCardValid: true },
-  { seatCount: 4, isCardValid: true },
-  { seatCount: 2, isCardValid: true },
+// The scarcest pool comes first, and the id is chosen for it.
+const items = [
+  { pool: parking, quantity: 1 },
+  { pool: seats, quantity: 2 },
 ];
-for (const [index, { seatCount, isCardValid }] of orders.entries()) {
-  // Store the id with the order before the grant, so that a retry after a crash cannot buy twice.
-  const id = await fetchId(show);
-  console.log(`order ${index}: ${await checkOut(id, show, seatCount, () => Promise.resolve(isCardValid))}`);
+// In each round, the second order finds the parking pass taken. Only in the last does the first order pay.
+for (const isPaid of [false, true]) {
+  // Store an id with its order before the grant, so that a retry after a crash cannot buy twice.
+  const { ids } = /** @type {{ids: string[]}} */ (await callApi("POST", "/v1/ids", "ids", { pool: parking, count: 2 }));
+  for (const id of ids) {
+    try {
+      // This holds all the items or none. If the process dies, the hold expires by itself.
+      await callApi("POST", "/v1/grants", "outcome", { id, items, ttl_ms: cartMillis });
+      if (isPaid) await payOrder(id, () => Promise.resolve());
+    } catch (error) {
+      console.log(`${id}: ${expectProblem(error, "sold_out").pool} is sold out, so nothing is held`);
+    }
+  }
+  await sweepOrders(ids);
 }
 
-const audit = /** @type {{allocated: number, limit: number}} */ (await callApi("GET", `/v1/pools/${show}/audit`, "allocated"));
+const audit = /** @type {{allocated: number, limit: number}} */ (await callApi("GET", `/v1/pools/${seats}/audit`, "allocated"));
 console.log(`sold ${audit.allocated} of ${audit.limit} seats`);
-await callApi("DELETE", `/v1/pools/${show}?force=true`, null);
+for (const pool of [seats, parking]) await callApi("DELETE", `/v1/pools/${pool}?force=true`, null);

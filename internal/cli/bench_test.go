@@ -35,7 +35,9 @@ func writeWorkload(t *testing.T, seconds int, faults string) {
 		"pools": [{"count": 1, "limit": %d}, {"count": 5, "limit": 10000}], "duration_s": %d, "faults": [%s],
 		"streams": [{"rate": 300, "pools": {"zipf": 1}, "quantity_weights": {"1": 1, "4": 1},
 			"foreign_id_fraction": 0.05, "duplicate_fraction": 0.1, "release_fraction": 0.2, "release_delay_s": [0, 2],
-			"hold_fraction": 0.2, "hold_ttl_s": 1, "confirm_fraction": 0.7, "confirm_delay_s": [0.5, 1.2]}]}`, 120*seconds, seconds, faults)
+			"hold_fraction": 0.2, "hold_ttl_s": 1, "confirm_fraction": 0.7, "confirm_delay_s": [0.5, 1.2]},
+			{"rate": 60, "extra_items": [{"zipf": 1}, {}], "duplicate_fraction": 0.1, "release_fraction": 0.2, "release_delay_s": [0, 2],
+			"hold_fraction": 0.7, "hold_ttl_s": 0.6, "extend_fraction": 0.7, "confirm_fraction": 0.7, "confirm_delay_s": [0.3, 1]}]}`, 120*seconds, seconds, faults)
 	if err := os.WriteFile("workload.json", []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}

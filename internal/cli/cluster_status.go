@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +18,7 @@ func printClusterStatus(ctx context.Context, remote *remote, _ []string) error {
 	if err != nil {
 		return err
 	}
-	tables := []*table{makeNodeTable(&status)}
+	tables := []*table{makeNodeTable(&status), makeVersionTable(&status)}
 	if positions := makePositionTable(status.Shards); len(positions.rows) > 0 {
 		tables = append(tables, positions)
 	}
@@ -43,6 +45,21 @@ func makeNodeTable(status *client.ClusterStatus) *table {
 			node.State, cmp.Or(node.Version, "-"), cmp.Or(links[node.Name], "-"))
 	}
 	return nodes
+}
+
+// makeVersionTable has one row for each range of cluster versions that responding nodes support.
+func makeVersionTable(status *client.ClusterStatus) *table {
+	nodeCounts := map[string]int{}
+	for _, node := range status.Nodes {
+		if node.State != client.NodeUnreachable {
+			nodeCounts[fmt.Sprintf("%d-%d", node.MinClusterVersion, node.MaxClusterVersion)]++
+		}
+	}
+	versions := &table{header: "CLUSTER VERSION\tSUPPORTED\tNODES"}
+	for _, supported := range slices.Sorted(maps.Keys(nodeCounts)) {
+		versions.addRow(status.ClusterVersion, supported, nodeCounts[supported])
+	}
+	return versions
 }
 
 // makePositionTable lists every position of the stopped shards, and the other replicas that have a problem.

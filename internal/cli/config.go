@@ -65,13 +65,15 @@ func printLayout(output io.Writer, cluster *topology.Cluster) error {
 	table := &table{header: "NODE\tHOST\tCLIENT ADDRESS\tPEER ADDRESS\tSTATE"}
 	for _, id := range cluster.ListNodes() {
 		node, state := cluster.GetNode(id), "founding"
-		switch {
+		switch shard, hasShard := cluster.FindPreferredShard(id); {
 		case node.IsRemoved():
 			state = "removed"
 		case node.Drained:
 			state = "drained"
-		case !cluster.HasShard(topology.ShardID(id)):
+		case !hasShard:
 			state = "spare"
+		case cluster.GetShardMapVersion(shard) > 0:
+			state = "added"
 		}
 		table.addRow(node.Name, node.Host, node.ClientAddress, node.PeerAddress, state)
 	}

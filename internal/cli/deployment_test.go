@@ -83,7 +83,7 @@ func TestOperatorEditsAnInitializedCluster(t *testing.T) {
 	t.Chdir(t.TempDir())
 	checkCommandLine(t, "init --dir . --nodes-per-host 2 fra=a,b,c iad=d,e,::1", false, "[::1]:7403")
 	checkCommandLine(t, "init --dir . fra=a,b,c", true, "not empty")
-	if err := os.Link(config.FileName, "founding.toml"); err != nil {
+	if err := os.Link(config.FileName, "initial.toml"); err != nil {
 		t.Fatal(err)
 	}
 
@@ -95,8 +95,8 @@ func TestOperatorEditsAnInitializedCluster(t *testing.T) {
 	checkCommandLine(t, "node undrain fra-3", false, "fra-3")
 	checkCommandLine(t, "node remove fra-0 --url "+serveClusterStatus(t), false, "permanent")
 	checkCommandLine(t, "node undrain fra-0", true, "removed=true")
-	checkCommandLine(t, "config check --previous founding.toml", false, "spare")
-	checkCommandLine(t, "config check --config founding.toml --previous cluster.toml", true, "shrank")
+	checkCommandLine(t, "config check --previous initial.toml", false, "spare")
+	checkCommandLine(t, "config check --config initial.toml --previous cluster.toml", true, "shrank")
 
 	checkCommandLine(t, "cert new-ca", false, "ca.pem")
 	checkCommandLine(t, "cert retire-ca", true, "cert issue")

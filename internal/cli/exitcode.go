@@ -15,6 +15,7 @@ const (
 	exitUnavailable
 	exitDenied
 	exitUnbalanced
+	exitClosed
 )
 
 const exitCodeHelp = `Exit codes:
@@ -24,7 +25,8 @@ const exitCodeHelp = `Exit codes:
   3  the pool or grant does not exist
   4  unavailable, incomplete or degraded; repeat with the same id
   5  the token is missing or lacks the role
-  6  a complete audit does not balance`
+  6  a complete audit does not balance
+  7  the pool is closed; the same id can be granted once it opens`
 
 var (
 	errIncomplete = errors.New("the result is incomplete: some shards did not answer")
@@ -41,6 +43,8 @@ func GetExitCode(err error) int {
 		return 0
 	case errors.Is(err, errNothingVouched):
 		return exitRefused
+	case errors.Is(err, client.ErrPoolClosed):
+		return exitClosed
 	case errors.Is(err, errUnbalanced):
 		return exitUnbalanced
 	case errors.Is(err, errIncomplete), errors.Is(err, errDegraded), errors.Is(err, errNodeNeeded),

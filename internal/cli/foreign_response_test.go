@@ -13,7 +13,7 @@ import (
 
 // startScriptedNode returns the URL of a node whose shards are replaced by respond.
 func startScriptedNode(t *testing.T, respond func(protocol.Request) protocol.Response) string {
-	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Answer: respond}
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Respond: respond}
 	listener := apitest.Listen(t, backend.Cluster.GetNode(0))
 	apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
 	return "http://" + listener.Addr().String()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,23 +13,35 @@ import (
 )
 
 func newGrantCommand() *cobra.Command {
-	group, flags := newRemoteGroup("grant", "Create, read, confirm, release and cancel grants")
+	group, flags := newRemoteGroup("grant", "Create, read, confirm, extend, release and cancel grants")
 
 	var request client.GrantRequest
-	create := flags.addCommand(group, "create POOL QUANTITY", "Grant units, or hold them for --ttl", func(ctx context.Context, remote *remote, arguments []string) (err error) {
-		if request.Quantity, err = parseUnits("QUANTITY", arguments[1]); err != nil {
+	create := flags.addCommand(group, "create POOL QUANTITY [POOL QUANTITY]...", "Grant units of all the pools or of none, or hold them for --ttl", func(ctx context.Context, remote *remote, arguments []string) (err error) {
+		if request.Items, err = parseItems(arguments); err != nil {
 			return err
+		}
+		if len(request.Items) == 1 {
+			request.Pool, request.Quantity, request.Items = request.Items[0].Pool, request.Items[0].Quantity, nil
 		}
 		if remote.command.Flags().Changed("ttl") && request.TTL <= 0 {
 			return fmt.Errorf("--ttl=%s must be positive; omit it for a permanent grant", request.TTL)
 		}
+<<<<<<< HEAD
 		request.Pool, request.ID = arguments[0], remote.resolveID(ctx, request.ID)
 		grant, err := remote.Grant(ctx, request)
 		if grant.Replayed {
 			remote.command.PrintErrln("replayed: this is the first response for the id, and `escrowd grant get` prints its current state")
 		}
 		return remote.printGrant(grant, err)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		request.Pool, request.ID = arguments[0], remote.resolveID(request.ID)
+		return remote.printGrant(remote.Grant(ctx, request))
+=======
+		request.ID = remote.resolveID(request.ID)
+		return remote.printGrant(remote.Grant(ctx, request))
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	})
+	create.Args = cobra.MinimumNArgs(2)
 	create.Flags().StringVar(&request.ID, "id", "", "request id, such as @fra:order-123 (default: a new one)")
 	create.Flags().DurationVar(&request.TTL, "ttl", 0, "hold the units for this long, unless they are confirmed")
 
@@ -38,7 +51,32 @@ func newGrantCommand() *cobra.Command {
 		return releaseUnits(ctx, remote, release)
 	})
 	releaseCommand.Flags().Int64Var(&release.Quantity, "quantity", 0, "units to return (default: all that remain)")
+	releaseCommand.Flags().StringVar(&release.Pool, "pool", "", "the item of a cart to return units of (default: all items)")
 	releaseCommand.Flags().StringVar(&release.ID, "id", "", "release id, scoped to the grant (default: a new one with --quantity)")
+
+	var extension client.ExtendRequest
+	extend := flags.addCommand(group, "extend ID", "Make a hold last at least --ttl from now", func(ctx context.Context, remote *remote, arguments []string) error {
+		if extension.TTL <= 0 {
+			return fmt.Errorf("--ttl=%s must be positive", extension.TTL)
+		}
+		extension.GrantID, extension.ID = arguments[0], remote.resolveID(extension.ID)
+		return remote.printGrant(remote.Extend(ctx, extension))
+	})
+	extend.Flags().DurationVar(&extension.TTL, "ttl", 0, "how long from now the hold lasts at least (required)")
+	extend.Flags().StringVar(&extension.ID, "id", "", "extension id, scoped to the grant (default: a new one)")
+
+	var ifState string
+	cancel := flags.addCommand(group, "cancel ID", "Ensure that an id holds nothing, now and later", func(ctx context.Context, remote *remote, arguments []string) error {
+		switch {
+		case !remote.command.Flags().Changed("if-state"):
+			return remote.printGrant(remote.Cancel(ctx, arguments[0]))
+		case client.State(ifState) == client.StateHeld:
+			return remote.printGrant(remote.CancelIfHeld(ctx, arguments[0]))
+		default:
+			return fmt.Errorf("--if-state=%q must be held", ifState)
+		}
+	})
+	cancel.Flags().StringVar(&ifState, "if-state", "", "if it is held, a confirmed grant keeps its units and the command fails")
 
 	addIDCommand := func(use, short string, call func(*client.Client, context.Context, string) (client.Grant, error)) {
 		flags.addCommand(group, use, short, func(ctx context.Context, remote *remote, arguments []string) error {
@@ -47,8 +85,21 @@ func newGrantCommand() *cobra.Command {
 	}
 	addIDCommand("get ID", "Print an id's outcome and state", (*client.Client).GetGrant)
 	addIDCommand("confirm ID", "Make a hold permanent", (*client.Client).Confirm)
-	addIDCommand("cancel ID", "Ensure that an id holds nothing, now and later", (*client.Client).Cancel)
 	return group
+}
+
+func parseItems(arguments []string) (items []client.Item, err error) {
+	if len(arguments)%2 != 0 {
+		return nil, fmt.Errorf("POOL=%q has no QUANTITY", arguments[len(arguments)-1])
+	}
+	for pair := range slices.Chunk(arguments, 2) {
+		quantity, err := parseUnits("QUANTITY", pair[1])
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, client.Item{Pool: pair[0], Quantity: quantity})
+	}
+	return items, nil
 }
 
 func releaseUnits(ctx context.Context, remote *remote, request client.ReleaseRequest) error {
@@ -70,6 +121,9 @@ func (remote *remote) printGrant(grant client.Grant, err error) error {
 	if err != nil {
 		return err
 	}
+	if grant.CurrentState != "" && grant.CurrentState != grant.State {
+		remote.command.PrintErrf("this repeats an earlier result: the grant now has state=%s\n", grant.CurrentState)
+	}
 	return remote.printResult(grant, makeGrantTable(grant))
 }
 
@@ -80,7 +134,13 @@ func makeGrantTable(grants ...client.Grant) *table {
 		if !grant.ExpiresAt.IsZero() {
 			expiry = grant.ExpiresAt.Format(time.RFC3339)
 		}
-		table.addRow(grant.ID, cmp.Or(grant.Pool, "-"), grant.Quantity, grant.Outcome, grant.State, grant.Remaining, expiry)
+		items := grant.Items
+		if grant.Pool != "" || len(items) == 0 {
+			items = []client.Item{{Pool: cmp.Or(grant.Pool, "-"), Quantity: grant.Quantity, Remaining: grant.Remaining}}
+		}
+		for _, item := range items {
+			table.addRow(grant.ID, item.Pool, item.Quantity, grant.Outcome, grant.State, item.Remaining, expiry)
+		}
 	}
 	return table
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,15 +14,12 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-const maxNodesPerHost = 1000
-
 type initOptions struct {
-	directory      string
-	nodesPerHost   int
-	replicaCount   int
-	maxBrokerCount int
-	basePort       int
-	sharedNames    []string
+	siteOptions
+	directory    string
+	replicaCount int
+	basePort     int
+	sharedNames  []string
 }
 
 func newInitCommand() *cobra.Command {
@@ -33,7 +29,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Write the configuration, certificates and tokens of a new cluster",
 		Long: `Write the configuration, certificates and tokens of a new cluster.
 
-The sites, and the numbers of shards (one per node) and brokers in each, are fixed for the life of the cluster.
+Each node gets one shard. Hashed ids and brokers stay on these sites and shards, also after more are added.
 Each site needs as many hosts as a shard has replicas.`,
 		Example: "  escrowd init --dir cluster fra=10.0.1.1,10.0.1.2,10.0.1.3 iad=10.0.2.1,10.0.2.2,10.0.2.3",
 		Args:    cobra.MinimumNArgs(1),
@@ -43,9 +39,8 @@ Each site needs as many hosts as a shard has replicas.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.directory, "dir", "cluster", "output directory, which must be empty or missing")
-	flags.IntVar(&options.nodesPerHost, "nodes-per-host", 1, "number of nodes on each host")
+	options.addFlags(command)
 	flags.IntVar(&options.replicaCount, "replicas", config.DefaultReplicaCount, "replicas per shard: 3, or 1 for a single copy")
-	flags.IntVar(&options.maxBrokerCount, "brokers", config.DefaultMaxBrokerCount, "largest number of a site's shards that broker pools")
 	flags.IntVar(&options.basePort, "base-port", config.DefaultBasePort, "first port on each host; each node uses two")
 	addSharedNameFlag(command, &options.sharedNames)
 	return command
@@ -90,26 +85,10 @@ func (options *initOptions) writeFiles(file *config.File) error {
 }
 
 func (options *initOptions) buildCluster(siteArguments []string) (*topology.Cluster, error) {
-	if options.nodesPerHost < 1 || options.nodesPerHost > maxNodesPerHost {
-		return nil, fmt.Errorf("--nodes-per-host=%d must be from 1 to %d", options.nodesPerHost, maxNodesPerHost)
-	}
-	if options.maxBrokerCount < 1 {
-		return nil, fmt.Errorf("--brokers=%d must be positive", options.maxBrokerCount)
-	}
 	cluster := &topology.Cluster{ID: rand.Text(), ReplicaCount: options.replicaCount, SharedNames: options.sharedNames}
-	for siteIndex, argument := range siteArguments {
-		name, hostList, found := strings.Cut(argument, "=")
-		if !found {
-			return nil, fmt.Errorf("argument=%q must have the form SITE=HOST,HOST,HOST", argument)
-		}
-		hosts := strings.Split(hostList, ",")
-		cluster.Sites = append(cluster.Sites, topology.Site{Name: name, ShardCount: len(hosts) * options.nodesPerHost})
-		cluster.Sites[siteIndex].LimitBrokerCount(options.maxBrokerCount)
-		// Replicas go to neighbours in the node list and brokers to its start, so neighbours must be on different hosts.
-		for index := range cluster.Sites[siteIndex].ShardCount {
-			if _, err := config.AppendNode(cluster, siteIndex, strings.TrimSpace(hosts[index%len(hosts)]), options.basePort); err != nil {
-				return nil, fmt.Errorf("site=%s: %w", name, err)
-			}
+	for _, argument := range siteArguments {
+		if _, err := options.appendSite(cluster, argument, options.basePort, 0); err != nil {
+			return nil, err
 		}
 	}
 	return cluster, nil

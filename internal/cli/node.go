@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,9 +12,12 @@ import (
 )
 
 const (
-	addRisk = `The node is a spare: it takes over replicas from dead or drained nodes, and adds no shard.
-Nodes refuse it until they have the new file. Add nodes from one copy of the file only: two copies
-would give the same node id to different nodes.`
+	addRisk = `Without --shard a node is a spare, which takes over replicas from dead or drained nodes. With it, each
+node leads a new shard, which can never be removed. Nodes that are added together replicate each other.
+` + growthSteps
+	growthSteps = `To create new shards, copy the files, start the new nodes, and run "escrowd cluster bootstrap" at one of them.
+Nodes refuse a new node until they have the new file. Edit one copy of the file only: two copies would give
+the same id to different nodes.`
 	drainRisk = `The node's replicas are copied to other hosts of its site, which loads their disks and network.
 Keep it running until it holds no replica; until then, stopping it is one failure for its shards.`
 	undrainRisk = `The node may receive replicas again, which loads its site's disks and network while they are copied.`
@@ -25,16 +29,36 @@ two voters of a shard move at once, copies of their directories need "escrowd cl
 func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "Add, replace, drain and remove nodes by editing the configuration file",
 		newNodeAddCommand(),
+<<<<<<< HEAD
 		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, moveNode),
 		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, drainNode),
 		newNodeEditCommand("undrain", "Let a drained node hold replicas again", undrainRisk, func(cluster *topology.Cluster, id topology.NodeID) error {
 			cluster.GetNode(id).Drained = false
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		newNodePlacementCommand("add SITE HOST", "Add a spare node, and issue its certificate", addRisk, addNode),
+		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, moveNode),
+		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, func(node *topology.Node) error {
+			node.Drained = true
+			return nil
+		}),
+		newNodeEditCommand("undrain", "Let a drained node hold replicas again", undrainRisk, func(node *topology.Node) error {
+			node.Drained = false
+=======
+		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, cobra.ExactArgs(2), moveNode),
+		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, func(node *topology.Node) error {
+			node.Drained = true
+			return nil
+		}),
+		newNodeEditCommand("undrain", "Let a drained node hold replicas again", undrainRisk, func(node *topology.Node) error {
+			node.Drained = false
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			return nil
 		}),
 		newNodeRemoveCommand(),
 	)
 }
 
+<<<<<<< HEAD
 func drainNode(cluster *topology.Cluster, id topology.NodeID) error {
 	node := cluster.GetNode(id)
 	if cluster.ReplicaCount == 1 && cluster.HasShard(topology.ShardID(id)) {
@@ -47,8 +71,16 @@ func drainNode(cluster *topology.Cluster, id topology.NodeID) error {
 
 // nodePlacer gives the node that subject selects its addresses on host.
 type nodePlacer func(file *config.File, subject, host string, basePort int) (*topology.Node, error)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// nodePlacer gives the node that subject selects its addresses on host.
+type nodePlacer func(file *config.File, subject, host string, basePort int) (*topology.Node, error)
+=======
+// nodePlacer gives addresses to the nodes that arguments describe, and returns those nodes.
+type nodePlacer func(file *config.File, arguments []string, basePort int) ([]topology.Node, error)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 func newNodeAddCommand() *cobra.Command {
+<<<<<<< HEAD
 	var label string
 	command := newNodePlacementCommand("add SITE HOST", "Add a spare node, and issue its certificate", addRisk,
 		func(file *config.File, site, host string, basePort int) (*topology.Node, error) {
@@ -64,39 +96,88 @@ func addNode(file *config.File, site, host, label string, basePort int) (*topolo
 		return nil, fmt.Errorf("%s: site=%q is not listed, and sites are fixed at creation", file.Path, site)
 	}
 	return config.AppendLabeledNode(file.Cluster, siteIndex, host, label, basePort)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func addNode(file *config.File, site, host string, basePort int) (*topology.Node, error) {
+	siteIndex, found := file.Cluster.FindSite(site)
+	if !found {
+		return nil, fmt.Errorf("%s: site=%q is not listed, and sites are fixed at creation", file.Path, site)
+	}
+	return config.AppendNode(file.Cluster, siteIndex, host, basePort)
+=======
+	var addsShards bool
+	command := newNodePlacementCommand("add SITE HOST...", "Add a node on each host, and issue its certificate", addRisk, cobra.MinimumNArgs(2),
+		func(file *config.File, arguments []string, basePort int) ([]topology.Node, error) {
+			return addNodes(file, arguments[0], arguments[1:], basePort, addsShards)
+		})
+	command.Flags().BoolVar(&addsShards, "shard", false, "give each node a new shard")
+	return command
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
-func moveNode(file *config.File, name, host string, basePort int) (*topology.Node, error) {
-	id, err := file.FindNode(name)
+func addNodes(file *config.File, siteName string, hosts []string, basePort int, addsShards bool) ([]topology.Node, error) {
+	siteIndex, found := file.Cluster.FindSite(siteName)
+	if !found {
+		return nil, fmt.Errorf("%s: site=%q is not listed; `escrowd site add` adds one", file.Path, siteName)
+	}
+	site := &file.Cluster.Sites[siteIndex]
+	firstIndex := len(site.Nodes)
+	for _, host := range hosts {
+		if _, err := config.AppendNode(file.Cluster, siteIndex, host, basePort); err != nil {
+			return nil, err
+		}
+	}
+	if addsShards {
+		file.Cluster.AppendShards(siteIndex, len(hosts))
+	}
+	return site.Nodes[firstIndex:], nil
+}
+
+func moveNode(file *config.File, arguments []string, basePort int) ([]topology.Node, error) {
+	id, err := file.FindNode(arguments[0])
 	if err != nil {
 		return nil, err
 	}
-	return file.Cluster.GetNode(id), config.MoveNode(file.Cluster, id, host, basePort)
+	err = config.MoveNode(file.Cluster, id, arguments[1], basePort)
+	return []topology.Node{*file.Cluster.GetNode(id)}, err
 }
 
-func newNodePlacementCommand(use, short, risk string, placeNode nodePlacer) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: short, Long: risk, Args: cobra.ExactArgs(2)}
+func newNodePlacementCommand(use, short, risk string, checkArguments cobra.PositionalArgs, placeNodes nodePlacer) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Long: risk, Args: checkArguments}
 	basePort := command.Flags().Int("base-port", 0, "the node takes the host's first two unused ports from here (default: the cluster's lowest port)")
 	getAuthorityPath := addAuthorityFlag(command)
 	return bindConfigEdit(command, func(command *cobra.Command, file *config.File, arguments []string) error {
 		if !command.Flags().Changed("base-port") {
 			*basePort = config.FindBasePort(file.Cluster)
 		}
-		node, err := placeNode(file, arguments[0], arguments[1], *basePort)
+		nodes, err := placeNodes(file, arguments, *basePort)
 		if err != nil {
 			return err
 		}
 		if err := file.Validate(); err != nil {
 			return err
 		}
+		var names []string
+		for _, node := range nodes {
+			names = append(names, node.Name)
+		}
 		if file.Security != nil {
-			if err := issueCertificates(command, file, getAuthorityPath(file), []string{node.Name}, credentials.DefaultValidity); err != nil {
+			if err := issueCertificates(command, file, getAuthorityPath(file), names, credentials.DefaultValidity); err != nil {
 				return err
 			}
 		}
+<<<<<<< HEAD
 		fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes. Its host label is %s.\n",
 			node.Name, node.ClientAddress, node.PeerAddress, node.Host)
 		return saveNodeChange(command, file, node.Name)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes.\n", node.Name, node.ClientAddress, node.PeerAddress)
+		return saveNodeChange(command, file, node.Name)
+=======
+		for _, node := range nodes {
+			fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes.\n", node.Name, node.ClientAddress, node.PeerAddress)
+		}
+		return saveNodeChange(command, file, strings.Join(names, ", "))
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	})
 }
 

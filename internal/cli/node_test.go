@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 
@@ -78,6 +79,7 @@ func TestRemovalIsRefusedWhileAShardMayNeedTheNode(t *testing.T) {
 	}
 }
 
+<<<<<<< HEAD
 func TestRepairedMachineIsAFailureDomainOfItsOwn(t *testing.T) {
 	for flags, hosts := range map[string][2]string{"--host-label c#2": {"c", "d"}, "": {"127.0.1.3", "127.0.1.4"}} {
 		t.Chdir(t.TempDir())
@@ -119,4 +121,22 @@ func TestOnlyCopyOfAShardCannotBeDrained(t *testing.T) {
 	checkCommandLine(t, "node add fra c", false, "")
 	checkCommandLine(t, "node drain fra-0", true, "replicas=1")
 	checkCommandLine(t, "node drain fra-2", false, "")
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+func TestAddedShardsAndSitesAreLegalSuccessors(t *testing.T) {
+	t.Chdir(t.TempDir())
+	checkCommandLine(t, "init --dir . fra=a,b,c", false, "")
+	requireNoError(t, os.Link(config.FileName, "initial.toml")) // An edit replaces the file.
+	checkCommandLine(t, "node add fra d", false, "")
+	checkCommandLine(t, "node add --shard fra e f", false, "fra-5 listens on f:7400")
+	checkCommandLine(t, "site add lhr=x,y", true, "replicas=3 needs that many distinct hosts")
+	checkCommandLine(t, "site add fra=x,y,z", true, `name="fra" duplicates`)
+	checkCommandLine(t, "node add --shard lhr x", true, "`escrowd site add` adds one")
+	checkCommandLine(t, "site add lhr=x,y,z", false, "lhr-2.pem")
+	checkCommandLine(t, "node add --shard lhr x", false, "")
+	layout := checkCommandLine(t, "config check --previous initial.toml", false, "")
+	if strings.Count(layout, "spare") != 1 || strings.Count(layout, "added") != 6 {
+		t.Errorf("layout=%q: expected 1 spare and 6 added nodes", layout)
+	}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }

@@ -3,6 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
+<<<<<<< HEAD
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	"iter"
+=======
+	"iter"
+	"time"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	"github.com/spf13/cobra"
 
@@ -10,12 +17,22 @@ import (
 )
 
 func newPoolCommand() *cobra.Command {
-	group, flags := newRemoteGroup("pool", "Create, read, adjust, audit, export and delete pools")
+	group, flags := newRemoteGroup("pool", "Create, import, open, close, read, adjust, audit, export and delete pools")
 
-	var siteWeights map[string]int64
-	flags.addCommand(group, "create NAME LIMIT", "Create a pool", func(ctx context.Context, remote *remote, arguments []string) error {
-		return createPool(ctx, remote, arguments[0], arguments[1], siteWeights)
-	}).Flags().StringToInt64Var(&siteWeights, "site-weights", nil, "each site's part of the first distribution, such as fra=3,nyc=1")
+	var creation client.PoolRequest
+	create := flags.addCommand(group, "create NAME LIMIT", "Create a pool", func(ctx context.Context, remote *remote, arguments []string) (err error) {
+		creation.Name = arguments[0]
+		if creation.Limit, err = parseUnits("LIMIT", arguments[1]); err != nil {
+			return err
+		}
+		return createPool(ctx, remote, creation)
+	})
+	create.Flags().StringToInt64Var(&creation.SiteWeights, "site-weights", nil, "each site's part of the first distribution, such as fra=3,nyc=1")
+	create.Flags().TimeVar(&creation.OpensAt, "opens-at", time.Time{}, []string{time.RFC3339}, "keep the pool closed until this time, such as 2027-03-01T10:00:00+01:00")
+
+	addPoolImportCommand(group, flags)
+	addSaleCommand(group, flags, true, "open POOL", "Open a pool in every site, whatever its --opens-at")
+	addSaleCommand(group, flags, false, "close POOL", "Stop granting new ids of a pool in every site")
 
 	var adjustment client.Adjustment
 	adjust := flags.addCommand(group, "adjust POOL", "Raise or lower a pool's limit by --delta", func(ctx context.Context, remote *remote, arguments []string) error {
@@ -32,7 +49,7 @@ func newPoolCommand() *cobra.Command {
 	}).Flags().BoolVar(&force, "force", false, "delete even while units are allocated")
 
 	flags.addCommand(group, "get POOL", "Print a pool's status", printPool)
-	flags.addCommand(group, "list", "Print the status of every pool", printPoolList)
+	addPoolListCommand(group, flags)
 	flags.addCommand(group, "audit POOL", "Check on every shard that free + in flight + allocated = limit", auditPool)
 
 	var prefix string
@@ -40,16 +57,30 @@ func newPoolCommand() *cobra.Command {
 		return auditAllPools(ctx, remote, prefix)
 	}).Flags().StringVar(&prefix, "prefix", "", "audit only the pools whose names begin with this")
 
+<<<<<<< HEAD
 	addExportCommand(group, flags)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	var allowPartial bool
+	flags.addCommand(group, "export POOL", "Print every granted id of a pool; --json prints JSON Lines", func(ctx context.Context, remote *remote, arguments []string) error {
+		if allowPartial {
+			return printExport(remote, remote.ExportReachableGrants(ctx, arguments[0]))
+		}
+		return printExport(remote, remote.ExportGrants(ctx, arguments[0]))
+	}).Flags().BoolVar(&allowPartial, "partial", false, "print the grants of the shards that answer, then name the others and exit with 4")
+=======
+	var grantFilter client.GrantFilter
+	export := flags.addCommand(group, "export POOL", "Print every granted id of a pool; --json prints JSON Lines", func(ctx context.Context, remote *remote, arguments []string) error {
+		grantFilter.Pool = arguments[0]
+		return printExport(remote, remote.FindGrants(ctx, grantFilter))
+	})
+	export.Flags().BoolVar(&grantFilter.AllowPartial, "partial", false, "print the grants of the shards that answer, then name the others and exit with 4")
+	export.Flags().StringVar((*string)(&grantFilter.State), "state", "", "print only the grants that are held, confirmed, released or expired")
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return group
 }
 
-func createPool(ctx context.Context, remote *remote, name, limitArgument string, siteWeights map[string]int64) error {
-	limit, err := parseUnits("LIMIT", limitArgument)
-	if err != nil {
-		return err
-	}
-	created, err := remote.CreatePool(ctx, client.PoolRequest{Name: name, Limit: limit, SiteWeights: siteWeights})
+func createPool(ctx context.Context, remote *remote, request client.PoolRequest) error {
+	created, err := remote.CreatePool(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -57,8 +88,8 @@ func createPool(ctx context.Context, remote *remote, name, limitArgument string,
 		Name    string `json:"name"`
 		Limit   int64  `json:"limit"`
 		Created bool   `json:"created"`
-	}{name, limit, created}
-	return remote.printResult(document, (&table{header: "POOL\tLIMIT\tCREATED"}).addRow(name, limit, created))
+	}{request.Name, request.Limit, created}
+	return remote.printResult(document, (&table{header: "POOL\tLIMIT\tCREATED"}).addRow(request.Name, request.Limit, created))
 }
 
 func adjustPool(ctx context.Context, remote *remote, adjustment client.Adjustment) error {
@@ -76,9 +107,9 @@ func adjustPool(ctx context.Context, remote *remote, adjustment client.Adjustmen
 }
 
 func makePoolTable(pools ...client.Pool) *table {
-	table := &table{header: "POOL\tLIMIT\tALLOCATED\tHELD\tAVAILABLE\tCOMPLETE"}
+	table := &table{header: "POOL\tLIMIT\tALLOCATED\tHELD\tAVAILABLE\tCOMPLETE\tOPEN\tOPENS_AT"}
 	for _, pool := range pools {
-		table.addRow(pool.Name, pool.Limit, pool.Allocated, pool.Held, pool.Available, pool.Complete)
+		table.addRow(pool.Name, pool.Limit, pool.Allocated, pool.Held, pool.Available, pool.Complete, pool.Open, formatOpeningTime(pool.OpensAt))
 	}
 	return table
 }
@@ -98,10 +129,15 @@ func printPool(ctx context.Context, remote *remote, arguments []string) error {
 	return errors.Join(remote.printResult(pool, makePoolTable(pool)), requireComplete(pool.Complete))
 }
 
-func printPoolList(ctx context.Context, remote *remote, _ []string) error {
-	list, err := remote.ListPools(ctx)
-	if err != nil {
-		return err
-	}
-	return errors.Join(remote.printResult(list, makePoolTable(list.Pools...)), requireComplete(list.Complete))
+func addPoolListCommand(group *cobra.Command, flags *remoteFlags) {
+	var filter client.PoolFilter
+	command := flags.addCommand(group, "list", "Print the status of every pool", func(ctx context.Context, remote *remote, _ []string) error {
+		list, err := remote.FindPools(ctx, filter)
+		if err != nil {
+			return err
+		}
+		return errors.Join(remote.printResult(list, makePoolTable(list.Pools...)), requireComplete(list.Complete))
+	})
+	command.Flags().StringVar(&filter.Prefix, "prefix", "", "print only the pools whose names begin with this")
+	command.Flags().StringArrayVar(&filter.Names, "name", nil, "print only this pool; can repeat")
 }

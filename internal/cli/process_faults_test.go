@@ -21,17 +21,17 @@ const (
 	saleTimeout   = time.Minute
 )
 
-// sale is one site of real processes with one pool, and buyers that retry until they are granted.
+// sale is one site of real processes with one pool, and callers that retry until they are granted.
 type sale struct {
 	t          *testing.T
 	cluster    *devcluster.Cluster
 	client     *client.Client
-	buyers     sync.WaitGroup
+	callers    sync.WaitGroup
 	isEnding   atomic.Bool
 	grantedIDs sync.Map
 }
 
-func startSale(t *testing.T, buyerCount int, requestInterval time.Duration) *sale {
+func startSale(t *testing.T, callerCount int, requestInterval time.Duration) *sale {
 	t.Helper()
 	basePort, err := devcluster.FindFreePorts(2 * saleNodeCount)
 	requireNoError(t, err)
@@ -46,9 +46,9 @@ func startSale(t *testing.T, buyerCount int, requestInterval time.Duration) *sal
 	t.Cleanup(sale.client.Close)
 	_, err = sale.client.CreatePool(t.Context(), client.PoolRequest{Name: "show", Limit: 1 << 40})
 	requireNoError(t, err)
-	t.Cleanup(sale.stopBuyers)
-	for range buyerCount {
-		sale.buyers.Go(func() {
+	t.Cleanup(sale.stopRequests)
+	for range callerCount {
+		sale.callers.Go(func() {
 			for !sale.isEnding.Load() {
 				sale.buyUnit()
 				time.Sleep(requestInterval)
@@ -78,9 +78,9 @@ func (sale *sale) buyUnit() {
 	sale.grantedIDs.Store(id, true)
 }
 
-func (sale *sale) stopBuyers() {
+func (sale *sale) stopRequests() {
 	sale.isEnding.Store(true)
-	sale.buyers.Wait()
+	sale.callers.Wait()
 }
 
 func (sale *sale) getNode(index int) devcluster.ManifestNode {
@@ -98,7 +98,7 @@ func (sale *sale) restartNode(index int) {
 // checkGrants ends the sale, and requires the pool to hold exactly the acknowledged grants.
 func (sale *sale) checkGrants() {
 	sale.t.Helper()
-	sale.stopBuyers()
+	sale.stopRequests()
 	ctx, cancel := context.WithTimeout(sale.t.Context(), saleTimeout)
 	defer cancel()
 	var grantCount int64
@@ -160,7 +160,7 @@ func TestNodeWithDamagedFilesIsRebuilt(t *testing.T) {
 }
 
 // The simulator has no model of CPU time, so only real processes can be overloaded.
-func TestFloodOfBuyersIsAnsweredExactly(t *testing.T) {
+func TestFloodOfGrantRequestsGetsExactResponses(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "1")
 	sale := startSale(t, 30_000, 0)
 	time.Sleep(time.Second)

@@ -17,7 +17,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/escrowd/escrowd/client"
+<<<<<<< HEAD
 	"github.com/escrowd/escrowd/internal/base/logqueue"
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	"github.com/escrowd/escrowd/internal/base/threads"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/server/proxy"
 )
@@ -98,6 +103,7 @@ func runProxy(ctx context.Context, options proxyOptions, logger *slog.Logger) er
 	signal.Notify(stopSignals, os.Interrupt, syscall.SIGTERM)
 	defer signal.Stop(stopSignals)
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
+	go threads.FollowLoad(ctx)
 
 	server := proxy.New(proxy.Config{Endpoints: options.urls, TLS: tlsConfig, AllowedHosts: options.allowedHosts, Logger: logger})
 	monitor := &http.Server{Handler: server.GetMonitorHandler(), ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}

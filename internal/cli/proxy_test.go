@@ -110,7 +110,7 @@ func TestProxyFollowsCARotation(t *testing.T) {
 	cluster := apitest.NewCluster(1, "fra")
 	startNode := func(listener net.Listener) *httpapi.Server {
 		server := httpapi.NewServer(httpapi.Config{
-			Backend: &apitest.Backend{Cluster: cluster, Answer: apitest.RespondWithSuccess}, Logger: slog.New(slog.DiscardHandler), Credentials: openNodeCredentials(t, "fra-0"),
+			Backend: &apitest.Backend{Cluster: cluster, Respond: apitest.RespondWithSuccess}, Logger: slog.New(slog.DiscardHandler), Credentials: openNodeCredentials(t, "fra-0"),
 		})
 		apitest.Serve(t, server, listener)
 		return server

@@ -159,6 +159,7 @@ func (flags *remoteFlags) connectClient(ctx context.Context) (*client.Client, er
 	return connection, nil
 }
 
+<<<<<<< HEAD
 // connectWithHedging starts a client.Connect at each connectHedgeInterval. The first to get a response byte or a
 // result continues alone, so that the copies do not compete for a slow link.
 func connectWithHedging(ctx context.Context, config client.Config) (connection *client.Client, err error) {
@@ -197,6 +198,11 @@ func connectWithHedging(ctx context.Context, config client.Config) (connection *
 }
 
 func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
+=======
+func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	if len(arguments) > 0 {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
@@ -207,7 +213,7 @@ func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []s
 		return nil, cobra.ShellCompDirectiveError
 	}
 	defer connection.Close()
-	list, _ := connection.ListPools(ctx) // A failure offers no names.
+	list, _ := connection.FindPools(ctx, client.PoolFilter{Prefix: prefix}) // A failure offers no names.
 	var names []string
 	for _, pool := range list.Pools {
 		names = append(names, pool.Name)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +85,10 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 		{"grant get unknown", exitNotFound, "grant_not_found"},
 		{"grant get @fra:.. --json", 0, `"state":"confirmed","remaining":7`},
 		{"pool list", 0, "a/b 17 7 0 10 true"},
+		{"pool list --name a/b --name c,d --json", 0, `{"pools":[{"name":"a/b"`},
+		{"pool list --prefix b --json", 0, `{"pools":[],"complete":true}`},
+		{"pool export a/b --state confirmed", 0, "@fra:.. a/b 10"},
+		{"pool export a/b --state open", exitFailure, "must be held"},
 		{"__complete pool audit a", 0, "a/b"},
 		{"pool audit a/b", 0, "true true"},
 		{"pool audit-all --prefix a/", 0, "a/b 17 7 0"},
@@ -94,12 +99,20 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 		{"grant release @fra:..", 0, "7 0 false"},
 		{"pool delete a/b", 0, ""},
 		{"pool get a/b", exitNotFound, "pool_not_found"},
-		{"grant get @fra:..", exitNotFound, "the pool of id=@fra:.. does not exist"},
+		{"grant get @fra:..", exitNotFound, "grant_not_found"},
 		{"pool create a/b 20", exitRefused, "pool_deleted"},
 		{"cluster status --json", 0, `"name":"iad/2"`},
 		{"cluster vouch fra-1 fra/0", exitFailure, "can be oversold"},
 		{"cluster vouch fra-1 fra/0 --accept-risk", exitRefused, "vouch_refused"},
 		{"pool create split 10", 0, ""},
+		{"pool create later 10 --opens-at 2999-01-01T10:00:00+01:00", 0, "later 10 true"},
+		{"pool create later 10 --opens-at 2999-01-01T10:00:00Z", exitRefused, "pool_exists"},
+		{"pool get later", 0, "true false 2999-01-01T09:00:00Z"},
+		{"grant create later 1 --id early", exitClosed, "pool_closed"},
+		{"pool open later --id first", 0, "first later true false"},
+		{"grant create later 1 --id early", 0, "granted"},
+		{"pool close later --id first", exitRefused, "id=first was used with other parameters"},
+		{"pool close absent", exitNotFound, "pool_not_found"},
 	})
 	if err := cluster.CutLink("fra", "iad", false); err != nil {
 		t.Fatal(err)
@@ -107,6 +120,9 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 	runRemoteSteps(t, []remoteStep{
 		{"pool audit split", exitUnavailable, "iad/0 false"},
 		{"pool export split --timeout 300ms", exitUnavailable, ""},
+		{"pool close later", exitUnavailable, "pending_sites=iad"},
+		{"pool open later --id first --json", 0, `{"id":"first","pool":"later","open":true,"replayed":true}`},
+		{"grant create later 1", exitClosed, "pool_closed"},
 		{"grant create split 10", exitUnavailable, "rights_unreachable"},
 		{"grant create split 1 --id @fra:kept", 0, "granted"},
 		{"pool audit-all", exitUnavailable, "shards=iad/0,iad/1,iad/2"},
@@ -141,9 +157,9 @@ func TestExamplesSellOut(t *testing.T) {
 				t.Skip(err)
 			}
 			output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
-			const expected = "order 0: card declined, seats returned\norder 1: bought 4 seats\n" +
-				"order 2: fewer than 4 seats are left\norder 3: bought 2 seats\nsold 6 of 6 seats\n"
-			if err != nil || !strings.HasSuffix(string(output), expected) {
+			const soldOut = `\S+: \S+-parking is sold out, so nothing is held\n`
+			expected := regexp.MustCompile(soldOut + `\S+: abandoned, so the sweeper returns its cart\n` + soldOut + `\S+: paid, so the sweeper keeps it\nsold 2 of 6 seats\n$`)
+			if err != nil || !expected.Match(output) {
 				t.Errorf("got err=%v and output=%s", err, output)
 			}
 		})
@@ -152,7 +168,7 @@ func TestExamplesSellOut(t *testing.T) {
 
 func TestExitCodesOfSecuredNodeWithLeakedUnit(t *testing.T) {
 	created := apitest.CreateCredentials(t)
-	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Answer: func(protocol.Request) protocol.Response {
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Respond: func(protocol.Request) protocol.Response {
 		return protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Pools: []protocol.PoolCounters{{Pool: "show", Limit: 2, Free: 1}}}}
 	}}
 	listener := apitest.Listen(t, backend.Cluster.GetNode(0))

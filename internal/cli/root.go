@@ -10,7 +10,7 @@ func NewRootCommand() *cobra.Command {
 		Short:        "Grant slices of fixed pools from many servers without ever overselling",
 		SilenceUsage: true,
 	}
-	root.AddCommand(newServeCommand(), newProxyCommand(), newPoolCommand(), newGrantCommand(), newClusterCommand(), newDevCommand(), newFaultCommand(), newBenchCommand(), newDemoCommand(), newInitCommand(), newConfigCommand(), newNodeCommand(), newTokenCommand(), newCertCommand(), newVersionCommand())
+	root.AddCommand(newServeCommand(), newProxyCommand(), newPoolCommand(), newGrantCommand(), newEventsCommand(), newClusterCommand(), newDevCommand(), newFaultCommand(), newBenchCommand(), newDemoCommand(), newInitCommand(), newConfigCommand(), newNodeCommand(), newSiteCommand(), newTokenCommand(), newCertCommand(), newVersionCommand())
 	restrictFlagSyntax(root)
 	return root
 }

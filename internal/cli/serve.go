@@ -26,11 +26,11 @@ import (
 )
 
 const (
-	handoverTimeout = 2 * time.Second
+	leadershipTransferTimeout = 2 * time.Second
 	// drainTimeout exceeds the longest time that a request can take.
 	drainTimeout = 5 * time.Second
-	// heapBallastSize is never touched, so it takes no memory. It makes the collector, which would run
-	// several times a second on a node's small heap, wait for as much garbage.
+	// heapBallastSize is never touched, so it takes no memory. It makes collections of a small heap rarer.
+	// journal/cpu-per-response.md has the gain.
 	heapBallastSize = 16 << 20
 )
 
@@ -90,8 +90,7 @@ func newServeCommand() *cobra.Command {
 func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) error {
 	// Files are reloaded without SIGHUP, and neither a closed terminal nor a closed log pipe may stop sales.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-	ballast := make([]byte, heapBallastSize)
-	defer runtime.KeepAlive(ballast)
+	defer runtime.KeepAlive(make([]byte, heapBallastSize))
 	file, err := config.Load(options.configPath)
 	if err != nil {
 		return err
@@ -123,7 +122,7 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 		return err
 	}
 
-	// The loop outlives ctx, since the hand-over and the requests in progress need it.
+	// The loop outlives ctx, since the leadership transfer and the requests in progress need it.
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return running.Run(loopContext) })
@@ -149,9 +148,9 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 
 func stopGracefully(running *node.Node, server *httpapi.Server, logger *slog.Logger) {
 	logger.Info("stopping")
-	handoverContext, cancelHandover := context.WithTimeout(context.Background(), handoverTimeout)
-	defer cancelHandover()
-	running.HandOver(handoverContext)
+	transferContext, cancelTransfer := context.WithTimeout(context.Background(), leadershipTransferTimeout)
+	defer cancelTransfer()
+	running.TransferLeaderships(transferContext)
 	drainServer(server.Shutdown, logger)
 }
 

@@ -6,7 +6,7 @@ const (
 	// NodeTargetLatency is the queueing delay inside the site above which this node counts as overloaded.
 	NodeTargetLatency = 100 * time.Millisecond
 	// shardTargetLatency is the same for one shard. It allows for a relayed link, and is below
-	// resendInterval, since resends add to the load.
+	// timing.CallResendInterval, since resends add to the load.
 	shardTargetLatency = 400 * time.Millisecond
 	admissionWindow    = 100 * time.Millisecond
 	// minAdmissionLimit keeps a slow disk or a scheduling stall from shedding moderate load.
@@ -25,9 +25,9 @@ type admission struct {
 	// baseLatency is the shortest wait ever seen, or 0. It keeps a long link from passing for a queue.
 	baseLatency time.Duration
 
-	windowStart time.Duration
-	answerCount int
-	minLatency  time.Duration
+	windowStart   time.Duration
+	responseCount int
+	minLatency    time.Duration
 }
 
 // getLimit returns the number of calls that may be in progress.
@@ -38,15 +38,15 @@ func (admission *admission) getLimit(now time.Duration) int {
 	return admission.limit
 }
 
-// observeAnswer records the latency of an answered call, and adjusts the limit once per window.
-func (admission *admission) observeAnswer(now, latency, targetLatency time.Duration, pendingCount int) {
+// observeResponse records the latency of a completed call, and adjusts the limit once per window.
+func (admission *admission) observeResponse(now, latency, targetLatency time.Duration, pendingCount int) {
 	if admission.baseLatency == 0 || latency < admission.baseLatency {
 		admission.baseLatency = max(latency, 1)
 	}
-	if admission.answerCount == 0 {
+	if admission.responseCount == 0 {
 		admission.windowStart, admission.minLatency = now, latency
 	}
-	admission.answerCount++
+	admission.responseCount++
 	admission.minLatency = min(admission.minLatency, latency)
 	elapsed := now - admission.windowStart
 	if elapsed < admissionWindow {
@@ -55,10 +55,10 @@ func (admission *admission) observeAnswer(now, latency, targetLatency time.Durat
 	// A few slow calls are no queue: under light load, every call in a window may be waiting for a lease.
 	if targetLatency += admission.baseLatency; admission.minLatency > targetLatency && pendingCount >= minAdmissionLimit/2 {
 		// By Little's law, this many calls in progress wait targetLatency at the measured rate.
-		admission.limit = max(minAdmissionLimit, int(time.Duration(admission.answerCount)*targetLatency/elapsed))
+		admission.limit = max(minAdmissionLimit, int(time.Duration(admission.responseCount)*targetLatency/elapsed))
 		admission.limitedUntil = now + admissionResetDelay
 	} else {
 		admission.limit = min(maxActiveCalls, admission.limit+admission.limit/8)
 	}
-	admission.answerCount = 0
+	admission.responseCount = 0
 }

@@ -21,13 +21,13 @@ type queueModel struct {
 }
 
 // runFor offers and serves the given numbers of calls per millisecond.
-func (model *queueModel) runFor(duration time.Duration, offeredCount, servedCount int) (refusalCount, answerCount int, maxLatency time.Duration) {
+func (model *queueModel) runFor(duration time.Duration, offeredCount, servedCount int) (refusalCount, responseCount int, maxLatency time.Duration) {
 	for end := model.now + duration; model.now < end; model.now += time.Millisecond {
 		for range min(servedCount, len(model.arrivalTimes)) {
 			latency := model.now - model.arrivalTimes[0]
 			model.arrivalTimes = model.arrivalTimes[1:]
-			model.admission.observeAnswer(model.now, latency, NodeTargetLatency, len(model.arrivalTimes))
-			answerCount, maxLatency = answerCount+1, max(maxLatency, latency)
+			model.admission.observeResponse(model.now, latency, NodeTargetLatency, len(model.arrivalTimes))
+			responseCount, maxLatency = responseCount+1, max(maxLatency, latency)
 		}
 		for range offeredCount {
 			if len(model.arrivalTimes) < model.admission.getLimit(model.now) {
@@ -37,16 +37,16 @@ func (model *queueModel) runFor(duration time.Duration, offeredCount, servedCoun
 			}
 		}
 	}
-	return refusalCount, answerCount, maxLatency
+	return refusalCount, responseCount, maxLatency
 }
 
 func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
 	for _, capacity := range []int{3, 30, 300} {
 		var model queueModel
 		model.runFor(2*time.Second, 3*capacity, capacity)
-		_, answerCount, maxLatency := model.runFor(10*time.Second, 3*capacity, capacity)
-		if answerCount != 10_000*capacity || maxLatency > 2*NodeTargetLatency {
-			t.Errorf("capacity=%d per ms: answerCount=%d maxLatency=%v", capacity, answerCount, maxLatency)
+		_, responseCount, maxLatency := model.runFor(10*time.Second, 3*capacity, capacity)
+		if responseCount != 10_000*capacity || maxLatency > 2*NodeTargetLatency {
+			t.Errorf("capacity=%d per ms: responseCount=%d maxLatency=%v", capacity, responseCount, maxLatency)
 		}
 		model.runFor(admissionResetDelay+time.Second, capacity/2, capacity)
 		if limit := model.admission.getLimit(model.now); limit != maxActiveCalls {
@@ -126,12 +126,12 @@ func TestSlowShardIsShedWithoutAffectingOthers(t *testing.T) {
 			engine.Submit(Time{Monotonic: now}, token, &protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: "show", Quantity: 1})
 		}
 	}
-	// The slow shard answers its first call at once, three after a second, and has a backlog.
+	// The slow shard responds to its first call at once, three after a second, and has a backlog.
 	const backlogCount = 200
 	submitGrants(0, slowToken, "@iad:1", 4+backlogCount)
 	for slot, now := range []time.Duration{time.Millisecond, time.Second, time.Second, time.Second + admissionWindow} {
-		answer := protocol.ForwardedResponse{CallID: engine.router.calls[slot].id, Response: protocol.Response{Code: protocol.CodeOK}}
-		engine.Receive(Time{Monotonic: now}, 0, &protocol.Packet{Responses: []protocol.ForwardedResponse{answer}})
+		response := protocol.ForwardedResponse{CallID: engine.router.calls[slot].id, Response: protocol.Response{Code: protocol.CodeOK}}
+		engine.Receive(Time{Monotonic: now}, 0, &protocol.Packet{Responses: []protocol.ForwardedResponse{response}})
 	}
 	submitGrants(2*time.Second, slowToken, "@iad:1", 1000)
 	submitGrants(2*time.Second, healthyToken, "@sin:1", 1000)
@@ -142,9 +142,9 @@ func TestSlowShardIsShedWithoutAffectingOthers(t *testing.T) {
 
 func TestFewSlowCallsSetNoLimit(t *testing.T) {
 	var admission admission
-	admission.observeAnswer(0, time.Millisecond, NodeTargetLatency, 0)
+	admission.observeResponse(0, time.Millisecond, NodeTargetLatency, 0)
 	for now := time.Duration(0); now < time.Second; now += admissionWindow {
-		admission.observeAnswer(now, time.Second, NodeTargetLatency, 3)
+		admission.observeResponse(now, time.Second, NodeTargetLatency, 3)
 	}
 	if limit := admission.getLimit(time.Second); limit != maxActiveCalls {
 		t.Errorf("limit=%d, expected %d", limit, maxActiveCalls)

@@ -22,7 +22,7 @@ type route struct {
 	// hasStarted is set once a leader has reported that the shard is serving or halted.
 	hasStarted bool
 	isHalted   bool
-	// promptCallStart is the start of the newest forwarded call whose response took less than resendInterval.
+	// promptCallStart is the start of the newest forwarded call whose response took less than timing.CallResendInterval.
 	promptCallStart time.Duration
 	// admission limits pendingCount, the number of calls with an id that this node has at the shard.
 	pendingCount int
@@ -30,20 +30,20 @@ type route struct {
 }
 
 // directory finds shard leaders. A new leader tells only its own site. Other nodes find out on
-// demand, by probing that site when the shard falls silent, so a failover costs no broadcast.
+// demand, by probing that site when the shard stops responding, so a failover costs no broadcast.
 type directory struct {
 	prober
 	routes map[topology.ShardID]*route
 }
 
 func newDirectory(engine *Engine) *directory {
-	return &directory{prober: prober{engine: engine, sites: make([]siteProbe, len(engine.config.Cluster.Sites))}, routes: map[topology.ShardID]*route{}}
+	return &directory{prober: prober{engine: engine}, routes: map[topology.ShardID]*route{}}
 }
 
 func (directory *directory) getRoute(shard topology.ShardID) *route {
 	found := directory.routes[shard]
 	if found == nil {
-		found = &route{shard: shard, node: shard.GetPreferredNode(), routeProbe: routeProbe{awaitingSince: deadline.Never}}
+		found = &route{shard: shard, node: directory.engine.config.Cluster.GetPreferredLeader(shard), routeProbe: routeProbe{awaitingSince: deadline.Never}}
 		directory.routes[shard] = found
 	}
 	return found
@@ -56,9 +56,12 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 	route := directory.getRoute(notice.Shard)
 	// The known term can be that of a group which ran on the wrong disks and is gone.
 	isReplacement := notice.IsServing && (notice.Term < route.term || notice.Node != route.node) && route.probeCount >= suspectedProbeCount
-	if notice.Term > route.term || (isReplacement && !failpoint.IsEnabled("route_keeps_highest_term")) {
+	if failpoint.IsEnabled("route_keeps_highest_term") {
+		isReplacement = false
+	}
+	if notice.Term > route.term || isReplacement {
 		if notice.Node != route.node && notice.Shard.GetSiteIndex() == directory.engine.config.Node.GetSiteIndex() {
-			directory.engine.host.ReportLeaderChange()
+			directory.engine.replicas.ReportLeaderChange()
 		}
 		hasMoved := notice.Node != route.node || route.term != 0
 		route.node, route.term, route.echoedTime = notice.Node, notice.Term, 0
@@ -112,10 +115,10 @@ func (directory *directory) describeLeader(shard topology.ShardID) protocol.Lead
 			Shard: shard, Node: engine.config.Node, Term: leader.leadership.GetTerm(), IsServing: leader.IsServing(), IsHalted: leader.IsHalted(),
 		}
 	}
-	if node, term, found := engine.host.GetLeader(shard); found && node != engine.config.Node {
+	if node, term, found := engine.replicas.GetLeader(shard); found && node != engine.config.Node {
 		directory.handleNotice(protocol.LeaderNotice{Shard: shard, Node: node, Term: term})
 	}
-	notice := protocol.LeaderNotice{Shard: shard, Node: shard.GetPreferredNode(), IsHalted: engine.host.IsHalted(shard)}
+	notice := protocol.LeaderNotice{Shard: shard, Node: engine.config.Cluster.GetPreferredLeader(shard), IsHalted: engine.replicas.IsHalted(shard)}
 	if route := directory.routes[shard]; route != nil {
 		notice.Node, notice.Term = route.node, route.term
 	}

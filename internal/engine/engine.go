@@ -35,7 +35,7 @@ type Config struct {
 	DiskWrittenAt time.Time
 	// Send transmits a packet, which is valid only during the call.
 	Send func(to topology.NodeID, packet *protocol.Packet)
-	// Respond answers a Submit. The response is valid only during the call.
+	// Respond completes a Submit. The response is valid only during the call.
 	Respond func(token uint64, response *protocol.Response)
 	// ReadSite starts an OperationReadSite. It calls respond later, on the event loop.
 	ReadSite func(request protocol.Request, respond func(*protocol.Response))
@@ -45,7 +45,7 @@ type Config struct {
 type Engine struct {
 	config    Config
 	now       Time
-	host      *shard.Host
+	replicas  *shard.ReplicaManager
 	leaders   []*leader
 	directory *directory
 	router    *router
@@ -55,11 +55,20 @@ type Engine struct {
 	servingShards map[int]servingShard
 	// localEnvelopes are addressed to shards led by this node.
 	localEnvelopes []*protocol.Envelope
+	eventScanCount int
 	hasNewLeader   bool
 	counters       protocol.Counters
-	poolShards     affinity.Selector
+	spreadPools    affinity.SpreadSet
 	survey         survey
+<<<<<<< HEAD
 	replicaLookups map[topology.ShardID]replicaLookup
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	versionGate    *versionGate
+	// servingCluster is the part of config.Cluster up to servingMapVersion, with this node's site in any case.
+	servingMapVersion uint32
+	servingCluster    *topology.Cluster
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 type leader struct {
@@ -74,11 +83,21 @@ func New(config Config) (*Engine, error) {
 	engine.replicaLookups = map[topology.ShardID]replicaLookup{}
 	engine.directory = newDirectory(engine)
 	engine.router = newRouter(engine)
+	engine.updateServingCluster()
 	var err error
-	engine.host, err = shard.NewHost(shard.Config{
+	if engine.versionGate, err = openVersionGate(config.FS, config.Logger, protocol.SupportedVersions); err != nil {
+		return nil, err
+	}
+	engine.replicas, err = shard.NewReplicaManager(shard.Config{
 		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
+<<<<<<< HEAD
 		Watermarks: config.Watermarks, WitnessWatermarks: config.WitnessWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		Watermarks: config.Watermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
+=======
+		Watermarks: config.Watermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow, Retention: ledger.Retention{},
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	})
 	if err != nil {
 		return nil, err
@@ -86,14 +105,8 @@ func New(config Config) (*Engine, error) {
 	return engine, nil
 }
 
-// GetHost returns the node's replicas.
-func (engine *Engine) GetHost() *shard.Host { return engine.host }
-
-// SetCluster adopts a layout with added or drained nodes.
-func (engine *Engine) SetCluster(cluster *topology.Cluster) {
-	engine.config.Cluster = cluster
-	engine.host.SetCluster(cluster)
-}
+// GetReplicaManager returns the node's replicas.
+func (engine *Engine) GetReplicaManager() *shard.ReplicaManager { return engine.replicas }
 
 // Submit starts a request. Config.Respond is called with the token exactly once.
 func (engine *Engine) Submit(now Time, token uint64, request *protocol.Request) {
@@ -110,8 +123,12 @@ func (engine *Engine) GetAdmissionLimit() int {
 // Receive handles a packet. The engine keeps its strings and pointers, but not its slices.
 func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.Packet) {
 	engine.now = now
+	if !engine.versionGate.admitVersion(packet.ClusterVersion) {
+		return
+	}
+	engine.raiseServingMapVersion(packet.ServingMapVersion)
 	for _, message := range packet.Replication {
-		engine.host.Receive(now.Monotonic, from, message)
+		engine.replicas.Receive(now.Monotonic, from, message)
 	}
 	for _, notice := range packet.LeaderNotices {
 		engine.directory.recordRoundTrip(notice, packet.EchoedQueryTime)
@@ -120,6 +137,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 		engine.recordServingShard(notice)
 	}
 	for _, shard := range packet.LeaderQueries {
+		engine.replicas.ReportOverdue(now.Monotonic, shard)
 		engine.directory.sendNotice(from, shard)
 	}
 	if len(packet.LeaderQueries) > 0 {
@@ -131,6 +149,14 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 	}
 	for index := range packet.Envelopes {
 		envelope := &packet.Envelopes[index]
+<<<<<<< HEAD
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		engine.directory.handleNotice(protocol.LeaderNotice{Shard: envelope.From, Node: from, Term: envelope.Term, IsServing: envelope.HasReply()})
+=======
+		if !engine.config.Cluster.HasShard(envelope.From) {
+			continue
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		engine.directory.handleEnvelope(from, envelope)
 		if leader := engine.findLeader(envelope.To); leader != nil {
 			leader.Receive(now, envelope)
@@ -155,16 +181,24 @@ func (engine *Engine) execute(shard topology.ShardID, caller allocator.Caller, r
 	case leader == nil || !leader.IsServing():
 		network{engine}.Respond(shard, caller, nil)
 	case request.Operation == protocol.OperationReadSite:
-		engine.config.ReadSite(*request, func(response *protocol.Response) { network{engine}.Respond(shard, caller, response) })
+		engine.config.ReadSite(*request, engine.makeResponder(shard, caller))
+	case request.Operation == protocol.OperationReadEvents:
+		engine.readEvents(leader.leadership, request.Query, engine.makeResponder(shard, caller))
+	case request.Operation == protocol.OperationVerifyRaise:
+		verifyRaise(leader.leadership, request, engine.makeResponder(shard, caller))
 	default:
 		leader.Execute(engine.now, caller, request)
 	}
 }
 
+func (engine *Engine) makeResponder(shard topology.ShardID, caller allocator.Caller) func(*protocol.Response) {
+	return func(response *protocol.Response) { network{engine}.Respond(shard, caller, response) }
+}
+
 // Advance does all the work that is due and sends the resulting packets. An error is fatal.
 func (engine *Engine) Advance(now Time) error {
 	engine.now = now
-	if err := engine.advanceHost(); err != nil {
+	if err := engine.advanceReplicas(); err != nil {
 		return err
 	}
 	for hasWork := true; hasWork; {
@@ -174,14 +208,14 @@ func (engine *Engine) Advance(now Time) error {
 		if err := engine.advanceLeaders(); err != nil {
 			return err
 		}
-		if err := engine.advanceHost(); err != nil {
+		if err := engine.advanceReplicas(); err != nil {
 			return err
 		}
 		hasWork = engine.hasNewLeader || len(engine.localEnvelopes) > 0 || len(engine.router.readyCalls) > 0
 	}
-	engine.host.FlushPacedWrites()
-	engine.packets.flush(engine.config.Send)
-	return nil
+	engine.packets.flush(engine.sendVersionedPacket)
+	engine.replicas.FlushLog()
+	return engine.versionGate.err
 }
 
 func (engine *Engine) advanceLeaders() error {
@@ -198,18 +232,20 @@ func (engine *Engine) advanceLeaders() error {
 		}
 		if leader.IsServing() && !leader.isAnnounced {
 			leader.isAnnounced = true
+			engine.versionGate.initializeVersion()
+			engine.raiseServingMapVersion(engine.config.Cluster.GetShardMapVersion(leader.leadership.GetShard()))
 			engine.directory.announceLeadership(leader.leadership.GetShard())
 		}
 	}
 	return nil
 }
 
-// advanceHost runs the replicas, then starts and stops allocators to match their leaderships.
-func (engine *Engine) advanceHost() error {
-	if err := engine.host.Advance(engine.now.Monotonic); err != nil {
+// advanceReplicas runs the replicas, then starts and stops allocators to match their leaderships.
+func (engine *Engine) advanceReplicas() error {
+	if err := engine.replicas.Advance(engine.now.Monotonic); err != nil {
 		return err
 	}
-	leaderships := engine.host.GetLeaderships()
+	leaderships := engine.replicas.GetLeaderships()
 	engine.leaders = slices.DeleteFunc(engine.leaders, func(leader *leader) bool {
 		hasEnded := !slices.Contains(leaderships, leader.leadership)
 		if hasEnded {
@@ -222,8 +258,8 @@ func (engine *Engine) advanceHost() error {
 			continue
 		}
 		started, err := allocator.New(engine.now, allocator.Config{
-			Cluster: engine.config.Cluster, Log: leadership, Network: network{engine},
-			Random: engine.config.Random, Logger: engine.config.Logger, Counters: &engine.counters,
+			Cluster: engine.config.Cluster, Log: leadership, Records: leadership, Network: network{engine},
+			Random: engine.config.Random, Logger: engine.config.Logger, Counters: &engine.counters, ServingMapVersion: engine.servingMapVersion,
 		})
 		if err != nil {
 			return err
@@ -245,7 +281,7 @@ func (engine *Engine) findLeader(shard topology.ShardID) *leader {
 
 // GetNextDeadline returns when Advance must next be called, if no event comes first.
 func (engine *Engine) GetNextDeadline() time.Duration {
-	earliest := min(engine.host.GetNextDeadline(), engine.directory.rounds.GetEarliest(), engine.router.scanAt)
+	earliest := min(engine.replicas.GetNextDeadline(), engine.directory.rounds.GetEarliest(), engine.router.scanAt)
 	for _, leader := range engine.leaders {
 		earliest = min(earliest, leader.GetNextDeadline())
 	}

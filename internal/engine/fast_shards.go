@@ -24,11 +24,12 @@ const (
 const minLocalUnits = 8
 
 // SelectShards returns the home of each of count new ids for pool, which is "" if it is unknown. A shard that this
-// node leads saves a hop, so it is preferred while it holds rights of the pool.
+// node leads saves a hop, so it is preferred while it holds rights of the pool, or the pool is spread.
 func (engine *Engine) SelectShards(pool string, count int) []topology.ShardID {
 	config, replicas := &engine.config, engine.getReplicaStatuses()
 	candidates := slices.DeleteFunc(engine.listFastShards(replicas), func(shard topology.ShardID) bool {
-		return pool != "" && (engine.rankShard(shard, replicas) != rankLocalLeader || engine.findLeader(shard).GetFreeUnits(pool) < minLocalUnits)
+		return pool != "" && !engine.spreadPools.HasPool(pool) &&
+			(engine.rankShard(shard, replicas) != rankLocalLeader || engine.findLeader(shard).GetFreeUnits(pool) < minLocalUnits)
 	})
 	estimateLatency := func(shard topology.ShardID, _ bool) time.Duration {
 		if engine.rankShard(shard, replicas) == rankSuspected {
@@ -41,23 +42,23 @@ func (engine *Engine) SelectShards(pool string, count int) []topology.ShardID {
 		if len(candidates) > 0 {
 			shards[index] = candidates[config.Random.IntN(len(candidates))]
 		} else {
-			shards[index] = engine.poolShards.SelectShard(engine.now.Monotonic, config.Cluster, config.Node.GetSiteIndex(), pool, config.Random.Uint32(), estimateLatency)
+			shards[index] = affinity.SelectBroker(engine.servingCluster, config.Node.GetSiteIndex(), pool, estimateLatency)
 		}
 	}
 	return shards
 }
 
-// recordWidth adopts the routing hint in a response, unless it describes another site.
-func (engine *Engine) recordWidth(current *call, response *protocol.Response) {
-	if current.home.shard.GetSiteIndex() == engine.config.Node.GetSiteIndex() {
-		engine.poolShards.RecordWidth(engine.now.Monotonic, current.request.Pool, int(response.Width))
+// recordRouting adopts the routing hint in a response, unless it describes another site.
+func (engine *Engine) recordRouting(current *call, response *protocol.Response) {
+	if current.request.Operation == protocol.OperationGrant && !response.Code.IsRetryable() && current.home.shard.GetSiteIndex() == engine.config.Node.GetSiteIndex() {
+		engine.spreadPools.RecordResult(current.request.Pool, response.Routing.IsSpread)
 	}
 }
 
 // listFastShards returns the shards of this site that have the best rank. It is never empty.
 func (engine *Engine) listFastShards(replicas []protocol.ReplicaStatus) (shards []topology.ShardID) {
 	siteIndex, bestRank := engine.config.Node.GetSiteIndex(), rankSuspected
-	for index := range engine.config.Cluster.Sites[siteIndex].ShardCount {
+	for index := range engine.servingCluster.Sites[siteIndex].ShardCount {
 		shard := topology.MakeShardID(siteIndex, index)
 		rank := engine.rankShard(shard, replicas)
 		if rank < bestRank {
@@ -83,7 +84,7 @@ func (engine *Engine) rankShard(shard topology.ShardID, replicas []protocol.Repl
 	if leader := engine.findLeader(shard); leader != nil && leader.IsServing() {
 		return rankLocalLeader
 	}
-	if node, _, hasLeader := engine.host.GetLeader(shard); hasLeader && node != engine.config.Node && !isUnresponsive {
+	if node, _, hasLeader := engine.replicas.GetLeader(shard); hasLeader && node != engine.config.Node && !isUnresponsive {
 		return rankLocalFollower
 	}
 	return rankSuspected

@@ -54,7 +54,7 @@ func startMeteredSite(t *testing.T) *meteredSite {
 	for id := range topology.NodeID(meteredNodeCount) {
 		site.startEmptyNode(id)
 	}
-	site.runUntil("the shards have been created", func() bool { return len(site.nodes[0].engine.GetHost().Bootstrap()) == 0 })
+	site.runUntil("the shards have been created", func() bool { return len(site.nodes[0].engine.GetReplicaManager().Bootstrap()) == 0 })
 	return site
 }
 
@@ -167,8 +167,8 @@ func TestLoopIterationsDoNotGrowWithStoredState(t *testing.T) {
 		}
 		site.maxIterationBytes = 0
 	}
-	host := site.nodes[1].engine.GetHost()
-	for checkpointCount := host.GetCounters().Checkpoints; host.GetCounters().Checkpoints == checkpointCount; {
+	replicas := site.nodes[1].engine.GetReplicaManager()
+	for checkpointCount := replicas.GetCounters().Checkpoints; replicas.GetCounters().Checkpoints == checkpointCount; {
 		site.executeRequests(50, 50, makeHold)
 	}
 	checkIterations("checkpoint")
@@ -178,7 +178,7 @@ func TestLoopIterationsDoNotGrowWithStoredState(t *testing.T) {
 	checkIterations("failover")
 
 	site.startEmptyNode(0)
-	rebuilt := site.nodes[0].engine.GetHost()
+	rebuilt := site.nodes[0].engine.GetReplicaManager()
 	site.runUntil("node 0 has installed every snapshot and leads again", func() bool {
 		return rebuilt.GetCounters().SnapshotsInstalled >= meteredNodeCount && len(rebuilt.GetLeaderships()) > 0
 	})

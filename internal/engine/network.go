@@ -13,7 +13,7 @@ type network struct{ *Engine }
 
 func (network network) Respond(shard topology.ShardID, caller allocator.Caller, response *protocol.Response) {
 	if caller.Node == network.config.Node {
-		network.router.finishCall(caller.CallID, response)
+		network.router.completeCall(caller.CallID, response)
 		return
 	}
 	forwarded := protocol.ForwardedResponse{CallID: caller.CallID, Shard: shard, Redirected: response == nil}
@@ -40,6 +40,9 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 		network.localEnvelopes = append(network.localEnvelopes, envelope)
 		return
 	}
+	if !network.config.Cluster.HasShard(envelope.To) {
+		return
+	}
 	route := network.directory.getRoute(envelope.To)
 	if envelope.RequiresReply() {
 		network.directory.expectReply(route)
@@ -53,7 +56,7 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 }
 
 func (network network) IsReachable(shard topology.ShardID) bool {
-	return network.findLeader(shard) != nil || network.directory.isReachable(network.directory.getRoute(shard))
+	return network.findLeader(shard) != nil || network.config.Cluster.HasShard(shard) && network.directory.isReachable(network.directory.getRoute(shard))
 }
 
 func (network network) IsSuspected(shard topology.ShardID) bool {
@@ -84,7 +87,7 @@ func (network network) ProbeShard(shard topology.ShardID) {
 	}
 }
 
-// packetSet collects one packet per destination during a turn of the event loop.
+// packetSet collects one packet per destination during an iteration of the event loop.
 type packetSet struct {
 	byNode       map[topology.NodeID]*protocol.Packet
 	destinations []topology.NodeID
@@ -93,7 +96,7 @@ type packetSet struct {
 	arena []byte
 }
 
-// maxRetainedArenaBytes keeps a burst from pinning its memory.
+// maxRetainedArenaBytes keeps a burst from retaining its memory.
 const maxRetainedArenaBytes = 4 << 20
 
 func (set *packetSet) getPacket(to topology.NodeID) *protocol.Packet {
@@ -125,7 +128,7 @@ func (set *packetSet) flush(send func(topology.NodeID, *protocol.Packet)) {
 	for _, to := range set.destinations {
 		packet := set.byNode[to]
 		packet.Split(protocol.MaxPacketBytes, func(part *protocol.Packet) { send(to, part) })
-		clear(packet.Replication) // The messages would pin the arena.
+		clear(packet.Replication) // The messages would retain the arena.
 		packet.Reset()
 		delete(set.byNode, to)
 		set.sparePackets = append(set.sparePackets, packet)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
 
 // callOptions are zero except for a request from a client. Only one from a stream has no connection.
@@ -23,7 +24,7 @@ func (engine *Engine) SubmitObserved(now Time, token uint64, submission *protoco
 
 func (current *call) hasTimedOut(now time.Duration) bool {
 	elapsed := now - current.startedAt
-	return elapsed >= callTimeout || current.options.timeout > 0 && elapsed >= current.options.timeout
+	return elapsed >= timing.NodeCallTimeout || current.options.timeout > 0 && elapsed >= current.options.timeout
 }
 
 func (current *call) reportParked() {

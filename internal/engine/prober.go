@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const (
-	// firstProbeDelay is longer than an inter-site round trip and shorter than an election.
-	firstProbeDelay = 250 * time.Millisecond
 	// probeInterval is the length of a round. Counting rounds instead of time keeps a node that was itself paused
 	// from suspecting its peers.
 	probeInterval = 50 * time.Millisecond
@@ -61,8 +60,12 @@ type routeProbe struct {
 	usedAt, verifyAt, lastRoundAt time.Duration
 	// Until confirmedUntil, the leader has recently responded to a query, and probably has nothing else to send.
 	confirmedUntil time.Duration
+<<<<<<< HEAD
 	// Until replyExpiresAt, the last response is evidence that the shard is serving.
 	replyExpiresAt time.Duration
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	// roundTrip is that of the last awaited response.
 	roundTrip, roundTripExpiresAt time.Duration
 	// probeCount is the number of rounds of evidence against the shard, from its leader or from its whole site.
@@ -99,7 +102,8 @@ type siteProbe struct {
 type prober struct {
 	engine *Engine
 	rounds deadline.Queue[*route]
-	sites  []siteProbe
+	// sites is indexed by site, and grows on demand.
+	sites []*siteProbe
 }
 
 func (prober *prober) isReachable(route *route) bool {
@@ -117,7 +121,13 @@ func (prober *prober) expectReplySince(route *route, sentAt time.Duration) {
 	route.usedAt, route.awaitingSince = now, min(route.awaitingSince, sentAt)
 	if !route.isScheduled {
 		route.isScheduled = true
+<<<<<<< HEAD
 		prober.rounds.Set(route, max(now+1, sentAt+firstProbeDelay))
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		prober.rounds.Set(route, now+firstProbeDelay)
+=======
+		prober.rounds.Set(route, max(now+1, sentAt+timing.FirstProbeDelay))
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
@@ -126,7 +136,7 @@ func (prober *prober) verifyRoute(route *route) {
 	now := prober.engine.now.Monotonic
 	route.usedAt = now
 	if route.awaitingSince == deadline.Never && now >= route.verifyAt {
-		route.awaitingSince, route.verifyAt, route.isScheduled = now-firstProbeDelay, now+verifyInterval, true
+		route.awaitingSince, route.verifyAt, route.isScheduled = now-timing.FirstProbeDelay, now+verifyInterval, true
 		prober.rounds.Set(route, now)
 	}
 }
@@ -137,7 +147,7 @@ func (prober *prober) recordReply(route *route) {
 	if route.evidence.roundCount > 0 {
 		route.confirmedUntil = now + 2*verifyInterval
 	}
-	if route.overdueRoundCount >= unreachableProbeCount && now-route.evidence.queriedAt < firstProbeDelay {
+	if route.overdueRoundCount >= unreachableProbeCount && now-route.evidence.queriedAt < timing.FirstProbeDelay {
 		prober.engine.budget.recoveryQueries.addTokens(recoveryTokens)
 	}
 	route.hasStarted, route.replyExpiresAt = true, now+verifyInterval
@@ -146,24 +156,49 @@ func (prober *prober) recordReply(route *route) {
 }
 
 func (prober *prober) recordQueryResponse(from topology.NodeID, roundTrip time.Duration) {
-	site := &prober.sites[from.GetSiteIndex()]
+	site := prober.getSiteAt(from.GetSiteIndex())
 	site.evidence.clearRounds()
 	site.delay.recordRoundTrip(prober.engine.now.Monotonic, from, roundTrip)
+<<<<<<< HEAD
 	if roundTrip < firstProbeDelay {
 		prober.engine.budget.leaderQueries.addTokens(1) // An overloaded site gives no prompt responses.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	if roundTrip < timing.FirstProbeDelay {
+		// Prompt responses indicate failures and not an overload, and each failed shard takes three queries to confirm.
+		prober.engine.budget.leaderQueries.addTokens(1)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
 func (prober *prober) getSite(route *route) *siteProbe {
-	return &prober.sites[route.shard.GetSiteIndex()]
+	return prober.getSiteAt(route.shard.GetSiteIndex())
 }
 
+<<<<<<< HEAD
 // getExcessDelay returns the time by which a slow site, or a slow leader, has recently exceeded firstProbeDelay.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+func (prober *prober) getSiteAt(siteIndex int) *siteProbe {
+	for len(prober.sites) <= siteIndex {
+		prober.sites = append(prober.sites, &siteProbe{})
+	}
+	return prober.sites[siteIndex]
+}
+
+// getExcessDelay returns the time by which a slow site, or a slow leader, has recently exceeded timing.FirstProbeDelay.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (prober *prober) getExcessDelay(route *route) time.Duration {
 	now := prober.engine.now.Monotonic
 	excess := prober.getSite(route).delay.getExcess(now)
 	if now < route.roundTripExpiresAt {
+<<<<<<< HEAD
 		return max(excess, route.roundTrip-firstProbeDelay)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	return prober.getSite(route).delay.getExcess(prober.engine.now.Monotonic)
+=======
+		return max(excess, route.roundTrip-timing.FirstProbeDelay)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	return excess
 }
@@ -201,12 +236,13 @@ func (prober *prober) popOverdueRoutes() (overdue []*route) {
 		switch {
 		case !isDue:
 			return overdue
-		case route.awaitingSince == deadline.Never || now-route.usedAt > probeLifetime:
+		case route.awaitingSince == deadline.Never || now-route.usedAt > probeLifetime || !prober.engine.config.Cluster.HasShard(route.shard):
 			route.isScheduled = false
 			route.resetProbing()
-		case now < route.awaitingSince+firstProbeDelay:
-			prober.rounds.Set(route, route.awaitingSince+firstProbeDelay)
+		case now < route.awaitingSince+timing.FirstProbeDelay:
+			prober.rounds.Set(route, route.awaitingSince+timing.FirstProbeDelay)
 		default:
+			prober.engine.replicas.ReportOverdue(now, route.shard)
 			directory.handleNotice(directory.describeLeader(route.shard))
 			// The alignment puts all routes' later rounds into one call of advance.
 			prober.rounds.Set(route, deadline.AlignUp(now+1, probeInterval))
@@ -240,11 +276,12 @@ func (prober *prober) queryLeader(route *route, isSiteSuspected bool) {
 	engine, now := prober.engine, prober.engine.now.Monotonic
 	isDue, bucket, priority := route.evidence.remainingRounds == 0, &engine.budget.leaderQueries, priorityHigh
 	switch {
-	case route.isUnreachable() && isSiteSuspected:
-		isDue, priority = now >= route.evidence.retryAt, priorityLow
+	case isSiteSuspected:
+		// The site queries detect a heal. This one matters only if few of the site's nodes are running.
+		isDue, priority = now >= route.evidence.queriedAt+2*slowSiteQueryInterval, priorityLow
 	case route.isUnreachable():
 		isDue, bucket = now >= route.evidence.retryAt, &engine.budget.recoveryQueries
-	case isSiteSuspected, route.probeCount == 0 && now < route.confirmedUntil:
+	case route.probeCount == 0 && now < route.confirmedUntil:
 		priority = priorityMedium
 	}
 	if isDue && (route.node == engine.config.Node || prober.sendQuery(route.node, bucket, priority, route)) {

@@ -8,7 +8,7 @@ import (
 // isRaise reports whether a request is a step of "Raises" in spec/adjustments.md.
 func isRaise(request *protocol.Request) bool {
 	return request.Operation == protocol.OperationAdjust && request.Quantity > 0 ||
-		request.Operation == protocol.OperationMint || request.Operation == protocol.OperationUnclaim
+		request.Operation == protocol.OperationIncreaseLimit || request.Operation == protocol.OperationUnclaim
 }
 
 // advanceRaise handles the response to one step of a raise.
@@ -17,13 +17,21 @@ func (router *router) advanceRaise(current *call, response *protocol.Response) {
 	switch operation := request.Operation; {
 	case operation == protocol.OperationAdjust && code == protocol.CodeOK:
 		request.Query = &protocol.Query{Claim: response.Claim, ClaimCallID: current.id}
-		router.startStep(current, protocol.OperationMint)
-	case operation == protocol.OperationMint && code == protocol.CodePoolDeleted:
+		router.startStep(current, protocol.OperationIncreaseLimit)
+	case operation == protocol.OperationIncreaseLimit && code == protocol.CodePoolDeleted:
 		// The raise took effect before the deletion, so it keeps its id.
 		router.respond(current, &protocol.Response{Code: protocol.CodePoolNotFound})
+<<<<<<< HEAD
 	case operation == protocol.OperationMint && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
 		current.rejection, current.isRejectionReplayed = code, response.Replayed
 		request.Query = &protocol.Query{Claim: request.Query.Claim, ClaimCallID: request.Query.ClaimCallID, Rejection: code}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	case operation == protocol.OperationMint && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
+		current.rejection = code
+=======
+	case operation == protocol.OperationIncreaseLimit && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
+		current.rejection = code
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		router.startStep(current, protocol.OperationUnclaim)
 	case operation == protocol.OperationUnclaim && code == protocol.CodeOK && current.rejection == protocol.CodeCancelled:
 		// The claim was rejected in another call, for a reason that no longer holds.
@@ -38,8 +46,10 @@ func (router *router) advanceRaise(current *call, response *protocol.Response) {
 // startStep takes a new call id, so that a repeated response to one step cannot pass for the next one's.
 func (router *router) startStep(current *call, operation protocol.Operation) {
 	current.request.Operation, current.id = operation, router.takeCallID(int(current.id&slotMask))
-	if shard, _ := selectShard(router.engine.config.Cluster, &current.request); !failpoint.IsEnabled("mint_outside_origin") {
-		current.route = router.engine.directory.getRoute(shard)
+	shard, _ := selectShard(router.engine.config.Cluster, &current.request)
+	if failpoint.IsEnabled("limit_increased_outside_origin") {
+		shard = current.route.shard
 	}
+	current.route = router.engine.directory.getRoute(shard)
 	router.markReady(current)
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -34,12 +35,21 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 			response := node.execute(request)
 			expected, isRepeat := originals[request]
 			expected.Replayed = true
+			if isRepeat && request.Operation == protocol.OperationConfirm {
+				expected.GrantState = node.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: request.ID}).Grant.State
+			}
 			switch {
 			case isRepeat && response != expected:
 				t.Fatalf("request=%+v got response=%+v, expected %+v", request, response, expected)
 			case !isRepeat && response.Replayed && request.Operation != protocol.OperationGrant: // A grant replays a cancel's outcome.
 				t.Fatalf("the first request=%+v got a replay", request)
+<<<<<<< HEAD
 			default:
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+			case response.Code <= protocol.CodeReleased:
+=======
+			case slices.Contains([]protocol.Code{protocol.CodeOK, protocol.CodeSoldOut, protocol.CodeCancelled, protocol.CodeExpired, protocol.CodeReleased}, response.Code):
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 				originals[request] = response
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/base/quota"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/allocator"
 )
@@ -22,10 +23,6 @@ const (
 	slotMask = 1<<slotBits - 1
 
 	scanInterval = 25 * time.Millisecond
-	// resendInterval repairs a lost packet, and doubles with each repeat. A change of leader resends at once, and restarts that.
-	resendInterval = 500 * time.Millisecond
-	// callTimeout is longer than the allocator's, whose answer names the cause better.
-	callTimeout = 4 * time.Second
 )
 
 type callState uint8
@@ -40,7 +37,7 @@ const (
 )
 
 type call struct {
-	// id is the slot's index in the low bits and a sequence number above, so late answers miss.
+	// id is the slot's index in the low bits and a sequence number above, so late responses miss.
 	id    uint64
 	token uint64
 	state callState
@@ -85,7 +82,7 @@ type router struct {
 }
 
 func newRouter(engine *Engine) *router {
-	// A random start keeps answers meant for an earlier process from matching.
+	// A random start keeps responses meant for an earlier process from matching.
 	return &router{
 		engine: engine, sequence: engine.config.Random.Uint64(), scanAt: deadline.Never,
 		activeSlots: quota.NewTable[*route](maxActiveCalls), parkedSlots: quota.NewTable[string](maxParkedCalls),
@@ -119,11 +116,13 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 	engine := router.engine
 	shard, isValid := selectShard(engine.config.Cluster, request)
 	if !isValid {
-		engine.config.Respond(token, &protocol.Response{Code: protocol.CodeInvalidRequest})
+		engine.config.Respond(token, &protocol.Response{Code: engine.getUnknownShardCode()})
 		return
 	}
-	if failpoint.IsEnabled("id_has_two_home_shards") && request.ID != "" && request.ID[0] != '@' {
-		shard = engine.config.Cluster.GetBroker(request.ID, engine.config.Node.GetSiteIndex())
+	if failpoint.IsEnabled("id_has_two_home_shards") {
+		if request.ID != "" && request.ID[0] != '@' {
+			shard = engine.config.Cluster.GetBroker(request.ID, engine.config.Node.GetSiteIndex())
+		}
 	}
 	now, home := engine.now.Monotonic, engine.directory.getRoute(shard)
 	// Calls without an id are few, and keep pool status and audits working under overload.
@@ -196,18 +195,18 @@ func (router *router) handleResponse(from topology.NodeID, forwarded *protocol.F
 		router.markParked(current.id, forwarded.ParkedPool)
 	case !forwarded.Redirected:
 		router.engine.directory.recordReply(current.route)
-		if router.engine.now.Monotonic-current.startedAt < resendInterval {
+		if router.engine.now.Monotonic-current.startedAt < timing.CallResendInterval {
 			current.route.promptCallStart = max(current.route.promptCallStart, current.startedAt)
 		}
 		router.reportForwarded(current)
-		router.finishCall(current.id, &forwarded.Response)
+		router.completeCall(current.id, &forwarded.Response)
 	case current.state == callForwarded && current.route.node == from:
-		router.finishCall(current.id, nil)
+		router.completeCall(current.id, nil)
 	}
 }
 
-// finishCall handles a shard's answer. A nil response is a redirection.
-func (router *router) finishCall(id uint64, response *protocol.Response) {
+// completeCall handles a shard's response. A nil response is a redirection.
+func (router *router) completeCall(id uint64, response *protocol.Response) {
 	current := router.findCall(id)
 	switch {
 	case current == nil:
@@ -216,7 +215,7 @@ func (router *router) finishCall(id uint64, response *protocol.Response) {
 	case isRaise(&current.request):
 		router.advanceRaise(current, response)
 	default:
-		router.engine.recordWidth(current, response)
+		router.engine.recordRouting(current, response)
 		router.respond(current, response)
 	}
 }
@@ -238,9 +237,9 @@ func (router *router) respondUnmeasured(current *call, response *protocol.Respon
 
 func (router *router) observeLatency(current *call) {
 	home, now := current.home, router.engine.now.Monotonic
-	home.admission.observeAnswer(now, now-current.startedAt, shardTargetLatency, home.pendingCount)
+	home.admission.observeResponse(now, now-current.startedAt, shardTargetLatency, home.pendingCount)
 	if home.shard.GetSiteIndex() == router.engine.config.Node.GetSiteIndex() {
-		router.admission.observeAnswer(now, now-current.startedAt, NodeTargetLatency, router.activeSlots.GetTotalCount())
+		router.admission.observeResponse(now, now-current.startedAt, NodeTargetLatency, router.activeSlots.GetTotalCount())
 	}
 }
 
@@ -277,13 +276,13 @@ func (router *router) advance() {
 func (router *router) reserveRepeat(current *call) bool {
 	engine, elapsed := router.engine, router.engine.now.Monotonic-current.sentAt
 	if current.parkedPool == "" && current.route.promptCallStart > current.sentAt {
-		return elapsed >= resendInterval
+		return elapsed >= timing.CallResendInterval
 	}
 	priority := priorityHigh
 	if current.parkedPool != "" {
 		priority = priorityLow
 	}
-	timeout := resendInterval<<current.repeatCount + 2*engine.directory.getExcessDelay(current.route)
+	timeout := timing.CallResendInterval<<current.repeatCount + 2*engine.directory.getExcessDelay(current.route)
 	return elapsed >= timeout && engine.getBudgetedPacket(current.route.node, &engine.budget.repeats, priority) != nil
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -22,10 +23,10 @@ func (delay *siteDelay) recordRoundTrip(now time.Duration, sender topology.NodeI
 	delay.expiresAt = now + delay.latest + slowSiteQueryInterval
 }
 
-// getExcess returns the time by which the site's round trip exceeds firstProbeDelay, or 0.
+// getExcess returns the time by which the site's round trip exceeds timing.FirstProbeDelay, or 0.
 func (delay *siteDelay) getExcess(now time.Duration) time.Duration {
-	if now >= delay.expiresAt {
+	if now >= delay.expiresAt || min(delay.latest, delay.previous) <= timing.FirstProbeDelay {
 		return 0
 	}
-	return max(0, min(delay.latest, delay.previous)-firstProbeDelay)
+	return max(delay.latest, delay.previous) - timing.FirstProbeDelay
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/allocator"
 )
@@ -13,8 +14,8 @@ import (
 // unresponsive, it sends a standby copy to each follower, which executes the copy if it is elected.
 
 const (
-	// minStandbySilence keeps a shard that responds, although late, from causing copies.
-	minStandbySilence = 75 * time.Millisecond
+	// minStandbyDelay keeps a shard that responds, although late, from causing copies.
+	minStandbyDelay = 75 * time.Millisecond
 	// maxStandbyRequests bounds the copies that a node holds. A dropped copy only costs its caller that round trip.
 	maxStandbyRequests = 4096
 )
@@ -27,13 +28,16 @@ type standbyRequest struct {
 
 func (router *router) sendStandbyCopies(current *call) {
 	config, route, now := &router.engine.config, current.route, router.engine.now.Monotonic
-	isOverdue := now-current.sentAt >= firstProbeDelay+2*router.engine.directory.getExcessDelay(route) && now-route.awaitingSince >= minStandbySilence
-	if current.hasStandbyCopies || !isOverdue || route.shard.GetSiteIndex() == config.Node.GetSiteIndex() ||
+	isOverdue := now-current.sentAt >= timing.FirstProbeDelay && now-route.awaitingSince >= minStandbyDelay
+	// If the whole site is slow or cut off, a late response says nothing about the leader.
+	directory := router.engine.directory
+	isSiteLate := directory.getExcessDelay(route) > 0 || directory.getSite(route).evidence.roundCount >= suspectedProbeCount
+	if current.hasStandbyCopies || !isOverdue || isSiteLate || route.shard.GetSiteIndex() == config.Node.GetSiteIndex() ||
 		current.request.ID == "" || current.parkedPool != "" {
 		return
 	}
 	current.hasStandbyCopies = true
-	for _, node := range config.Cluster.GetFoundingReplicas(route.shard) {
+	for _, node := range config.Cluster.GetInitialReplicas(route.shard) {
 		if node == route.node {
 			continue
 		}
@@ -45,6 +49,10 @@ func (router *router) sendStandbyCopies(current *call) {
 
 func (router *router) receiveRequest(from topology.NodeID, forwarded *protocol.ForwardedRequest) {
 	engine := router.engine
+	if engine.isMisrouted(forwarded.Shard, &forwarded.Request) {
+		network{engine}.Respond(forwarded.Shard, allocator.Caller{Node: from, CallID: forwarded.CallID}, &protocol.Response{Code: protocol.CodeHomeUnreachable})
+		return
+	}
 	if !forwarded.IsStandby || engine.findLeader(forwarded.Shard) != nil {
 		if forwarded.IsStandby {
 			engine.directory.sendNotice(from, forwarded.Shard)
@@ -52,8 +60,9 @@ func (router *router) receiveRequest(from topology.NodeID, forwarded *protocol.F
 		engine.execute(forwarded.Shard, allocator.Caller{Node: from, CallID: forwarded.CallID}, &forwarded.Request)
 		return
 	}
+	engine.replicas.ReportOverdue(engine.now.Monotonic, forwarded.Shard)
 	if router.expireStandbyRequests(); len(router.standbyRequests) < maxStandbyRequests {
-		router.standbyRequests = append(router.standbyRequests, standbyRequest{*forwarded, from, engine.now.Monotonic + resendInterval})
+		router.standbyRequests = append(router.standbyRequests, standbyRequest{*forwarded, from, engine.now.Monotonic + timing.CallResendInterval})
 	}
 }
 

@@ -54,7 +54,8 @@ func (engine *Engine) sendStatusMessage(to topology.NodeID, message protocol.Sta
 
 func (engine *Engine) makeReport() *protocol.NodeReport {
 	report := &protocol.NodeReport{
-		Version: buildinfo.GetVersion(), IsReady: engine.IsReady(), Replicas: engine.getReplicaStatuses(), Witnessed: engine.host.ListWitnessed(),
+		Version: buildinfo.GetVersion(), IsReady: engine.IsReady(), Replicas: engine.getReplicaStatuses(), Witnessed: engine.replicas.ListWitnessed(),
+		ClusterVersion: engine.GetClusterVersion(), MinClusterVersion: protocol.SupportedVersions.Min, MaxClusterVersion: protocol.SupportedVersions.Max,
 	}
 	if writtenAt := engine.config.DiskWrittenAt; !writtenAt.IsZero() {
 		report.DiskAge = time.UnixMilli(engine.now.WallMillis).Sub(writtenAt)

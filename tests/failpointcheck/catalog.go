@@ -33,14 +33,36 @@ var failpoints = []entry{
 	{"missing_fsync", "testing/sim", seedsTest},
 	{"checkpoint_before_records_sync", "testing/sim", seedsTest},
 
+	// The event feed and compaction
+	{"cursor_skips_rest_of_cart", "testing/sim", seedsTest},
+	{"compaction_drops_existing_pool", "testing/sim", seedsTest},
+	{"compaction_drops_existing_pool", "testing/sim", "TestDeletionFreesOnlyItsOwnRecords"},
+	{"cart_dropped_with_its_first_pool", "testing/sim", "TestCartOutlivesOneOfItsPools"},
+
+	// Opening and closing (spec/opening.md)
+	{"rights_arrive_without_sale", "testing/sim", "TestScheduledPoolOpensOnBothSidesOfASplit"},
+	{"rights_arrive_without_sale", "testing/sim", seedsTest},
+	{"sold_out_before_opening", "testing/sim", "TestScheduledPoolRefusesNobodyForGood"},
+	{"sale_call_stamped_by_wall_clock", "testing/sim", "TestClosedPoolKeepsItsGrantsAndDoesNotResell"},
+	{"waiter_outlives_close", "testing/sim", "TestCloseRejectsWaitingRequests"},
+
 	// The bound (spec/sold-out.md)
 	{"bound_without_origin", "testing/sim", seedsTest},
 	{"origin_leases_before_creation", "testing/sim", seedsTest},
-	{"mint_outside_origin", "testing/sim", seedsTest},
+	{"limit_increased_outside_origin", "testing/sim", seedsTest},
 	{"raise_ignores_floor", "testing/sim", seedsTest},
 	{"release_ignores_floor", "testing/sim", seedsTest},
 	{"match_leaves_units", "testing/sim", seedsTest},
 	{"member_keeps_reported_count", "escrow/transfer", "TestCountsNeverExceedAllocatedUnits"},
+
+	// Growth (spec/growth.md)
+	{"added_shard_skips_registrars", "testing/sim", "TestAddedShardWaitsForEveryShard"},
+	{"map_version_not_saved", "testing/sim", "TestGrowthAcrossASplitFailsNoRequest"},
+	{"broadcast_ignores_map_version", "testing/sim", "TestOriginWithAnOldConfigurationFinishesNoDeletion"},
+	{"deleted_pool_is_leased", "testing/sim", "TestPoolThatWasDeletedBeforeGrowthIsNotFound"},
+	{"divergent_map_registered", "testing/sim", "TestDivergentConfigurationAddsNoShard"},
+	{"misrouted_id_executed", "testing/sim", "TestWrongLayoutOfAnAddedSiteGivesNoIDASecondHome"},
+	{"read_ignores_map_version", "server/poolview", "TestOldConfigurationMakesReadsIncomplete"},
 
 	// Lease holders
 	{"older_version_accepted", "escrow/lease", "TestOnlyTheNewestGrantForThisInputIsUsed"},
@@ -75,28 +97,42 @@ var failpoints = []entry{
 	{"detached_units_stay_counted", "testing/sim", "TestHandoffInFlightEndsDuringCut"},
 	{"settlement_frees_units_twice", "testing/sim", "TestHandoffInFlightEndsDuringCut"},
 
+	// Checkout (spec/carts.md)
+	{"own_claims_come_first", "testing/sim", "TestOneOfCompetingCartsWinsAtItsFirstAttempt"},
+	{"cart_release_intent_not_saved", "testing/sim", "TestCancelOfACartIsFinishedAfterAFailover"},
+	{"cancel_ignores_condition", "testing/sim", seedsTest},
+	{"extension_not_applied", "testing/sim", seedsTest},
+
 	// Recovery and membership (spec/recovery.md)
-	{"poll_one_voter", "replication/shard", "TestRestoredVoterWaitsForSilentVoter"},
-	{"poll_without_nonce", "replication/shard", "TestAnswersFromBeforeTheRestartAreIgnored"},
-	{"poll_answered_before_fsync", "replication/shard", "TestVoteRequestsAndPollAnswersWaitForTheFsync"},
+	{"poll_one_voter", "replication/shard", "TestRestoredVoterWaitsForUnresponsiveVoter"},
+	{"poll_without_nonce", "replication/shard", "TestResponsesFromBeforeTheRestartAreIgnored"},
+	{"poll_response_before_fsync", "replication/shard", "TestVoteRequestsAndPollResponsesWaitForTheFsync"},
 	{"pending_voters_not_polled", "replication/shard", "TestPollWaitsForThePendingVoters"},
-	{"answerer_ignores_pollers_membership", "replication/shard", "TestPolledVoterIgnoresTheVotersThatThePollOmits"},
+	{"responder_ignores_pollers_membership", "replication/shard", "TestPolledVoterIgnoresTheVotersThatThePollOmits"},
 	{"lost_entries_keep_term", "replication/shard", "TestRestoredFollowerOfAnIdleShardCatchesUp"},
-	{"recreated_shard_registered", "testing/sim", "TestPinsHaltARecreatedSiteUntilItsDisksReturn"},
-	{"route_keeps_highest_term", "testing/sim", "TestPinsHaltARecreatedSiteUntilItsDisksReturn"},
+	{"recreated_shard_registered", "testing/sim", "TestRecordedIncarnationsHaltARecreatedSiteUntilItsDisksReturn"},
+	{"route_keeps_highest_term", "testing/sim", "TestRecordedIncarnationsHaltARecreatedSiteUntilItsDisksReturn"},
 	{"superseded_run_admitted", "replication/shard", "TestPausedProcessOfAReplacedMachineIsIgnored"},
 	{"vote_not_spent", "replication/shard", "TestVoteOfTheAdoptedTermIsSpent"},
 	{"vote_ignores_target", "replication/shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},
 	{"campaign_while_behind", "replication/shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},
-	{"vote_request_before_fsync", "replication/shard", "TestVoteRequestsAndPollAnswersWaitForTheFsync"},
+	{"vote_request_before_fsync", "replication/shard", "TestVoteRequestsAndPollResponsesWaitForTheFsync"},
 	{"commit_before_leader_fsync", "replication/shard", "TestCommitWaitsForTheLeadersOwnFsync"},
 	{"watermark_matches_old_disk", "replication/shard", "TestOldDiskDoesNotMatchTheWatermark"},
 	{"watermark_before_catch_up", "replication/shard", "TestReplicaBehindItsTargetElectsNoShorterLog"},
 	{"later_run_ignored", "replication/shard", "TestWatermarkOfAFormerMachineIsNoProof"},
 	{"membership_without_runs", "replication/shard", "TestMembershipNamesTheRunsOfItsMembers"},
 	{"evidence_ignored", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
+<<<<<<< HEAD
 	{"recovery_without_witnesses", "replication/shard", "TestFormerFoundersFormNoSecondGroup"},
 	{"witnesses_not_awaited", "testing/sim", "TestRestoredSiteWithStaleWitnesses"},
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	{"recovery_without_witnesses", "replication/shard", "TestFormerFoundersFormNoSecondGroup"},
+	{"witnesses_not_awaited", "testing/sim", "TestRevertedMoveSellsNothing"},
+=======
+	{"recovery_without_witnesses", "replication/shard", "TestFormerVotersFormNoSecondGroup"},
+	{"witnesses_not_awaited", "testing/sim", "TestRevertedMoveSellsNothing"},
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"empty_witness_counted", "testing/sim", "TestSiteRestoredAfterWitnessReplacementSellsNothing"},
 	{"disk_not_marked", "replication/shard", "TestTwoDamagedDisksElectNoLaggingVoter"},
@@ -137,10 +173,15 @@ var rarePaths = []entry{
 	{"parked_call_redirected", "testing/sim", seedsTest},
 	{"uncommitted_response_dropped", "testing/sim", seedsTest},
 	{"late_duplicate_of_rejected_call", "testing/sim", seedsTest},
+	{"cart_retains_units", "testing/sim", seedsTest},
+	{"cart_release_resumed", "testing/sim", "TestCancelOfACartIsFinishedAfterAFailover"},
 	{"expiry_precedes_call", "testing/sim", seedsTest},
 	{"count_only_release_at_home", "testing/sim", seedsTest},
 	{"count_only_release_at_target", "testing/sim", seedsTest},
 	{"unforced_deletion_acquired_all_units", "testing/sim", seedsTest},
+	{"call_waits_for_its_record", "testing/sim", seedsTest},
+	{"compaction_finished", "testing/sim", seedsTest},
+	{"catch_up_inside_gap", "testing/sim", "TestDeletionFreesOnlyItsOwnRecords"},
 	{"slow_leader_yields", "replication/shard", "TestLeaderWithSlowDiskYields"},
 	{"acknowledged_entries_missing", "testing/sim", seedsTest},
 	{"disk_behind_watermark", "testing/sim", seedsTest},

@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	// exemptBlocks are not run: CI has no Docker daemon, and the second block lists benchmarks.
-	exemptBlocks          = []string{"With Docker", "Links between sites"}
+	// exemptBlocks are not run, because they list benchmarks.
+	exemptBlocks          = []string{"Links between sites"}
 	headingOrBlockPattern = regexp.MustCompile("(?m)^#+ (.+)$|^ *```sh\n((?s:.*?))^ *```")
 	// blocks maps a heading to its first shell block, and "HEADING 2" to its second.
 	blocks         = map[string]string{}

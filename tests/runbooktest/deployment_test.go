@@ -3,11 +3,13 @@
 package runbooktest
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/config"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/node"
 )
 
@@ -31,7 +33,11 @@ func TestFirstStartOnOneMachine(t *testing.T) {
 func TestUpgradeWithFullStop(t *testing.T) {
 	f := startFixture(t)
 	f.load.isOutage.Store(true)
-	f.runBlock("Upgrade")
+	f.runBlock("Upgrade with a full stop")
+	f.waitUntilHealthy()
+	supported := protocol.SupportedVersions
+	f.runBlock("Upgrade", fmt.Sprint("CLUSTER VERSION ", supported.Max))
+	f.waitForResult("escrowd cluster status", 0, fmt.Sprintf("CLUSTER VERSION SUPPORTED NODES %d %d-%[1]d 9", supported.Max, supported.Min))
 	version := strings.Fields(f.runShell("escrowd version").output)[1]
 	f.waitForResult("escrowd cluster status | grep ^sin-2", 0, "ready "+version)
 	f.waitForResult(`curl -s --cacert credentials/ca.pem -H "Authorization: Bearer $ESCROWD_TOKEN" https://127.0.1.1:7400/metrics`,

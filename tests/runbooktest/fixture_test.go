@@ -43,6 +43,8 @@ type fixture struct {
 	processes     sync.Map // By name.
 	links         *emulation.Table
 	load          *load
+	// extraShellSetup follows the documented one.
+	extraShellSetup string
 }
 
 // newFixture creates the master copy, and starts no node.
@@ -52,7 +54,7 @@ func newFixture(t *testing.T) *fixture {
 	var err error
 	f.repository, err = filepath.Abs("../..")
 	f.requireNoError(err)
-	f.links, err = emulation.Create(filepath.Join(f.directory, "links"), 3)
+	f.links, err = emulation.Create(filepath.Join(f.directory, "links"), 4)
 	f.requireNoError(err)
 	listener, routes := f.reserveNetwork(), http.NewServeMux()
 	routes.HandleFunc("POST /{host}/{verb}/{unit}", f.handleSystemctl)
@@ -171,7 +173,7 @@ func (f *fixture) runShell(script string) shellResult {
 
 // runAsOperator runs script in the master copy, after the documented shell setup.
 func (f *fixture) runAsOperator(script string) shellResult {
-	result := f.runShell("cd cluster\n" + f.getBlock("Shell setup") + script)
+	result := f.runShell("cd cluster\n" + f.getBlock("Shell setup") + f.extraShellSetup + script)
 	result.script = script
 	return result
 }

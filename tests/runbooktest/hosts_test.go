@@ -92,8 +92,12 @@ func (f *fixture) controlUnit(host, verb, name string) error {
 	return fmt.Errorf("verb=%q is not supported", verb)
 }
 
-// startUnit runs the ExecStart of the unit that is installed on host, below that host's root directory.
+// startUnit runs the node's container, or else the ExecStart of the unit that is installed on host, below that host's root directory.
 func (f *fixture) startUnit(host, name string) error {
+	script := f.getHostPath(host, "container-"+name+".sh")
+	if _, err := os.Stat(script); err == nil && !f.isRunning(name) {
+		return f.startProcess(name, host, "unshare", "--mount", "bash", "-e", script)
+	}
 	unit, err := os.ReadFile(f.getHostPath(host, "etc/systemd/system/escrowd@.service"))
 	if err != nil || f.isRunning(name) {
 		return err

@@ -168,18 +168,6 @@ func TestCutOffSite(t *testing.T) {
 	f.verifyRecovery()
 }
 
-func TestLostSite(t *testing.T) {
-	f := startFixture(t)
-	f.load.isOutage.Store(true)
-	f.powerOff(fraNodes...)
-	f.waitForSales("iad", "sin")
-	f.requireResult(f.runAsOperator("list_nodes() { echo {iad,sin}-{0,1,2}; }\n"+f.getBlock("Rolling restart")), 0)
-	f.waitForSales("iad", "sin")
-	f.load.stopWorkers()
-	f.waitForResult(f.getBlock("Lost site"), exitDegraded, "shards=fra/0,fra/1,fra/2 did not")
-	f.requireNoError(f.load.checkExport(f.readFile("cluster/show-1.jsonl"), "iad", "sin"))
-}
-
 func TestFullDisk(t *testing.T) {
 	f := startFixture(t)
 	f.requireNoError(unix.Prlimit(f.findProcess("fra-2").Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))

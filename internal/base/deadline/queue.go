@@ -11,7 +11,7 @@ import (
 const Never = time.Duration(math.MaxInt64)
 
 // AlignUp rounds a deadline up to a multiple of interval, so that the periodic messages of many
-// pools fall into the same turn of the event loop and share an envelope.
+// pools fall into the same iteration of the event loop and share an envelope.
 func AlignUp(at, interval time.Duration) time.Duration {
 	return (at + interval - 1) / interval * interval
 }

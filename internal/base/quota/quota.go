@@ -1,11 +1,6 @@
 // Package quota divides a limited number of slots between owners, so that no owner can take them all.
 package quota
 
-import (
-	"iter"
-	"maps"
-)
-
 // reservedSlotsPerOwner is how many slots an owner may hold and still draw on the reserve.
 const reservedSlotsPerOwner = 4
 
@@ -57,6 +52,3 @@ func (table *Table[Owner]) ReleaseSlot(owner Owner) {
 
 // GetTotalCount returns the slots that all owners hold.
 func (table *Table[Owner]) GetTotalCount() int { return table.totalCount }
-
-// RangeOwners yields the owners that hold a slot, in no particular order.
-func (table *Table[Owner]) RangeOwners() iter.Seq[Owner] { return maps.Keys(table.counts) }

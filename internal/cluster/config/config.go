@@ -47,10 +47,12 @@ type fileDocument struct {
 }
 
 type siteDocument struct {
-	Name    string         `toml:"name"`
-	Shards  int            `toml:"shards"`
-	Brokers int            `toml:"brokers,omitempty"`
-	Nodes   []nodeDocument `toml:"nodes"`
+	Name        string               `toml:"name"`
+	Shards      int                  `toml:"shards"`
+	Brokers     int                  `toml:"brokers,omitempty"`
+	MapVersion  uint32               `toml:"map_version,omitempty"`
+	AddedShards []addedShardDocument `toml:"added_shards,omitempty"`
+	Nodes       []nodeDocument       `toml:"nodes"`
 }
 
 type nodeDocument struct {
@@ -121,7 +123,7 @@ func (file *File) ResolvePath(path string) string {
 func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
 	cluster := &topology.Cluster{ID: document.ClusterID, ReplicaCount: document.Replicas, SharedNames: document.SharedNames}
 	for siteIndex, siteEntry := range document.Sites {
-		site := topology.Site{Name: siteEntry.Name, ShardCount: siteEntry.Shards, BrokerCount: siteEntry.Brokers}
+		site := topology.Site{Name: siteEntry.Name, ShardCount: siteEntry.Shards, BrokerCount: siteEntry.Brokers, MapVersion: siteEntry.MapVersion}
 		for index, entry := range siteEntry.Nodes {
 			node := topology.Node{Name: entry.Name, Host: entry.Host, Drained: entry.Drained || entry.Removed}
 			if !entry.Removed {
@@ -131,6 +133,9 @@ func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
 				return nil, fmt.Errorf("sites[%d].nodes[%d].peer_address is missing, but removed=false", siteIndex, index)
 			}
 			site.Nodes = append(site.Nodes, node)
+		}
+		if err := parseAddedShards(&site, siteIndex, siteEntry.AddedShards); err != nil {
+			return nil, err
 		}
 		cluster.Sites = append(cluster.Sites, site)
 	}
@@ -146,7 +151,10 @@ func (file *File) buildDocument() *fileDocument {
 		Security:    file.Security,
 	}
 	for _, site := range file.Cluster.Sites {
-		siteEntry := siteDocument{Name: site.Name, Shards: site.ShardCount, Brokers: site.BrokerCount}
+		siteEntry := siteDocument{
+			Name: site.Name, Shards: site.GetInitialShardCount(), Brokers: site.BrokerCount,
+			MapVersion: site.MapVersion, AddedShards: formatAddedShards(&site),
+		}
 		for _, node := range site.Nodes {
 			siteEntry.Nodes = append(siteEntry.Nodes, nodeDocument{
 				Name:          node.Name,

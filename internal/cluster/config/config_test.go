@@ -188,7 +188,7 @@ func FuzzParseFile(f *testing.F) {
 			return
 		}
 		for _, shard := range file.Cluster.ListShards() {
-			if replicas := file.Cluster.GetFoundingReplicas(shard); len(replicas) != file.Cluster.ReplicaCount {
+			if replicas := file.Cluster.GetInitialReplicas(shard); len(replicas) != file.Cluster.ReplicaCount {
 				t.Fatalf("shard=%d of an accepted layout has replicas=%v", shard, replicas)
 			}
 		}

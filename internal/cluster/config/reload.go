@@ -20,13 +20,14 @@ const (
 )
 
 // CheckSuccessor reports why next cannot replace previous in a running cluster. A successor may
-// append spare nodes, change addresses, and drain or remove nodes. Anything else would move ids away
+// append nodes, shards and sites, change addresses, and drain or remove nodes. Anything else would move ids away
 // from their stored outcomes or pools from their origins, or renumber nodes.
 func CheckSuccessor(previous, next *topology.Cluster) error {
 	err := cmp.Or(
 		requireUnchanged("cluster_id", previous.ID, next.ID),
 		requireUnchanged("replicas", previous.ReplicaCount, next.ReplicaCount),
-		requireUnchanged("the number of sites", len(previous.Sites), len(next.Sites)),
+		requireUnchanged("the number of sites without map_version", previous.GetInitialSiteCount(), next.GetInitialSiteCount()),
+		requireNoFewer("sites", len(previous.Sites), len(next.Sites)),
 	)
 	for index := 0; err == nil && index < len(previous.Sites); index++ {
 		err = checkSiteSuccessor(fmt.Sprintf("sites[%d]", index), &previous.Sites[index], &next.Sites[index])
@@ -40,7 +41,9 @@ func checkSiteSuccessor(key string, previous, next *topology.Site) error {
 	}
 	err := cmp.Or(
 		requireUnchanged(key+".name", previous.Name, next.Name),
-		requireUnchanged(key+".shards", previous.ShardCount, next.ShardCount),
+		requireUnchanged(key+".shards", previous.GetInitialShardCount(), next.GetInitialShardCount()),
+		requireUnchanged(key+".map_version", int64(previous.MapVersion), int64(next.MapVersion)),
+		checkAddedShardsSuccessor(key, previous, next),
 		requireUnchanged(key+".brokers", previous.GetBrokerCount(), next.GetBrokerCount()),
 	)
 	for index := 0; err == nil && index < len(previous.Nodes); index++ {
@@ -48,7 +51,7 @@ func checkSiteSuccessor(key string, previous, next *topology.Site) error {
 		nodeKey := fmt.Sprintf("%s.nodes[%d]", key, index)
 		err = cmp.Or(
 			requireUnchanged(nodeKey+".name", previousNode.Name, nextNode.Name),
-			// Founding replicas are computed from the hosts.
+			// Initial replicas are computed from the hosts.
 			requireUnchanged(nodeKey+".host", previousNode.Host, nextNode.Host),
 		)
 		if err == nil && previousNode.IsRemoved() {

@@ -103,11 +103,11 @@ func validateCluster(cluster *topology.Cluster) error {
 				return err
 			}
 		}
-		if err := validatePlacement(key, &site, cluster.ReplicaCount); err != nil {
+		if err := cmp.Or(validatePlacement(key, &site, cluster.ReplicaCount), validateAddedShards(key, &site, cluster.ReplicaCount)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return validateMapVersions(cluster)
 }
 
 func validateNode(key string, node *topology.Node, names, addresses keysByValue) error {
@@ -151,21 +151,21 @@ func validatePlacement(key string, site *topology.Site, replicaCount int) error 
 	if len(site.Nodes) == 0 || len(site.Nodes) > maxListLength {
 		return fmt.Errorf("%s.nodes has %d entries, expected 1 to %d", key, len(site.Nodes), maxListLength)
 	}
-	if site.ShardCount < 1 || site.ShardCount > len(site.Nodes) {
-		return fmt.Errorf("%s.shards=%d must be from 1 to the site's node count of %d", key, site.ShardCount, len(site.Nodes))
+	if site.GetInitialShardCount() < 1 || site.GetInitialShardCount() > len(site.Nodes) {
+		return fmt.Errorf("%s.shards=%d must be from 1 to the site's node count of %d", key, site.GetInitialShardCount(), len(site.Nodes))
 	}
-	foundingHosts, undrainedHosts := map[string]bool{}, map[string]bool{}
+	initialHosts, undrainedHosts := map[string]bool{}, map[string]bool{}
 	for index, node := range site.Nodes {
-		if index < site.ShardCount {
-			foundingHosts[node.Host] = true
+		if index < site.GetInitialShardCount() {
+			initialHosts[node.Host] = true
 		}
 		if !node.Drained {
 			undrainedHosts[node.Host] = true
 		}
 	}
-	if len(foundingHosts) < replicaCount {
+	if len(initialHosts) < replicaCount {
 		return fmt.Errorf("%s.nodes: replicas=%d needs that many distinct hosts, but the first shards=%d nodes of site %q are on %d",
-			key, replicaCount, site.ShardCount, site.Name, len(foundingHosts))
+			key, replicaCount, site.GetInitialShardCount(), site.Name, len(initialHosts))
 	}
 	if len(undrainedHosts) < replicaCount {
 		return fmt.Errorf("%s.nodes: replicas=%d needs that many distinct hosts, but the undrained nodes of site %q are on %d; add a node first",
@@ -177,8 +177,8 @@ func validatePlacement(key string, site *topology.Site, replicaCount int) error 
 // validateBrokers requires that no other choice of shards would spread the brokers more evenly over the hosts.
 func validateBrokers(key string, site *topology.Site) error {
 	brokerCount := site.GetBrokerCount()
-	if brokerCount < 1 || brokerCount > site.ShardCount {
-		return fmt.Errorf("%s.brokers=%d must be from 1 to shards=%d", key, brokerCount, site.ShardCount)
+	if brokerCount < 1 || brokerCount > site.GetInitialShardCount() {
+		return fmt.Errorf("%s.brokers=%d must be from 1 to shards=%d", key, brokerCount, site.GetInitialShardCount())
 	}
 	countsByHost, busiestHost := map[string]int{}, ""
 	for _, node := range site.Nodes[:brokerCount] {
@@ -186,7 +186,7 @@ func validateBrokers(key string, site *topology.Site) error {
 			busiestHost = node.Host
 		}
 	}
-	for _, node := range site.Nodes[brokerCount:site.ShardCount] {
+	for _, node := range site.Nodes[brokerCount:site.GetInitialShardCount()] {
 		if countsByHost[busiestHost] > countsByHost[node.Host]+1 {
 			return fmt.Errorf("%s.nodes: of the first brokers=%d nodes, %d are on host=%q and %d on host=%q; list the nodes so that their hosts alternate",
 				key, brokerCount, countsByHost[busiestHost], busiestHost, countsByHost[node.Host], node.Host)

@@ -7,16 +7,27 @@ import (
 )
 
 //go:generate go tool msgp -file packet.go -io=false -tests=false
+<<<<<<< HEAD
 //msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand
 //msgp:tuple Priority PriorityNeed PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+//msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand
+//msgp:tuple PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
+=======
+//msgp:vartuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand UnitClaim
+//msgp:vartuple PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
+//msgp:replace Version with:uint8
 //msgp:limit arrays:1048576
 //msgp:ignore Peers FailureDetector
 
-// Packet is what one node has for another after one turn of its event loop, or a part of that. Any packet
+// Packet is what one node has for another after one iteration of its event loop, or a part of that. Any packet
 // may be lost, duplicated or reordered.
 type Packet struct {
+	// ClusterVersion is the sender's. No format in the packet is newer, apart from fields that a reader may skip.
+	ClusterVersion Version
 	// Replication holds opaque messages between the replicas of a shard. The decoder's limit also
 	// applies to the size of each, and a snapshot chunk or a full batch exceeds the default.
 	Replication    [][]byte `msg:",limit=16777216"`
@@ -29,18 +40,22 @@ type Packet struct {
 	// QueriedAt is the sender's clock if there are LeaderQueries. The response returns it as EchoedQueryTime.
 	QueriedAt       time.Duration
 	EchoedQueryTime time.Duration
+	// ServingMapVersion is the newest version of the cluster map of which the sender knows a shard to have served.
+	ServingMapVersion uint32
 }
 
-// Reset empties the packet and keeps its capacity.
+// Reset empties the packet and keeps its capacity. It must precede decoding, which leaves the fields that an older sender
+// lacks unchanged.
 func (packet *Packet) Reset() {
-	packet.Replication = packet.Replication[:0] // No reader keeps a message, so the decoder reuses their memory.
-	packet.StatusMessages = resetSlice(packet.StatusMessages)
-	packet.Requests = resetSlice(packet.Requests)
-	packet.Responses = resetSlice(packet.Responses)
-	packet.Envelopes = resetSlice(packet.Envelopes)
-	packet.LeaderQueries = packet.LeaderQueries[:0]
-	packet.LeaderNotices = packet.LeaderNotices[:0]
-	packet.QueriedAt, packet.EchoedQueryTime = 0, 0
+	*packet = Packet{
+		Replication:    packet.Replication[:0], // No reader keeps a message, so the decoder reuses their memory.
+		StatusMessages: resetSlice(packet.StatusMessages),
+		Requests:       resetSlice(packet.Requests),
+		Responses:      resetSlice(packet.Responses),
+		Envelopes:      resetSlice(packet.Envelopes),
+		LeaderQueries:  packet.LeaderQueries[:0],
+		LeaderNotices:  resetSlice(packet.LeaderNotices),
+	}
 }
 
 // resetSlice zeroes the elements so that decoding into the spare capacity cannot overwrite memory
@@ -59,7 +74,7 @@ type ForwardedRequest struct {
 	IsStandby bool
 }
 
-// ForwardedResponse answers a ForwardedRequest.
+// ForwardedResponse is the result of a ForwardedRequest.
 type ForwardedResponse struct {
 	CallID uint64
 	Shard  topology.ShardID
@@ -87,8 +102,9 @@ type Envelope struct {
 	To   topology.ShardID
 	// Term is the sender's Raft term. It names the sender's volatile lease state.
 	Term uint64
-	// Incarnation is drawn when the sending shard is created; peers pin the first one they see.
+	// Incarnation is drawn when the sending shard is created; peers record the first one they see.
 	Incarnation uint64
+<<<<<<< HEAD
 	// RequestsPin asks the receiver to report the incarnation that it has pinned for the sender.
 	RequestsPin bool
 	// PinnedIncarnation is the incarnation that the sender has pinned for the receiver, or 0.
@@ -96,6 +112,17 @@ type Envelope struct {
 	// SentAt is the sender's clock. EchoedTime is the SentAt of the last envelope that it has had from the receiver.
 	SentAt     time.Duration
 	EchoedTime time.Duration
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// RequestsPin asks the receiver to report the incarnation that it has pinned for the sender.
+	RequestsPin bool
+	// PinnedIncarnation is the incarnation that the sender has pinned for the receiver, or 0.
+	PinnedIncarnation uint64
+=======
+	// RequestsIncarnation asks the receiver to report the incarnation that it has recorded for the sender.
+	RequestsIncarnation bool
+	// RecordedIncarnation is the incarnation that the sender has recorded for the receiver, or 0.
+	RecordedIncarnation uint64
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	Transfers     []Transfer
 	Demands       []Demand
@@ -104,6 +131,12 @@ type Envelope struct {
 	LeaseGrants   []LeaseGrant
 	LeaseAcks     []LeaseAck
 	Handoffs      []Handoff
+
+	// SentAt is the sender's clock. EchoedTime is the SentAt of the last envelope that it has had from the receiver.
+	SentAt     time.Duration
+	EchoedTime time.Duration
+	// MapHash accompanies RequestsIncarnation. It identifies the map that added the sender.
+	MapHash uint64
 }
 
 // CountItems returns the number of per-pool messages in the envelope.
@@ -121,6 +154,8 @@ type Transfer struct {
 	IsReply      bool
 	Limit        LimitReport
 	Count        CountReport
+	// Sale is nil once the link is established.
+	Sale *Sale
 }
 
 // CountReport moves a member's count to its broker, which echoes it: see spec/sold-out.md.
@@ -137,12 +172,24 @@ type LimitReport struct {
 	// Change is the sum of the pool's adjustments at Version, the newest that the sender has.
 	Version uint64
 	Change  int64
+<<<<<<< HEAD
 	// IncludedBurns is the other shards' burns that are part of Change.
 	IncludedBurns []BurnTotal
 	// These are the sender's totals on the link. BurnsSent is 0 except to the origin.
 	BurnsSent     uint64
 	BurnsReceived uint64
 	CountedBurns  int64
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// These are the sender's totals on the link. BurnsSent is 0 except to the origin.
+	BurnsSent     uint64
+	BurnsReceived uint64
+	CountedBurns  int64
+=======
+	// These are the sender's totals on the link. DecreasesSent is 0 except to the origin.
+	DecreasesSent     uint64
+	DecreasesReceived uint64
+	CountedDecreases  int64
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Direction places a Demand in the two-level tree.
@@ -155,7 +202,7 @@ const (
 	DirectionDown                    // From a broker to a shard of its site.
 )
 
-// Demand is a standing request for rights. It replaces the sender's previous one, and lapses unless
+// Demand is a standing request for rights. It replaces the sender's previous one, and expires unless
 // refreshed. It is only a hint: no guarantee but progress depends on its contents.
 type Demand struct {
 	Pool      string
@@ -172,6 +219,7 @@ type Demand struct {
 	Received uint64
 	// RequestsCount asks a member for a CountReport.
 	RequestsCount bool
+<<<<<<< HEAD
 	// Priority is the part of Waiting that the receiver must serve before its newer requests.
 	Priority PriorityNeed
 }
@@ -188,6 +236,19 @@ type PriorityNeed struct {
 	Units int64
 	// FirstQuantity is the size of a member's first such request.
 	FirstQuantity int64
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// Claims are the parts of Waiting that carts need, in the order of their ranks.
+	Claims []UnitClaim
+}
+
+// UnitClaim is the units of one pool that the waiting carts of one rank need: see spec/carts.md.
+type UnitClaim struct {
+	// Rank and then Home order the claims. The lowest is served first.
+	Rank  int64
+	Home  topology.ShardID
+	Units int64
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // PoolNoticeKind selects what a PoolNotice says.
@@ -195,6 +256,7 @@ type PoolNoticeKind uint8
 
 // Kinds of PoolNotice.
 const (
+<<<<<<< HEAD
 	PoolNoticeQuery            PoolNoticeKind = iota // Asks the origin whether the pool exists.
 	PoolNoticeExists                                 // Answers a query.
 	PoolNoticeAbsent                                 // Answers a query.
@@ -209,17 +271,50 @@ const (
 	PoolNoticeUnitsReport                            // Replies with PoolNotice.Units.
 	PoolNoticeSpareCountQuery                        // Asks a broker how many released units its count can cover.
 	PoolNoticeSpareCountReport                       // Replies with PoolNotice.Units.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	PoolNoticeQuery          PoolNoticeKind = iota // Asks the origin whether the pool exists.
+	PoolNoticeExists                               // Answers a query.
+	PoolNoticeAbsent                               // Answers a query.
+	PoolNoticeDelete                               // Spreads the origin's tombstone.
+	PoolNoticeDeleteAck                            // Confirms that the tombstone is saved.
+	PoolNoticeBurnQuery                            // Asks whether the origin has confirmed all the receiver's burns.
+	PoolNoticeBurnsConfirmed                       // Replies that it has.
+=======
+	PoolNoticeQuery              PoolNoticeKind = iota // Asks the origin whether the pool exists.
+	PoolNoticeExists                                   // Responds to a query.
+	PoolNoticeAbsent                                   // Responds to a query.
+	PoolNoticeDelete                                   // Spreads the origin's tombstone.
+	PoolNoticeDeleteAck                                // Confirms that the tombstone is saved.
+	PoolNoticeDecreaseQuery                            // Asks whether the origin has confirmed all the receiver's decreases.
+	PoolNoticeDecreasesConfirmed                       // Replies that it has.
+	PoolNoticeSale                                     // Spreads the calls that open and close the pool.
+	PoolNoticeSaleAck                                  // Confirms that they are saved, and returns the receiver's.
+	PoolNoticeUnknown                                  // Tells a member that its broker has never heard of the pool.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
+<<<<<<< HEAD
 // PoolNotice is a message about a pool's existence, limit or units.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// PoolNotice is a message about a pool's existence or limit.
+=======
+// PoolNotice is a message about a pool's existence, limit or Sale.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 type PoolNotice struct {
 	Pool string
 	Kind PoolNoticeKind
-	// QueryTerm and QueriedAt are the querying leader's term and clock. The answer echoes them.
+	// QueryTerm and QueriedAt are the querying leader's term and clock. The response echoes them.
 	QueryTerm uint64
 	QueriedAt time.Duration
+<<<<<<< HEAD
 	// Units is a hint. In a PoolNoticeUnitsReport it excludes the sender's transfers to and from the receiver.
 	Units int64
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// These are set in a PoolNoticeSale and its acknowledgement.
+	CreatedLimit int64
+	Sale         *Sale
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // HandoffKind selects what a Handoff says.
@@ -248,8 +343,16 @@ type Handoff struct {
 	Lateness time.Duration
 	// NextTarget is a hint in a rejection.
 	NextTarget topology.ShardID
+<<<<<<< HEAD
 	// IsCountOnly is set in a request that must lower the target's count without freeing units.
 	IsCountOnly bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// Sale accompanies CreatedLimit.
+	Sale *Sale
+	// IsCartItem is a hint in a request.
+	IsCartItem bool
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // LeaseRequest asks another site's broker for its floor, or the own site's for a bound: see spec/sold-out.md.
@@ -275,16 +378,28 @@ type Shortage struct {
 	RequestsCounts bool
 	// RequestsPause asks the receiver to postpone invalidations, which keep a request waiting.
 	RequestsPause bool
+<<<<<<< HEAD
 	// RequestsEstimate asks the site's broker for its Availability, even if its bound refuses nothing.
 	RequestsEstimate bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// RequestsAlignment asks the receiver to start invalidations only at the start of an epoch: see spec/carts.md.
+	RequestsAlignment bool
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Floor is a lower bound on the summed counts of some shards.
 type Floor struct {
 	Count     int64
 	HasOrigin bool
+<<<<<<< HEAD
 	// Sites holds the sites whose brokers have contributed. RequiredSites holds those that the origin has given an overdraft.
 	Sites, RequiredSites SiteSet
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// ClosedUntilMillis is the Unix time from which the origin sells the pool, if HasOrigin is set.
+	ClosedUntilMillis int64
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // SiteSet has one bit for each of the first 64 sites.
@@ -344,9 +459,17 @@ type FailureDetector interface {
 	// GetLeaderTerm returns the newest known term of a shard.
 	GetLeaderTerm(shard topology.ShardID) uint64
 	// ConfirmDelivery reports whether everything that was sent to a shard up to sentAt has arrived or is lost. If that
+<<<<<<< HEAD
 	// is unknown, the shard is probed.
 	ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool
 	// ProbeShard makes IsReachable and HasResponded meaningful for a shard that has not been sent anything.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// ProbeShard makes IsReachable meaningful for a shard that has not been sent anything.
+=======
+	// is unknown, it starts to find out.
+	ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool
+	// ProbeShard makes IsReachable meaningful for a shard that has not been sent anything.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	ProbeShard(shard topology.ShardID)
 	// FindServingShard returns a shard of another site that has reported that it is serving. It may have failed since.
 	FindServingShard(siteIndex int) (shard topology.ShardID, found bool)

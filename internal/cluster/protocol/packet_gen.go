@@ -32,29 +32,46 @@ func (z *Availability) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsComplete")
-		return
-	}
-	z.HasUnreachable, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasUnreachable")
-		return
-	}
-	z.HasFallback, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasFallback")
-		return
-	}
-	z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FreeUnits")
-		return
+	for zb0001 > 0 {
+		z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsComplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasUnreachable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnreachable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFallback, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFallback")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreeUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -85,24 +102,38 @@ func (z *CountReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Total, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Total")
-		return
-	}
-	z.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ExternalUnits")
-		return
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Total, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Total")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExternalUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -128,10 +159,21 @@ func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.Rate)
 	o = msgp.AppendUint64(o, z.Received)
 	o = msgp.AppendBool(o, z.RequestsCount)
+<<<<<<< HEAD
 	o, err = z.Priority.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Priority")
 		return
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0001 := range z.Claims {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt64(o, z.Claims[za0001].Rank)
+		o = msgp.AppendUint32(o, uint32(z.Claims[za0001].Home))
+		o = msgp.AppendInt64(o, z.Claims[za0001].Units)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	return
 }
@@ -144,6 +186,7 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 10 {
 		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
@@ -156,46 +199,168 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	{
 		var zb0002 uint8
 		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+=======
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
-			err = msgp.WrapError(err, "Direction")
+			err = msgp.WrapError(err, "Pool")
 			return
 		}
-		z.Direction = Direction(zb0002)
-	}
-	z.Waiting, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Waiting")
-		return
-	}
-	z.Minimum, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Minimum")
-		return
-	}
-	z.Prefetch, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Prefetch")
-		return
-	}
-	z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FreeUnits")
-		return
-	}
-	z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rate")
-		return
-	}
-	z.Received, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Received")
-		return
-	}
-	z.RequestsCount, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsCount")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Direction")
+				return
+			}
+			z.Direction = Direction(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Waiting, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waiting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Minimum, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Minimum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefetch, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefetch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FreeUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreeUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Received, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Received")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestsCount, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestsCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims")
+			return
+		}
+		if zb0003 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Claims) >= int(zb0003) {
+			z.Claims = (z.Claims)[:zb0003]
+		} else {
+			z.Claims = make([]UnitClaim, zb0003)
+		}
+		for za0001 := range z.Claims {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				z.Claims[za0001].Rank, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claims", za0001, "Rank")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				{
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Claims", za0001, "Home")
+						return
+					}
+					z.Claims[za0001].Home = topology.ShardID(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Claims[za0001].Units, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claims", za0001, "Units")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	bts, err = z.Priority.UnmarshalMsg(bts)
 	if err != nil {
@@ -208,7 +373,13 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Demand) Msgsize() (s int) {
+<<<<<<< HEAD
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize + z.Priority.Msgsize()
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize
+=======
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Claims) * (17 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size))
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -243,16 +414,32 @@ func (z Direction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+<<<<<<< HEAD
 	// array header, size 15
 	o = append(o, 0x9f)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 13
+	o = append(o, 0x9d)
+=======
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendUint32(o, uint32(z.From))
 	o = msgp.AppendUint32(o, uint32(z.To))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Incarnation)
+<<<<<<< HEAD
 	o = msgp.AppendBool(o, z.RequestsPin)
 	o = msgp.AppendUint64(o, z.PinnedIncarnation)
 	o = msgp.AppendDuration(o, z.SentAt)
 	o = msgp.AppendDuration(o, z.EchoedTime)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	o = msgp.AppendBool(o, z.RequestsPin)
+	o = msgp.AppendUint64(o, z.PinnedIncarnation)
+=======
+	o = msgp.AppendBool(o, z.RequestsIncarnation)
+	o = msgp.AppendUint64(o, z.RecordedIncarnation)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
 	for za0001 := range z.Transfers {
 		o, err = z.Transfers[za0001].MarshalMsg(o)
@@ -313,6 +500,9 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.SentAt)
+	o = msgp.AppendDuration(o, z.EchoedTime)
+	o = msgp.AppendUint64(o, z.MapHash)
 	return
 }
 
@@ -324,6 +514,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 15 {
 		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
@@ -331,19 +522,55 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	{
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		z.From = topology.ShardID(zb0002)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+		return
 	}
 	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+=======
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+			z.From = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+			z.To = topology.ShardID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
-			err = msgp.WrapError(err, "To")
+			err = msgp.WrapError(err, "Term")
 			return
 		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+<<<<<<< HEAD
 		z.To = topology.ShardID(zb0003)
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -393,181 +620,340 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	for za0001 := range z.Transfers {
 		bts, err = z.Transfers[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Transfers", za0001)
-			return
-		}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		z.To = topology.ShardID(zb0003)
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Demands")
+		err = msgp.WrapError(err, "Term")
 		return
 	}
-	if zb0005 > z578d7aaclimitArrays {
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.RequestsPin, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsPin")
+		return
+	}
+	z.PinnedIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PinnedIncarnation")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Transfers")
+		return
+	}
+	if zb0004 > z578d7aaclimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Demands) >= int(zb0005) {
-		z.Demands = (z.Demands)[:zb0005]
+	if cap(z.Transfers) >= int(zb0004) {
+		z.Transfers = (z.Transfers)[:zb0004]
 	} else {
-		z.Demands = make([]Demand, zb0005)
+		z.Transfers = make([]Transfer, zb0004)
 	}
-	for za0002 := range z.Demands {
-		bts, err = z.Demands[za0002].UnmarshalMsg(bts)
+	for za0001 := range z.Transfers {
+		bts, err = z.Transfers[za0001].UnmarshalMsg(bts)
+=======
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestsIncarnation, bts, err = msgp.ReadBoolBytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
-			err = msgp.WrapError(err, "Demands", za0002)
+			err = msgp.WrapError(err, "RequestsIncarnation")
 			return
 		}
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PoolNotices")
-		return
-	}
-	if zb0006 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.PoolNotices) >= int(zb0006) {
-		z.PoolNotices = (z.PoolNotices)[:zb0006]
-	} else {
-		z.PoolNotices = make([]PoolNotice, zb0006)
-	}
-	for za0003 := range z.PoolNotices {
-		bts, err = z.PoolNotices[za0003].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecordedIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "PoolNotices", za0003)
+			err = msgp.WrapError(err, "RecordedIncarnation")
 			return
 		}
-	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LeaseRequests")
-		return
-	}
-	if zb0007 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.LeaseRequests) >= int(zb0007) {
-		z.LeaseRequests = (z.LeaseRequests)[:zb0007]
-	} else {
-		z.LeaseRequests = make([]LeaseRequest, zb0007)
-	}
-	for za0004 := range z.LeaseRequests {
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseRequests", za0004)
+			err = msgp.WrapError(err, "Transfers")
 			return
 		}
-		if zb0008 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0008}
+		if zb0004 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		z.LeaseRequests[za0004].Pool, bts, err = msgp.ReadStringBytes(bts)
+		if cap(z.Transfers) >= int(zb0004) {
+			z.Transfers = (z.Transfers)[:zb0004]
+		} else {
+			z.Transfers = make([]Transfer, zb0004)
+		}
+		for za0001 := range z.Transfers {
+			bts, err = z.Transfers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseRequests", za0004, "Pool")
+			err = msgp.WrapError(err, "Demands")
 			return
 		}
-		z.LeaseRequests[za0004].RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+		if zb0005 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Demands) >= int(zb0005) {
+			z.Demands = (z.Demands)[:zb0005]
+		} else {
+			z.Demands = make([]Demand, zb0005)
+		}
+		for za0002 := range z.Demands {
+			bts, err = z.Demands[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Demands", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseRequests", za0004, "RequestedAt")
+			err = msgp.WrapError(err, "PoolNotices")
 			return
 		}
-		bts, err = z.LeaseRequests[za0004].Shortage.UnmarshalMsg(bts)
+		if zb0006 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.PoolNotices) >= int(zb0006) {
+			z.PoolNotices = (z.PoolNotices)[:zb0006]
+		} else {
+			z.PoolNotices = make([]PoolNotice, zb0006)
+		}
+		for za0003 := range z.PoolNotices {
+			bts, err = z.PoolNotices[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PoolNotices", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseRequests", za0004, "Shortage")
+			err = msgp.WrapError(err, "LeaseRequests")
 			return
 		}
-	}
-	var zb0009 uint32
-	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LeaseGrants")
-		return
-	}
-	if zb0009 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.LeaseGrants) >= int(zb0009) {
-		z.LeaseGrants = (z.LeaseGrants)[:zb0009]
-	} else {
-		z.LeaseGrants = make([]LeaseGrant, zb0009)
-	}
-	for za0005 := range z.LeaseGrants {
-		bts, err = z.LeaseGrants[za0005].UnmarshalMsg(bts)
+		if zb0007 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LeaseRequests) >= int(zb0007) {
+			z.LeaseRequests = (z.LeaseRequests)[:zb0007]
+		} else {
+			z.LeaseRequests = make([]LeaseRequest, zb0007)
+		}
+		for za0004 := range z.LeaseRequests {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaseRequests", za0004)
+				return
+			}
+			for zb0008 > 0 {
+				z.LeaseRequests[za0004].Pool, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeaseRequests", za0004, "Pool")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.LeaseRequests[za0004].RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeaseRequests", za0004, "RequestedAt")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				bts, err = z.LeaseRequests[za0004].Shortage.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeaseRequests", za0004, "Shortage")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseGrants", za0005)
+			err = msgp.WrapError(err, "LeaseGrants")
 			return
 		}
-	}
-	var zb0010 uint32
-	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LeaseAcks")
-		return
-	}
-	if zb0010 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.LeaseAcks) >= int(zb0010) {
-		z.LeaseAcks = (z.LeaseAcks)[:zb0010]
-	} else {
-		z.LeaseAcks = make([]LeaseAck, zb0010)
-	}
-	for za0006 := range z.LeaseAcks {
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if zb0009 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LeaseGrants) >= int(zb0009) {
+			z.LeaseGrants = (z.LeaseGrants)[:zb0009]
+		} else {
+			z.LeaseGrants = make([]LeaseGrant, zb0009)
+		}
+		for za0005 := range z.LeaseGrants {
+			bts, err = z.LeaseGrants[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaseGrants", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseAcks", za0006)
+			err = msgp.WrapError(err, "LeaseAcks")
 			return
 		}
-		if zb0011 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0011}
+		if zb0010 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		z.LeaseAcks[za0006].Pool, bts, err = msgp.ReadStringBytes(bts)
+		if cap(z.LeaseAcks) >= int(zb0010) {
+			z.LeaseAcks = (z.LeaseAcks)[:zb0010]
+		} else {
+			z.LeaseAcks = make([]LeaseAck, zb0010)
+		}
+		for za0006 := range z.LeaseAcks {
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaseAcks", za0006)
+				return
+			}
+			for zb0011 > 0 {
+				z.LeaseAcks[za0006].Pool, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeaseAcks", za0006, "Pool")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				z.LeaseAcks[za0006].GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeaseAcks", za0006, "GrantorTerm")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				z.LeaseAcks[za0006].Version, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeaseAcks", za0006, "Version")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				for ; zb0011 > 0; zb0011-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseAcks", za0006, "Pool")
+			err = msgp.WrapError(err, "Handoffs")
 			return
 		}
-		z.LeaseAcks[za0006].GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LeaseAcks", za0006, "GrantorTerm")
+		if zb0012 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		z.LeaseAcks[za0006].Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if cap(z.Handoffs) >= int(zb0012) {
+			z.Handoffs = (z.Handoffs)[:zb0012]
+		} else {
+			z.Handoffs = make([]Handoff, zb0012)
+		}
+		for za0007 := range z.Handoffs {
+			bts, err = z.Handoffs[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handoffs", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SentAt, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaseAcks", za0006, "Version")
+			err = msgp.WrapError(err, "SentAt")
 			return
 		}
-	}
-	var zb0012 uint32
-	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Handoffs")
-		return
-	}
-	if zb0012 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Handoffs) >= int(zb0012) {
-		z.Handoffs = (z.Handoffs)[:zb0012]
-	} else {
-		z.Handoffs = make([]Handoff, zb0012)
-	}
-	for za0007 := range z.Handoffs {
-		bts, err = z.Handoffs[za0007].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EchoedTime, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Handoffs", za0007)
+			err = msgp.WrapError(err, "EchoedTime")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MapHash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MapHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -576,7 +962,13 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Envelope) Msgsize() (s int) {
+<<<<<<< HEAD
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+=======
+	s = 3 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for za0001 := range z.Transfers {
 		s += z.Transfers[za0001].Msgsize()
 	}
@@ -604,18 +996,32 @@ func (z *Envelope) Msgsize() (s int) {
 	for za0007 := range z.Handoffs {
 		s += z.Handoffs[za0007].Msgsize()
 	}
+	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Floor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+<<<<<<< HEAD
 	// array header, size 4
 	o = append(o, 0x94)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 2
+	o = append(o, 0x92)
+=======
+	// array header, size 3
+	o = append(o, 0x93)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendBool(o, z.HasOrigin)
+<<<<<<< HEAD
 	o = msgp.AppendUint64(o, uint64(z.Sites))
 	o = msgp.AppendUint64(o, uint64(z.RequiredSites))
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	o = msgp.AppendInt64(o, z.ClosedUntilMillis)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -627,6 +1033,7 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 4 {
 		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
@@ -640,6 +1047,54 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "HasOrigin")
 		return
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count")
+		return
+	}
+	z.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasOrigin")
+		return
+=======
+	for zb0001 > 0 {
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOrigin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClosedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClosedUntilMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	{
 		var zb0002 uint64
@@ -664,8 +1119,16 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+<<<<<<< HEAD
 func (z *Floor) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (z Floor) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize
+=======
+func (z Floor) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -693,33 +1156,50 @@ func (z *ForwardedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CallID")
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "CallID")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	bts, err = z.Request.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Request")
-		return
-	}
-	z.IsStandby, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsStandby")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Request.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Request")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsStandby, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStandby")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -756,38 +1236,58 @@ func (z *ForwardedResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CallID")
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "CallID")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	z.Redirected, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Redirected")
-		return
-	}
-	z.ParkedPool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ParkedPool")
-		return
-	}
-	bts, err = z.Response.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Response")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Redirected, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Redirected")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ParkedPool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ParkedPool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Response.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Response")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -812,7 +1312,21 @@ func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Age)
 	o = msgp.AppendDuration(o, z.Lateness)
 	o = msgp.AppendUint32(o, uint32(z.NextTarget))
+<<<<<<< HEAD
 	o = msgp.AppendBool(o, z.IsCountOnly)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	if z.Sale == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Sale.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sale")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsCartItem)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -824,6 +1338,7 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 9 {
 		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
@@ -836,10 +1351,28 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	{
 		var zb0002 uint8
 		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+=======
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
-			err = msgp.WrapError(err, "Kind")
+			err = msgp.WrapError(err, "Pool")
 			return
 		}
+<<<<<<< HEAD
 		z.Kind = HandoffKind(zb0002)
 	}
 	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -870,11 +1403,127 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	{
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		z.Kind = HandoffKind(zb0002)
+	}
+	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Units")
+		return
+	}
+	z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CreatedLimit")
+		return
+	}
+	z.Age, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age")
+		return
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+=======
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = HandoffKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
-			err = msgp.WrapError(err, "NextTarget")
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		z.NextTarget = topology.ShardID(zb0003)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatedLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextTarget")
+				return
+			}
+			z.NextTarget = topology.ShardID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Sale = nil
+		} else {
+			if z.Sale == nil {
+				z.Sale = new(Sale)
+			}
+			bts, err = z.Sale.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sale")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCartItem, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCartItem")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	z.IsCountOnly, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -887,7 +1536,19 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Handoff) Msgsize() (s int) {
+<<<<<<< HEAD
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size + msgp.BoolSize
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size
+=======
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size
+	if z.Sale == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Sale.Msgsize()
+	}
+	s += msgp.BoolSize
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -940,42 +1601,62 @@ func (z *LeaderNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = topology.NodeID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "Term")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsServing, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Node")
+			err = msgp.WrapError(err, "IsServing")
 			return
 		}
-		z.Node = topology.NodeID(zb0003)
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.IsServing, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsServing")
-		return
-	}
-	z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsHalted")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHalted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1006,24 +1687,38 @@ func (z *LeaseAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "GrantorTerm")
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GrantorTerm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GrantorTerm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1044,11 +1739,24 @@ func (z *LeaseGrant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.HolderTerm)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBool(o, z.RequestsAck)
+<<<<<<< HEAD
 	o, err = z.Floor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Floor")
 		return
 	}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Floor.Count)
+	o = msgp.AppendBool(o, z.Floor.HasOrigin)
+=======
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Floor.Count)
+	o = msgp.AppendBool(o, z.Floor.HasOrigin)
+	o = msgp.AppendInt64(o, z.Floor.ClosedUntilMillis)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendDuration(o, z.RequestedAt)
 	o = msgp.AppendDuration(o, z.Duration)
 	o, err = z.Availability.MarshalMsg(o)
@@ -1068,6 +1776,7 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 9 {
 		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
@@ -1116,6 +1825,186 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "RedirectedUnits")
 		return
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.HolderTerm, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HolderTerm")
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.RequestsAck, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsAck")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Floor.Count, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor", "Count")
+		return
+	}
+	z.Floor.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor", "HasOrigin")
+		return
+	}
+	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestedAt")
+		return
+	}
+	z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Duration")
+		return
+	}
+	bts, err = z.Availability.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Availability")
+		return
+	}
+	z.RedirectedUnits, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RedirectedUnits")
+		return
+=======
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HolderTerm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HolderTerm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestsAck, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestsAck")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		for zb0002 > 0 {
+			z.Floor.Count, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Floor", "Count")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Floor.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Floor", "HasOrigin")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Floor.ClosedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Floor", "ClosedUntilMillis")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Duration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Availability.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Availability")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RedirectedUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RedirectedUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	o = bts
 	return
@@ -1123,7 +2012,13 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseGrant) Msgsize() (s int) {
+<<<<<<< HEAD
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Floor.Msgsize() + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
+=======
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1150,24 +2045,38 @@ func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestedAt")
-		return
-	}
-	bts, err = z.Shortage.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shortage")
-		return
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Shortage.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shortage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1186,6 +2095,7 @@ func (z *LimitReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendInt64(o, z.Change)
+<<<<<<< HEAD
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedBurns)))
 	for za0001 := range z.IncludedBurns {
 		o, err = z.IncludedBurns[za0001].MarshalMsg(o)
@@ -1197,6 +2107,15 @@ func (z *LimitReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.BurnsSent)
 	o = msgp.AppendUint64(o, z.BurnsReceived)
 	o = msgp.AppendInt64(o, z.CountedBurns)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	o = msgp.AppendUint64(o, z.BurnsSent)
+	o = msgp.AppendUint64(o, z.BurnsReceived)
+	o = msgp.AppendInt64(o, z.CountedBurns)
+=======
+	o = msgp.AppendUint64(o, z.DecreasesSent)
+	o = msgp.AppendUint64(o, z.DecreasesReceived)
+	o = msgp.AppendInt64(o, z.CountedDecreases)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1208,6 +2127,7 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 6 {
 		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
@@ -1258,6 +2178,85 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "CountedBurns")
 		return
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Change, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Change")
+		return
+	}
+	z.BurnsSent, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BurnsSent")
+		return
+	}
+	z.BurnsReceived, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BurnsReceived")
+		return
+	}
+	z.CountedBurns, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CountedBurns")
+		return
+=======
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Change, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Change")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DecreasesSent, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DecreasesSent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DecreasesReceived, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DecreasesReceived")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CountedDecreases, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CountedDecreases")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	o = bts
 	return
@@ -1276,8 +2275,9 @@ func (z *LimitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replication)))
 	for za0001 := range z.Replication {
 		o = msgp.AppendBytes(o, z.Replication[za0001])
@@ -1328,6 +2328,7 @@ func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.QueriedAt)
 	o = msgp.AppendDuration(o, z.EchoedQueryTime)
+	o = msgp.AppendUint32(o, z.ServingMapVersion)
 	return
 }
 
@@ -1339,193 +2340,245 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Replication")
-		return
-	}
-	if zb0002 > 16777216 {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Replication) >= int(zb0002) {
-		z.Replication = (z.Replication)[:zb0002]
-	} else {
-		z.Replication = make([][]byte, zb0002)
-	}
-	for za0001 := range z.Replication {
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
+			z.ClusterVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Replication", za0001)
+			err = msgp.WrapError(err, "Replication")
 			return
 		}
 		if zb0003 > 16777216 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if z.Replication[za0001] == nil || uint32(cap(z.Replication[za0001])) < zb0003 {
-			z.Replication[za0001] = make([]byte, zb0003)
+		if cap(z.Replication) >= int(zb0003) {
+			z.Replication = (z.Replication)[:zb0003]
 		} else {
-			z.Replication[za0001] = z.Replication[za0001][:zb0003]
+			z.Replication = make([][]byte, zb0003)
 		}
-		if uint32(len(bts)) < zb0003 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		copy(z.Replication[za0001], bts[:zb0003])
-		bts = bts[zb0003:]
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "StatusMessages")
-		return
-	}
-	if zb0004 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.StatusMessages) >= int(zb0004) {
-		z.StatusMessages = (z.StatusMessages)[:zb0004]
-	} else {
-		z.StatusMessages = make([]StatusMessage, zb0004)
-	}
-	for za0002 := range z.StatusMessages {
-		bts, err = z.StatusMessages[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "StatusMessages", za0002)
-			return
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Requests")
-		return
-	}
-	if zb0005 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Requests) >= int(zb0005) {
-		z.Requests = (z.Requests)[:zb0005]
-	} else {
-		z.Requests = make([]ForwardedRequest, zb0005)
-	}
-	for za0003 := range z.Requests {
-		bts, err = z.Requests[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0003)
-			return
-		}
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Responses")
-		return
-	}
-	if zb0006 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Responses) >= int(zb0006) {
-		z.Responses = (z.Responses)[:zb0006]
-	} else {
-		z.Responses = make([]ForwardedResponse, zb0006)
-	}
-	for za0004 := range z.Responses {
-		bts, err = z.Responses[za0004].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Responses", za0004)
-			return
-		}
-	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Envelopes")
-		return
-	}
-	if zb0007 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Envelopes) >= int(zb0007) {
-		z.Envelopes = (z.Envelopes)[:zb0007]
-	} else {
-		z.Envelopes = make([]Envelope, zb0007)
-	}
-	for za0005 := range z.Envelopes {
-		bts, err = z.Envelopes[za0005].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Envelopes", za0005)
-			return
-		}
-	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LeaderQueries")
-		return
-	}
-	if zb0008 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.LeaderQueries) >= int(zb0008) {
-		z.LeaderQueries = (z.LeaderQueries)[:zb0008]
-	} else {
-		z.LeaderQueries = make([]topology.ShardID, zb0008)
-	}
-	for za0006 := range z.LeaderQueries {
-		{
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+		for za0001 := range z.Replication {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadBytesHeader(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LeaderQueries", za0006)
+				err = msgp.WrapError(err, "Replication", za0001)
 				return
 			}
-			z.LeaderQueries[za0006] = topology.ShardID(zb0009)
+			if zb0004 > 16777216 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Replication[za0001] == nil || uint32(cap(z.Replication[za0001])) < zb0004 {
+				z.Replication[za0001] = make([]byte, zb0004)
+			} else {
+				z.Replication[za0001] = z.Replication[za0001][:zb0004]
+			}
+			if uint32(len(bts)) < zb0004 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.Replication[za0001], bts[:zb0004])
+			bts = bts[zb0004:]
 		}
-	}
-	var zb0010 uint32
-	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LeaderNotices")
-		return
-	}
-	if zb0010 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.LeaderNotices) >= int(zb0010) {
-		z.LeaderNotices = (z.LeaderNotices)[:zb0010]
-	} else {
-		z.LeaderNotices = make([]LeaderNotice, zb0010)
-	}
-	for za0007 := range z.LeaderNotices {
-		bts, err = z.LeaderNotices[za0007].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LeaderNotices", za0007)
+			err = msgp.WrapError(err, "StatusMessages")
 			return
 		}
-	}
-	z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "QueriedAt")
-		return
-	}
-	z.EchoedQueryTime, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "EchoedQueryTime")
-		return
+		if zb0005 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.StatusMessages) >= int(zb0005) {
+			z.StatusMessages = (z.StatusMessages)[:zb0005]
+		} else {
+			z.StatusMessages = make([]StatusMessage, zb0005)
+		}
+		for za0002 := range z.StatusMessages {
+			bts, err = z.StatusMessages[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StatusMessages", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Requests")
+			return
+		}
+		if zb0006 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Requests) >= int(zb0006) {
+			z.Requests = (z.Requests)[:zb0006]
+		} else {
+			z.Requests = make([]ForwardedRequest, zb0006)
+		}
+		for za0003 := range z.Requests {
+			bts, err = z.Requests[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Requests", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Responses")
+			return
+		}
+		if zb0007 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Responses) >= int(zb0007) {
+			z.Responses = (z.Responses)[:zb0007]
+		} else {
+			z.Responses = make([]ForwardedResponse, zb0007)
+		}
+		for za0004 := range z.Responses {
+			bts, err = z.Responses[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Responses", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Envelopes")
+			return
+		}
+		if zb0008 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Envelopes) >= int(zb0008) {
+			z.Envelopes = (z.Envelopes)[:zb0008]
+		} else {
+			z.Envelopes = make([]Envelope, zb0008)
+		}
+		for za0005 := range z.Envelopes {
+			bts, err = z.Envelopes[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Envelopes", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaderQueries")
+			return
+		}
+		if zb0009 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LeaderQueries) >= int(zb0009) {
+			z.LeaderQueries = (z.LeaderQueries)[:zb0009]
+		} else {
+			z.LeaderQueries = make([]topology.ShardID, zb0009)
+		}
+		for za0006 := range z.LeaderQueries {
+			{
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeaderQueries", za0006)
+					return
+				}
+				z.LeaderQueries[za0006] = topology.ShardID(zb0010)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaderNotices")
+			return
+		}
+		if zb0011 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LeaderNotices) >= int(zb0011) {
+			z.LeaderNotices = (z.LeaderNotices)[:zb0011]
+		} else {
+			z.LeaderNotices = make([]LeaderNotice, zb0011)
+		}
+		for za0007 := range z.LeaderNotices {
+			bts, err = z.LeaderNotices[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaderNotices", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "QueriedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EchoedQueryTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EchoedQueryTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ServingMapVersion, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ServingMapVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1533,7 +2586,7 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Packet) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Replication {
 		s += msgp.BytesPrefixSize + len(z.Replication[za0001])
 	}
@@ -1557,20 +2610,42 @@ func (z *Packet) Msgsize() (s int) {
 	for za0007 := range z.LeaderNotices {
 		s += z.LeaderNotices[za0007].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize
+	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+<<<<<<< HEAD
 	// array header, size 5
 	o = append(o, 0x95)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 4
+	o = append(o, 0x94)
+=======
+	// array header, size 6
+	o = append(o, 0x96)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.QueryTerm)
 	o = msgp.AppendDuration(o, z.QueriedAt)
+<<<<<<< HEAD
 	o = msgp.AppendInt64(o, z.Units)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	o = msgp.AppendInt64(o, z.CreatedLimit)
+	if z.Sale == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Sale.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sale")
+			return
+		}
+	}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1582,6 +2657,7 @@ func (z *PoolNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 5 {
 		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
@@ -1594,21 +2670,92 @@ func (z *PoolNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	{
 		var zb0002 uint8
 		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+=======
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
-			err = msgp.WrapError(err, "Kind")
+			err = msgp.WrapError(err, "Pool")
 			return
 		}
-		z.Kind = PoolNoticeKind(zb0002)
-	}
-	z.QueryTerm, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "QueryTerm")
-		return
-	}
-	z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "QueriedAt")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = PoolNoticeKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.QueryTerm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "QueryTerm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "QueriedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatedLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Sale = nil
+		} else {
+			if z.Sale == nil {
+				z.Sale = new(Sale)
+			}
+			bts, err = z.Sale.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sale")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
@@ -1622,6 +2769,16 @@ func (z *PoolNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolNotice) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.DurationSize + msgp.Int64Size
+<<<<<<< HEAD
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.DurationSize
+=======
+	if z.Sale == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Sale.Msgsize()
+	}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1781,7 +2938,12 @@ func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.RoundTrip)
 	o = msgp.AppendBool(o, z.RequestsCounts)
 	o = msgp.AppendBool(o, z.RequestsPause)
+<<<<<<< HEAD
 	o = msgp.AppendBool(o, z.RequestsEstimate)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	o = msgp.AppendBool(o, z.RequestsAlignment)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1793,6 +2955,7 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 8 {
 		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
@@ -1831,6 +2994,119 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "RequestsPause")
 		return
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quantity")
+		return
+	}
+	z.Sums, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sums")
+		return
+	}
+	z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	z.IsRateAtMembers, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRateAtMembers")
+		return
+	}
+	z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RoundTrip")
+		return
+	}
+	z.RequestsCounts, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsCounts")
+		return
+	}
+	z.RequestsPause, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestsPause")
+		return
+=======
+	for zb0001 > 0 {
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sums, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sums")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRateAtMembers, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRateAtMembers")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoundTrip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestsCounts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestsCounts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestsPause, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestsPause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestsAlignment, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestsAlignment")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	z.RequestsEstimate, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -1844,6 +3120,7 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shortage) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+<<<<<<< HEAD
 	return
 }
 
@@ -1872,14 +3149,18 @@ func (z *SiteSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SiteSet) Msgsize() (s int) {
 	s = msgp.Uint64Size
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Transfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendUint64(o, z.Sent)
@@ -1895,6 +3176,15 @@ func (z *Transfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Count.Version)
 	o = msgp.AppendInt64(o, z.Count.Total)
 	o = msgp.AppendInt64(o, z.Count.ExternalUnits)
+	if z.Sale == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Sale.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sale")
+			return
+		}
+	}
 	return
 }
 
@@ -1906,64 +3196,123 @@ func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CreatedLimit")
-		return
-	}
-	z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sent")
-		return
-	}
-	z.Received, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Received")
-		return
-	}
-	z.IsReply, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsReply")
-		return
-	}
-	bts, err = z.Limit.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Count")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.Count.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Count", "Version")
-		return
-	}
-	z.Count.Total, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Count", "Total")
-		return
-	}
-	z.Count.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Count", "ExternalUnits")
-		return
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatedLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Received, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Received")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsReply, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReply")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Limit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		for zb0002 > 0 {
+			z.Count.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Count", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Count.Total, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Count", "Total")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Count.ExternalUnits, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Count", "ExternalUnits")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Sale = nil
+		} else {
+			if z.Sale == nil {
+				z.Sale = new(Sale)
+			}
+			bts, err = z.Sale.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sale")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1972,5 +3321,76 @@ func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Transfer) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Limit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	if z.Sale == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Sale.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z UnitClaim) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Rank)
+	o = msgp.AppendUint32(o, uint32(z.Home))
+	o = msgp.AppendInt64(o, z.Units)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UnitClaim) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Rank, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rank")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Home")
+				return
+			}
+			z.Home = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z UnitClaim) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }

@@ -5,7 +5,7 @@ import "slices"
 // RequiresReply reports whether a healthy receiver responds to the envelope, or a request waits until it does.
 // Only then does the lack of a response make the sender probe the receiver.
 func (envelope *Envelope) RequiresReply() bool {
-	return envelope.RequestsPin || len(envelope.LeaseRequests) > 0 ||
+	return envelope.RequestsIncarnation || len(envelope.LeaseRequests) > 0 ||
 		slices.ContainsFunc(envelope.LeaseGrants, func(grant LeaseGrant) bool { return grant.RequestsAck }) ||
 		slices.ContainsFunc(envelope.Transfers, func(transfer Transfer) bool { return !transfer.IsReply }) ||
 		slices.ContainsFunc(envelope.Demands, func(demand Demand) bool { return demand.Waiting > 0 }) ||
@@ -14,8 +14,14 @@ func (envelope *Envelope) RequiresReply() bool {
 }
 
 func (notice PoolNotice) isRequest() bool {
+<<<<<<< HEAD
 	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeBurnQuery ||
 		notice.Kind == PoolNoticeOverdraftRequest || notice.Kind == PoolNoticeUnitsQuery || notice.Kind == PoolNoticeSpareCountQuery
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeBurnQuery
+=======
+	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeDecreaseQuery || notice.Kind == PoolNoticeSale
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 func (handoff Handoff) isRequest() bool {

@@ -8,8 +8,16 @@ import (
 )
 
 //go:generate go tool msgp -file request.go -io=false -tests=false
+<<<<<<< HEAD
 //msgp:tuple Request Query Response Report Grant PoolCounters LinkCounters
 //msgp:tuple AuditSum LinkBalance ShardUnits
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+//msgp:tuple Request Query Response Report Grant PoolCounters KnownLimit LinkCounters
+//msgp:tuple AuditSum LinkBalance ShardUnits
+=======
+//msgp:vartuple Request Query Response Report Grant PoolCounters KnownLimit LinkCounters
+//msgp:vartuple AuditSum LinkBalance ShardUnits Cart Item Routing
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 //msgp:replace topology.ShardID with:uint32
 //msgp:limit arrays:16777216
 
@@ -21,6 +29,7 @@ type Operation uint8
 
 // Operations. Their numbers are stored on disk. The comment lists the Request fields that each one reads.
 const (
+<<<<<<< HEAD
 	OperationGrant      Operation = 1  // ID, Pool, Quantity, TTLMillis (0 for no hold)
 	OperationGetGrant   Operation = 2  // ID
 	OperationConfirm    Operation = 3  // ID
@@ -36,6 +45,44 @@ const (
 	OperationHandoff    Operation = 13 // Internal to a shard: another shard's release.
 	OperationExpire     Operation = 14 // Internal to a shard: ID.
 	OperationUnclaim    Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID, Query.Rejection.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	OperationGrant      Operation = 1  // ID, Pool, Quantity, TTLMillis (0 for no hold)
+	OperationGetGrant   Operation = 2  // ID
+	OperationConfirm    Operation = 3  // ID
+	OperationRelease    Operation = 4  // ID, ReleaseID ("" is the implicit id), Quantity (0 for all)
+	OperationCancel     Operation = 5  // ID
+	OperationAdjust     Operation = 6  // ID, Pool, Quantity (the signed delta)
+	OperationCreatePool Operation = 7  // Pool, Quantity (the limit), Query.SiteWeights (optional)
+	OperationDeletePool Operation = 8  // Pool, Query.Force
+	OperationReadPools  Operation = 9  // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
+	OperationListGrants Operation = 10 // Query.Shard, Pool, Query.Cursor
+	OperationReadSite   Operation = 11 // Query.Shard, Query.Pools, Query.Cursor, Query.Force, Query.AuditID; answered by the shard's node
+	OperationMint       Operation = 12 // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
+	OperationHandoff    Operation = 13 // Internal to a shard: another shard's release.
+	OperationExpire     Operation = 14 // Internal to a shard: ID.
+	OperationUnclaim    Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID.
+=======
+	OperationGrant         Operation = 1  // ID, Pool and Quantity or else Cart, TTLMillis (0 for no hold)
+	OperationGetGrant      Operation = 2  // ID
+	OperationConfirm       Operation = 3  // ID
+	OperationRelease       Operation = 4  // ID, ReleaseID ("" is the implicit id), Pool ("" for all), Quantity (0 for all)
+	OperationCancel        Operation = 5  // ID, IfHeld
+	OperationAdjust        Operation = 6  // ID, Pool, Quantity (the signed delta)
+	OperationCreatePool    Operation = 7  // Pool, Quantity (the limit), Query.SiteWeights and Query.OpensAtMillis (optional)
+	OperationDeletePool    Operation = 8  // Pool, Query.Force
+	OperationReadPools     Operation = 9  // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
+	OperationListGrants    Operation = 10 // Query.Shard, Pool, Query.Cursor
+	OperationReadSite      Operation = 11 // Query.Shard, Query.Pools, Query.Cursor, Query.Force, Query.AuditID; executed by the shard's node
+	OperationIncreaseLimit Operation = 12 // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
+	OperationHandoff       Operation = 13 // Internal to a shard: another shard's release.
+	OperationExpire        Operation = 14 // Internal to a shard: ID.
+	OperationUnclaim       Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID.
+	OperationExtend        Operation = 16 // ID, ReleaseID (the id of the extension), TTLMillis
+	OperationOpenPool      Operation = 20 // Pool, Query.Shard, Query.SaleCallID
+	OperationClosePool     Operation = 21 // Pool, Query.Shard, Query.SaleCallID
+	OperationReadEvents    Operation = 30 // Query.Shard, Query.Position, Query.PageSize; executed by the shard's node
+	OperationVerifyRaise   Operation = 31 // ID, Pool, Query.Claim of an unverified Event; executed by the origin's node
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // Request is one validated operation. Executing it again is always safe.
@@ -47,6 +94,34 @@ type Request struct {
 	Quantity  int64
 	TTLMillis int64
 	Query     *Query
+	// Cart is set for a grant over several pools. Pool then only selects the item that Response.Routing describes.
+	Cart *Cart
+	// IfHeld makes a cancel leave a confirmed grant as it is.
+	IfHeld bool
+}
+
+// ListItems returns the items of a cart, or the only item of any other request.
+func (request *Request) ListItems() []Item {
+	if request.Cart != nil {
+		return request.Cart.Items
+	}
+	return []Item{{Pool: request.Pool, Quantity: request.Quantity}}
+}
+
+// MaxCartItems is the largest number of pools in one grant.
+const MaxCartItems = 16
+
+// Cart holds the items of a grant over several pools.
+type Cart struct {
+	// Items have distinct pools, in ascending order.
+	Items []Item
+}
+
+// Item is a grant's part of one pool. A request has no Remaining.
+type Item struct {
+	Pool      string
+	Quantity  int64
+	Remaining int64
 }
 
 // Query holds the parameters of infrequent operations, to keep Request small.
@@ -67,6 +142,16 @@ type Query struct {
 	SiteWeights []int64
 	// AuditID makes OperationReadSite audit Pools without a cache. Copies of one request have the same id.
 	AuditID string
+	// Prefix and PageSize restrict a page of pools. A PageSize of 0 means the largest.
+	Prefix   string
+	PageSize int
+	// SaleCallID is scoped to the pool.
+	SaleCallID    string
+	OpensAtMillis int64
+	// SelectsBusiest restricts a page of pools to each shard's few with the highest AttemptRate.
+	SelectsBusiest bool
+	// Position is 0, or a position in the shard's event feed.
+	Position uint64
 }
 
 // Code is the result of a Request.
@@ -88,29 +173,43 @@ const (
 	CodePoolDeleted         Code = 12
 	CodePoolInUse           Code = 13
 	CodeInvalidRequest      Code = 14 // The id names an unknown site, or the shard does not exist.
-	CodeUnsafeName          Code = 15 // A new id or pool name fails IsPathSafe.
+	CodeUnsafeName          Code = 15 // A new id or pool name fails pathname.IsSafe.
 	CodeRightsUnreachable   Code = 16
 	CodeHomeUnreachable     Code = 17
 	CodeOverloaded          Code = 18
 	CodeTimeout             Code = 19
+	CodeConfirmed           Code = 20 // An extension or a conditional cancel found a confirmed grant.
+	CodePoolRequired        Code = 21 // A release of a cart has a quantity, but no pool.
+	CodePoolNotInGrant      Code = 22 // A release names a pool that its grant does not have.
+	CodePoolClosed          Code = 24 // It is not saved, so another copy of the request can be granted later.
+	CodeTooManySaleCalls    Code = 25
 )
 
-// Response answers a Request. A replayed Response equals the original in every field but Replayed and Width.
+// Response is the result of a Request. A replayed Response equals the original in every field but Replayed, Routing and GrantState.
 type Response struct {
 	Code Code
-	// Replayed is set if an earlier request saved this answer, or had created the pool.
+	// Replayed is set if an earlier request saved this response, or had created the pool.
 	Replayed bool
-	// Width is a routing hint on a grant's result: the number of shards, from rank 0 of the pool's order in the
-	// deciding site, that should take its new ids. It is 0 unless the deciding shard estimates a width above 1.
-	Width uint16
+	// Routing is set by a grant.
+	Routing Routing
 	// Claim is set by the first step of a raise. It is the number of the id's earlier, rejected claims.
 	Claim uint32
-	// Grant is set by get, confirm and cancel. A grant sets only Outcome and ExpiresAtMillis, as first
-	// decided, and a release only Remaining.
+	// Grant is set by get, confirm, extend and cancel. A grant sets only Outcome and ExpiresAtMillis, as first
+	// decided, and a release only Remaining. If one pool has made a cart fail, Pool names it.
 	Grant Grant
 	// Released is the number of units that a release returned.
 	Released int64
 	Report   *Report
+	// GrantState is the current state, beside a replayed confirm or extension.
+	GrantState State
+}
+
+// Routing holds hints on where new ids should go in the deciding site. See package affinity.
+type Routing struct {
+	// IsSpread is set unless the pool's ids belong at its broker.
+	IsSpread bool
+	// Load is the shard's rate of attempts, in whole multiples of the rate that it should stay below.
+	Load uint8
 }
 
 // Outcome is the permanent decision for an id.
@@ -145,23 +244,34 @@ type Grant struct {
 	ExpiresAtMillis int64
 	Outcome         Outcome
 	State           State
+	// Cart is set for a grant over several pools. Quantity and Remaining are then sums, unless Pool selects an item.
+	Cart *Cart
 }
 
-// Report is one page of the answer to OperationReadPools or OperationListGrants.
+// Report is one page of the response to OperationReadPools or OperationListGrants.
 type Report struct {
 	// Pools omits pools of which the shard has no record.
 	Pools  []PoolCounters
 	Grants []Grant
 	// NextCursor is "" on the last page.
 	NextCursor string
+<<<<<<< HEAD
 	// AgeMillis and Incomplete describe the cached sums in an answer to OperationReadSite. In an answer to
 	// OperationFenceDeletion, AgeMillis is a time for which no node has reported a refusal.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// AgeMillis and Incomplete describe the cached sums in an answer to OperationReadSite.
+=======
+	// AgeMillis and Incomplete describe the cached sums in a response to OperationReadSite.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	AgeMillis  int64
 	Incomplete bool
 	// PendingSites is set only by a deletion that is saved but unfinished. It names the sites that may still sell.
 	PendingSites []string
 	// Audits has one element for each of Query.Pools, if Query.AuditID is set.
 	Audits []AuditSum
+	Events *EventPage
+	// MapVersion is a version of the cluster map that has every shard that had served when the report was made.
+	MapVersion uint32
 }
 
 // AuditSum is the audit of one pool on a set of shards. The sums of disjoint sets can be added.
@@ -197,14 +307,24 @@ type ShardUnits struct {
 // PoolCounters is one shard's part of a pool. Each number sums over all shards to the pool's figure.
 type PoolCounters struct {
 	Pool string
-	// Limit is the units minted here minus the units burned here, so it may be negative. It
+	// Limit is the sum of this shard's changes to the limit, so it may be negative. It
 	// wraps around, so only the sum over all shards has a meaning.
 	Limit int64
-	// Burned is the burns that this shard has passed to the origin, or minus those that the origin has
+	// Decreased is the decreases that this shard has passed to the origin, or minus those that the origin has
 	// received.
+<<<<<<< HEAD
 	Burned int64
 	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved, plus
 	// the shard's ledger.PoolRow.CountOffset. Its count in spec/sold-out.md is Allocated - Limit - Burned + ReportedCount.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	Burned int64
+	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved. The
+	// shard's count in spec/sold-out.md is Allocated - Limit - Burned + ReportedCount.
+=======
+	Decreased int64
+	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved. The
+	// shard's count in spec/sold-out.md is Allocated - Limit - Decreased + ReportedCount.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	ReportedCount int64
 	Allocated     int64
 	Held          int64
@@ -213,6 +333,7 @@ type PoolCounters struct {
 	Deleted    bool
 	KnownLimit KnownLimit
 	Links      []LinkCounters
+<<<<<<< HEAD
 	// HasOverdraft is set if the shard has given or received an overdraft, so its count may be negative.
 	HasOverdraft bool
 	// HasRecentCredit is set unless the shard is known to have received no rights for RecentCreditInterval.
@@ -221,10 +342,68 @@ type PoolCounters struct {
 	HasDetachedHandoff bool
 	// HadDetachedHandoff stays set for RecentCreditInterval longer, because the handoff's target may have been read earlier.
 	HadDetachedHandoff bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	Sale       SaleStatus
+	// AttemptRate is the grant requests per second with new ids, whatever their results.
+	AttemptRate float32
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
+<<<<<<< HEAD
 // RecentCreditInterval exceeds the usual time between the first and the last reading in a sum of PoolCounters.
 const RecentCreditInterval = 3 * time.Second
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// KnownLimit is what one or more shards know of the whole pool's limit.
+type KnownLimit struct {
+	// Limit is the limit that the origin announced with Version.
+	Version uint64
+	Limit   int64
+	// UnconfirmedBurns is the shards' own decreases that the origin has not confirmed.
+	UnconfirmedBurns int64
+}
+
+// Merge combines the knowledge of two disjoint sets of shards. It drops the burns beside an older
+// version, because the newer one may include them.
+func (known KnownLimit) Merge(other KnownLimit) KnownLimit {
+	switch {
+	case other.Version > known.Version:
+		return other
+	case other.Version == known.Version:
+		return KnownLimit{known.Version, max(known.Limit, other.Limit), known.UnconfirmedBurns + other.UnconfirmedBurns}
+	default:
+		return known
+	}
+}
+
+// GetLimit returns the last known limit.
+func (known KnownLimit) GetLimit() int64 { return max(known.Limit-known.UnconfirmedBurns, 0) }
+=======
+// KnownLimit is what one or more shards know of the whole pool's limit.
+type KnownLimit struct {
+	// Limit is the limit that the origin announced with Version.
+	Version uint64
+	Limit   int64
+	// UnconfirmedDecreases is the shards' own decreases that the origin has not confirmed.
+	UnconfirmedDecreases int64
+}
+
+// Merge combines the knowledge of two disjoint sets of shards. It drops the decreases beside an older
+// version, because the newer one may include them.
+func (known KnownLimit) Merge(other KnownLimit) KnownLimit {
+	switch {
+	case other.Version > known.Version:
+		return other
+	case other.Version == known.Version:
+		return KnownLimit{known.Version, max(known.Limit, other.Limit), known.UnconfirmedDecreases + other.UnconfirmedDecreases}
+	default:
+		return known
+	}
+}
+
+// GetLimit returns the last known limit.
+func (known KnownLimit) GetLimit() int64 { return max(known.Limit-known.UnconfirmedDecreases, 0) }
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 // LinkCounters holds the cumulative transfers between a shard and one peer. The totals wrap around
 // at 2^64; only their differences have meaning.

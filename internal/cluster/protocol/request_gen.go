@@ -55,121 +55,158 @@ func (z *AuditSum) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	bts, err = z.Totals.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Totals")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Links")
-		return
-	}
-	if zb0002 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Links) >= int(zb0002) {
-		z.Links = (z.Links)[:zb0002]
-	} else {
-		z.Links = make([]LinkBalance, zb0002)
-	}
-	for za0001 := range z.Links {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Totals.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Links", za0001)
+			err = msgp.WrapError(err, "Totals")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Links")
 			return
 		}
-		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0002 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Links) >= int(zb0002) {
+			z.Links = (z.Links)[:zb0002]
+		} else {
+			z.Links = make([]LinkBalance, zb0002)
+		}
+		for za0001 := range z.Links {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Links", za0001, "Sender")
+				err = msgp.WrapError(err, "Links", za0001)
 				return
 			}
-			z.Links[za0001].Sender = topology.ShardID(zb0004)
-		}
-		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Links", za0001, "Receiver")
-				return
+			for zb0003 > 0 {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Links", za0001, "Sender")
+						return
+					}
+					z.Links[za0001].Sender = topology.ShardID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Links", za0001, "Receiver")
+						return
+					}
+					z.Links[za0001].Receiver = topology.ShardID(zb0005)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Links[za0001].Units, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Links", za0001, "Units")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
-			z.Links[za0001].Receiver = topology.ShardID(zb0005)
 		}
-		z.Links[za0001].Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Links", za0001, "Units")
+			err = msgp.WrapError(err, "HasOrigin")
 			return
 		}
-	}
-	z.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasOrigin")
-		return
-	}
-	z.HasInvalidShard, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasInvalidShard")
-		return
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "UnreachableShards")
-		return
-	}
-	if zb0006 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.UnreachableShards) >= int(zb0006) {
-		z.UnreachableShards = (z.UnreachableShards)[:zb0006]
-	} else {
-		z.UnreachableShards = make([]topology.ShardID, zb0006)
-	}
-	for za0002 := range z.UnreachableShards {
-		{
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasInvalidShard, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasInvalidShard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnreachableShards")
+			return
+		}
+		if zb0006 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.UnreachableShards) >= int(zb0006) {
+			z.UnreachableShards = (z.UnreachableShards)[:zb0006]
+		} else {
+			z.UnreachableShards = make([]topology.ShardID, zb0006)
+		}
+		for za0002 := range z.UnreachableShards {
+			{
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnreachableShards", za0002)
+					return
+				}
+				z.UnreachableShards[za0002] = topology.ShardID(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards")
+			return
+		}
+		if zb0008 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Shards) >= int(zb0008) {
+			z.Shards = (z.Shards)[:zb0008]
+		} else {
+			z.Shards = make([]ShardUnits, zb0008)
+		}
+		for za0003 := range z.Shards {
+			bts, err = z.Shards[za0003].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "UnreachableShards", za0002)
+				err = msgp.WrapError(err, "Shards", za0003)
 				return
 			}
-			z.UnreachableShards[za0002] = topology.ShardID(zb0007)
 		}
-	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shards")
-		return
-	}
-	if zb0008 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Shards) >= int(zb0008) {
-		z.Shards = (z.Shards)[:zb0008]
-	} else {
-		z.Shards = make([]ShardUnits, zb0008)
-	}
-	for za0003 := range z.Shards {
-		bts, err = z.Shards[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shards", za0003)
-			return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -181,6 +218,111 @@ func (z *AuditSum) Msgsize() (s int) {
 	s = 1 + z.Totals.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (23 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.UnreachableShards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
 	for za0003 := range z.Shards {
 		s += z.Shards[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Cart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
+	for za0001 := range z.Items {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Items[za0001].Pool)
+		o = msgp.AppendInt64(o, z.Items[za0001].Quantity)
+		o = msgp.AppendInt64(o, z.Items[za0001].Remaining)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Items")
+			return
+		}
+		if zb0002 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Items) >= int(zb0002) {
+			z.Items = (z.Items)[:zb0002]
+		} else {
+			z.Items = make([]Item, zb0002)
+		}
+		for za0001 := range z.Items {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Items", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Items[za0001].Pool, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Items", za0001, "Pool")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Items[za0001].Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Items", za0001, "Quantity")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Items[za0001].Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Items", za0001, "Remaining")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Cart) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Items {
+		s += 1 + msgp.StringPrefixSize + len(z.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
 	}
 	return
 }
@@ -216,8 +358,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
@@ -225,6 +367,20 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ExpiresAtMillis)
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
 	o = msgp.AppendUint8(o, uint8(z.State))
+	if z.Cart == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Cart.Items)))
+		for za0001 := range z.Cart.Items {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendString(o, z.Cart.Items[za0001].Pool)
+			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Quantity)
+			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Remaining)
+		}
+	}
 	return
 }
 
@@ -236,52 +392,166 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.ID, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quantity")
-		return
-	}
-	z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Remaining")
-		return
-	}
-	z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ExpiresAtMillis")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Outcome")
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		z.Outcome = Outcome(zb0002)
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "State")
+			err = msgp.WrapError(err, "Pool")
 			return
 		}
-		z.State = State(zb0003)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiresAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcome")
+				return
+			}
+			z.Outcome = Outcome(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+			z.State = State(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Cart = nil
+		} else {
+			if z.Cart == nil {
+				z.Cart = new(Cart)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cart")
+				return
+			}
+			for zb0004 > 0 {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cart", "Items")
+					return
+				}
+				if zb0005 > za023cff4limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Cart.Items) >= int(zb0005) {
+					z.Cart.Items = (z.Cart.Items)[:zb0005]
+				} else {
+					z.Cart.Items = make([]Item, zb0005)
+				}
+				for za0001 := range z.Cart.Items {
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Cart", "Items", za0001)
+						return
+					}
+					for zb0006 > 0 {
+						z.Cart.Items[za0001].Pool, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Cart", "Items", za0001, "Pool")
+							return
+						}
+						if zb0006--; zb0006 == 0 {
+							break
+						}
+						z.Cart.Items[za0001].Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Cart", "Items", za0001, "Quantity")
+							return
+						}
+						if zb0006--; zb0006 == 0 {
+							break
+						}
+						z.Cart.Items[za0001].Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Cart", "Items", za0001, "Remaining")
+							return
+						}
+						if zb0006--; zb0006 == 0 {
+							break
+						}
+						for ; zb0006 > 0; zb0006-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -290,10 +560,194 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Grant) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint8Size
+	if z.Cart == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0001 := range z.Cart.Items {
+			s += 1 + msgp.StringPrefixSize + len(z.Cart.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
+		}
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Item) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Pool)
+	o = msgp.AppendInt64(o, z.Quantity)
+	o = msgp.AppendInt64(o, z.Remaining)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Item) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+<<<<<<< HEAD
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (z KnownLimit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendInt64(o, z.Limit)
+	o = msgp.AppendInt64(o, z.UnconfirmedBurns)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KnownLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
+	z.UnconfirmedBurns, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UnconfirmedBurns")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KnownLimit) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+=======
+func (z KnownLimit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendInt64(o, z.Limit)
+	o = msgp.AppendInt64(o, z.UnconfirmedDecreases)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KnownLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnconfirmedDecreases, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnconfirmedDecreases")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KnownLimit) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (z LinkBalance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -312,32 +766,46 @@ func (z *LinkBalance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sender")
+				return
+			}
+			z.Sender = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Receiver")
+				return
+			}
+			z.Receiver = topology.ShardID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Sender")
+			err = msgp.WrapError(err, "Units")
 			return
 		}
-		z.Sender = topology.ShardID(zb0002)
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Receiver")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Receiver = topology.ShardID(zb0003)
-	}
-	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Units")
-		return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -368,28 +836,42 @@ func (z *LinkCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Peer")
+				return
+			}
+			z.Peer = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Peer")
+			err = msgp.WrapError(err, "Sent")
 			return
 		}
-		z.Peer = topology.ShardID(zb0002)
-	}
-	z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sent")
-		return
-	}
-	z.Received, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Received")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Received, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Received")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -460,21 +942,43 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+<<<<<<< HEAD
 	// array header, size 14
 	o = append(o, 0x9e)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 10
+	o = append(o, 0x9a)
+=======
+	// array header, size 12
+	o = append(o, 0x9c)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
-	o = msgp.AppendInt64(o, z.Burned)
+	o = msgp.AppendInt64(o, z.Decreased)
 	o = msgp.AppendInt64(o, z.ReportedCount)
 	o = msgp.AppendInt64(o, z.Allocated)
 	o = msgp.AppendInt64(o, z.Held)
 	o = msgp.AppendInt64(o, z.Free)
 	o = msgp.AppendBool(o, z.Deleted)
+<<<<<<< HEAD
 	o, err = z.KnownLimit.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "KnownLimit")
 		return
 	}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.KnownLimit.Version)
+	o = msgp.AppendInt64(o, z.KnownLimit.Limit)
+	o = msgp.AppendInt64(o, z.KnownLimit.UnconfirmedBurns)
+=======
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.KnownLimit.Version)
+	o = msgp.AppendInt64(o, z.KnownLimit.Limit)
+	o = msgp.AppendInt64(o, z.KnownLimit.UnconfirmedDecreases)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Links)))
 	for za0001 := range z.Links {
 		// array header, size 3
@@ -483,10 +987,20 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Links[za0001].Sent)
 		o = msgp.AppendUint64(o, z.Links[za0001].Received)
 	}
+<<<<<<< HEAD
 	o = msgp.AppendBool(o, z.HasOverdraft)
 	o = msgp.AppendBool(o, z.HasRecentCredit)
 	o = msgp.AppendBool(o, z.HasDetachedHandoff)
 	o = msgp.AppendBool(o, z.HadDetachedHandoff)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	o, err = z.Sale.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sale")
+		return
+	}
+	o = msgp.AppendFloat32(o, z.AttemptRate)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -498,6 +1012,7 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 14 {
 		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
@@ -565,32 +1080,312 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	for za0001 := range z.Links {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+		return
+	}
+	z.Pool, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pool")
+		return
+	}
+	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
+	z.Burned, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Burned")
+		return
+	}
+	z.ReportedCount, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReportedCount")
+		return
+	}
+	z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Allocated")
+		return
+	}
+	z.Held, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Held")
+		return
+	}
+	z.Free, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Free")
+		return
+	}
+	z.Deleted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Deleted")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownLimit")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.KnownLimit.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownLimit", "Version")
+		return
+	}
+	z.KnownLimit.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownLimit", "Limit")
+		return
+	}
+	z.KnownLimit.UnconfirmedBurns, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownLimit", "UnconfirmedBurns")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Links")
+		return
+	}
+	if zb0003 > za023cff4limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Links) >= int(zb0003) {
+		z.Links = (z.Links)[:zb0003]
+	} else {
+		z.Links = make([]LinkCounters, zb0003)
+	}
+	for za0001 := range z.Links {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+=======
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
-			err = msgp.WrapError(err, "Links", za0001)
+			err = msgp.WrapError(err, "Pool")
 			return
 		}
+<<<<<<< HEAD
 		if zb0003 != 3 {
 			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+=======
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			return
 		}
+<<<<<<< HEAD
 		{
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+=======
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Decreased, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Decreased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReportedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReportedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Allocated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Held, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Free, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Free")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Deleted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deleted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownLimit")
+			return
+		}
+		for zb0002 > 0 {
+			z.KnownLimit.Version, bts, err = msgp.ReadUint64Bytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			if err != nil {
-				err = msgp.WrapError(err, "Links", za0001, "Peer")
+				err = msgp.WrapError(err, "KnownLimit", "Version")
 				return
 			}
+<<<<<<< HEAD
 			z.Links[za0001].Peer = topology.ShardID(zb0004)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+			z.Links[za0001].Peer = topology.ShardID(zb0005)
+=======
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.KnownLimit.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownLimit", "Limit")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.KnownLimit.UnconfirmedDecreases, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownLimit", "UnconfirmedDecreases")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
-		z.Links[za0001].Sent, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Links", za0001, "Sent")
+			err = msgp.WrapError(err, "Links")
 			return
 		}
-		z.Links[za0001].Received, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Links", za0001, "Received")
+		if zb0003 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
+		}
+		if cap(z.Links) >= int(zb0003) {
+			z.Links = (z.Links)[:zb0003]
+		} else {
+			z.Links = make([]LinkCounters, zb0003)
+		}
+		for za0001 := range z.Links {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Links", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Links", za0001, "Peer")
+						return
+					}
+					z.Links[za0001].Peer = topology.ShardID(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Links[za0001].Sent, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Links", za0001, "Sent")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Links[za0001].Received, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Links", za0001, "Received")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Sale.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sale")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AttemptRate, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AttemptRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	z.HasOverdraft, bts, err = msgp.ReadBoolBytes(bts)
@@ -619,15 +1414,29 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolCounters) Msgsize() (s int) {
+<<<<<<< HEAD
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.KnownLimit.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size))
+=======
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + z.Sale.Msgsize() + msgp.Float32Size
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+<<<<<<< HEAD
 	// array header, size 10
 	o = append(o, 0x9a)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 9
+	o = append(o, 0x99)
+=======
+	// array header, size 15
+	o = append(o, 0x9f)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -644,6 +1453,12 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.SiteWeights[za0002])
 	}
 	o = msgp.AppendString(o, z.AuditID)
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendInt(o, z.PageSize)
+	o = msgp.AppendString(o, z.SaleCallID)
+	o = msgp.AppendInt64(o, z.OpensAtMillis)
+	o = msgp.AppendBool(o, z.SelectsBusiest)
+	o = msgp.AppendUint64(o, z.Position)
 	return
 }
 
@@ -655,6 +1470,7 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+<<<<<<< HEAD
 	if zb0001 != 10 {
 		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
@@ -662,33 +1478,40 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	{
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shard")
-			return
-		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pools")
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
-	if zb0003 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Pools) >= int(zb0003) {
-		z.Pools = (z.Pools)[:zb0003]
-	} else {
-		z.Pools = make([]string, zb0003)
-	}
-	for za0001 := range z.Pools {
-		z.Pools[za0001], bts, err = msgp.ReadStringBytes(bts)
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+=======
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
-			err = msgp.WrapError(err, "Pools", za0001)
+			err = msgp.WrapError(err, "Pools")
 			return
 		}
+		if zb0003 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+<<<<<<< HEAD
 	}
 	z.Cursor, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
@@ -741,15 +1564,195 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	for za0002 := range z.SiteWeights {
 		z.SiteWeights[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	}
+	z.Cursor, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cursor")
+		return
+	}
+	z.IncludeLinks, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IncludeLinks")
+		return
+	}
+	z.Force, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Force")
+		return
+	}
+	z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Claim")
+		return
+	}
+	z.ClaimCallID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ClaimCallID")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SiteWeights")
+		return
+	}
+	if zb0004 > za023cff4limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.SiteWeights) >= int(zb0004) {
+		z.SiteWeights = (z.SiteWeights)[:zb0004]
+	} else {
+		z.SiteWeights = make([]int64, zb0004)
+	}
+	for za0002 := range z.SiteWeights {
+		z.SiteWeights[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+=======
+		if cap(z.Pools) >= int(zb0003) {
+			z.Pools = (z.Pools)[:zb0003]
+		} else {
+			z.Pools = make([]string, zb0003)
+		}
+		for za0001 := range z.Pools {
+			z.Pools[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pools", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cursor, bts, err = msgp.ReadStringBytes(bts)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
-			err = msgp.WrapError(err, "SiteWeights", za0002)
+			err = msgp.WrapError(err, "Cursor")
 			return
 		}
-	}
-	z.AuditID, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AuditID")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IncludeLinks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludeLinks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Force, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Force")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claim")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClaimCallID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClaimCallID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SiteWeights")
+			return
+		}
+		if zb0004 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SiteWeights) >= int(zb0004) {
+			z.SiteWeights = (z.SiteWeights)[:zb0004]
+		} else {
+			z.SiteWeights = make([]int64, zb0004)
+		}
+		for za0002 := range z.SiteWeights {
+			z.SiteWeights[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SiteWeights", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AuditID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AuditID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PageSize, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PageSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SaleCallID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SaleCallID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OpensAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OpensAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SelectsBusiest, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SelectsBusiest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Position, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -761,15 +1764,21 @@ func (z *Query) Msgsize() (s int) {
 	for za0001 := range z.Pools {
 		s += msgp.StringPrefixSize + len(z.Pools[za0001])
 	}
+<<<<<<< HEAD
 	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID)
+=======
+	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.IntSize + msgp.StringPrefixSize + len(z.SaleCallID) + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
 		o, err = z.Pools[za0001].MarshalMsg(o)
@@ -801,6 +1810,16 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Events == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Events.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Events")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.MapVersion)
 	return
 }
 
@@ -812,111 +1831,164 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pools")
-		return
-	}
-	if zb0002 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Pools) >= int(zb0002) {
-		z.Pools = (z.Pools)[:zb0002]
-	} else {
-		z.Pools = make([]PoolCounters, zb0002)
-	}
-	for za0001 := range z.Pools {
-		bts, err = z.Pools[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pools", za0001)
+			err = msgp.WrapError(err, "Pools")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Grants")
-		return
-	}
-	if zb0003 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Grants) >= int(zb0003) {
-		z.Grants = (z.Grants)[:zb0003]
-	} else {
-		z.Grants = make([]Grant, zb0003)
-	}
-	for za0002 := range z.Grants {
-		bts, err = z.Grants[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Grants", za0002)
+		if zb0002 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-	}
-	z.NextCursor, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NextCursor")
-		return
-	}
-	z.AgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AgeMillis")
-		return
-	}
-	z.Incomplete, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incomplete")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PendingSites")
-		return
-	}
-	if zb0004 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.PendingSites) >= int(zb0004) {
-		z.PendingSites = (z.PendingSites)[:zb0004]
-	} else {
-		z.PendingSites = make([]string, zb0004)
-	}
-	for za0003 := range z.PendingSites {
-		z.PendingSites[za0003], bts, err = msgp.ReadStringBytes(bts)
+		if cap(z.Pools) >= int(zb0002) {
+			z.Pools = (z.Pools)[:zb0002]
+		} else {
+			z.Pools = make([]PoolCounters, zb0002)
+		}
+		for za0001 := range z.Pools {
+			bts, err = z.Pools[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pools", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "PendingSites", za0003)
+			err = msgp.WrapError(err, "Grants")
 			return
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Audits")
-		return
-	}
-	if zb0005 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Audits) >= int(zb0005) {
-		z.Audits = (z.Audits)[:zb0005]
-	} else {
-		z.Audits = make([]AuditSum, zb0005)
-	}
-	for za0004 := range z.Audits {
-		bts, err = z.Audits[za0004].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Audits", za0004)
+		if zb0003 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
+		}
+		if cap(z.Grants) >= int(zb0003) {
+			z.Grants = (z.Grants)[:zb0003]
+		} else {
+			z.Grants = make([]Grant, zb0003)
+		}
+		for za0002 := range z.Grants {
+			bts, err = z.Grants[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NextCursor, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextCursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AgeMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Incomplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incomplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingSites")
+			return
+		}
+		if zb0004 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.PendingSites) >= int(zb0004) {
+			z.PendingSites = (z.PendingSites)[:zb0004]
+		} else {
+			z.PendingSites = make([]string, zb0004)
+		}
+		for za0003 := range z.PendingSites {
+			z.PendingSites[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingSites", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Audits")
+			return
+		}
+		if zb0005 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Audits) >= int(zb0005) {
+			z.Audits = (z.Audits)[:zb0005]
+		} else {
+			z.Audits = make([]AuditSum, zb0005)
+		}
+		for za0004 := range z.Audits {
+			bts, err = z.Audits[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Audits", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Events = nil
+		} else {
+			if z.Events == nil {
+				z.Events = new(EventPage)
+			}
+			bts, err = z.Events.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Events")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MapVersion, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MapVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -941,14 +2013,20 @@ func (z *Report) Msgsize() (s int) {
 	for za0004 := range z.Audits {
 		s += z.Audits[za0004].Msgsize()
 	}
+	if z.Events == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Events.Msgsize()
+	}
+	s += msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
@@ -964,6 +2042,21 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Cart == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Cart.Items)))
+		for za0001 := range z.Cart.Items {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendString(o, z.Cart.Items[za0001].Pool)
+			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Quantity)
+			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Remaining)
+		}
+	}
+	o = msgp.AppendBool(o, z.IfHeld)
 	return
 }
 
@@ -975,58 +2068,180 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Operation")
+				return
+			}
+			z.Operation = Operation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Operation")
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		z.Operation = Operation(zb0002)
-	}
-	z.ID, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ReleaseID")
-		return
-	}
-	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quantity")
-		return
-	}
-	z.TTLMillis, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "TTLMillis")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Pool")
 			return
 		}
-		z.Query = nil
-	} else {
-		if z.Query == nil {
-			z.Query = new(Query)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Query.UnmarshalMsg(bts)
+		z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Query")
+			err = msgp.WrapError(err, "ReleaseID")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TTLMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TTLMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Query = nil
+		} else {
+			if z.Query == nil {
+				z.Query = new(Query)
+			}
+			bts, err = z.Query.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Query")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Cart = nil
+		} else {
+			if z.Cart == nil {
+				z.Cart = new(Cart)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cart")
+				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cart", "Items")
+					return
+				}
+				if zb0004 > za023cff4limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Cart.Items) >= int(zb0004) {
+					z.Cart.Items = (z.Cart.Items)[:zb0004]
+				} else {
+					z.Cart.Items = make([]Item, zb0004)
+				}
+				for za0001 := range z.Cart.Items {
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Cart", "Items", za0001)
+						return
+					}
+					for zb0005 > 0 {
+						z.Cart.Items[za0001].Pool, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Cart", "Items", za0001, "Pool")
+							return
+						}
+						if zb0005--; zb0005 == 0 {
+							break
+						}
+						z.Cart.Items[za0001].Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Cart", "Items", za0001, "Quantity")
+							return
+						}
+						if zb0005--; zb0005 == 0 {
+							break
+						}
+						z.Cart.Items[za0001].Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Cart", "Items", za0001, "Remaining")
+							return
+						}
+						if zb0005--; zb0005 == 0 {
+							break
+						}
+						for ; zb0005 > 0; zb0005-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IfHeld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfHeld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1041,17 +2256,29 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Query.Msgsize()
 	}
+	if z.Cart == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0001 := range z.Cart.Items {
+			s += 1 + msgp.StringPrefixSize + len(z.Cart.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
+		}
+	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendBool(o, z.Replayed)
-	o = msgp.AppendUint16(o, z.Width)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Routing.IsSpread)
+	o = msgp.AppendUint8(o, z.Routing.Load)
 	o = msgp.AppendUint32(o, z.Claim)
 	o, err = z.Grant.MarshalMsg(o)
 	if err != nil {
@@ -1068,6 +2295,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.GrantState))
 	return
 }
 
@@ -1079,58 +2307,122 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+			z.Code = Code(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Replayed, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Code")
+			err = msgp.WrapError(err, "Replayed")
 			return
 		}
-		z.Code = Code(zb0002)
-	}
-	z.Replayed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Replayed")
-		return
-	}
-	z.Width, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Width")
-		return
-	}
-	z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Claim")
-		return
-	}
-	bts, err = z.Grant.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Grant")
-		return
-	}
-	z.Released, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Released")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Routing")
 			return
 		}
-		z.Report = nil
-	} else {
-		if z.Report == nil {
-			z.Report = new(Report)
+		for zb0003 > 0 {
+			z.Routing.IsSpread, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Routing", "IsSpread")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Routing.Load, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Routing", "Load")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-		bts, err = z.Report.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Report")
+			err = msgp.WrapError(err, "Claim")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Grant.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Released, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Released")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Report = nil
+		} else {
+			if z.Report == nil {
+				z.Report = new(Report)
+			}
+			bts, err = z.Report.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Report")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GrantState")
+				return
+			}
+			z.GrantState = State(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1139,12 +2431,66 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Response) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.Uint16Size + msgp.Uint32Size + z.Grant.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint8Size + msgp.Uint32Size + z.Grant.Msgsize() + msgp.Int64Size
 	if z.Report == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Report.Msgsize()
 	}
+	s += msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Routing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.IsSpread)
+	o = msgp.AppendUint8(o, z.Load)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Routing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsSpread, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSpread")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Load, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Load")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Routing) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -1168,33 +2514,50 @@ func (z *ShardUnits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "Allocated")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Allocated")
-		return
-	}
-	z.Held, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Held")
-		return
-	}
-	z.Free, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Free")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Held, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Free, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Free")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

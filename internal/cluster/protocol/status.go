@@ -15,9 +15,28 @@ type NodeStatus struct {
 	// Links lists the peers that this node has exchanged traffic with.
 	Links    []LinkStatus
 	Counters Counters
+<<<<<<< HEAD
 	// IsStale is set if the node's event loop did not respond, so that Shards and Replicas are of unknown age.
 	IsStale bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// ServingMapVersion is as in Packet, and ConfiguredMapVersion is that of the engine's layout.
+	ServingMapVersion, ConfiguredMapVersion uint32
+	Storage                                 StorageUsage
+	// Disk is nil until the data directory's file system has been measured.
+	Disk *DiskSpace
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
+
+// StorageUsage sums the record logs of a node's replicas.
+type StorageUsage struct {
+	RecordCount, DiskBytes, IndexBytes int64
+	// PendingCompactions counts the replicas that may have records of deleted pools.
+	PendingCompactions int
+}
+
+// DiskSpace describes a file system.
+type DiskSpace struct{ SizeBytes, AvailableBytes uint64 }
 
 // ShardStatus names the last known leader of a shard.
 type ShardStatus struct {
@@ -37,11 +56,13 @@ type LinkStatus struct {
 	RoundTrip time.Duration
 }
 
-// Counters are cumulative since the process started.
+// Counters are cumulative since the process started. Each field is exported as a metric of its name, such as
+// escrowd_matched_releases_total, so renaming one changes the public interface.
 type Counters struct {
 	PeerMessagesSent uint64
 	PeerBytesSent    uint64
 	Fsyncs           uint64
+	Compactions      uint64
 	Elections        uint64
 	// Transfers counts debits of rights to another shard.
 	Transfers uint64

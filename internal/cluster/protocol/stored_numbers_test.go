@@ -14,10 +14,14 @@ func assertNumberedFrom[Enum ~uint8](t *testing.T, first Enum, values ...Enum) {
 func TestStoredNumbersAreThoseOfReleasedFormats(t *testing.T) {
 	assertNumberedFrom(t, 1, OperationGrant, OperationGetGrant, OperationConfirm, OperationRelease, OperationCancel,
 		OperationAdjust, OperationCreatePool, OperationDeletePool, OperationReadPools, OperationListGrants,
-		OperationReadSite, OperationMint, OperationHandoff, OperationExpire, OperationUnclaim)
+		OperationReadSite, OperationIncreaseLimit, OperationHandoff, OperationExpire, OperationUnclaim, OperationExtend)
 	assertNumberedFrom(t, 1, CodeOK, CodeSoldOut, CodeCancelled, CodeExpired, CodeReleased, CodeIDConflict,
 		CodeReleaseExceedsGrant, CodeLimitTooLarge, CodeGrantNotFound, CodePoolNotFound, CodePoolExists, CodePoolDeleted,
-		CodePoolInUse, CodeInvalidRequest, CodeUnsafeName, CodeRightsUnreachable, CodeHomeUnreachable, CodeOverloaded, CodeTimeout)
+		CodePoolInUse, CodeInvalidRequest, CodeUnsafeName, CodeRightsUnreachable, CodeHomeUnreachable, CodeOverloaded, CodeTimeout,
+		CodeConfirmed, CodePoolRequired, CodePoolNotInGrant)
+	assertNumberedFrom(t, 0, EventNone, EventGranted, EventHeld, EventConfirmed, EventExtended, EventReleased, EventExpired, EventCancelled, EventAdjusted)
+	assertNumberedFrom(t, 20, OperationOpenPool, OperationClosePool)
+	assertNumberedFrom(t, 24, CodePoolClosed, CodeTooManySaleCalls)
 	assertNumberedFrom(t, 1, OutcomeGranted, OutcomeSoldOut, OutcomeCancelled)
 	assertNumberedFrom(t, 0, StateNone, StateHeld, StateConfirmed, StateReleased, StateExpired)
 }

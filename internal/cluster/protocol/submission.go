@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/wakeup"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -27,13 +28,5 @@ type Observer interface {
 	ObserveResponse(index int)
 }
 
-// Wakeup wakes one goroutine. Its capacity is 1.
-type Wakeup chan struct{}
-
-// Signal never blocks.
-func (wakeup Wakeup) Signal() {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
-}
+// Wakeup wakes the goroutine that sends the responses of a Submission.
+type Wakeup = wakeup.Channel

@@ -7,9 +7,10 @@ import (
 )
 
 //go:generate go tool msgp -file survey.go -io=false -tests=false
-//msgp:tuple StatusMessage NodeReport ReplicaStatus WitnessStatus
+//msgp:vartuple StatusMessage NodeReport ReplicaStatus WitnessStatus
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
+//msgp:replace Version with:uint8
 //msgp:limit arrays:65536
 
 // StatusMessage asks for the receiver's NodeReport if Report is nil, and is the response otherwise.
@@ -26,6 +27,8 @@ type NodeReport struct {
 	DiskAge   time.Duration
 	Replicas  []ReplicaStatus
 	Witnessed []WitnessStatus
+	// ClusterVersion is the one that the node has saved. The other two are its SupportedVersions.
+	ClusterVersion, MinClusterVersion, MaxClusterVersion Version
 }
 
 // ReplicaStatus describes a replica on the reporting node.

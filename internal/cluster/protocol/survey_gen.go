@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Version)
 	o = msgp.AppendBool(o, z.IsReady)
 	o = msgp.AppendDuration(o, z.DiskAge)
@@ -36,6 +36,9 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
+	o = msgp.AppendUint8(o, uint8(z.MinClusterVersion))
+	o = msgp.AppendUint8(o, uint8(z.MaxClusterVersion))
 	return
 }
 
@@ -47,67 +50,123 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.IsReady, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsReady")
-		return
-	}
-	z.DiskAge, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DiskAge")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Replicas")
-		return
-	}
-	if zb0002 > zc374c463limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Replicas) >= int(zb0002) {
-		z.Replicas = (z.Replicas)[:zb0002]
-	} else {
-		z.Replicas = make([]ReplicaStatus, zb0002)
-	}
-	for za0001 := range z.Replicas {
-		bts, err = z.Replicas[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Replicas", za0001)
+			err = msgp.WrapError(err, "Version")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Witnessed")
-		return
-	}
-	if zb0003 > zc374c463limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Witnessed) >= int(zb0003) {
-		z.Witnessed = (z.Witnessed)[:zb0003]
-	} else {
-		z.Witnessed = make([]WitnessStatus, zb0003)
-	}
-	for za0002 := range z.Witnessed {
-		bts, err = z.Witnessed[za0002].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsReady, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Witnessed", za0002)
+			err = msgp.WrapError(err, "IsReady")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DiskAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas")
+			return
+		}
+		if zb0002 > zc374c463limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Replicas) >= int(zb0002) {
+			z.Replicas = (z.Replicas)[:zb0002]
+		} else {
+			z.Replicas = make([]ReplicaStatus, zb0002)
+		}
+		for za0001 := range z.Replicas {
+			bts, err = z.Replicas[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replicas", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnessed")
+			return
+		}
+		if zb0003 > zc374c463limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Witnessed) >= int(zb0003) {
+			z.Witnessed = (z.Witnessed)[:zb0003]
+		} else {
+			z.Witnessed = make([]WitnessStatus, zb0003)
+		}
+		for za0002 := range z.Witnessed {
+			bts, err = z.Witnessed[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnessed", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
+			z.ClusterVersion = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinClusterVersion")
+				return
+			}
+			z.MinClusterVersion = Version(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxClusterVersion")
+				return
+			}
+			z.MaxClusterVersion = Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -124,6 +183,7 @@ func (z *NodeReport) Msgsize() (s int) {
 	for za0002 := range z.Witnessed {
 		s += z.Witnessed[za0002].Msgsize()
 	}
+	s += msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
@@ -163,125 +223,172 @@ func (z *ReplicaStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Role, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "Role")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	z.Role, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Role")
-		return
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.AppliedIndex, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AppliedIndex")
-		return
-	}
-	z.LastTerm, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LastTerm")
-		return
-	}
-	z.LastIndex, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LastIndex")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voters")
-		return
-	}
-	if zb0003 > zc374c463limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Voters) >= int(zb0003) {
-		z.Voters = (z.Voters)[:zb0003]
-	} else {
-		z.Voters = make([]topology.NodeID, zb0003)
-	}
-	for za0001 := range z.Voters {
-		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AppliedIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AppliedIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastTerm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastTerm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters")
+			return
+		}
+		if zb0003 > zc374c463limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Voters) >= int(zb0003) {
+			z.Voters = (z.Voters)[:zb0003]
+		} else {
+			z.Voters = make([]topology.NodeID, zb0003)
+		}
+		for za0001 := range z.Voters {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Voters", za0001)
+					return
+				}
+				z.Voters[za0001] = topology.NodeID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TransitionVoters")
+			return
+		}
+		if zb0005 > zc374c463limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.TransitionVoters) >= int(zb0005) {
+			z.TransitionVoters = (z.TransitionVoters)[:zb0005]
+		} else {
+			z.TransitionVoters = make([]topology.NodeID, zb0005)
+		}
+		for za0002 := range z.TransitionVoters {
+			{
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TransitionVoters", za0002)
+					return
+				}
+				z.TransitionVoters[za0002] = topology.NodeID(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HealthyVoterCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HealthyVoterCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Problem, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Problem")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CanVouch, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CanVouch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsProven")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHalted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsStalled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStalled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Voters", za0001)
+				err = msgp.WrapError(err)
 				return
 			}
-			z.Voters[za0001] = topology.NodeID(zb0004)
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "TransitionVoters")
-		return
-	}
-	if zb0005 > zc374c463limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.TransitionVoters) >= int(zb0005) {
-		z.TransitionVoters = (z.TransitionVoters)[:zb0005]
-	} else {
-		z.TransitionVoters = make([]topology.NodeID, zb0005)
-	}
-	for za0002 := range z.TransitionVoters {
-		{
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "TransitionVoters", za0002)
-				return
-			}
-			z.TransitionVoters[za0002] = topology.NodeID(zb0006)
-		}
-	}
-	z.HealthyVoterCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HealthyVoterCount")
-		return
-	}
-	z.Problem, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Problem")
-		return
-	}
-	z.CanVouch, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CanVouch")
-		return
-	}
-	z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsProven")
-		return
-	}
-	z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsHalted")
-		return
-	}
-	z.IsStalled, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsStalled")
-		return
 	}
 	o = bts
 	return
@@ -319,29 +426,40 @@ func (z *StatusMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.SurveyID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SurveyID")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		z.SurveyID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "SurveyID")
 			return
 		}
-		z.Report = nil
-	} else {
-		if z.Report == nil {
-			z.Report = new(NodeReport)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Report.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Report")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Report = nil
+		} else {
+			if z.Report == nil {
+				z.Report = new(NodeReport)
+			}
+			bts, err = z.Report.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Report")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -379,33 +497,50 @@ func (z *WitnessStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "Term")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	z.Age, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Age")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

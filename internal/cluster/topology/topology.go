@@ -1,14 +1,17 @@
-// Package topology describes a cluster: its configuration file, where replicas are placed, and
+// Package topology describes a cluster: its sites and nodes, where replicas are placed, and
 // which shard decides each id and brokers each pool.
 package topology
 
-import "cmp"
+import (
+	"cmp"
+	"iter"
+)
 
 // NodeID identifies a node: the site index in the high 16 bits, the index in the site's node list
 // in the low 16 bits. Nodes are only ever appended to a site, so an id is never reused.
 type NodeID uint32
 
-// ShardID identifies a shard. It is numbered like the node that prefers to lead it.
+// ShardID identifies a shard. A site's shards have consecutive indexes from 0.
 type ShardID uint32
 
 const indexBits = 16
@@ -31,7 +34,7 @@ func (id ShardID) GetSiteIndex() int { return NodeID(id).GetSiteIndex() }
 // GetIndex returns the shard's index in its site.
 func (id ShardID) GetIndex() int { return NodeID(id).GetIndex() }
 
-// GetPreferredNode returns the node that leads the shard whenever it is healthy.
+// GetPreferredNode is Cluster.GetPreferredLeader for an initial shard, which is numbered like that node.
 func (id ShardID) GetPreferredNode() NodeID { return NodeID(id) }
 
 // Cluster is an immutable cluster layout.
@@ -40,23 +43,27 @@ type Cluster struct {
 	ID string
 	// ReplicaCount is the number of replicas per shard: 3, or 1 for the single-disk form.
 	ReplicaCount int
-	// Sites is the founding site list. Its order and each ShardCount and BrokerCount are fixed at creation.
+	// Sites holds the initial sites, and then the added ones.
 	Sites []Site
 	// SharedNames are the DNS names and IP addresses that lead to any node, such as a load balancer's.
 	SharedNames []string
 }
 
-// Site is a region. Nodes beyond the first ShardCount are spares that prefer no shard.
+// Site is a region.
 type Site struct {
-	Name       string
-	ShardCount int
-	// BrokerCount limits the site's brokers to its first shards. If it is 0, every shard is a broker.
+	Name string
+	// MapVersion is the first version of the cluster map that has the site.
+	MapVersion uint32
+	// ShardCount includes AddedShards, which have the last indexes.
+	ShardCount  int
+	AddedShards []AddedShard
+	// BrokerCount limits the site's brokers to its first shards. If it is 0, every initial shard is a broker.
 	BrokerCount int
 	Nodes       []Node
 }
 
 // GetBrokerCount returns the number of shards that broker pools.
-func (site *Site) GetBrokerCount() int { return cmp.Or(site.BrokerCount, site.ShardCount) }
+func (site *Site) GetBrokerCount() int { return cmp.Or(site.BrokerCount, site.GetInitialShardCount()) }
 
 // LimitBrokerCount gives a new site at most maxCount brokers.
 func (site *Site) LimitBrokerCount(maxCount int) {
@@ -131,19 +138,36 @@ func (cluster *Cluster) ListShards() []ShardID {
 	return ids
 }
 
-// GetFoundingReplicas returns the nodes that hold a shard when the cluster is created: the
-// preferred node, then the next founding nodes around the site's ring that add a new host. The ring
-// keeps each node's set of replica partners small. The result is shorter than ReplicaCount only if
-// the site has too few hosts.
-func (cluster *Cluster) GetFoundingReplicas(shard ShardID) []NodeID {
-	site := &cluster.Sites[shard.GetSiteIndex()]
-	var replicas []NodeID
+// GetInitialReplicas returns the nodes that hold a shard when it is created. For an initial shard they are the
+// preferred node, then the next initial nodes around the site's ring that add a new host. The ring
+// keeps each node's set of replica partners small. The result must not be modified.
+func (cluster *Cluster) GetInitialReplicas(shard ShardID) []NodeID {
+	if added := cluster.findAddedShard(shard); added != nil {
+		return added.Replicas
+	}
+	return cluster.selectReplicas(rangeRing(shard.GetPreferredNode(), cluster.Sites[shard.GetSiteIndex()].GetInitialShardCount()))
+}
+
+// rangeRing yields the first nodeCount nodes of a site, from first on.
+func rangeRing(first NodeID, nodeCount int) iter.Seq[NodeID] {
+	return func(yield func(NodeID) bool) {
+		for offset := range nodeCount {
+			if !yield(MakeNodeID(first.GetSiteIndex(), (first.GetIndex()+offset)%nodeCount)) {
+				return
+			}
+		}
+	}
+}
+
+// selectReplicas returns the first ReplicaCount candidates on distinct hosts, or fewer if they have too few hosts.
+func (cluster *Cluster) selectReplicas(candidates iter.Seq[NodeID]) (replicas []NodeID) {
 	usedHosts := map[string]bool{}
-	for offset := 0; offset < site.ShardCount && len(replicas) < cluster.ReplicaCount; offset++ {
-		index := (shard.GetIndex() + offset) % site.ShardCount
-		if host := site.Nodes[index].Host; !usedHosts[host] {
+	for node := range candidates {
+		if host := cluster.GetNode(node).Host; !usedHosts[host] {
 			usedHosts[host] = true
-			replicas = append(replicas, MakeNodeID(shard.GetSiteIndex(), index))
+			if replicas = append(replicas, node); len(replicas) == cluster.ReplicaCount {
+				break
+			}
 		}
 	}
 	return replicas

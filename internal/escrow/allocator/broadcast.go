@@ -4,29 +4,54 @@ import (
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
-// broadcast is a notice that the origin repeats until every other shard has replied.
+// broadcast is a notice that a shard repeats until every other shard has replied.
 type broadcast struct {
-	// pendingShards is in ascending order.
+	sender *leader
+	// pendingShards is in ascending order, and has the shards of mapVersion that have not replied.
 	pendingShards []topology.ShardID
+	mapVersion    uint32
 	retryAt       time.Duration
 }
 
-func (allocator *Allocator) newBroadcast() broadcast {
-	started := broadcast{pendingShards: allocator.Cluster.ListShards()}
-	started.recordReply(allocator.shard)
+func (leader *leader) newBroadcast() broadcast {
+	started := broadcast{sender: leader, pendingShards: leader.Cluster.LimitToMapVersion(0).ListShards()}
+	started.includeAddedShards()
+	started.recordReply(leader.shard)
 	return started
+}
+
+// includeAddedShards follows the sender's map version, as far as its node's configuration lists the shards.
+func (broadcast *broadcast) includeAddedShards() {
+	if broadcast.mapVersion == broadcast.sender.GetMapVersion() {
+		return
+	}
+	cluster := broadcast.sender.Cluster.LimitToMapVersion(broadcast.sender.GetMapVersion())
+	for _, shard := range cluster.ListShards() {
+		if cluster.GetShardMapVersion(shard) > broadcast.mapVersion {
+			broadcast.pendingShards = append(broadcast.pendingShards, shard)
+		}
+	}
+	slices.Sort(broadcast.pendingShards)
+	broadcast.mapVersion = cluster.GetMapVersion()
 }
 
 func (broadcast *broadcast) recordReply(from topology.ShardID) {
 	broadcast.pendingShards = slices.DeleteFunc(broadcast.pendingShards, func(shard topology.ShardID) bool { return shard == from })
 }
 
-func (broadcast *broadcast) isFinished() bool { return len(broadcast.pendingShards) == 0 }
+func (broadcast *broadcast) isFinished() bool {
+	if failpoint.IsEnabled("broadcast_ignores_map_version") {
+		return len(broadcast.pendingShards) == 0
+	}
+	return len(broadcast.pendingShards) == 0 && broadcast.mapVersion == broadcast.sender.GetMapVersion()
+}
 
 func (broadcast *broadcast) listPendingSites(cluster *topology.Cluster) []string {
 	var names []string
@@ -36,15 +61,27 @@ func (broadcast *broadcast) listPendingSites(cluster *topology.Cluster) []string
 	return slices.Compact(names)
 }
 
+// completeAsPending responds to a call that is saved, and whose broadcast continues.
+func (leader *leader) completeAsPending(waiting *call, broadcast *broadcast) {
+	report := &protocol.Report{PendingSites: broadcast.listPendingSites(leader.Cluster)}
+	leader.calls.completeCall(waiting, &protocol.Response{Code: protocol.CodeRightsUnreachable, Report: report})
+}
+
 // repeatBroadcast sends notice to the pending shards if that is due, and returns the next deadline.
-func (allocator *Allocator) repeatBroadcast(broadcast *broadcast, notice protocol.PoolNotice) time.Duration {
-	if now := allocator.now.Monotonic; now >= broadcast.retryAt {
-		broadcast.retryAt = retry.Align(now + retry.Interval)
+func (leader *leader) repeatBroadcast(broadcast *broadcast, notice protocol.PoolNotice) time.Duration {
+	if now := leader.now.Monotonic; now >= broadcast.retryAt {
+		broadcast.retryAt = retry.Align(now + timing.RetryInterval)
+		broadcast.includeAddedShards()
 		for _, shard := range broadcast.pendingShards {
-			if allocator.outbox.IsReachable(shard) {
-				allocator.sendPoolNotice(shard, notice)
+			if leader.outbox.IsReachable(shard) {
+				leader.sendPoolNotice(shard, notice)
 			}
 		}
 	}
 	return broadcast.retryAt
+}
+
+func (leader *leader) sendPoolNotice(to topology.ShardID, notice protocol.PoolNotice) {
+	envelope := leader.outbox.GetDurableEnvelope(to)
+	envelope.PoolNotices = append(envelope.PoolNotices, notice)
 }

@@ -1,26 +1,37 @@
 package allocator
 
 import (
+	"slices"
+
 	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
+// decider gives each new id its outcome. A call that the free units do not cover becomes a waiter, until units arrive, a
+// bound proves that the pool has too few, or it times out.
+type decider struct {
+	*leader
+	lifecycle *poolLifecycle
+}
+
 // executeDecision gives a grant or adjustment id its one outcome, or replays it.
-func (allocator *Allocator) executeDecision(current *call) {
+func (decider *decider) executeDecision(current *call) {
 	request := &current.request
-	record, found, err := allocator.ledger.GetRecord(request.ID)
-	if allocator.failOn(err) {
+	record, found, err := decider.ledger.GetRecord(request.ID)
+	if decider.recordError(err) {
 		return
 	}
 	if found {
-		allocator.replayDecision(current, &record)
+		decider.replayDecision(current, &record)
 		return
 	}
-	if !protocol.IsPathSafe(request.ID) {
-		allocator.completeWithCode(current, protocol.CodeUnsafeName)
+	if !pathname.IsSafe(request.ID) {
+		decider.calls.completeWithCode(current, protocol.CodeUnsafeName)
 		return
 	}
+<<<<<<< HEAD
 	if current.isClosed && request.Operation == protocol.OperationGrant {
 		record.Outcome = protocol.OutcomeCancelled
 		allocator.ledger.PutRecord(request.ID, &record)
@@ -31,36 +42,75 @@ func (allocator *Allocator) executeDecision(current *call) {
 	switch account := pool.rights.Account; {
 	case account.IsDeleted() || (account == nil && allocator.isOrigin(pool)):
 		allocator.completeWithCode(current, protocol.CodePoolNotFound)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	pool := allocator.touchPool(request.Pool)
+	switch account := pool.rights.Account; {
+	case account.IsDeleted() || (account == nil && allocator.isOrigin(pool)):
+		allocator.completeWithCode(current, protocol.CodePoolNotFound)
+=======
+	if request.Cart != nil {
+		decider.acquireCart(current)
+		return
+	}
+	pool := decider.pools.touchPool(request.Pool)
+	switch {
+	case decider.isAbsent(pool):
+		decider.calls.completeWithCode(current, protocol.CodePoolNotFound)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	case current.isRaise():
+<<<<<<< HEAD
 		allocator.claimID(current)
 	case request.TTLMillis > 0 && !allocator.hasRoomForHold(account):
 		allocator.completeWithCode(current, protocol.CodeOverloaded)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		allocator.claimID(current)
+=======
+		decider.claimID(current)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	default:
 		if request.Operation == protocol.OperationGrant {
-			pool.rights.RecordAttempt(allocator.now.Monotonic, request.Quantity)
+			pool.rights.RecordAttempt(decider.now.Monotonic, request.Quantity)
+			if decider.isClosed(pool) { // The attempt counts, so that rights and width are ready at the opening.
+				decider.rejectAsClosed(pool, current)
+				return
+			}
 		}
-		allocator.acquireUnits(pool, current)
+		decider.acquireUnits(pool, current)
 	}
 }
 
-func (allocator *Allocator) replayDecision(current *call, record *ledger.Record) {
+// isAbsent reports whether this shard knows that the pool does not exist.
+func (decider *decider) isAbsent(pool *pool) bool {
+	return pool.rights.Account.IsDeleted() || (pool.rights.Account == nil && decider.isOrigin(pool))
+}
+
+func (decider *decider) replayDecision(current *call, record *ledger.Record) {
 	request := &current.request
 	isAdjustment := request.Operation == protocol.OperationAdjust
 	switch {
 	case record.Outcome == protocol.OutcomeCancelled && !isAdjustment:
-		allocator.finishDecision(current, record, true)
-	case record.IsAdjustment != isAdjustment || record.Pool != request.Pool || record.Quantity != request.Quantity || record.TTLMillis != request.TTLMillis:
-		allocator.completeWithCode(current, protocol.CodeIDConflict)
+		decider.completeDecision(current, record, true)
+	case record.IsAdjustment != isAdjustment || !hasRequestedItems(record, request) || record.TTLMillis != request.TTLMillis:
+		decider.calls.completeWithCode(current, protocol.CodeIDConflict)
 	case current.isRaise():
-		allocator.finishClaim(current) // Only the origin knows whether the claim took effect.
-	case allocator.ledger.GetPool(record.Pool).IsDeleted():
-		allocator.completeWithCode(current, protocol.CodePoolNotFound)
+		decider.completeClaim(current) // Only the origin knows whether the claim took effect.
+	case isAdjustment && decider.ledger.GetPool(record.Pool).IsDeleted():
+		decider.calls.completeWithCode(current, protocol.CodePoolNotFound)
 	default:
-		allocator.finishDecision(current, record, true)
+		decider.completeDecision(current, record, true)
 	}
 }
 
-// getUnits returns the free units that a call consumes.
+func hasRequestedItems(record *ledger.Record, request *protocol.Request) bool {
+	if request.Cart == nil {
+		return record.Pool == request.Pool && record.Quantity == request.Quantity
+	}
+	return slices.EqualFunc(record.Items, request.Cart.Items, func(saved ledger.Item, requested protocol.Item) bool {
+		return saved.Pool == requested.Pool && saved.Quantity == requested.Quantity
+	})
+}
+
+// getUnits returns the free units that a call for one pool consumes.
 func (current *call) getUnits() int64 {
 	if current.deletedAccount != nil {
 		return current.deletedAccount.GetKnownLimit()
@@ -70,6 +120,9 @@ func (current *call) getUnits() int64 {
 
 func (current *call) newRecord() ledger.Record {
 	request := &current.request
+	if request.Cart != nil {
+		return newCartRecord(request)
+	}
 	return ledger.Record{
 		Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis,
 		IsAdjustment: request.Operation == protocol.OperationAdjust,
@@ -77,6 +130,7 @@ func (current *call) newRecord() ledger.Record {
 }
 
 // acquireUnits decides a call that consumes free units, or makes it wait.
+<<<<<<< HEAD
 func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
 	now, units := allocator.now.Monotonic, current.getUnits()
 	if units <= pool.getSpareUnits() {
@@ -92,57 +146,114 @@ func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
 	} else if waiter := allocator.parkCall(pool, current); waiter != nil {
 		waiter.priority = pool.rights.TakePriority(allocator.now.WallMillis)
 		pool.waiters = append(pool.waiters, waiter)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
+	now, units := allocator.now.Monotonic, current.getUnits()
+	if units <= pool.rights.Account.GetFree() {
+		allocator.consumeUnits(pool, current)
+		return
+	}
+	// Counting only proven refusals would hide the demand during an invalidation, and cause the next.
+	allocator.getProof(pool).RecordShortage(now, units)
+	// With a decrement waiting, this request may be its match.
+	if pool.proof.ProvesSoldOut(now, current.arrivedAt, units) && (len(pool.decrements) == 0 || !allocator.canPark(pool, current)) {
+		failpoint.Count("refusal_from_held_lease")
+		allocator.refuse(current)
+	} else if waiter := allocator.parkCall(pool, current); waiter != nil {
+		pool.waiters = append(pool.waiters, waiter)
+=======
+func (decider *decider) acquireUnits(pool *pool, current *call) {
+	switch units := current.getUnits(); {
+	case units <= pool.rights.Account.GetFree():
+		decider.consumeUnits(pool, current)
+	case !decider.refuseIfSoldOut(pool, current, units):
+		if parked := decider.calls.parkCall(pool, current); parked != nil {
+			pool.waiters = append(pool.waiters, &waiter{call: parked})
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
+// refuseIfSoldOut counts a new call that the shard has too few units for, and reports whether it has refused it.
+func (decider *decider) refuseIfSoldOut(pool *pool, current *call, units int64) bool {
+	now := decider.now.Monotonic
+	// Counting only proven refusals would hide the demand during an invalidation, and cause the next.
+	decider.pools.getProof(pool).RecordShortage(now, units)
+	// With a decrement waiting, this request may be its match.
+	isRefused := pool.proof.ProvesSoldOut(now, current.arrivedAt, units) && (len(pool.decrements) == 0 || !decider.calls.canPark(pool, current))
+	if isRefused {
+		failpoint.Count("refusal_from_held_lease")
+		decider.refuse(pool, current)
+	}
+	return isRefused
+}
+
+// grantUnits takes the units of a grant from account, or those of a cart from all its pools.
+func (decider *decider) grantUnits(account *ledger.Pool, current *call) {
+	request, record := &current.request, current.newRecord()
+	if request.TTLMillis > 0 {
+		record.ExpiresAtMillis = decider.now.WallMillis + request.TTLMillis
+	}
+	if record.IsCart() {
+		decider.ledger.GrantCart(request.ID, &record)
+	} else {
+		account.Grant(request.ID, &record)
+	}
+	decider.completeDecision(current, &record, false)
+}
+
 // consumeUnits completes a call that the shard's free units cover.
-func (allocator *Allocator) consumeUnits(pool *pool, current *call) {
-	switch request := &current.request; request.Operation {
+func (decider *decider) consumeUnits(pool *pool, current *call) {
+	switch current.request.Operation {
 	case protocol.OperationGrant:
-		record := current.newRecord()
-		if request.TTLMillis > 0 {
-			record.ExpiresAtMillis = allocator.now.WallMillis + request.TTLMillis
-		}
-		pool.rights.Account.Grant(request.ID, &record)
-		allocator.finishDecision(current, &record, false)
+		decider.grantUnits(pool.rights.Account, current)
 	case protocol.OperationAdjust:
-		pool.rights.Burn(current.getUnits())
-		allocator.saveOutcome(current, protocol.OutcomeGranted)
+		pool.rights.DecreaseLimit(current.getUnits())
+		record := current.newRecord()
+		decider.ledger.SaveDecrease(current.request.ID, &record)
+		decider.completeDecision(current, &record, false)
 	default:
 		failpoint.Count("unforced_deletion_acquired_all_units")
+<<<<<<< HEAD
 		if !allocator.rejectFencedDeletion(current) {
 			allocator.startDeletion(pool, current)
 		}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		allocator.startDeletion(pool, current)
+=======
+		decider.lifecycle.startDeletion(pool, current)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
 // refuse completes a call for which the bound proves that the pool has too few units.
-func (allocator *Allocator) refuse(current *call) {
+func (decider *decider) refuse(pool *pool, current *call) {
 	if current.request.Operation == protocol.OperationDeletePool {
-		allocator.completeWithCode(current, protocol.CodePoolInUse)
+		decider.calls.completeWithCode(current, protocol.CodePoolInUse)
 		return
 	}
-	allocator.saveOutcome(current, protocol.OutcomeSoldOut)
-}
-
-// saveOutcome decides an id that holds no units.
-func (allocator *Allocator) saveOutcome(current *call, outcome protocol.Outcome) {
 	record := current.newRecord()
-	record.Outcome = outcome
-	allocator.ledger.PutRecord(current.request.ID, &record)
-	allocator.finishDecision(current, &record, false)
+	if record.Outcome = protocol.OutcomeSoldOut; record.IsCart() {
+		record.ShortPool = pool.name
+	}
+	decider.ledger.PutRecord(current.request.ID, &record)
+	decider.completeDecision(current, &record, false)
 }
 
-// finishDecision answers from the record's immutable fields only, so that a replay is identical.
-func (allocator *Allocator) finishDecision(current *call, record *ledger.Record, isReplay bool) {
+// completeDecision responds from the record's immutable fields only, so that a replay is identical.
+func (decider *decider) completeDecision(current *call, record *ledger.Record, isReplay bool) {
 	response := protocol.Response{
-		Code: getOutcomeCode(record.Outcome), Replayed: isReplay,
-		Grant: protocol.Grant{ExpiresAtMillis: record.ExpiresAtMillis, Outcome: record.Outcome},
+		Code: getOutcomeCode(record.Outcome), Replayed: isReplay, Routing: decider.getRouting(current),
+		Grant: protocol.Grant{Pool: record.ShortPool, ExpiresAtMillis: record.ExpiresAtMillis, Outcome: record.Outcome},
 	}
-	if pool := allocator.pools[record.Pool]; pool != nil && current.request.Operation == protocol.OperationGrant {
-		response.Width = pool.rights.GetWidthHint(allocator.now.Monotonic)
+	decider.calls.completeCall(current, &response)
+}
+
+func (decider *decider) getRouting(current *call) protocol.Routing {
+	if pool := decider.pools.byName[current.request.Pool]; pool != nil && current.request.Operation == protocol.OperationGrant {
+		return pool.rights.GetRouting(decider.now.Monotonic)
 	}
-	allocator.completeCall(current, &response)
+	return protocol.Routing{}
 }
 
 func getOutcomeCode(outcome protocol.Outcome) protocol.Code {
@@ -154,4 +265,28 @@ func getOutcomeCode(outcome protocol.Outcome) protocol.Code {
 	default:
 		return protocol.CodeOK
 	}
+}
+
+func (current *call) isRaise() bool {
+	return current.request.Operation == protocol.OperationAdjust && current.request.Quantity > 0
+}
+
+// claimID reserves an unused id for a raise.
+func (decider *decider) claimID(current *call) {
+	record := current.newRecord()
+	record.Outcome = protocol.OutcomeGranted
+	decider.ledger.PutRecord(current.request.ID, &record)
+	decider.completeClaim(current)
+}
+
+func (decider *decider) completeClaim(current *call) {
+	if claim, err := decider.ledger.GetClaim(current.request.ID); !decider.recordError(err) {
+		decider.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Claim: claim})
+	}
+}
+
+func (decider *decider) completeIncrease(current *call, isReplay bool) {
+	record := current.newRecord()
+	record.Outcome = protocol.OutcomeGranted
+	decider.completeDecision(current, &record, isReplay)
 }

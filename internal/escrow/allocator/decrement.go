@@ -9,6 +9,13 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
+// releaser applies decrements without breaking a floor.
+type releaser struct {
+	*leader
+	decider      *decider
+	handoffCount uint64
+}
+
 type stage uint8
 
 // The stages of a waiting decrement. It can be applied here, by slack or by a match, unless it is handed off.
@@ -16,14 +23,19 @@ const (
 	stageSearching stage = iota
 	stageInvalidating
 	stageHandedOff
+	stageApplied
 )
 
-// decrement is a release, cancel, expiry or mint: see spec/sold-out.md. It has no effect until it is applied.
+// decrement is a release, cancel, expiry or limit increase: see spec/sold-out.md. It has no effect until it is applied.
 type decrement struct {
 	call  *call
 	units int64
-	// record is the grant that the units return from. A mint and a foreign release have none.
+	// record is the grant that the units return from. A limit increase and a foreign release have none.
 	record ledger.Record
+	// cart replaces record if the grant has several items.
+	cart *cartRelease
+	// hasOwnSlot is set if the item of a cart waits in another pool than the one whose slot its call holds.
+	hasOwnSlot bool
 	// foreign is set if the grant's id is homed at another shard.
 	foreign *foreignRelease
 
@@ -44,8 +56,20 @@ type decrement struct {
 	nextHandoffAt time.Duration
 }
 
-func (decrement *decrement) isMint() bool {
-	return decrement.call.request.Operation == protocol.OperationMint
+func (decrement *decrement) isIncrease() bool {
+	return decrement.call.request.Operation == protocol.OperationIncreaseLimit
+}
+
+func (decrement *decrement) isCartItem() bool {
+	return decrement.cart != nil || decrement.foreign != nil && decrement.foreign.request.IsCartItem
+}
+
+// getAge includes a foreign release's wait at its home shard.
+func (decrement *decrement) getAge(now time.Duration) time.Duration {
+	if decrement.foreign != nil {
+		now += decrement.foreign.request.Age
+	}
+	return now - decrement.call.arrivedAt
 }
 
 // isMatchable reports whether a request at this shard can take the decrement's units. Minted ones are spread over the sites.
@@ -62,23 +86,49 @@ func (decrement *decrement) getNeededSlack() int64 {
 }
 
 // getMinCount returns how far the shard's count may fall at once.
-func (allocator *Allocator) getMinCount(pool *pool) int64 {
-	minCount := pool.proof.GetMinCount(allocator.now.Monotonic)
+func (releaser *releaser) getMinCount(pool *pool) int64 {
+	minCount := pool.proof.GetMinCount(releaser.now.Monotonic)
 	if failpoint.IsEnabled("count_below_zero") {
 		return minCount
 	}
+<<<<<<< HEAD
 	if allocator.mayOverdraw(pool) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if allocator.isOrigin(pool) {
+=======
+	if releaser.isOrigin(pool) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		return minCount
 	}
 	return max(minCount, 0)
 }
 
 // releaseUnits starts a release, cancel or expiry of a grant that is homed at this shard.
-func (allocator *Allocator) releaseUnits(current *call, record *ledger.Record, units int64) {
-	allocator.startDecrement(allocator.touchPool(record.Pool), &decrement{units: units, record: *record}, current)
+func (releaser *releaser) releaseUnits(current *call, record *ledger.Record, units int64) {
+	if record.IsCart() {
+		releaser.releaseItems(current, record, units)
+		return
+	}
+	releaser.startDecrement(releaser.pools.touchPool(record.Pool), &decrement{units: units, record: *record}, current)
+}
+
+// fitsInSlack reports whether a new decrement can be applied at once.
+func (releaser *releaser) fitsInSlack(pool *pool, units int64, operation protocol.Operation) bool {
+	if failpoint.IsEnabled("raise_ignores_floor") {
+		if operation == protocol.OperationIncreaseLimit {
+			return true
+		}
+	}
+	if failpoint.IsEnabled("release_ignores_floor") {
+		if operation == protocol.OperationRelease {
+			return true
+		}
+	}
+	return units <= pool.rights.Account.GetCount()-releaser.getMinCount(pool)-pool.neededSlack
 }
 
 // startDecrement applies a decrement at once if nothing forbids it, and makes it wait otherwise.
+<<<<<<< HEAD
 func (allocator *Allocator) startDecrement(pool *pool, planned *decrement, current *call) {
 	slack := pool.rights.Account.GetCount() - allocator.getMinCount(pool) - pool.neededSlack
 	if current.request.Operation == protocol.OperationMint && pool.proof.AreRaisesPaused(allocator.now.Monotonic) {
@@ -94,33 +144,136 @@ func (allocator *Allocator) startDecrement(pool *pool, planned *decrement, curre
 		allocator.applyDecrement(pool, planned, current)
 	} else if parked := allocator.parkCall(pool, current); parked != nil {
 		allocator.addDecrement(pool, &decrement{call: parked, units: planned.units, record: planned.record})
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (allocator *Allocator) startDecrement(pool *pool, planned *decrement, current *call) {
+	slack := pool.rights.Account.GetCount() - allocator.getMinCount(pool) - pool.neededSlack
+	if failpoint.IsEnabled("raise_ignores_floor") && current.request.Operation == protocol.OperationMint {
+		slack = planned.units
+	}
+	if failpoint.IsEnabled("release_ignores_floor") && current.request.Operation == protocol.OperationRelease {
+		slack = planned.units
+	}
+	if planned.units <= slack {
+		allocator.applyDecrement(pool, planned, current)
+	} else if parked := allocator.parkCall(pool, current); parked != nil {
+		allocator.addDecrement(pool, &decrement{call: parked, units: planned.units, record: planned.record})
+=======
+func (releaser *releaser) startDecrement(pool *pool, planned *decrement, current *call) {
+	if releaser.fitsInSlack(pool, planned.units, current.request.Operation) {
+		releaser.applyDecrement(pool, planned, current)
+	} else if parked := releaser.calls.parkCall(pool, current); parked != nil {
+		releaser.addDecrement(pool, &decrement{call: parked, units: planned.units, record: planned.record})
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
+<<<<<<< HEAD
 func (allocator *Allocator) addDecrement(pool *pool, added *decrement) {
 	if added.call.request.Operation == protocol.OperationExpire {
 		added.lateness = -allocator.getTimeToExpiry(&added.record)
 	}
 	allocator.getProof(pool)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (allocator *Allocator) addDecrement(pool *pool, added *decrement) {
+	allocator.getProof(pool)
+=======
+func (releaser *releaser) addDecrement(pool *pool, added *decrement) {
+	releaser.pools.getProof(pool)
+	if added.hasOwnSlot = added.call.slotOwner != pool; added.hasOwnSlot {
+		releaser.calls.slots.selectTable(added.call).TakeSlot(pool)
+	}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	pool.decrements = append(pool.decrements, added)
 }
 
-func (allocator *Allocator) applyDecrement(pool *pool, decrement *decrement, current *call) {
-	id, account, record := current.request.ID, pool.rights.Account, &decrement.record
-	switch current.request.Operation {
-	case protocol.OperationMint:
-		allocator.applyMint(pool, current)
-	case protocol.OperationRelease:
-		account.Release(id, record, decrement.units, protocol.StateReleased)
-		allocator.saveRelease(current, decrement.units, record)
-	case protocol.OperationCancel:
-		record.HasCancelAnswer, record.IsCancelled = true, true
-		account.Release(id, record, decrement.units, protocol.StateReleased)
-		allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(id)})
-	case protocol.OperationHandoff:
-		allocator.applyHandoff(pool, decrement)
-	default:
-		account.Release(id, record, decrement.units, protocol.StateExpired)
-		allocator.completeWithCode(current, protocol.CodeOK)
+func (releaser *releaser) applyDecrement(pool *pool, decrement *decrement, current *call) {
+	if decrement.isCartItem() {
+		pool.extendBulkRelease(releaser.now.Monotonic)
 	}
+	switch decrement.stage = stageApplied; {
+	case current.request.Operation == protocol.OperationIncreaseLimit:
+		releaser.applyIncrease(pool, current)
+	case decrement.foreign != nil:
+		releaser.applyHandoff(pool, decrement)
+	case decrement.cart != nil:
+		releaser.returnItem(pool, decrement)
+	default:
+		returnUnits(pool, &current.request, &decrement.record, decrement.units)
+		releaser.completeReturn(current, &decrement.record, decrement.units)
+	}
+}
+
+// applyToRecordOnly ends a decrement whose units another shard has freed, or whose pool is deleted.
+func (releaser *releaser) applyToRecordOnly(pool *pool, decrement *decrement) {
+	releaser.applyDecrement(pool, decrement, decrement.call)
+	if !failpoint.IsEnabled("home_frees_units_too") {
+		pool.rights.Account.RestoreCounters(decrement.units)
+	}
+}
+
+func returnUnits(pool *pool, request *protocol.Request, record *ledger.Record, units int64) {
+	if request.Operation == protocol.OperationCancel {
+		record.HasCancelResult, record.IsCancelled = true, true
+	}
+	pool.rights.Account.Release(request.ID, record, units, returnEventTypes[request.Operation], request.ReleaseID)
+}
+
+var returnEventTypes = [...]protocol.EventType{
+	protocol.OperationRelease: protocol.EventReleased, protocol.OperationCancel: protocol.EventCancelled, protocol.OperationExpire: protocol.EventExpired,
+}
+
+// completeReturn responds to a release, cancel or expiry that has returned all its units.
+func (releaser *releaser) completeReturn(current *call, record *ledger.Record, units int64) {
+	if current.request.Operation == protocol.OperationRelease {
+		releaser.saveRelease(current, units, record)
+	} else {
+		releaser.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(current.request.ID)})
+	}
+}
+
+func (releaser *releaser) applyIncrease(pool *pool, current *call) {
+	request := &current.request
+	pool.rights.IncreaseLimit(request.ID, request.Query.Claim, request.Quantity)
+	releaser.decider.completeIncrease(current, false)
+}
+
+func (releaser *releaser) saveRelease(current *call, units int64, record *ledger.Record) {
+	request := &current.request
+	release := ledger.ReleaseRecord{Quantity: request.Quantity, Released: units, Remaining: record.Remaining}
+	if item, found := record.FindItem(request.Pool); found && record.IsCart() {
+		release.Pool, release.Remaining = item.Pool, item.Remaining
+	}
+	if !failpoint.IsEnabled("release_applied_twice") {
+		releaser.ledger.PutRelease(request.ID, getReleaseID(request.ReleaseID, release.Pool), record, release)
+	}
+	releaser.completeRelease(current, release, false)
+}
+
+func (releaser *releaser) completeRelease(current *call, release ledger.ReleaseRecord, isReplay bool) {
+	releaser.calls.completeCall(current, &protocol.Response{
+		Code: protocol.CodeOK, Replayed: isReplay, Released: release.Released, Grant: protocol.Grant{Remaining: release.Remaining},
+	})
+}
+
+// failDecrements ends the decrements that were waiting when the pool was deleted.
+func (releaser *releaser) failDecrements(pool *pool) {
+	for _, decrement := range pool.decrements {
+		if decrement.stage == stageHandedOff {
+			releaser.ledger.EndHandoff(decrement.call.request.ID, decrement.handoff)
+		}
+		if decrement.cart != nil { // The other items are still returned.
+			releaser.applyToRecordOnly(pool, decrement)
+		} else {
+			releaser.calls.completeWithCode(decrement.call, protocol.CodePoolNotFound)
+		}
+	}
+	pool.dropCompletedCalls()
+}
+
+// getReleaseID gives each item of a cart an implicit release id of its own. itemPool is "" unless one was requested.
+func getReleaseID(requestedID, itemPool string) string {
+	if requestedID == "" && itemPool != "" {
+		return "\x00" + itemPool
+	}
+	return requestedID
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 )
@@ -27,13 +28,13 @@ func newBrokerShard(t *testing.T, freeUnits uint64) *brokerShard {
 	cluster := &topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1}, {Name: "iad", ShardCount: 1}}}
 	shard := &brokerShard{
 		singleShard: makeEmptyShard(t),
-		cluster:     cluster, origin: cluster.GetOrigin(showPool),
+		cluster:     cluster, origin: cluster.GetOrigin(testPool),
 	}
 	shard.startTerm(1)
 	identity := shard.allocator.ledger.GetIdentity()
 	identity.IsRegistered = true
 	shard.allocator.ledger.SetIdentity(identity)
-	shard.receiveFromOrigin(protocol.Envelope{Transfers: []protocol.Transfer{{Pool: showPool, CreatedLimit: int64(freeUnits), Sent: freeUnits}}})
+	shard.receiveFromOrigin(protocol.Envelope{Transfers: []protocol.Transfer{{Pool: testPool, CreatedLimit: int64(freeUnits), Sent: freeUnits}}})
 	return shard
 }
 
@@ -59,28 +60,28 @@ func (shard *brokerShard) SendEnvelope(envelope *protocol.Envelope) {
 func (shard *brokerShard) startTerm(term uint64) {
 	shard.term = term
 	shard.startAllocator(shard.cluster, shard)
-	shard.runTurns(1)
+	shard.runIterations(1)
 }
 
 func (shard *brokerShard) runFor(duration time.Duration) {
-	shard.runTurns(int(duration.Milliseconds()))
+	shard.runIterations(int(duration.Milliseconds()))
 }
 
 func (shard *brokerShard) receiveFromOrigin(envelope protocol.Envelope) {
 	envelope.From, envelope.To, envelope.Term, envelope.Incarnation = shard.origin, shard.GetShard(), 1, 1
 	shard.allocator.Receive(shard.now, &envelope)
-	shard.runTurns(1)
+	shard.runIterations(1)
 }
 
 func (shard *brokerShard) receiveLeaseRequest() {
 	shard.receiveFromOrigin(protocol.Envelope{
-		LeaseRequests: []protocol.LeaseRequest{{Pool: showPool, RequestedAt: shard.now.Monotonic}},
+		LeaseRequests: []protocol.LeaseRequest{{Pool: testPool, RequestedAt: shard.now.Monotonic}},
 	})
 }
 
 func (shard *brokerShard) expectCount(expected int64) {
 	shard.t.Helper()
-	if count := shard.allocator.ledger.GetPool(showPool).GetCount(); count != expected {
+	if count := shard.allocator.ledger.GetPool(testPool).GetCount(); count != expected {
 		shard.t.Fatalf("count=%d at now=%v, expected %d", count, shard.now.Monotonic, expected)
 	}
 }
@@ -92,11 +93,11 @@ func TestLeaderWithoutQuorumRenewsNoLease(t *testing.T) {
 	shard.isQuorumLost = true
 	shard.runFor(lease.ConfirmationDuration)
 	shard.receiveLeaseRequest()
-	if shard.runFor(lease.Duration / 2); shard.sentLeaseCount != 1 {
+	if shard.runFor(timing.LeaseDuration / 2); shard.sentLeaseCount != 1 {
 		t.Fatalf("sentLeaseCount=%d without a quorum, expected 1", shard.sentLeaseCount)
 	}
 	shard.isQuorumLost = false
-	if shard.runTurns(1); shard.sentLeaseCount != 2 {
+	if shard.runIterations(1); shard.sentLeaseCount != 2 {
 		t.Errorf("sentLeaseCount=%d after the commit, expected 2", shard.sentLeaseCount)
 	}
 }
@@ -105,16 +106,16 @@ func TestLeaseBlocksReleasesAcrossTwoFailovers(t *testing.T) {
 	shard := newBrokerShard(t, 1)
 	shard.grantUnits("order", 1)
 	shard.receiveLeaseRequest()
-	if shard.runTurns(1); shard.sentLeaseCount != 1 {
+	if shard.runIterations(1); shard.sentLeaseCount != 1 {
 		t.Fatalf("sentLeaseCount=%d, expected 1", shard.sentLeaseCount)
 	}
 	shard.startTerm(3)
-	shard.runFor(lease.Duration / 10)
+	shard.runFor(timing.LeaseDuration / 10)
 	shard.startTerm(4)
 	shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: "order"})
-	shard.runFor(lease.Duration * 8 / 10)
+	shard.runFor(timing.LeaseDuration * 8 / 10)
 	shard.expectCount(1)
-	shard.runFor(lease.Duration)
+	shard.runFor(timing.LeaseDuration)
 	shard.expectCount(0)
 }
 
@@ -123,7 +124,7 @@ func TestDuplicateHandoffGetsTheSavedDecision(t *testing.T) {
 	shard := newBrokerShard(t, 3)
 	expectDecision := func(id uint64, expected protocol.HandoffKind) {
 		t.Helper()
-		shard.receiveFromOrigin(protocol.Envelope{Handoffs: []protocol.Handoff{{Pool: showPool, Kind: protocol.HandoffRequest, ID: id, Units: 1}}})
+		shard.receiveFromOrigin(protocol.Envelope{Handoffs: []protocol.Handoff{{Pool: testPool, Kind: protocol.HandoffRequest, ID: id, Units: 1}}})
 		if response := shard.lastHandoff; response.ID != id || response.Kind != expected {
 			t.Fatalf("response=%+v, expected id=%d and kind=%d", response, id, expected)
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// stepBytes covers what one turn of these tests writes after the last check of a limit, and the unflushed rows.
+// stepBytes covers what one iteration of these tests writes after the last check of a limit, and the unflushed rows.
 const stepBytes = 2 << 20
 
 func makeLongName(index int) string { return fmt.Sprintf("%0255d", index) }
@@ -15,20 +15,20 @@ func makeLongName(index int) string { return fmt.Sprintf("%0255d", index) }
 func TestExpiriesLeaveRoomInStalledBatch(t *testing.T) {
 	const holdCount = 10_000
 	shard := newSingleShard(t)
-	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: protocol.MaxUnits})
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: protocol.MaxUnits})
 	for index := range holdCount {
-		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: makeLongName(index), Pool: showPool, Quantity: 1, TTLMillis: 1})
-		shard.runTurns(1)
+		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: makeLongName(index), Pool: testPool, Quantity: 1, TTLMillis: 1})
+		shard.runIterations(1)
 	}
 	shard.isStalled, shard.now.WallMillis = true, 10_000
-	shard.runTurns(200)
+	shard.runIterations(200)
 	if shard.openBatchSize > maxExpiryBacklog+stepBytes || shard.allocator.GetNextDeadline() <= shard.now.Monotonic {
 		t.Fatalf("openBatchSize=%d and deadline=%v at now=%v, expected expiries to wait for the log", shard.openBatchSize, shard.allocator.GetNextDeadline(), shard.now)
 	}
 	shard.grantUnits("late", 1)
 	shard.isStalled = false
-	shard.runTurns(200)
-	if row := shard.allocator.ledger.GetPool(showPool).GetRow(); row.Allocated != 1 || row.Held != 0 {
+	shard.runIterations(200)
+	if row := shard.allocator.ledger.GetPool(testPool).GetRow(); row.Allocated != 1 || row.Held != 0 {
 		t.Errorf("row=%+v, expected allocated=1 held=0", *row)
 	}
 }
@@ -38,7 +38,7 @@ func TestPeersCannotGrowStalledBatch(t *testing.T) {
 	shard.isStalled = true
 	for index := range 50_000 {
 		shard.SendEnvelope(&protocol.Envelope{PoolNotices: []protocol.PoolNotice{{Pool: makeLongName(index), Kind: protocol.PoolNoticeDelete}}})
-		shard.runTurns(1)
+		shard.runIterations(1)
 	}
 	if shard.allocator.ledger.Flush(); shard.openBatchSize > maxPeerBacklog+stepBytes {
 		t.Errorf("openBatchSize=%d exceeds %d", shard.openBatchSize, maxPeerBacklog+stepBytes)
@@ -51,8 +51,8 @@ func TestReadsCannotQueueWithoutLimit(t *testing.T) {
 	for range 100_000 {
 		shard.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "absent"})
 	}
-	if shard.answerCounts[protocol.CodeOverloaded] == 0 {
-		t.Errorf("answerCounts=%v, expected overloaded responses", shard.answerCounts)
+	if shard.responseCounts[protocol.CodeOverloaded] == 0 {
+		t.Errorf("responseCounts=%v, expected overloaded responses", shard.responseCounts)
 	}
 }
 
@@ -60,14 +60,14 @@ func TestParkedCallsOfOnePoolLeaveRoomForOthers(t *testing.T) {
 	for _, callsPerID := range []int{1, 1000} {
 		idCount := maxParkedCalls/callsPerID + 1
 		shard := newSingleShard(t)
-		shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: int64(idCount)})
+		shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: int64(idCount)})
 		shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: "other", Quantity: 1})
 		for index := range idCount {
-			shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: showPool, Quantity: 1, TTLMillis: 1})
-			shard.runTurns(1)
+			shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: testPool, Quantity: 1, TTLMillis: 1})
+			shard.runIterations(1)
 		}
-		shard.requestLease(showPool)
-		shard.runTurns(50)
+		shard.requestLease(testPool)
+		shard.runIterations(50)
 		for index := range maxParkedCalls {
 			shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: fmt.Sprint(index / callsPerID)})
 			if index%(maxParkedCalls/4) == 0 {
@@ -75,7 +75,7 @@ func TestParkedCallsOfOnePoolLeaveRoomForOthers(t *testing.T) {
 			}
 		}
 		shard.allocator.outbox.flush(shard.now.Monotonic)
-		clear(shard.answerCounts)
+		clear(shard.responseCounts)
 
 		// The expiry that must precede this confirm finds no slot, and the grant needs none.
 		shard.now.WallMillis++
@@ -84,9 +84,9 @@ func TestParkedCallsOfOnePoolLeaveRoomForOthers(t *testing.T) {
 		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: "immediate", Pool: "other", Quantity: 1})
 		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: "parked", Pool: "other", Quantity: 1})
 		shard.allocator.outbox.flush(shard.now.Monotonic)
-		counts := shard.answerCounts
-		if counts[protocol.CodeOverloaded] != 1 || counts[protocol.CodeSoldOut] != 1 || counts[protocol.CodeOK] != 1 || shard.allocator.parkedByID["parked"] == nil {
-			t.Errorf("callsPerID=%d: answerCounts=%v, expected one each of overloaded, sold out, ok and parked", callsPerID, counts)
+		counts := shard.responseCounts
+		if counts[protocol.CodeOverloaded] != 1 || counts[protocol.CodeSoldOut] != 1 || counts[protocol.CodeOK] != 1 || shard.allocator.calls.parkedByID["parked"] == nil {
+			t.Errorf("callsPerID=%d: responseCounts=%v, expected one each of overloaded, sold out, ok and parked", callsPerID, counts)
 		}
 	}
 }

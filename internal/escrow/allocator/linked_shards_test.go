@@ -6,21 +6,24 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/lease"
 )
 
 const linkedPool = "pool"
 
 // linkedShards runs the allocators of two sites with two shards each, in steps of 1 ms.
 type linkedShards struct {
-	t          *testing.T
-	cluster    *topology.Cluster
-	now        Time
-	shards     []*linkedShard
-	deliveries map[time.Duration][]*protocol.Envelope
-	callCount  uint64
-	codes      map[uint64]protocol.Code
+	t           *testing.T
+	cluster     *topology.Cluster
+	now         Time
+	shards      []*linkedShard
+	deliveries  map[time.Duration][]*protocol.Envelope
+	callCount   uint64
+	codes       map[uint64]protocol.Code
+	replayCount int
+	// lastPool is the pool that the last response named.
+	lastPool string
 }
 
 // linkedShard is its allocator's Log, which commits in the next step, and Network.
@@ -37,6 +40,10 @@ func (shard *linkedShard) GetCommittedCount() uint64  { return shard.committedCo
 
 func (shard *linkedShard) Respond(_ topology.ShardID, caller Caller, response *protocol.Response) {
 	shard.linked.codes[caller.CallID] = response.Code
+	shard.linked.lastPool = response.Grant.Pool
+	if response.Replayed {
+		shard.linked.replayCount++
+	}
 }
 
 func (shard *linkedShard) SendEnvelope(envelope *protocol.Envelope) {
@@ -48,8 +55,11 @@ func (shard *linkedShard) SendEnvelope(envelope *protocol.Envelope) {
 }
 
 func (shard *linkedShard) execute(operation protocol.Operation, id string, quantity int64) (callID uint64) {
+	return shard.executeRequest(protocol.Request{Operation: operation, ID: id, Pool: linkedPool, Quantity: quantity})
+}
+
+func (shard *linkedShard) executeRequest(request protocol.Request) (callID uint64) {
 	shard.linked.callCount++
-	request := protocol.Request{Operation: operation, ID: id, Pool: linkedPool, Quantity: quantity}
 	shard.allocator.Execute(shard.linked.now, Caller{CallID: shard.linked.callCount}, &request)
 	return shard.linked.callCount
 }
@@ -69,7 +79,7 @@ func newLinkedShards(t *testing.T) *linkedShards {
 		shard.startAllocator(linked.cluster, shard)
 		linked.shards = append(linked.shards, shard)
 	}
-	linked.runFor(2 * lease.Duration)
+	linked.runFor(2 * timing.LeaseDuration)
 	return linked
 }
 
@@ -109,7 +119,7 @@ func TestLeaseRequestBeforeCreationKeepsLaterLeasesOutstanding(t *testing.T) {
 	origin.execute(protocol.OperationCreatePool, "", 1)
 	origin.execute(protocol.OperationGrant, "order", 1)
 	for range 15 {
-		linked.runFor(lease.Duration / 15)
+		linked.runFor(timing.LeaseDuration / 15)
 		remoteBroker.requestUnits(2)
 	}
 	releaseID := origin.execute(protocol.OperationRelease, "order", 0)
@@ -143,8 +153,8 @@ func TestInvalidationEndsDespiteSlowAcks(t *testing.T) {
 		for ; linked.codes[releaseID] != protocol.CodeOK && latency < time.Minute; latency += 4 * time.Millisecond {
 			sendRefusedRequests(4 * time.Millisecond)
 		}
-		if latency > lease.Duration {
-			t.Errorf("the release has latency=%v with ackDelay=%v, expected at most %v", latency, ackDelay, lease.Duration)
+		if latency > timing.LeaseDuration {
+			t.Errorf("the release has latency=%v with ackDelay=%v, expected at most %v", latency, ackDelay, timing.LeaseDuration)
 		}
 	}
 }

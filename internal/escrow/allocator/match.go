@@ -1,31 +1,29 @@
 package allocator
 
 import (
-	"time"
-
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/release"
 )
 
 const (
 	// maxGroupSize bounds the search. That many decrements without a match outnumber the requests anyway.
 	maxGroupSize = 64
-	// maxReservationTime is how long a request that could be refused waits for a decrement instead.
-	maxReservationTime = 350 * time.Millisecond
 )
 
 // matching is one pass over a pool's decrements and waiting grant requests.
 type matching struct {
 	*release.Matcher
-	requests []*call
+	requests []*waiter
 }
 
-func newMatching(waiters []*call, isEligible func(*call) bool) matching {
-	requests, quantities := make([]*call, 0, len(waiters)), make([]int64, 0, len(waiters))
-	for _, waiter := range waiters {
-		// Only a grant raises the shard's count by the units that it takes.
-		if waiter.request.Operation == protocol.OperationGrant && isEligible(waiter) {
+func newMatching(matchedPool *pool, isEligible func(*waiter) bool) matching {
+	requests, quantities := make([]*waiter, 0, len(matchedPool.waiters)), make([]int64, 0, len(matchedPool.waiters))
+	claimedUnits := map[*pool]int64{}
+	for _, waiter := range matchedPool.waiters {
+		// Only a grant raises the shard's count by the units that it takes, and a cart only if it has its other items.
+		if waiter.request.Operation == protocol.OperationGrant && isEligible(waiter) && (waiter.cart == nil || waiter.cart.claimOtherItems(matchedPool, claimedUnits)) {
 			requests, quantities = append(requests, waiter), append(quantities, waiter.getUnits())
 		}
 	}
@@ -34,12 +32,12 @@ func newMatching(waiters []*call, isEligible func(*call) bool) matching {
 
 // applyDecrements applies, oldest first, those that fit in the slack alone or with requests that take their units. The
 // others are tried in groups, and a full group without a match ends the search. It reports whether it applied one.
-func (allocator *Allocator) applyDecrements(pool *pool) bool {
+func (releaser *releaser) applyDecrements(pool *pool) bool {
 	decrementCount := len(pool.decrements)
 	if decrementCount == 0 {
 		return false
 	}
-	requests, minCount := newMatching(pool.waiters, func(*call) bool { return true }), allocator.getMinCount(pool)
+	requests, minCount := newMatching(pool, func(*waiter) bool { return true }), releaser.getMinCount(pool)
 	var group []*decrement
 	// An invalidation whose slack another decrement takes must go on, and no pause could end it.
 	var olderSlack, neededSlack int64
@@ -47,37 +45,61 @@ func (allocator *Allocator) applyDecrements(pool *pool) bool {
 		neededSlack += current.getNeededSlack()
 	}
 	for index, current := range pool.decrements {
+<<<<<<< HEAD
 		reservedSlack := neededSlack
 		if current.stage == stageInvalidating {
 			reservedSlack = olderSlack
 		}
 		if current.stage == stageHandedOff || current.stage == stageSearching && current.isMint() && pool.proof.AreRaisesPaused(allocator.now.Monotonic) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		if current.stage == stageHandedOff || allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+olderSlack) {
+=======
+		if current.stage == stageHandedOff || releaser.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+olderSlack) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			continue
 		}
 		if allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+reservedSlack) {
 			neededSlack -= current.getNeededSlack()
 			continue
 		}
+<<<<<<< HEAD
 		olderSlack += current.getNeededSlack()
 		if !current.isMatchable() || len(requests.requests) == 0 {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		if current.isMint() || len(requests.requests) == 0 {
+=======
+		if current.isIncrease() || len(requests.requests) == 0 {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			continue
 		}
 		if group = append(group, current); len(group) == maxGroupSize {
+<<<<<<< HEAD
 			if !allocator.applyGroup(pool, group, requests, minCount+neededSlack) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+			if !allocator.applyGroup(pool, group, requests, minCount) {
+=======
+			if !releaser.applyGroup(pool, group, requests, minCount) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 				requests = matching{}
 			}
 			group = group[:0]
 		}
 	}
 	if len(group) > 1 {
+<<<<<<< HEAD
 		allocator.applyGroup(pool, group, requests, minCount+neededSlack)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		allocator.applyGroup(pool, group, requests, minCount)
+=======
+		releaser.applyGroup(pool, group, requests, minCount)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
-	pool.dropFinishedCalls()
+	pool.dropCompletedCalls()
 	return len(pool.decrements) < decrementCount
 }
 
 // applyGroup applies all of group or none. The count ends at minCount or above, or does not fall.
-func (allocator *Allocator) applyGroup(pool *pool, group []*decrement, requests matching, minCount int64) bool {
+func (releaser *releaser) applyGroup(pool *pool, group []*decrement, requests matching, minCount int64) bool {
 	var units int64
 	for _, current := range group {
 		units += current.units
@@ -87,39 +109,56 @@ func (allocator *Allocator) applyGroup(pool *pool, group []*decrement, requests 
 		if failpoint.IsEnabled("match_leaves_units") {
 			minUnits = 1
 		}
+<<<<<<< HEAD
 		if len(requests.requests) > 0 && group[0].isMatchable() {
 			matched = requests.TakeMatch(minUnits, units+pool.getSpareUnits())
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		// Minted units are spread over the sites, so no request can be their match.
+		if len(requests.requests) > 0 && !group[0].isMint() {
+			matched = requests.TakeMatch(minUnits, units+pool.rights.Account.GetFree())
+=======
+		// The units of a limit increase are spread over the sites, so no request can be their match.
+		if len(requests.requests) > 0 && !group[0].isIncrease() {
+			matched = requests.TakeMatch(minUnits, units+pool.rights.Account.GetFree())
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 		if len(matched) == 0 {
 			return false
 		}
-		allocator.Counters.MatchedReleases += uint64(len(group))
+		releaser.Counters.MatchedReleases += uint64(len(group))
 	}
 	for _, current := range group {
+<<<<<<< HEAD
 		if current.handoff != nil {
 			allocator.applyCountOnly(pool, current)
 		} else {
 			allocator.applyDecrement(pool, current, current.call)
 		}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		allocator.applyDecrement(pool, current, current.call)
+=======
+		releaser.applyDecrement(pool, current, current.call)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	for _, index := range matched {
-		allocator.consumeUnits(pool, requests.requests[index])
+		releaser.decider.consumeUnits(pool, requests.requests[index].call)
 	}
 	return true
 }
 
 // reserveWaiters chooses the requests that wait for a decrement instead of being refused. An invalidation then needs
 // to cover only the other units, and so stops fewer refusals.
-func (allocator *Allocator) reserveWaiters(pool *pool) {
+func (releaser *releaser) reserveWaiters(pool *pool) {
 	if pool.neededSlack = 0; len(pool.decrements) == 0 {
 		return
 	}
-	now := allocator.now.Monotonic
-	requests := newMatching(pool.waiters, func(waiter *call) bool {
+	now := releaser.now.Monotonic
+	requests := newMatching(pool, func(waiter *waiter) bool {
 		wasReserved := waiter.isReserved
 		waiter.isReserved = false
-		return now-waiter.arrivedAt < maxReservationTime && (wasReserved || pool.proof.ProvesSoldOut(now, waiter.arrivedAt, waiter.getUnits()))
+		return now-waiter.arrivedAt < timing.MaxReservationTime && (wasReserved || pool.proof.ProvesSoldOut(now, waiter.arrivedAt, waiter.getUnits()))
 	})
+	itemCount := 0
 	for _, current := range pool.decrements {
 		if current.uncoveredUnits = current.units; current.isCombining {
 			reserved, units := requests.TakeOldest(current.units, current.units)
@@ -128,8 +167,21 @@ func (allocator *Allocator) reserveWaiters(pool *pool) {
 			}
 			current.uncoveredUnits -= units
 		}
+<<<<<<< HEAD
 		pool.neededSlack += current.getNeededSlack()
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		if current.stage == stageInvalidating {
+			pool.neededSlack += current.uncoveredUnits
+		}
+=======
+		if current.stage == stageInvalidating {
+			if pool.neededSlack += current.uncoveredUnits; current.isCartItem() {
+				itemCount++
+			}
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
+	pool.planBulkRelease(now, itemCount)
 }
 
 // expectRelease keeps the requests that a redirected release will match from being refused.
@@ -137,7 +189,8 @@ func (pool *pool) expectRelease(units int64) {
 	if units <= 0 {
 		return
 	}
-	requests := newMatching(pool.waiters, func(waiter *call) bool { return !waiter.expectsRelease })
+	pool.dropCompletedWaiters()
+	requests := newMatching(pool, func(waiter *waiter) bool { return !waiter.expectsRelease })
 	for _, index := range requests.TakeMatch(units, units) {
 		requests.requests[index].expectsRelease = true
 	}

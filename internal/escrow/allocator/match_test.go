@@ -15,23 +15,23 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
-const showPool = "show"
+const testPool = "show"
 
 // singleShard is a cluster of one shard. It is its allocator's Log, which commits at once unless
 // isStalled is set, and Network.
 type singleShard struct {
-	t             testing.TB
-	allocator     *Allocator
-	now           Time
-	rows          *rowtable.Table
-	records       map[string][]byte
-	openBatchSize int
-	term          uint64
-	batchCount    uint64
-	isStalled     bool
-	envelopes     []*protocol.Envelope
-	callCount     uint64
-	answerCounts  map[protocol.Code]int
+	t              testing.TB
+	allocator      *Allocator
+	now            Time
+	rows           *rowtable.Table
+	records        map[string][]byte
+	openBatchSize  int
+	term           uint64
+	batchCount     uint64
+	isStalled      bool
+	envelopes      []*protocol.Envelope
+	callCount      uint64
+	responseCounts map[protocol.Code]int
 }
 
 func (shard *singleShard) PutRow(key string, value []byte) {
@@ -48,6 +48,7 @@ func (shard *singleShard) GetRows() *rowtable.Table                       { retu
 func (*singleShard) GetShard() topology.ShardID                           { return 0 }
 func (shard *singleShard) GetTerm() uint64                                { return shard.term }
 func (shard *singleShard) GetOpenBatchSize() int                          { return shard.openBatchSize }
+<<<<<<< HEAD
 func (shard *singleShard) CanPropose(time.Duration) bool                  { return !shard.isStalled }
 func (*singleShard) GetLeaderTerm(topology.ShardID) uint64                { return 1 }
 func (shard *singleShard) GetProposedCount() uint64                       { return shard.batchCount }
@@ -55,6 +56,27 @@ func (shard *singleShard) GetCommittedCount() uint64                      { retu
 func (*singleShard) IsReachable(topology.ShardID) bool                    { return true }
 func (*singleShard) HasResponded(topology.ShardID) bool                   { return true }
 func (*singleShard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (shard *singleShard) GetRows() *rowtable.Table                { return shard.rows }
+func (*singleShard) GetShard() topology.ShardID                    { return 0 }
+func (shard *singleShard) GetTerm() uint64                         { return shard.term }
+func (shard *singleShard) GetOpenBatchSize() int                   { return shard.openBatchSize }
+func (shard *singleShard) CanPropose(time.Duration) bool           { return !shard.isStalled }
+func (*singleShard) GetLeaderTerm(topology.ShardID) uint64         { return 1 }
+func (shard *singleShard) GetProposedCount() uint64                { return shard.batchCount }
+func (shard *singleShard) GetCommittedCount() uint64               { return shard.batchCount }
+func (*singleShard) IsReachable(topology.ShardID) bool             { return true }
+func (*singleShard) IsSuspected(topology.ShardID) bool             { return false }
+func (*singleShard) FindServingShard(int) (topology.ShardID, bool) { return 0, false }
+func (*singleShard) ProbeShard(topology.ShardID)                   {}
+=======
+func (shard *singleShard) CanPropose() bool                               { return !shard.isStalled }
+func (*singleShard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
+func (*singleShard) GetLeaderTerm(topology.ShardID) uint64                { return 1 }
+func (shard *singleShard) GetProposedCount() uint64                       { return shard.batchCount }
+func (shard *singleShard) GetCommittedCount() uint64                      { return shard.batchCount }
+func (*singleShard) IsReachable(topology.ShardID) bool                    { return true }
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (*singleShard) IsSuspected(topology.ShardID) bool                    { return false }
 func (*singleShard) FindServingShard(int) (topology.ShardID, bool)        { return 0, false }
 func (*singleShard) ProbeShard(topology.ShardID)                          {}
@@ -75,7 +97,7 @@ func (shard *singleShard) GetRecord(key string) (value []byte, found bool, err e
 }
 
 func (shard *singleShard) Respond(_ topology.ShardID, _ Caller, response *protocol.Response) {
-	shard.answerCounts[response.Code]++
+	shard.responseCounts[response.Code]++
 }
 
 func (*singleShard) ReportParked(topology.ShardID, Caller, string) {}
@@ -90,11 +112,11 @@ func (shard *singleShard) execute(request protocol.Request) {
 }
 
 func (shard *singleShard) grantUnits(id string, quantity int64) {
-	shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: showPool, Quantity: quantity})
+	shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: testPool, Quantity: quantity})
 }
 
-func (shard *singleShard) runTurns(turnCount int) {
-	for range turnCount {
+func (shard *singleShard) runIterations(iterationCount int) {
+	for range iterationCount {
 		shard.now.Monotonic += time.Millisecond
 		envelopes := shard.envelopes
 		shard.envelopes = nil
@@ -115,12 +137,12 @@ func (shard *singleShard) requestLease(pool string) {
 	shard.allocator.Receive(shard.now, &protocol.Envelope{From: 1, Term: 1, Incarnation: 1, LeaseRequests: []protocol.LeaseRequest{request}})
 }
 
-// burst is a number of releases and of buyers that reach a sold-out pool in one turn.
+// burst is a number of releases and of grant requests that reach a sold-out pool in one iteration.
 type burst struct {
 	name string
-	// freeUnits is what the pool has left. Each buyer needs more.
-	freeUnits                      int64
-	getReleaseUnits, getBuyerUnits func(index int) int64
+	// freeUnits is what the pool has left. Each request needs more.
+	freeUnits                        int64
+	getReleaseUnits, getRequestUnits func(index int) int64
 }
 
 func repeatUnits(units ...int64) func(int) int64 {
@@ -136,13 +158,13 @@ var bursts = []burst{
 }
 
 func makeEmptyShard(t testing.TB) singleShard {
-	return singleShard{t: t, rows: rowtable.New(ledger.RankRow), records: map[string][]byte{}, answerCounts: map[protocol.Code]int{}}
+	return singleShard{t: t, rows: rowtable.New(ledger.RankRow), records: map[string][]byte{}, responseCounts: map[protocol.Code]int{}}
 }
 
 func newSingleShard(t testing.TB) *singleShard {
 	shard := new(makeEmptyShard(t))
 	shard.startLeader()
-	shard.runTurns(1)
+	shard.runIterations(1)
 	return shard
 }
 
@@ -167,34 +189,34 @@ func (shard *singleShard) startAllocator(cluster *topology.Cluster, host interfa
 	}
 }
 
-// measureBurst returns the time taken to park callCount releases and buyers, and to match them.
+// measureBurst returns the time taken to park callCount releases and grant requests, and to match them.
 func measureBurst(t testing.TB, burst burst, callCount int) (parkTime, matchTime time.Duration) {
 	shard := newSingleShard(t)
 	limit := burst.freeUnits
 	for index := range callCount {
 		limit += burst.getReleaseUnits(index)
 	}
-	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: limit})
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: limit})
 	for index := range callCount {
-		shard.grantUnits(fmt.Sprint("seller-", index), burst.getReleaseUnits(index))
+		shard.grantUnits(fmt.Sprint("grant-", index), burst.getReleaseUnits(index))
 	}
-	shard.requestLease(showPool)
-	shard.runTurns(50)
-	clear(shard.answerCounts)
+	shard.requestLease(testPool)
+	shard.runIterations(50)
+	clear(shard.responseCounts)
 
 	start := time.Now()
 	for index := range callCount {
-		shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: fmt.Sprint("seller-", index)})
-		shard.grantUnits(fmt.Sprint("buyer-", index), burst.getBuyerUnits(index))
+		shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: fmt.Sprint("grant-", index)})
+		shard.grantUnits(fmt.Sprint("request-", index), burst.getRequestUnits(index))
 	}
 	parkTime = time.Since(start)
-	if parkedCount := shard.allocator.slots.calls.GetTotalCount(); parkedCount != 2*callCount {
+	if parkedCount := shard.allocator.calls.slots.calls.GetTotalCount(); parkedCount != 2*callCount {
 		t.Fatalf("parkedCount=%d, expected %d", parkedCount, 2*callCount)
 	}
-	shard.runTurns(1)
+	shard.runIterations(1)
 	matchTime = time.Since(start) - parkTime
-	if waitingCount := len(shard.allocator.pools[showPool].decrements); waitingCount > callCount/4 {
-		t.Fatalf("waitingCount=%d releases and answerCounts=%v after one turn", waitingCount, shard.answerCounts)
+	if waitingCount := len(shard.allocator.pools.byName[testPool].decrements); waitingCount > callCount/4 {
+		t.Fatalf("waitingCount=%d releases and responseCounts=%v after one iteration", waitingCount, shard.responseCounts)
 	}
 	return parkTime, matchTime
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-type answer struct {
+type pendingResponse struct {
 	caller   Caller
 	response protocol.Response
 }
@@ -20,7 +20,7 @@ type output struct {
 	batchCount uint64
 	// proposedAt is no later than the proposal of that batch.
 	proposedAt time.Duration
-	answers    []answer
+	responses  []pendingResponse
 	envelopes  []*protocol.Envelope
 }
 
@@ -31,15 +31,15 @@ type outbox struct {
 	protocol.FailureDetector
 	ledger *ledger.Ledger
 
-	immediate   envelopeSet
-	durable     envelopeSet
-	openAnswers []answer
-	// openItemCount counts openAnswers and the messages in durable.
+	immediate     envelopeSet
+	durable       envelopeSet
+	openResponses []pendingResponse
+	// openItemCount counts openResponses and the messages in durable.
 	openItemCount int
 	// needsNewEntry makes the open output wait for a batch even if nothing was written.
-	needsNewEntry bool
-	sealed        []output
-	spareAnswers  [][]answer
+	needsNewEntry  bool
+	sealed         []output
+	spareResponses [][]pendingResponse
 	// These are the output.proposedAt of the last proposed batch, and of the last emitted one.
 	lastProposedAt, emittedProposedAt time.Duration
 }
@@ -111,8 +111,8 @@ func (outbox *outbox) GetConfirmationTime() time.Duration {
 	return proposedAt
 }
 
-func (outbox *outbox) addAnswer(caller Caller, response *protocol.Response) {
-	outbox.openAnswers = append(outbox.openAnswers, answer{caller, *response})
+func (outbox *outbox) addResponse(caller Caller, response *protocol.Response) {
+	outbox.openResponses = append(outbox.openResponses, pendingResponse{caller, *response})
 	outbox.openItemCount++
 	// A retryable code claims nothing. During a cut, retries would otherwise fill the log.
 	if !response.Code.IsRetryable() {
@@ -126,20 +126,20 @@ func (outbox *outbox) needsBatch() bool {
 
 func (outbox *outbox) flush(now time.Duration) {
 	if failpoint.IsEnabled("response_before_commit") {
-		for _, open := range outbox.openAnswers {
+		for _, open := range outbox.openResponses {
 			outbox.Network.Respond(outbox.Log.GetShard(), open.caller, &open.response)
 		}
-		outbox.openAnswers = nil
+		outbox.openResponses = nil
 	}
 	outbox.sendEnvelopes(outbox.immediate.takeEnvelopes())
 	needsBatch := outbox.needsBatch()
 	switch {
-	case needsBatch && outbox.Log.CanPropose(now):
+	case needsBatch && outbox.Log.CanPropose():
 		outbox.ledger.Flush()
 		outbox.Log.Propose()
 		outbox.needsNewEntry, outbox.lastProposedAt = false, now
 		outbox.sealOpenOutput()
-	case !needsBatch && len(outbox.durable.envelopes)+len(outbox.openAnswers) > 0:
+	case !needsBatch && len(outbox.durable.envelopes)+len(outbox.openResponses) > 0:
 		outbox.sealOpenOutput()
 	case outbox.ledger.CountUnflushedPools() >= maxUnflushedPools:
 		outbox.ledger.Flush()
@@ -148,10 +148,10 @@ func (outbox *outbox) flush(now time.Duration) {
 }
 
 func (outbox *outbox) sealOpenOutput() {
-	outbox.sealed = append(outbox.sealed, output{outbox.Log.GetProposedCount(), outbox.lastProposedAt, outbox.openAnswers, outbox.durable.takeEnvelopes()})
-	outbox.openAnswers, outbox.openItemCount = nil, 0
-	if lastIndex := len(outbox.spareAnswers) - 1; lastIndex >= 0 {
-		outbox.openAnswers, outbox.spareAnswers = outbox.spareAnswers[lastIndex], outbox.spareAnswers[:lastIndex]
+	outbox.sealed = append(outbox.sealed, output{outbox.Log.GetProposedCount(), outbox.lastProposedAt, outbox.openResponses, outbox.durable.takeEnvelopes()})
+	outbox.openResponses, outbox.openItemCount = nil, 0
+	if lastIndex := len(outbox.spareResponses) - 1; lastIndex >= 0 {
+		outbox.openResponses, outbox.spareResponses = outbox.spareResponses[lastIndex], outbox.spareResponses[:lastIndex]
 	}
 }
 
@@ -161,13 +161,13 @@ func (outbox *outbox) emitCommitted() {
 		if output.batchCount > outbox.Log.GetCommittedCount() {
 			break
 		}
-		for index := range output.answers {
-			outbox.Network.Respond(shard, output.answers[index].caller, &output.answers[index].response)
+		for index := range output.responses {
+			outbox.Network.Respond(shard, output.responses[index].caller, &output.responses[index].response)
 		}
 		outbox.sendEnvelopes(output.envelopes)
-		if cap(output.answers) > 0 {
-			clear(output.answers)
-			outbox.spareAnswers = append(outbox.spareAnswers, output.answers[:0])
+		if cap(output.responses) > 0 {
+			clear(output.responses)
+			outbox.spareResponses = append(outbox.spareResponses, output.responses[:0])
 		}
 		outbox.emittedProposedAt = output.proposedAt
 		emittedCount++
@@ -186,9 +186,9 @@ func (outbox *outbox) sendEnvelopes(envelopes []*protocol.Envelope) {
 func (outbox *outbox) redirectAll() {
 	outbox.sealOpenOutput()
 	for _, output := range outbox.sealed {
-		for index := range output.answers {
+		for index := range output.responses {
 			failpoint.Count("uncommitted_response_dropped")
-			outbox.Network.Respond(outbox.Log.GetShard(), output.answers[index].caller, nil)
+			outbox.Network.Respond(outbox.Log.GetShard(), output.responses[index].caller, nil)
 		}
 	}
 	outbox.sealed = nil

@@ -2,7 +2,6 @@ package allocator
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
@@ -20,6 +19,18 @@ const (
 	// parkingReportDelay is below the latency at which a router would mistake the wait for a queue.
 	parkingReportDelay = 50 * time.Millisecond
 )
+
+// callTable holds the calls that wait. A running call completes at once, is parked until a pool can serve it, or is blocked
+// behind a parked call. A blocked call is resumed, and runs again, when that call completes.
+type callTable struct {
+	*leader
+	// parkedByID holds the call that currently has each id to itself.
+	parkedByID   map[string]*call
+	slots        parkingSlots
+	resumedCalls []*call
+	// unreportedCalls took a slot less than parkingReportDelay ago, oldest first.
+	unreportedCalls []*call
+}
 
 // parkingSlots limits the waiting calls by their source. Expiries must leave room for the requests that they are
 // matched with. Handoffs from other shards must not compete with releases that wait for those shards.
@@ -42,48 +53,40 @@ func (slots *parkingSlots) selectTable(current *call) *quota.Table[*pool] {
 	}
 }
 
-// listOwners returns the pools that have waiting calls, sorted by name.
-func (slots *parkingSlots) listOwners() (owners []*pool) {
-	for _, table := range []*quota.Table[*pool]{slots.calls, slots.expiries, slots.handoffs} {
-		owners = slices.AppendSeq(owners, table.RangeOwners())
-	}
-	slices.SortFunc(owners, func(left, right *pool) int { return strings.Compare(left.name, right.name) })
-	return slices.Compact(owners)
-}
-
-func (allocator *Allocator) canPark(pool *pool, current *call) bool {
-	return allocator.slots.selectTable(current).HasRoom(pool)
+func (calls *callTable) canPark(pool *pool, current *call) bool {
+	return calls.slots.selectTable(current).HasRoom(pool)
 }
 
 // parkCall returns a heap copy of a call that must wait. Until it finishes, it alone acts on its id. If the pool
 // has no slot left, it rejects the call and returns nil.
-func (allocator *Allocator) parkCall(pool *pool, current *call) *call {
+func (calls *callTable) parkCall(pool *pool, current *call) *call {
 	if current.isParked {
-		allocator.unparkCall(current)
-	} else if !allocator.canPark(pool, current) {
-		allocator.rejectCall(pool, current)
+		calls.unparkCall(current)
+	} else if !calls.canPark(pool, current) {
+		calls.rejectCall(pool, current)
 		return nil
 	}
-	return allocator.parkWithoutLimit(pool, current)
+	return calls.parkWithoutLimit(pool, current)
 }
 
-func (allocator *Allocator) parkWithoutLimit(pool *pool, current *call) *call {
-	parked := allocator.takeSlot(pool, current)
+func (calls *callTable) parkWithoutLimit(pool *pool, current *call) *call {
+	parked := calls.takeSlot(pool, current)
 	parked.isParked = true
 	if parked.request.ID != "" {
-		allocator.parkedByID[parked.request.ID] = parked
+		calls.parkedByID[parked.request.ID] = parked
 	}
 	return parked
 }
 
 // rejectCall leaves a call to be repeated: by its client, by the home shard of a handoff, or by resumeExpiries.
-func (allocator *Allocator) rejectCall(pool *pool, current *call) {
+func (calls *callTable) rejectCall(pool *pool, current *call) {
 	if current.isRejected = true; current.isScheduledExpiry() {
 		pool.deferredExpiries = append(pool.deferredExpiries, current.request.ID)
 	}
-	allocator.completeWithCode(current, protocol.CodeOverloaded)
+	calls.completeWithCode(current, protocol.CodeOverloaded)
 }
 
+<<<<<<< HEAD
 // holdsExcessSlot reports whether a call that can wait for a whole outage should return its slot. Shares become equal
 // only where slots turn over.
 func (allocator *Allocator) holdsExcessSlot(pool *pool, parked *call) bool {
@@ -91,80 +94,89 @@ func (allocator *Allocator) holdsExcessSlot(pool *pool, parked *call) bool {
 }
 
 func (allocator *Allocator) unparkCall(parked *call) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (allocator *Allocator) unparkCall(parked *call) {
+=======
+func (calls *callTable) unparkCall(parked *call) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	parked.isParked = false
-	delete(allocator.parkedByID, parked.request.ID)
-	allocator.releaseSlot(parked)
+	delete(calls.parkedByID, parked.request.ID)
+	calls.releaseSlot(parked)
+	calls.pools.touchCart(parked.cart)
 	for _, blocked := range parked.blockedCalls {
-		allocator.releaseSlot(blocked)
+		calls.releaseSlot(blocked)
 	}
-	allocator.resumedCalls = append(allocator.resumedCalls, parked.blockedCalls...)
+	calls.resumedCalls = append(calls.resumedCalls, parked.blockedCalls...)
 }
 
 // takeSlot returns a heap copy of a call, which holds a slot of the pool.
-func (allocator *Allocator) takeSlot(pool *pool, current *call) *call {
+func (calls *callTable) takeSlot(pool *pool, current *call) *call {
 	waiting := new(*current)
 	waiting.slotOwner = pool
-	allocator.slots.selectTable(waiting).TakeSlot(pool)
+	calls.slots.selectTable(waiting).TakeSlot(pool)
 	if !waiting.isInternal {
-		allocator.unreportedCalls = append(allocator.unreportedCalls, waiting)
+		calls.unreportedCalls = append(calls.unreportedCalls, waiting)
 	}
 	return waiting
 }
 
-func (allocator *Allocator) releaseSlot(waiting *call) {
-	allocator.slots.selectTable(waiting).ReleaseSlot(waiting.slotOwner)
+func (calls *callTable) releaseSlot(waiting *call) {
+	calls.slots.selectTable(waiting).ReleaseSlot(waiting.slotOwner)
 	waiting.slotOwner = nil
 }
 
 // addBlockedCall queues a call until owner has finished. The only internal one is the one expiry of the id.
-func (allocator *Allocator) addBlockedCall(owner, current *call) {
-	if !current.isInternal && (len(owner.blockedCalls) >= maxBlockedCalls || !allocator.canPark(owner.slotOwner, current)) {
-		allocator.rejectCall(owner.slotOwner, current)
+func (calls *callTable) addBlockedCall(owner, current *call) {
+	if !current.isInternal && (len(owner.blockedCalls) >= maxBlockedCalls || !calls.canPark(owner.slotOwner, current)) {
+		calls.rejectCall(owner.slotOwner, current)
 		return
 	}
-	owner.blockedCalls = append(owner.blockedCalls, allocator.takeSlot(owner.slotOwner, current))
+	owner.blockedCalls = append(owner.blockedCalls, calls.takeSlot(owner.slotOwner, current))
 }
 
-// timeOutBlockedCalls answers the calls blocked by one that has no timeout of its own.
-func (allocator *Allocator) timeOutBlockedCalls(owner *call, timeout time.Duration, code protocol.Code) {
+// timeOutBlockedCalls responds to the calls blocked by one that has no timeout of its own.
+func (calls *callTable) timeOutBlockedCalls(owner *call, timeout time.Duration, code protocol.Code) {
 	owner.blockedCalls = slices.DeleteFunc(owner.blockedCalls, func(blocked *call) bool {
-		isStale := !blocked.isInternal && allocator.now.Monotonic-blocked.arrivedAt >= timeout
+		isStale := !blocked.isInternal && calls.now.Monotonic-blocked.arrivedAt >= timeout
 		if isStale {
-			allocator.releaseSlot(blocked)
-			allocator.completeWithCode(blocked, code)
+			calls.releaseSlot(blocked)
+			calls.completeWithCode(blocked, code)
 		}
 		return isStale
 	})
 }
 
 // reportParkedCalls tells routers which pools their slow calls wait for. The timers of those pools drive it.
-func (allocator *Allocator) reportParkedCalls() {
-	for len(allocator.unreportedCalls) > 0 {
-		if oldest := allocator.unreportedCalls[0]; oldest.slotOwner != nil {
-			if allocator.now.Monotonic-oldest.arrivedAt < parkingReportDelay {
+func (calls *callTable) reportParkedCalls() {
+	for len(calls.unreportedCalls) > 0 {
+		if oldest := calls.unreportedCalls[0]; oldest.slotOwner != nil {
+			if calls.now.Monotonic-oldest.arrivedAt < parkingReportDelay {
 				return
 			}
-			allocator.Network.ReportParked(allocator.shard, oldest.caller, oldest.slotOwner.name)
+			calls.Network.ReportParked(calls.shard, oldest.caller, oldest.slotOwner.name)
 		}
-		allocator.unreportedCalls[0] = nil
-		allocator.unreportedCalls = allocator.unreportedCalls[1:]
+		calls.unreportedCalls[0] = nil
+		calls.unreportedCalls = calls.unreportedCalls[1:]
 	}
 }
 
 // redirectParkedCalls sends every waiting call to the next leader.
-func (allocator *Allocator) redirectParkedCalls() {
-	calls := allocator.resumedCalls
-	for _, pool := range allocator.slots.listOwners() {
+func (calls *callTable) redirectParkedCalls() {
+	waiting := calls.resumedCalls
+	for _, pool := range calls.pools.listBusyPools() {
 		for _, parked := range pool.takeParkedCalls() {
-			calls = append(append(calls, parked), parked.blockedCalls...)
+			if parked.isParked { // A cart is listed in each of its pools.
+				parked.isParked = false
+				waiting = append(append(waiting, parked), parked.blockedCalls...)
+			}
 		}
 	}
-	for _, abandoned := range calls {
+	for _, abandoned := range waiting {
 		if !abandoned.isInternal {
 			failpoint.Count("parked_call_redirected")
-			allocator.Network.Respond(allocator.shard, abandoned.caller, nil)
+			calls.Network.Respond(calls.shard, abandoned.caller, nil)
 		}
 	}
-	allocator.resumedCalls, allocator.unreportedCalls, allocator.slots = nil, nil, newParkingSlots()
-	clear(allocator.parkedByID)
+	calls.resumedCalls, calls.unreportedCalls, calls.slots = nil, nil, newParkingSlots()
+	clear(calls.parkedByID)
 }

@@ -1,36 +1,28 @@
 package allocator
 
-import "github.com/escrowd/escrowd/internal/cluster/protocol"
+import (
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
 
 // Both ends of "Raises" in spec/adjustments.md. The caller's router sends the steps.
 
-func (current *call) isRaise() bool {
-	return current.request.Operation == protocol.OperationAdjust && current.request.Quantity > 0
-}
-
-// claimID reserves an unused id for a raise.
-func (allocator *Allocator) claimID(current *call) {
-	record := current.newRecord()
-	record.Outcome = protocol.OutcomeGranted
-	allocator.ledger.PutRecord(current.request.ID, &record)
-	allocator.finishClaim(current)
-}
-
-func (allocator *Allocator) finishClaim(current *call) {
-	if claim, err := allocator.ledger.GetClaim(current.request.ID); !allocator.failOn(err) {
-		allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Claim: claim})
-	}
+// limitRaiser runs the steps of a raise that follow its claim.
+type limitRaiser struct {
+	*leader
+	decider  *decider
+	releaser *releaser
 }
 
 // executeUnclaim frees the id of a raise that the origin has rejected.
-func (allocator *Allocator) executeUnclaim(current *call) {
+func (raiser *limitRaiser) executeUnclaim(current *call) {
 	id, query := current.request.ID, current.request.Query
-	claim, err := allocator.ledger.GetClaim(id)
-	if allocator.failOn(err) {
+	claim, err := raiser.ledger.GetClaim(id)
+	if raiser.recordError(err) {
 		return
 	}
 	if claim == query.Claim {
-		allocator.ledger.Unclaim(id, claim)
+		raiser.ledger.Unclaim(id, claim)
 	}
 	if isRevocable(query.Rejection) {
 		allocator.ledger.SaveRefusal(&protocol.Request{
@@ -38,65 +30,75 @@ func (allocator *Allocator) executeUnclaim(current *call) {
 		}, query.Rejection)
 	}
 	// A late copy of the first step must not claim the id again.
-	allocator.ledger.SaveAnswer(Caller{Node: current.caller.Node, CallID: query.ClaimCallID}, protocol.CodeIDConflict)
-	allocator.completeWithCode(current, protocol.CodeOK)
+	raiser.ledger.SaveResult(Caller{Node: current.caller.Node, CallID: query.ClaimCallID}, ledger.Result{Code: protocol.CodeIDConflict})
+	raiser.calls.completeWithCode(current, protocol.CodeOK)
 }
 
-// executeMint decides a claim at the pool's origin.
-func (allocator *Allocator) executeMint(current *call) {
+// executeIncrease decides a claim at the pool's origin.
+func (raiser *limitRaiser) executeIncrease(current *call) {
 	request := &current.request
-	isMinted, isDecided, err := allocator.ledger.GetMintDecision(request.ID, request.Query.Claim)
-	if allocator.failOn(err) {
+	isApplied, isDecided, err := raiser.ledger.GetIncreaseDecision(request.ID, request.Query.Claim)
+	if raiser.recordError(err) {
 		return
 	}
-	pool := allocator.touchPool(request.Pool)
+	pool := raiser.pools.touchPool(request.Pool)
 	switch account := pool.rights.Account; {
+<<<<<<< HEAD
 	case isMinted && account.IsDeleted():
 		allocator.completeWithCode(current, protocol.CodePoolDeleted)
 	case isMinted:
 		allocator.finishMint(current, true)
 	case isDecided: // An earlier disk format rejected the claim without saving the refusal.
 		allocator.completeWithCode(current, protocol.CodeCancelled)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	case isMinted && account.IsDeleted():
+		allocator.completeWithCode(current, protocol.CodePoolDeleted)
+	case isMinted:
+		allocator.finishMint(current, true)
+=======
+	case isApplied && account.IsDeleted():
+		raiser.calls.completeWithCode(current, protocol.CodePoolDeleted)
+	case isApplied:
+		raiser.decider.completeIncrease(current, true)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	case account == nil || account.IsDeleted():
-		allocator.rejectMint(current, protocol.CodePoolNotFound)
+		raiser.rejectIncrease(current, protocol.CodePoolNotFound)
 	case pool.getMinLimit(current)+request.Quantity > protocol.MaxUnits:
-		allocator.rejectMint(current, protocol.CodeLimitTooLarge)
+		raiser.rejectIncrease(current, protocol.CodeLimitTooLarge)
 	case account.GetKnownLimit()+request.Quantity > protocol.MaxUnits:
+<<<<<<< HEAD
 		allocator.awaitBurnPoll(pool, current)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		allocator.awaitBurnPoll(pool, current)
+	case isDecided:
+		allocator.completeWithCode(current, protocol.CodeCancelled)
+=======
+		raiser.awaitDecreasePoll(pool, current)
+	case isDecided:
+		raiser.calls.completeWithCode(current, protocol.CodeCancelled)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	default:
-		allocator.reserveMint(pool, current)
+		raiser.reserveIncrease(pool, current)
 	}
 }
 
-func (allocator *Allocator) rejectMint(current *call, code protocol.Code) {
-	allocator.ledger.RejectMint(current.request.ID, current.request.Query.Claim)
-	allocator.completeWithCode(current, code)
+func (raiser *limitRaiser) rejectIncrease(current *call, code protocol.Code) {
+	raiser.ledger.RejectIncrease(current.request.ID, current.request.Query.Claim)
+	raiser.calls.completeWithCode(current, code)
 }
 
-// reserveMint starts a raise if the limit has room for it and for every waiting raise, so that their
+// reserveIncrease starts a raise if the limit has room for it and for every waiting raise, so that their
 // sum cannot overflow a floor. Otherwise it runs again when one of those has finished.
-func (allocator *Allocator) reserveMint(pool *pool, current *call) {
+func (raiser *limitRaiser) reserveIncrease(pool *pool, current *call) {
 	limit := pool.rights.Account.GetKnownLimit() + current.request.Quantity
 	for _, waiting := range pool.decrements {
-		if !waiting.isMint() {
+		if !waiting.isIncrease() {
 			continue
 		}
 		if limit += waiting.units; limit > protocol.MaxUnits {
-			allocator.addBlockedCall(waiting.call, current)
+			raiser.calls.addBlockedCall(waiting.call, current)
 			return
 		}
 	}
-	allocator.startDecrement(pool, &decrement{units: current.request.Quantity}, current)
-}
-
-func (allocator *Allocator) applyMint(pool *pool, current *call) {
-	request := &current.request
-	pool.rights.Mint(request.ID, request.Query.Claim, request.Quantity)
-	allocator.finishMint(current, false)
-}
-
-func (allocator *Allocator) finishMint(current *call, isReplay bool) {
-	record := current.newRecord()
-	record.Outcome = protocol.OutcomeGranted
-	allocator.finishDecision(current, &record, isReplay)
+	raiser.releaser.startDecrement(pool, &decrement{units: current.request.Quantity}, current)
 }

@@ -22,9 +22,9 @@ func TestIDIsNotGrantedAfterItsCancelConflictedWithARaise(t *testing.T) {
 func TestLateCopiesLeaveUnclaimedIDUnused(t *testing.T) {
 	const id = "shared"
 	shard := newSingleShard(t)
-	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 10})
-	raise := protocol.Request{Operation: protocol.OperationAdjust, ID: id, Pool: showPool, Quantity: protocol.MaxUnits}
-	grant := protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: showPool, Quantity: 1}
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: 10})
+	raise := protocol.Request{Operation: protocol.OperationAdjust, ID: id, Pool: testPool, Quantity: protocol.MaxUnits}
+	grant := protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: testPool, Quantity: 1}
 	raiseCaller, grantCaller := Caller{CallID: 100}, Caller{CallID: 101}
 	shard.allocator.Execute(shard.now, raiseCaller, &raise)
 	shard.allocator.Execute(shard.now, grantCaller, &grant)

@@ -1,27 +1,45 @@
 package allocator
 
 import (
+	"cmp"
+	"strings"
+	"time"
+
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-// Pages are small enough that building one does not delay buyers.
+// Pages are small enough that building one does not delay grant requests.
 const (
 	poolsPerPage  = 1000
 	grantsPerPage = 256
+	// grantPageTimeout ends a page that waits for the disk before its router repeats the request.
+	grantPageTimeout = 100 * time.Millisecond
 )
 
-func (allocator *Allocator) executeReadPools(current *call) {
+// reporter serves the pages of reads that span shards.
+type reporter struct {
+	*leader
+	// activePools includes every pool that has had a recent attempt.
+	activePools []*pool
+}
+
+func (reporter *reporter) executeReadPools(current *call) {
 	query, report := current.request.Query, &protocol.Report{}
 	var accounts []*ledger.Pool
 	for _, name := range query.Pools {
-		if account := allocator.ledger.GetPool(name); account != nil {
+		if account := reporter.ledger.GetPool(name); account != nil {
 			accounts = append(accounts, account)
 		}
 	}
-	if len(query.Pools) == 0 {
-		for account := range allocator.ledger.RangePools(query.Cursor) {
-			if len(accounts) == poolsPerPage {
+	if query.SelectsBusiest {
+		accounts = reporter.listBusiestAccounts(query.Cursor)
+	} else if len(query.Pools) == 0 {
+		for account := range reporter.ledger.RangePools(max(query.Cursor, query.Prefix)) {
+			if !strings.HasPrefix(account.Name, query.Prefix) {
+				break
+			}
+			if len(accounts) == min(cmp.Or(query.PageSize, poolsPerPage), poolsPerPage) {
 				report.NextCursor = account.Name
 				break
 			}
@@ -30,34 +48,54 @@ func (allocator *Allocator) executeReadPools(current *call) {
 	}
 	report.Pools = make([]protocol.PoolCounters, len(accounts))
 	for index, account := range accounts {
+<<<<<<< HEAD
 		counters := account.GetCounters(query.IncludeLinks)
 		counters.KnownLimit = account.DescribeLimit(allocator.shard)
 		counters.HasRecentCredit = allocator.now.Monotonic-max(account.CreditedAt, allocator.termStartedAt) < protocol.RecentCreditInterval
 		counters.HadDetachedHandoff = counters.HasDetachedHandoff ||
 			account.GetRow().DetachedCount > 0 && allocator.now.Monotonic-max(account.SettledAt, allocator.termStartedAt) < protocol.RecentCreditInterval
 		report.Pools[index] = counters
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		report.Pools[index] = account.GetCounters(query.IncludeLinks)
+=======
+		report.Pools[index] = account.GetCounters(query.IncludeLinks)
+		if pool := reporter.pools.byName[account.Name]; pool != nil {
+			report.Pools[index].AttemptRate = float32(pool.rights.GetAttemptRate(reporter.now.Monotonic))
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
-	allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
+	reporter.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
 }
 
 // executeListGrants walks the pool's list of granted ids from the newest. Its cost depends on the
 // pool alone, however many other outcomes the shard stores.
-func (allocator *Allocator) executeListGrants(current *call) {
-	report := &protocol.Report{NextCursor: current.request.Query.Cursor}
-	if account := allocator.ledger.GetPool(current.request.Pool); account != nil && report.NextCursor == "" {
+func (reporter *reporter) executeListGrants(current *call) {
+	report, isLoaded := cmp.Or(current.partialPage, &protocol.Report{NextCursor: current.request.Query.Cursor}), current.partialPage != nil
+	if account := reporter.ledger.GetPool(current.request.Pool); account.IsDeleted() {
+		reporter.calls.completeWithCode(current, protocol.CodePoolNotFound)
+		return
+	} else if account != nil && report.NextCursor == "" {
 		report.NextCursor = account.GetRow().LastGrantID
 	}
-	for report.NextCursor != "" && len(report.Grants) < grantsPerPage {
-		record, found, err := allocator.ledger.GetRecord(report.NextCursor)
-		if allocator.failOn(err) {
+	for current.partialPage = report; report.NextCursor != "" && len(report.Grants) < grantsPerPage; isLoaded = false {
+		if !isLoaded && reporter.loader.deferCall(report.NextCursor, current) {
+			return
+		}
+		record, found, err := reporter.ledger.GetRecord(report.NextCursor)
+		if reporter.recordError(err) {
 			return
 		}
 		if !found {
-			allocator.completeWithCode(current, protocol.CodeInvalidRequest)
+			reporter.calls.completeWithCode(current, protocol.CodeInvalidRequest)
 			return
 		}
-		report.Grants = append(report.Grants, record.Describe(report.NextCursor))
-		report.NextCursor = record.PreviousGrantID
+		grant := record.Describe(report.NextCursor)
+		item, _ := record.FindItem(current.request.Pool)
+		grant.Pool, grant.Quantity, grant.Remaining = item.Pool, item.Quantity, item.Remaining
+		report.Grants, report.NextCursor = append(report.Grants, grant), item.PreviousGrantID
+		if reporter.now.Monotonic-current.arrivedAt >= grantPageTimeout {
+			break
+		}
 	}
-	allocator.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
+	reporter.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
 }

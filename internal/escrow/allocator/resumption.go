@@ -1,9 +1,13 @@
 package allocator
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // A new leader resumes its predecessors' unfinished pools in spaced groups, which leaves the event loop to
@@ -13,20 +17,63 @@ const (
 	resumptionInterval = 5 * time.Millisecond
 )
 
-func (allocator *Allocator) resumePools() {
-	now := allocator.now.Monotonic
-	if now < allocator.nextResumptionAt {
+func (pools *poolTable) resumePools() {
+	now := pools.now.Monotonic
+	if now < pools.nextResumptionAt {
 		return
 	}
-	allocator.nextResumptionAt = now + resumptionInterval
+	pools.nextResumptionAt = now + resumptionInterval
 	for range poolsPerResumption {
-		name, found := allocator.ledger.PopUnfinishedPool()
+		name, found := pools.ledger.PopUnfinishedPool()
 		if !found {
-			allocator.nextResumptionAt = deadline.Never
+			pools.nextResumptionAt = deadline.Never
 			return
 		}
-		pool := allocator.getPool(name)
+		pool := pools.getPool(name)
 		pool.wakeAt = min(now, pool.wakeAt)
-		allocator.poolTimers.Set(pool, pool.wakeAt)
+		pools.poolTimers.Set(pool, pool.wakeAt)
 	}
+}
+
+// resumeReleases locks the ids of an earlier leader's handoffs and cart releases. Their callers' retries queue behind them.
+func (releaser *releaser) resumeReleases() {
+	if failpoint.IsEnabled("handoff_lost_at_failover") {
+		return
+	}
+	for _, loaded := range releaser.ledger.GetLoadedHandoffs() {
+		record, _, err := releaser.ledger.GetRecord(loaded.GrantID)
+		if releaser.recordError(err) {
+			return
+		}
+		row := &loaded.Row
+		pool := releaser.pools.touchPool(row.Pool)
+		resumed := releaser.parkResumedCall(pool, protocol.Request{Operation: row.Operation, ID: loaded.GrantID, ReleaseID: row.ReleaseID, Quantity: row.Quantity})
+		releaser.addDecrement(pool, &decrement{call: resumed, units: row.Units, record: record, stage: stageHandedOff, handoff: row})
+	}
+	cartReleases := releaser.ledger.GetCartReleases()
+	for _, id := range slices.Sorted(maps.Keys(cartReleases)) {
+		record, found, err := releaser.ledger.GetRecord(id)
+		if releaser.recordError(err) {
+			return
+		}
+		if !found { // The shard halted in the batch that deleted the cart's last pool.
+			releaser.ledger.EndCartRelease(id)
+			continue
+		}
+		failpoint.Count("cart_release_resumed")
+		row := cartReleases[id]
+		request := protocol.Request{Operation: row.Operation, ID: id, ReleaseID: row.ReleaseID, Pool: row.Pool, Quantity: row.Quantity}
+		pools, decrements := releaser.planItemDecrements(&request, &record, row.Units)
+		resumed := releaser.parkResumedCall(pools[0], request)
+		for index, current := range decrements {
+			if current.call, current.handoff = resumed, row.FindHandoff(&record, pools[index].name); current.handoff != nil {
+				current.stage = stageHandedOff
+			}
+			releaser.addDecrement(pools[index], current)
+		}
+	}
+}
+
+func (releaser *releaser) parkResumedCall(pool *pool, request protocol.Request) *call {
+	return releaser.calls.parkWithoutLimit(pool, &call{isInternal: true, arrivedAt: releaser.now.Monotonic, request: request})
 }

@@ -1,18 +1,18 @@
 package broker
 
-// Mint raises the limit at the origin, and shares the new units among the sites.
-func (pool *Pool) Mint(id string, claim uint32, units int64) {
-	pool.Account.Mint(id, claim, units)
+// IncreaseLimit raises the limit at the origin, and shares the new units among the sites.
+func (pool *Pool) IncreaseLimit(id string, claim uint32, units int64) {
+	pool.Account.IncreaseLimit(id, claim, units)
 	pool.Distribute(units, nil)
 	pool.announcer.AnnounceUnsettled(pool.Account)
 }
 
-// Burn lowers the limit by free units of this shard, and starts to announce that.
-func (pool *Pool) Burn(units int64) {
+// DecreaseLimit lowers the limit by free units of this shard, and starts to announce that.
+func (pool *Pool) DecreaseLimit(units int64) {
 	if origin := pool.tree.Cluster.GetOrigin(pool.name); origin == pool.tree.Shard {
 		pool.Account.AdjustAtOrigin(-units)
 	} else {
-		pool.Account.OpenLink(origin).Burn(units)
+		pool.Account.OpenLink(origin).DecreaseLimit(units)
 	}
 	pool.announcer.AnnounceUnsettled(pool.Account)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/escrowtest"
 )
@@ -49,7 +50,7 @@ func (fixture *fixture) grantLease(now time.Duration, to topology.ShardID, term 
 
 // makeOriginGrant returns a response to a request of time start, which leaves no unit beside the fixture's count.
 func makeOriginGrant(version uint64) protocol.LeaseGrant {
-	return protocol.LeaseGrant{HolderTerm: ownTerm, Version: version, Floor: protocol.Floor{Count: -10, HasOrigin: true}, RequestedAt: start, Duration: Duration}
+	return protocol.LeaseGrant{HolderTerm: ownTerm, Version: version, Floor: protocol.Floor{Count: -10, HasOrigin: true}, RequestedAt: start, Duration: timing.LeaseDuration}
 }
 
 func (fixture *fixture) expectMinCount(now time.Duration, expected int64) {

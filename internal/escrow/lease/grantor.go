@@ -5,6 +5,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -33,7 +34,7 @@ func (pool *Pool) Grant(now time.Duration, request Request, options GrantOptions
 	leader.version++
 	floor, _ := pool.GetOwnFloor()
 	floor.Count = min(floor.Count, options.MaxCount)
-	granted := outstandingGrant{version: leader.version, count: floor.Count, expiresAt: request.ReceivedAt + Duration}
+	granted := outstandingGrant{version: leader.version, count: floor.Count, expiresAt: request.ReceivedAt + timing.LeaseDuration}
 	if leader.isInOwnSite(request.Shard) {
 		var sumExpiresAt time.Duration
 		floor, sumExpiresAt = pool.addRemoteFloors(now, floor)

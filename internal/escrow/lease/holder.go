@@ -29,9 +29,17 @@ type pendingAck struct {
 	epoch uint64
 }
 
+// getInput also accepts a site that was added during this term.
+func (pool *Pool) getInput(siteIndex int) *input {
+	for len(pool.inputs) <= siteIndex {
+		pool.inputs = append(pool.inputs, input{})
+	}
+	return &pool.inputs[siteIndex]
+}
+
 // SendRequest asks source for a lease. It drops any lease from another shard of that site.
 func (pool *Pool) SendRequest(now time.Duration, source topology.ShardID, shortage protocol.Shortage) {
-	if current := &pool.inputs[source.GetSiteIndex()]; !current.isOpen || current.source != source {
+	if current := pool.getInput(source.GetSiteIndex()); !current.isOpen || current.source != source {
 		*current = input{isOpen: true, source: source, openedAt: now}
 	}
 	envelope := pool.leader.log.GetEnvelope(source)
@@ -48,7 +56,7 @@ func (pool *Pool) HandleGrant(now time.Duration, from topology.ShardID, term uin
 		}
 		pool.pendingAcks = append(pool.pendingAcks, pending)
 	}
-	current := &pool.inputs[from.GetSiteIndex()]
+	current := pool.getInput(from.GetSiteIndex())
 	if failpoint.IsEnabled("older_version_accepted") {
 		current.version = 0
 	}
@@ -97,7 +105,8 @@ func (pool *Pool) sendAcks(now time.Duration) time.Duration {
 
 // GetExpiry returns when the lease from a site ends, which may be in the past.
 func (pool *Pool) GetExpiry(siteIndex int) time.Duration {
-	return pool.leader.getExpiry(pool.inputs[siteIndex].requestedAt, pool.inputs[siteIndex].duration)
+	current := pool.getInput(siteIndex)
+	return pool.leader.getExpiry(current.requestedAt, current.duration)
 }
 
 // GetRemoteFloor returns the sum of the unexpired floors of other sites.

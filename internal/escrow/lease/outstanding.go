@@ -9,6 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
@@ -78,13 +79,13 @@ func (pool *Pool) inheritHolders() {
 	for _, saved := range pool.account.GetRow().LeaseHolders {
 		failpoint.Count("lease_holder_inherited")
 		pool.holders = append(pool.holders, holder{
-			LeaseHolder: saved, grants: []outstandingGrant{{count: pool.getLeasableCount(), expiresAt: takeoverEnd + Duration}},
+			LeaseHolder: saved, grants: []outstandingGrant{{count: pool.getLeasableCount(), expiresAt: takeoverEnd + timing.LeaseDuration}},
 		})
 	}
 }
 
 func (pool *Pool) recordGrant(now time.Duration, request Request, granted outstandingGrant) {
-	pool.flaggedUntil = max(pool.flaggedUntil, request.ReceivedAt+Duration)
+	pool.flaggedUntil = max(pool.flaggedUntil, request.ReceivedAt+timing.LeaseDuration)
 	index, found := pool.findHolder(request.Shard)
 	needsSave := !pool.account.GetRow().IsLeased
 	if granted.expiresAt > now {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // The steps of "Raises" in spec/adjustments.md.
@@ -23,26 +25,28 @@ func (ledger *Ledger) Unclaim(id string, claim uint32) {
 	ledger.store.PutRecord(id, nil)
 }
 
-// GetMintDecision returns what this shard, as an origin, decided for a claim.
-func (ledger *Ledger) GetMintDecision(id string, claim uint32) (isMinted, found bool, err error) {
-	value, found, err := ledger.store.GetRecord(getMintKey(id, claim))
+// GetIncreaseDecision returns what this shard, as an origin, decided for a claim.
+func (ledger *Ledger) GetIncreaseDecision(id string, claim uint32) (isApplied, found bool, err error) {
+	value, found, err := ledger.getRecordBody(GetIncreaseKey(id, claim))
 	return found && len(value) == 0, found, err
 }
 
-// Mint raises the limit for an undecided claim.
-func (pool *Pool) Mint(id string, claim uint32, units int64) {
+// IncreaseLimit raises the limit for an undecided claim.
+func (pool *Pool) IncreaseLimit(id string, claim uint32, units int64) {
 	pool.AdjustAtOrigin(units)
-	pool.ledger.store.PutRecord(getMintKey(id, claim), nil)
+	cause := change{protocol.EventAdjusted, id, pool.Name, units}
+	pool.ledger.putDependentRecord(GetIncreaseKey(id, claim), &Record{Pool: pool.Name, IsAdjustment: true}, cause, nil)
 }
 
-// RejectMint ensures that a claim that has not been minted never is.
-func (ledger *Ledger) RejectMint(id string, claim uint32) {
-	ledger.store.PutRecord(getMintKey(id, claim), msgp.AppendBool(nil, false))
+// RejectIncrease ensures that a claim that has not been applied never is.
+func (ledger *Ledger) RejectIncrease(id string, claim uint32) {
+	ledger.store.PutRecord(GetIncreaseKey(id, claim), msgp.AppendBool(nil, false))
 }
 
-func getMintKey(id string, claim uint32) string {
+// GetIncreaseKey returns the key of an origin's decision on a claim.
+func GetIncreaseKey(id string, claim uint32) string {
 	if claim == 0 {
-		return mintRecordPrefix + id
+		return increaseRecordPrefix + id
 	}
-	return mintRecordPrefix + id + string(binary.BigEndian.AppendUint32([]byte{0}, claim))
+	return increaseRecordPrefix + id + string(binary.BigEndian.AppendUint32([]byte{0}, claim))
 }

@@ -7,8 +7,18 @@ import (
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:replace protocol.Operation with:uint8
+<<<<<<< HEAD
 //msgp:tuple LeaseHolder AnswerRow Record ReleaseRecord
 //msgp:vartuple Identity PoolRow LinkRow HandoffRow
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+//msgp:tuple HandoffRow Identity LeaseHolder AnswerRow Record ReleaseRecord
+//msgp:vartuple PoolRow LinkRow
+=======
+//msgp:vartuple HandoffRow Identity LeaseHolder ResultRow Record ReleaseRecord
+//msgp:vartuple Item ExtensionRecord CartReleaseRow ItemHandoff
+//msgp:replace protocol.Code with:uint8
+//msgp:vartuple PoolRow LinkRow DeletionRow
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.SiteSet with:uint64
 //msgp:replace protocol.State with:uint8
@@ -20,6 +30,7 @@ const formatVersion = 5
 
 // Row keys start with one of these bytes.
 const (
+<<<<<<< HEAD
 	identityRowPrefix = "i"
 	pinRowPrefix      = "k" // + big-endian peer: that peer's incarnation
 	poolRowPrefix     = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
@@ -27,10 +38,31 @@ const (
 	handoffRowPrefix  = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
 	holdRowPrefix     = "h" // + id: expiry in Unix milliseconds
 	answerRowPrefix   = "a" // + big-endian slot: AnswerRow
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	identityRowPrefix = "i"
+	pinRowPrefix      = "k" // + big-endian peer: that peer's incarnation
+	poolRowPrefix     = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
+	linkRowPrefix     = "l" // + big-endian peer + pool name: LinkRow
+	handoffRowPrefix  = "o" // + grant id: HandoffRow
+	holdRowPrefix     = "h" // + id: expiry in Unix milliseconds
+	answerRowPrefix   = "a" // + big-endian slot: AnswerRow
+=======
+	identityRowPrefix    = "i"
+	incarnationRowPrefix = "k" // + big-endian peer: that peer's incarnation
+	poolRowPrefix        = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
+	linkRowPrefix        = "l" // + big-endian peer + pool name: LinkRow
+	handoffRowPrefix     = "o" // + grant id: HandoffRow
+	cartReleaseRowPrefix = "r" // + grant id: CartReleaseRow
+	holdRowPrefix        = "h" // + id: expiry in Unix milliseconds, and from format 3 on the pool name unless it is a cart
+	deletionRowPrefix    = "d" // DeletionRow
+	saleRowPrefix        = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale
+	resultRowPrefix      = "a" // + big-endian slot: ResultRow
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // A Record is stored under its id, where an empty value means none. Ids have no control characters, so these keys cannot collide.
 const (
+<<<<<<< HEAD
 	releaseRecordPrefix = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
 	handoffRecordPrefix = "\x03" // + big-endian home shard and handoff id: whether it was applied
 	mintRecordPrefix    = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if minted
@@ -39,26 +71,53 @@ const (
 	rangeRecordPrefix   = "\x12" // + big-endian node and index of a callRange that has such records: no value
 	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
 	refusalRecordPrefix = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	releaseRecordPrefix = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
+	handoffRecordPrefix = "\x03" // + big-endian home shard and handoff id: whether it was applied
+	mintRecordPrefix    = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if minted
+	unclaimRecordPrefix = "\x0e" // + id: the number of its rejected claims
+	answerRecordPrefix  = "\x11" // + big-endian node and call id: the code of an overwritten AnswerRow
+	rangeRecordPrefix   = "\x12" // + big-endian node and index of a callRange that has such records: no value
+	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
+=======
+	releaseRecordPrefix   = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
+	extensionRecordPrefix = "\x04" // + grant id + "\x00" + extension id: ExtensionRecord
+	itemEventRecordPrefix = "\x05" // + grant id: no body, only the event of one item of a cart
+	handoffRecordPrefix   = "\x03" // + big-endian home shard and handoff id: whether it was applied
+	increaseRecordPrefix  = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if applied
+	unclaimRecordPrefix   = "\x0e" // + id: the number of its rejected claims
+	resultRecordPrefix    = "\x11" // + big-endian node and call id: the code and then the pool of an overwritten ResultRow
+	rangeRecordPrefix     = "\x12" // + big-endian node and index of a callRange that has such records: no value
+	confirmRecordPrefix   = "\x0c" // + grant id, once a confirm was refused: no value
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // Identity tells a shard apart from one that was created again after losing every copy.
 type Identity struct {
 	FormatVersion int
 	Incarnation   uint64
-	// IsRegistered is set once the shard's witnesses have pinned Incarnation.
+	// IsRegistered is set once the shard's registrars have recorded Incarnation.
 	IsRegistered bool
 	// HaltReason is set, permanently, when the shard finds that it has lost committed state.
 	HaltReason string
+<<<<<<< HEAD
 	// Disputers know another incarnation of this registered shard. It serves again once they confirm this one.
 	Disputers []topology.ShardID
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// MapVersion is the newest version of the cluster map with a shard that may serve: see spec/growth.md.
+	MapVersion uint32
+	// MapHash identifies that version's map.
+	MapHash uint64
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // PoolRow is a shard's durable part of a pool, links aside.
 type PoolRow struct {
 	// CreatedLimit is the limit that the pool was created with.
 	CreatedLimit int64
-	// Limit is, at the origin, minted - burned, including the burns received from other shards. Elsewhere
-	// it is minus the LinkRow.CountedBurns.
+	// Limit is, at the origin, the limit, after the decreases received from other shards. Elsewhere
+	// it is minus the LinkRow.CountedDecreases.
 	Limit int64
 	// Allocated is granted - released at this shard, where a handoff counts as released at its target.
 	Allocated int64
@@ -85,6 +144,7 @@ type PoolRow struct {
 
 	// LeaseHolders is sorted by shard.
 	LeaseHolders []LeaseHolder
+<<<<<<< HEAD
 
 	// Format 3 ends here.
 
@@ -101,6 +161,18 @@ type PoolRow struct {
 	// DetachedCount and SettledCount are cumulative numbers of this shard's handoffs.
 	DetachedCount uint64
 	SettledCount  uint64
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// IsPurged is set once a deleted pool has no counters and no other rows but holds.
+	IsPurged bool
+}
+
+// DeletionRow tracks what the deleted pools of a shard leave to be freed.
+type DeletionRow struct {
+	// Generation counts the purged pools.
+	Generation    uint64
+	HasStaleHolds bool
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.
@@ -118,7 +190,7 @@ type LinkRow struct {
 	Confirmed uint64
 	// IsEstablished is set once the peer has confirmed that it has this link too.
 	IsEstablished bool
-	// Owed is the peer's part of newly minted units. It is debited only when the peer answers, so
+	// Owed is the peer's part of the units of a new or increased limit. It is debited only when the peer responds, so
 	// that the part of an unreachable site stays on sale.
 	Owed int64
 
@@ -126,14 +198,14 @@ type LinkRow struct {
 
 	// IsPeerLimitStale is set until the peer is known to have this shard's PoolRow.LimitVersion.
 	IsPeerLimitStale bool
-	// These are like Sent, Received and Confirmed, for the units that a shard has burned and reports
+	// These are like Sent, Received and Confirmed, for the units that a shard has removed from the limit and reports
 	// to the origin.
-	BurnsSent      uint64
-	BurnsReceived  uint64
-	BurnsConfirmed uint64
-	// CountedBurns is the part of BurnsSent - BurnsReceived that dates from format 1, and therefore
-	// stays in the count of the shard that burned it.
-	CountedBurns int64
+	DecreasesSent      uint64
+	DecreasesReceived  uint64
+	DecreasesConfirmed uint64
+	// CountedDecreases is the part of DecreasesSent - DecreasesReceived that dates from format 1, and therefore
+	// stays in the count of the shard that decreased the limit.
+	CountedDecreases int64
 
 	// Format 2 ends here.
 
@@ -144,12 +216,13 @@ type LinkRow struct {
 	ExternalUnits          int64
 }
 
-// AnswerRow is the result code that one call was given.
-type AnswerRow struct {
+// ResultRow is the Result that one call was given.
+type ResultRow struct {
 	Sequence uint64
 	Node     uint32
 	CallID   uint64
 	Code     uint8
+	Pool     string
 }
 
 // Record is the outcome and the current state of one id.
@@ -165,18 +238,75 @@ type Record struct {
 	Outcome        protocol.Outcome
 	State          protocol.State
 	IsAdjustment   bool
-	// HasCancelAnswer is set by any cancel, and IsCancelled by one that released the last units.
-	HasCancelAnswer bool
+	// HasCancelResult is set by any cancel, and IsCancelled by one that released the last units.
+	HasCancelResult bool
 	IsCancelled     bool
+	PreviousGrantID string
+
+	// Format 2 ends here.
+
+	// PredatesHeaders is set if the id was decided under format 1 or 2.
+	PredatesHeaders bool
+	// ExtendedUntilMillis replaces ExpiresAtMillis as the expiry, unless it is 0.
+	ExtendedUntilMillis int64
+	// Items is sorted by pool, and set only for a cart. Its record has no Pool, and the sums of the items' units.
+	Items []Item
+	// ShortPool is the pool that made a cart sold out.
+	ShortPool string
+}
+
+// Item is a grant's part of one pool. Its fields are like those of a Record.
+type Item struct {
+	Pool            string
+	Quantity        int64
+	Remaining       int64
+	ConfirmedUnits  int64
 	PreviousGrantID string
 }
 
-// ReleaseRecord is the saved answer to one release id.
+// ReleaseRecord is the saved result of one release id.
 type ReleaseRecord struct {
 	// Quantity is the requested units, or 0 for all that remained.
 	Quantity  int64
 	Released  int64
 	Remaining int64
+
+	// Format 2 ends here.
+
+	// Pool is the requested item of a cart, or "" for all.
+	Pool string
+}
+
+// ExtensionRecord is the saved result of one extension id.
+type ExtensionRecord struct {
+	TTLMillis int64
+	Code      protocol.Code
+	// These describe the hold after a successful extension. Remaining has one element for each item.
+	ExpiresAtMillis int64
+	Remaining       []int64
+}
+
+// CartReleaseRow is a release, cancel or expiry of a cart that has items left to return. It locks the grant's id.
+type CartReleaseRow struct {
+	Operation protocol.Operation
+	ReleaseID string
+	Pool      string
+	Quantity  int64
+	// Units is what it returns in all.
+	Units int64
+	// Bit n of ReturnedItems is set once item n is returned. The grant's Record shows that only after the last.
+	ReturnedItems uint16
+	Handoffs      []ItemHandoff
+
+	isDirty bool
+}
+
+// ItemHandoff replaces a HandoffRow for an item of a cart, which would repeat the grant's id and the pool's name.
+type ItemHandoff struct {
+	ID        uint64
+	Target    uint32
+	ItemIndex int
+	Units     int64
 }
 
 // HandoffRow is a release whose fate another shard decides. It locks the grant's id, unless it is detached.
@@ -186,7 +316,13 @@ type HandoffRow struct {
 	MayPublish bool // Unused since format 3.
 	Pool       string
 	Units      int64
+<<<<<<< HEAD
 	// These are the request that the release answers. A detached handoff has none.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// These are the request that the release answers.
+=======
+	// These are the request that started the release.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	Operation protocol.Operation
 	ReleaseID string
 	Quantity  int64

@@ -14,56 +14,279 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *AnswerRow) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *CartReleaseRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Sequence)
-	o = msgp.AppendUint32(o, z.Node)
-	o = msgp.AppendUint64(o, z.CallID)
-	o = msgp.AppendUint8(o, z.Code)
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint8(o, uint8(z.Operation))
+	o = msgp.AppendString(o, z.ReleaseID)
+	o = msgp.AppendString(o, z.Pool)
+	o = msgp.AppendInt64(o, z.Quantity)
+	o = msgp.AppendInt64(o, z.Units)
+	o = msgp.AppendUint16(o, z.ReturnedItems)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
+	for za0001 := range z.Handoffs {
+		o, err = z.Handoffs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Handoffs", za0001)
+			return
+		}
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *AnswerRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *CartReleaseRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	z.Node, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
-	}
-	z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CallID")
-		return
-	}
-	z.Code, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Code")
-		return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Operation")
+				return
+			}
+			z.Operation = protocol.Operation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReleaseID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReturnedItems, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedItems")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Handoffs")
+			return
+		}
+		if zb0003 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Handoffs) >= int(zb0003) {
+			z.Handoffs = (z.Handoffs)[:zb0003]
+		} else {
+			z.Handoffs = make([]ItemHandoff, zb0003)
+		}
+		for za0001 := range z.Handoffs {
+			bts, err = z.Handoffs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handoffs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *AnswerRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size
+func (z *CartReleaseRow) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.ReleaseID) + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Uint16Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Handoffs {
+		s += z.Handoffs[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DeletionRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendBool(o, z.HasStaleHolds)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeletionRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasStaleHolds, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasStaleHolds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DeletionRow) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ExtensionRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt64(o, z.TTLMillis)
+	o = msgp.AppendUint8(o, uint8(z.Code))
+	o = msgp.AppendInt64(o, z.ExpiresAtMillis)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Remaining)))
+	for za0001 := range z.Remaining {
+		o = msgp.AppendInt64(o, z.Remaining[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ExtensionRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.TTLMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TTLMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+			z.Code = protocol.Code(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiresAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining")
+			return
+		}
+		if zb0003 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Remaining) >= int(zb0003) {
+			z.Remaining = (z.Remaining)[:zb0003]
+		} else {
+			z.Remaining = make([]int64, zb0003)
+		}
+		for za0001 := range z.Remaining {
+			z.Remaining[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Remaining", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ExtensionRecord) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Remaining) * (msgp.Int64Size))
 	return
 }
 
@@ -162,6 +385,7 @@ func (z *HandoffRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+<<<<<<< HEAD
 		z.PreviousID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PreviousID")
@@ -178,6 +402,20 @@ func (z *HandoffRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		z.Operation = protocol.Operation(zb0002)
+	}
+	z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReleaseID")
+		return
+	}
+	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quantity")
+		return
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -199,16 +437,30 @@ func (z *HandoffRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+<<<<<<< HEAD
 	// array header, size 5
 	o = append(o, 0x95)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 4
+	o = append(o, 0x94)
+=======
+	// array header, size 6
+	o = append(o, 0x96)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendInt(o, z.FormatVersion)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.IsRegistered)
 	o = msgp.AppendString(o, z.HaltReason)
+<<<<<<< HEAD
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Disputers)))
 	for za0001 := range z.Disputers {
 		o = msgp.AppendUint32(o, uint32(z.Disputers[za0001]))
 	}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	o = msgp.AppendUint32(o, z.MapVersion)
+	o = msgp.AppendUint64(o, z.MapHash)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -253,6 +505,7 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+<<<<<<< HEAD
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -278,6 +531,44 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Disputers[za0001] = topology.ShardID(zb0003)
 			}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.FormatVersion, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FormatVersion")
+		return
+	}
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.IsRegistered, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRegistered")
+		return
+	}
+	z.HaltReason, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HaltReason")
+		return
+=======
+		z.MapVersion, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MapVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MapHash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MapHash")
+			return
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -296,7 +587,164 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Identity) Msgsize() (s int) {
+<<<<<<< HEAD
 	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason) + msgp.ArrayHeaderSize + (len(z.Disputers) * (msgp.Uint32Size))
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason)
+=======
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Pool)
+	o = msgp.AppendInt64(o, z.Quantity)
+	o = msgp.AppendInt64(o, z.Remaining)
+	o = msgp.AppendInt64(o, z.ConfirmedUnits)
+	o = msgp.AppendString(o, z.PreviousGrantID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ConfirmedUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PreviousGrantID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousGrantID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Item) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.PreviousGrantID)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ItemHandoff) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendUint32(o, z.Target)
+	o = msgp.AppendInt(o, z.ItemIndex)
+	o = msgp.AppendInt64(o, z.Units)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ItemHandoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Target, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ItemIndex, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ItemIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ItemHandoff) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.IntSize + msgp.Int64Size
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -318,23 +766,34 @@ func (z *LeaseHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "Term")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -357,10 +816,10 @@ func (z *LinkRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsEstablished)
 	o = msgp.AppendInt64(o, z.Owed)
 	o = msgp.AppendBool(o, z.IsPeerLimitStale)
-	o = msgp.AppendUint64(o, z.BurnsSent)
-	o = msgp.AppendUint64(o, z.BurnsReceived)
-	o = msgp.AppendUint64(o, z.BurnsConfirmed)
-	o = msgp.AppendInt64(o, z.CountedBurns)
+	o = msgp.AppendUint64(o, z.DecreasesSent)
+	o = msgp.AppendUint64(o, z.DecreasesReceived)
+	o = msgp.AppendUint64(o, z.DecreasesConfirmed)
+	o = msgp.AppendInt64(o, z.CountedDecreases)
 	o = msgp.AppendUint64(o, z.ReportVersion)
 	o = msgp.AppendUint64(o, z.ConfirmedReportVersion)
 	o = msgp.AppendInt64(o, z.ReportedCount)
@@ -425,33 +884,33 @@ func (z *LinkRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.BurnsSent, bts, err = msgp.ReadUint64Bytes(bts)
+		z.DecreasesSent, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BurnsSent")
+			err = msgp.WrapError(err, "DecreasesSent")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.BurnsReceived, bts, err = msgp.ReadUint64Bytes(bts)
+		z.DecreasesReceived, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BurnsReceived")
+			err = msgp.WrapError(err, "DecreasesReceived")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.BurnsConfirmed, bts, err = msgp.ReadUint64Bytes(bts)
+		z.DecreasesConfirmed, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BurnsConfirmed")
+			err = msgp.WrapError(err, "DecreasesConfirmed")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.CountedBurns, bts, err = msgp.ReadInt64Bytes(bts)
+		z.CountedDecreases, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CountedBurns")
+			err = msgp.WrapError(err, "CountedDecreases")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -510,8 +969,16 @@ func (z *LinkRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+<<<<<<< HEAD
 	// array header, size 18
 	o = append(o, 0xdc, 0x0, 0x12)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 12
+	o = append(o, 0x9c)
+=======
+	// array header, size 13
+	o = append(o, 0x9d)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -530,6 +997,7 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.LeaseHolders[za0001].Shard))
 		o = msgp.AppendUint64(o, z.LeaseHolders[za0001].Term)
 	}
+<<<<<<< HEAD
 	o = msgp.AppendUint64(o, uint64(z.OverdraftSites))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedBurns)))
 	for za0002 := range z.IncludedBurns {
@@ -543,6 +1011,10 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.CountOffset)
 	o = msgp.AppendUint64(o, z.DetachedCount)
 	o = msgp.AppendUint64(o, z.SettledCount)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	o = msgp.AppendBool(o, z.IsPurged)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -665,28 +1137,40 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LeaseHolders", za0001)
 				return
 			}
-			if zb0003 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-				return
-			}
-			{
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			for zb0003 > 0 {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LeaseHolders", za0001, "Shard")
+						return
+					}
+					z.LeaseHolders[za0001].Shard = topology.ShardID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.LeaseHolders[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "LeaseHolders", za0001, "Shard")
+					err = msgp.WrapError(err, "LeaseHolders", za0001, "Term")
 					return
 				}
-				z.LeaseHolders[za0001].Shard = topology.ShardID(zb0004)
-			}
-			z.LeaseHolders[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LeaseHolders", za0001, "Term")
-				return
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+<<<<<<< HEAD
 		{
 			var zb0005 uint64
 			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
@@ -751,6 +1235,12 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.SettledCount, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SettledCount")
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+		z.IsPurged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPurged")
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -770,19 +1260,25 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolRow) Msgsize() (s int) {
+<<<<<<< HEAD
 	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.IncludedBurns {
 		s += z.IncludedBurns[za0002].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size))
+=======
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.BoolSize
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendInt64(o, z.Remaining)
@@ -792,9 +1288,20 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendBool(o, z.IsAdjustment)
-	o = msgp.AppendBool(o, z.HasCancelAnswer)
+	o = msgp.AppendBool(o, z.HasCancelResult)
 	o = msgp.AppendBool(o, z.IsCancelled)
 	o = msgp.AppendString(o, z.PreviousGrantID)
+	o = msgp.AppendBool(o, z.PredatesHeaders)
+	o = msgp.AppendInt64(o, z.ExtendedUntilMillis)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
+	for za0001 := range z.Items {
+		o, err = z.Items[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Items", za0001)
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.ShortPool)
 	return
 }
 
@@ -806,77 +1313,167 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quantity")
-		return
-	}
-	z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Remaining")
-		return
-	}
-	z.TTLMillis, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "TTLMillis")
-		return
-	}
-	z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ExpiresAtMillis")
-		return
-	}
-	z.ConfirmedUnits, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ConfirmedUnits")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Outcome")
+			err = msgp.WrapError(err, "Pool")
 			return
 		}
-		z.Outcome = protocol.Outcome(zb0002)
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "State")
+			err = msgp.WrapError(err, "Quantity")
 			return
 		}
-		z.State = protocol.State(zb0003)
-	}
-	z.IsAdjustment, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsAdjustment")
-		return
-	}
-	z.HasCancelAnswer, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasCancelAnswer")
-		return
-	}
-	z.IsCancelled, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsCancelled")
-		return
-	}
-	z.PreviousGrantID, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PreviousGrantID")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TTLMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TTLMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiresAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ConfirmedUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcome")
+				return
+			}
+			z.Outcome = protocol.Outcome(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+			z.State = protocol.State(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsAdjustment, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAdjustment")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasCancelResult, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasCancelResult")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCancelled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCancelled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PreviousGrantID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousGrantID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PredatesHeaders, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PredatesHeaders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExtendedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExtendedUntilMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Items")
+			return
+		}
+		if zb0004 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Items) >= int(zb0004) {
+			z.Items = (z.Items)[:zb0004]
+		} else {
+			z.Items = make([]Item, zb0004)
+		}
+		for za0001 := range z.Items {
+			bts, err = z.Items[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Items", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShortPool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortPool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -884,18 +1481,23 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.PreviousGrantID)
+	s = 3 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.PreviousGrantID) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Items {
+		s += z.Items[za0001].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.ShortPool)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ReleaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ReleaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendInt64(o, z.Released)
 	o = msgp.AppendInt64(o, z.Remaining)
+	o = msgp.AppendString(o, z.Pool)
 	return
 }
 
@@ -907,31 +1509,133 @@ func (z *ReleaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quantity")
-		return
-	}
-	z.Released, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Released")
-		return
-	}
-	z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Remaining")
-		return
+	for zb0001 > 0 {
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Released, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Released")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Remaining, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ReleaseRecord) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+func (z *ReleaseRecord) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Pool)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ResultRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint32(o, z.Node)
+	o = msgp.AppendUint64(o, z.CallID)
+	o = msgp.AppendUint8(o, z.Code)
+	o = msgp.AppendString(o, z.Pool)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ResultRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Node, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Code, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Code")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ResultRow) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Pool)
 	return
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -17,22 +18,46 @@ type LoadedHandoff struct {
 	Row     HandoffRow
 }
 
-// GetLoadedHandoffs returns the handoffs that were unanswered when the ledger was loaded.
+// GetLoadedHandoffs returns the handoffs that had no response when the ledger was loaded, except those of carts.
 func (ledger *Ledger) GetLoadedHandoffs() []LoadedHandoff { return ledger.loadedHandoffs }
 
-// BeginHandoff saves a handoff at the grant's home shard.
+// BeginHandoff saves a handoff at the home shard of a grant of one pool.
 func (ledger *Ledger) BeginHandoff(grantID string, row *HandoffRow) {
 	ledger.store.PutRow(handoffRowPrefix+grantID, ledger.encode(row))
 }
 
-// EndHandoff forgets a handoff that has been answered.
-func (ledger *Ledger) EndHandoff(grantID string) { ledger.store.DeleteRow(handoffRowPrefix + grantID) }
+// BeginItemHandoff is BeginHandoff for an item of a cart. It must follow BeginCartRelease.
+func (ledger *Ledger) BeginItemHandoff(grantID string, record *Record, row *HandoffRow) {
+	release := ledger.editCartRelease(grantID)
+	release.Handoffs = append(release.Handoffs, ItemHandoff{ID: row.ID, Target: row.Target, ItemIndex: record.findItemIndex(row.Pool), Units: row.Units})
+}
 
-// RetainUnits undoes the effect of Release on the counters, for units that a handoff's target has
+// FindHandoff returns the handoff of record's item of pool, without the request's fields, or nil.
+func (row *CartReleaseRow) FindHandoff(record *Record, pool string) *HandoffRow {
+	for _, handoff := range row.Handoffs {
+		if handoff.ItemIndex == record.findItemIndex(pool) {
+			return &HandoffRow{ID: handoff.ID, Target: handoff.Target, Pool: pool, Units: handoff.Units}
+		}
+	}
+	return nil
+}
+
+// EndHandoff forgets a handoff of either kind that has its response.
+func (ledger *Ledger) EndHandoff(grantID string, row *HandoffRow) {
+	if release := ledger.editCartRelease(grantID); release != nil {
+		release.Handoffs = slices.DeleteFunc(release.Handoffs, func(handoff ItemHandoff) bool { return handoff.ID == row.ID })
+	} else {
+		ledger.store.DeleteRow(handoffRowPrefix + grantID)
+	}
+}
+
+// RestoreCounters undoes the effect of Release on the counters, for units that a handoff's target has
 // already freed. Both calls must be in one batch.
-func (pool *Pool) RetainUnits(units int64) {
-	pool.addFree(-units)
-	pool.editRow().Allocated += units
+func (pool *Pool) RestoreCounters(units int64) {
+	if !pool.row.IsPurged {
+		pool.addFree(-units)
+		pool.editRow().Allocated += units
+	}
 }
 
 // GetHandoffKey returns the name of a handoff at its target. It cannot be a client's id.
@@ -42,7 +67,7 @@ func GetHandoffKey(home topology.ShardID, id uint64) string {
 
 // GetHandoffDecision returns what this shard decided as the target of a handoff.
 func (ledger *Ledger) GetHandoffDecision(key string) (isApplied, found bool, err error) {
-	value, found, err := ledger.store.GetRecord(key)
+	value, found, err := ledger.getRecordBody(key)
 	if found {
 		isApplied, _, err = msgp.ReadBoolBytes(value)
 	}
@@ -63,6 +88,7 @@ func (pool *Pool) ApplyHandoff(key string, units int64, isCountOnly bool) {
 func (pool *Pool) freeUnits(units int64) {
 	pool.addFree(units)
 	pool.editRow().Allocated -= units
+<<<<<<< HEAD
 }
 
 // LowerCount applies a count-only release: no sold-out proof counts its units any more, but it creates no rights.
@@ -107,11 +133,16 @@ func (pool *Pool) SettleHandoff(detached *HandoffRow, isApplied bool) {
 	row.CountOffset += detached.Units
 	row.SettledCount++
 	pool.ledger.EndHandoff(detached.getDetachedKey())
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	pool.ledger.store.PutRecord(key, msgp.AppendBool(nil, true))
+=======
+	pool.ledger.putPoolRecord(key, pool.Name, msgp.AppendBool(nil, true))
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // RejectHandoff ensures that an undecided handoff is never applied.
-func (ledger *Ledger) RejectHandoff(key string) {
-	ledger.store.PutRecord(key, msgp.AppendBool(nil, false))
+func (ledger *Ledger) RejectHandoff(key, pool string) {
+	ledger.putPoolRecord(key, pool, msgp.AppendBool(nil, false))
 }
 
 // SetLender saves a hint for the releases that this shard's count cannot cover.

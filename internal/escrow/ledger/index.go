@@ -32,7 +32,20 @@ func RankRow(key, value string) (ranks rowtable.Ranks) {
 		}
 	case strings.HasPrefix(key, poolRowPrefix):
 		if row, err := decodePoolRow(value); err == nil {
+<<<<<<< HEAD
 			if row.IsLeased || row.IsDeleting || row.NeedsOverdraft || row.needsUpgrade() {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+			if row.IsLeased || row.IsDeleting || row.needsUpgrade() {
+=======
+			if row.IsLeased || row.IsDeleted && !row.isFinal() || row.needsUpgrade() {
+				ranks[unfinishedIndex] = rankPool(getPoolName(key))
+			}
+			return ranks
+		}
+	case strings.HasPrefix(key, saleRowPrefix):
+		if row, err := decodeSaleRow(value); err == nil {
+			if row.isAnnouncing {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 				ranks[unfinishedIndex] = rankPool(getPoolName(key))
 			}
 			return ranks
@@ -54,12 +67,12 @@ func rankPool(name string) rowtable.Rank {
 	return rowtable.Rank{Value: int64(xxhash.Sum64String(name)), IsIndexed: true}
 }
 
-// getPoolName takes the key of a pool row or of a link.
+// getPoolName takes the key of a pool row, a sale row or a link.
 func getPoolName(key string) string {
-	if name, isPoolRow := strings.CutPrefix(key, poolRowPrefix); isPoolRow {
-		return name
+	if strings.HasPrefix(key, linkRowPrefix) {
+		return key[len(linkRowPrefix)+peerKeySize:]
 	}
-	return key[len(linkRowPrefix)+peerKeySize:]
+	return key[1:]
 }
 
 func decodePoolRow(value string) (row PoolRow, err error) {

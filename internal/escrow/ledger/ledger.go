@@ -26,10 +26,10 @@ type Store interface {
 // Ledger is a leader's working copy of a shard. It runs ahead of the committed log, so nothing read
 // from it may be revealed before the open batch commits.
 type Ledger struct {
-	store    Store
-	identity Identity
-	pins     map[topology.ShardID]uint64
-	rows     *rowtable.Table
+	store        Store
+	identity     Identity
+	incarnations map[topology.ShardID]uint64
+	rows         *rowtable.Table
 	// pools holds those that were used in this term.
 	pools map[string]*Pool
 	// holds is a copy of expiryIndex that runs ahead of the committed rows, and lacks the holds that were popped.
@@ -39,17 +39,31 @@ type Ledger struct {
 	sweep       holdSweep
 	// unfinishedRows is what remains of a copy of unfinishedIndex.
 	unfinishedRows rowtable.Index
-	answers        answerTable
+	results        resultTable
 	loadedHandoffs []LoadedHandoff
-	dirtyPools     []*Pool
-	buffer         []byte
+	// cartReleases is by grant id.
+	cartReleases map[string]*CartReleaseRow
+	deletions    DeletionRow
+	sweep        holdSweep
+	dirtyPools   []*Pool
+	dirtyCartIDs []string
+	buffer       []byte
+	recordBuffer []byte
+	itemBuffer   []Item
+	wallMillis   int64
 }
 
 // Load opens a store's committed rows. Its cost does not depend on the number of pools or holds.
 func Load(store Store) (*Ledger, error) {
 	rows := store.GetRows()
 	ledger := &Ledger{
+<<<<<<< HEAD
 		store: store, pins: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{}, poppedHolds: map[string]struct{}{},
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		store: store, pins: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
+=======
+		store: store, incarnations: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{}, cartReleases: map[string]*CartReleaseRow{},
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
 	}
 	var firstErr error
@@ -69,18 +83,23 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 	switch prefix, suffix := key[:1], key[1:]; prefix {
 	case identityRowPrefix:
 		_, err = ledger.identity.UnmarshalMsg(value)
-	case pinRowPrefix:
-		ledger.pins[decodePeer(suffix)], _, err = msgp.ReadUint64Bytes(value)
-	case poolRowPrefix, linkRowPrefix, holdRowPrefix:
+	case incarnationRowPrefix:
+		ledger.incarnations[decodePeer(suffix)], _, err = msgp.ReadUint64Bytes(value)
+	case poolRowPrefix, linkRowPrefix, holdRowPrefix, saleRowPrefix:
 		err = fmt.Errorf("value=%x is malformed", value) // Valid ones are not in preloadIndex.
 	case handoffRowPrefix:
 		loaded := LoadedHandoff{GrantID: suffix}
 		_, err = loaded.Row.UnmarshalMsg(value)
 		ledger.loadedHandoffs = append(ledger.loadedHandoffs, loaded)
-	case answerRowPrefix:
-		var row AnswerRow
+	case cartReleaseRowPrefix:
+		ledger.cartReleases[suffix] = &CartReleaseRow{}
+		_, err = ledger.cartReleases[suffix].UnmarshalMsg(value)
+	case deletionRowPrefix:
+		_, err = ledger.deletions.UnmarshalMsg(value)
+	case resultRowPrefix:
+		var row ResultRow
 		_, err = row.UnmarshalMsg(value)
-		ledger.answers.addRow(&row)
+		ledger.results.addRow(&row)
 	default:
 		err = fmt.Errorf("prefix=%q is unknown", prefix)
 	}
@@ -88,9 +107,11 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 }
 
 // HasUnflushedRows reports whether Flush would write anything.
-func (ledger *Ledger) HasUnflushedRows() bool { return len(ledger.dirtyPools) > 0 }
+func (ledger *Ledger) HasUnflushedRows() bool {
+	return len(ledger.dirtyPools)+len(ledger.dirtyCartIDs) > 0
+}
 
-// Flush writes each changed pool and link to the open batch, once. It must precede every proposal,
+// Flush writes each changed pool, link and cart release to the open batch, once. It must precede every proposal,
 // so that a record and its effect on the counters commit together.
 func (ledger *Ledger) Flush() {
 	if ledger.identity.FormatVersion < formatVersion && ledger.HasUnflushedRows() {
@@ -99,12 +120,13 @@ func (ledger *Ledger) Flush() {
 	for _, pool := range ledger.dirtyPools {
 		ledger.store.PutRow(pool.rowKey, ledger.encode(&pool.row))
 		for _, link := range pool.dirtyLinks {
-			ledger.store.PutRow(linkRowPrefix+encodePeer(link.Peer)+pool.Name, ledger.encode(&link.row))
+			ledger.store.PutRow(link.getRowKey(), ledger.encode(&link.row))
 			link.isDirty = false
 		}
 		pool.dirtyLinks, pool.isDirty = pool.dirtyLinks[:0], false
 	}
 	ledger.dirtyPools = ledger.dirtyPools[:0]
+	ledger.flushCartReleases()
 }
 
 // GetIdentity returns the shard's identity. Its Incarnation is 0 in a new shard.
@@ -117,13 +139,13 @@ func (ledger *Ledger) SetIdentity(identity Identity) {
 	ledger.store.PutRow(identityRowPrefix, ledger.encode(&identity))
 }
 
-// PinIncarnation saves the first incarnation seen for a peer, and returns the saved one.
-func (ledger *Ledger) PinIncarnation(peer topology.ShardID, incarnation uint64) uint64 {
-	if pinned, found := ledger.pins[peer]; found {
-		return pinned
+// RecordIncarnation saves the first incarnation seen for a peer, and returns the saved one.
+func (ledger *Ledger) RecordIncarnation(peer topology.ShardID, incarnation uint64) uint64 {
+	if recorded, found := ledger.incarnations[peer]; found {
+		return recorded
 	}
-	ledger.pins[peer] = incarnation
-	ledger.store.PutRow(pinRowPrefix+encodePeer(peer), msgp.AppendUint64(nil, incarnation))
+	ledger.incarnations[peer] = incarnation
+	ledger.store.PutRow(incarnationRowPrefix+encodePeer(peer), msgp.AppendUint64(nil, incarnation))
 	return incarnation
 }
 

@@ -99,12 +99,12 @@ func TestStepsConserveUnits(t *testing.T) {
 				if allocated -= units; record.State == protocol.StateHeld {
 					held -= units
 				}
-				pool.Release(id, &record, units, protocol.StateReleased)
+				pool.Release(id, &record, units, protocol.EventReleased, "")
 			},
 			"confirm": func(t *rapid.T) {
 				if pool, id, record := drawGrant(t); record.State == protocol.StateHeld {
 					held -= record.Remaining
-					pool.Confirm(id, &record)
+					pool.ledger.Confirm(id, &record)
 				}
 			},
 			"debit": func(t *rapid.T) {

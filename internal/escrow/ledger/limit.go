@@ -11,10 +11,10 @@ import (
 // The steps of "The limit" in spec/adjustments.md.
 
 // GetKnownLimit returns the whole pool's limit as the origin last announced it. At the origin, it
-// exceeds the true limit by the burns that are not yet reported.
+// exceeds the true limit by the decreases that are not yet reported.
 func (pool *Pool) GetKnownLimit() int64 { return pool.row.CreatedLimit + pool.row.LimitChange }
 
-// AdjustAtOrigin mints or burns units, and starts a new version of the limit.
+// AdjustAtOrigin increases or decreases the limit, and starts a new version of the limit.
 func (pool *Pool) AdjustAtOrigin(delta int64) {
 	pool.AdjustLimit(delta)
 	pool.addLimitVersion(delta)
@@ -38,30 +38,38 @@ func (pool *Pool) setLimitVersion(version uint64, change int64, includedBurns []
 	}
 }
 
-// Burn destroys free units outside the origin, which must be the link's peer.
-func (link *Link) Burn(units int64) {
+// DecreaseLimit destroys free units outside the origin, which must be the link's peer.
+func (link *Link) DecreaseLimit(units int64) {
 	link.pool.addFree(-units)
-	link.editRow().BurnsSent += uint64(units)
+	link.editRow().DecreasesSent += uint64(units)
 }
 
 // GetLimitReport returns what the peer needs to know about the limit.
 func (link *Link) GetLimitReport() protocol.LimitReport {
 	return protocol.LimitReport{
+<<<<<<< HEAD
 		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange, IncludedBurns: link.pool.row.IncludedBurns,
 		BurnsSent: link.row.BurnsSent, BurnsReceived: link.row.BurnsReceived, CountedBurns: link.row.CountedBurns,
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange,
+		BurnsSent: link.row.BurnsSent, BurnsReceived: link.row.BurnsReceived, CountedBurns: link.row.CountedBurns,
+=======
+		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange,
+		DecreasesSent: link.row.DecreasesSent, DecreasesReceived: link.row.DecreasesReceived, CountedDecreases: link.row.CountedDecreases,
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
 // MergeLimitReport applies the peer's report. Reports may be repeated and reordered. An error means that
-// this shard has lost committed burns.
+// this shard has lost committed decreases.
 func (link *Link) MergeLimitReport(report *protocol.LimitReport) error {
 	pool := link.pool
-	if int64(report.BurnsReceived-link.row.BurnsSent) > 0 {
-		return fmt.Errorf("pool=%q: the origin has burnsReceived=%d, but this shard has only burnsSent=%d",
-			pool.Name, report.BurnsReceived, link.row.BurnsSent)
+	if int64(report.DecreasesReceived-link.row.DecreasesSent) > 0 {
+		return fmt.Errorf("pool=%q: the origin has decreasesReceived=%d, but this shard has only decreasesSent=%d",
+			pool.Name, report.DecreasesReceived, link.row.DecreasesSent)
 	}
-	if int64(report.BurnsReceived-link.row.BurnsConfirmed) > 0 {
-		link.editRow().BurnsConfirmed = report.BurnsReceived
+	if int64(report.DecreasesReceived-link.row.DecreasesConfirmed) > 0 {
+		link.editRow().DecreasesConfirmed = report.DecreasesReceived
 	}
 	if report.Version > pool.row.LimitVersion {
 		pool.setLimitVersion(report.Version, report.Change, slices.Clone(report.IncludedBurns))
@@ -69,11 +77,11 @@ func (link *Link) MergeLimitReport(report *protocol.LimitReport) error {
 	if isStale := report.Version < pool.row.LimitVersion; isStale != link.row.IsPeerLimitStale {
 		link.editRow().IsPeerLimitStale = isStale
 	}
-	if units := int64(report.BurnsSent - link.row.BurnsReceived); units > 0 {
+	if units := int64(report.DecreasesSent - link.row.DecreasesReceived); units > 0 {
 		row := link.editRow()
-		previousBurned := row.getBurned()
-		row.BurnsReceived, row.CountedBurns = report.BurnsSent, -report.CountedBurns
-		pool.editRow().Limit += row.getBurned() - previousBurned
+		previousDecreased := row.getDecreased()
+		row.DecreasesReceived, row.CountedDecreases = report.DecreasesSent, -report.CountedDecreases
+		pool.editRow().Limit += row.getDecreased() - previousDecreased
 		pool.addLimitVersion(-units)
 	}
 	return nil
@@ -81,18 +89,20 @@ func (link *Link) MergeLimitReport(report *protocol.LimitReport) error {
 
 // IsLimitSettled reports whether the peer is known to have everything in GetLimitReport.
 func (link *Link) IsLimitSettled() bool {
-	return !link.row.IsPeerLimitStale && link.row.getUnconfirmedBurns() == 0
+	return !link.row.IsPeerLimitStale && link.row.getUnconfirmedDecreases() == 0
 }
 
-// getBurned returns the link's part of protocol.PoolCounters.Burned.
-func (row *LinkRow) getBurned() int64 {
-	return int64(row.BurnsSent-row.BurnsReceived) - row.CountedBurns
+// getDecreased returns the link's part of protocol.PoolCounters.Decreased.
+func (row *LinkRow) getDecreased() int64 {
+	return int64(row.DecreasesSent-row.DecreasesReceived) - row.CountedDecreases
 }
 
-func (row *LinkRow) getUnconfirmedBurns() int64 { return int64(row.BurnsSent - row.BurnsConfirmed) }
+func (row *LinkRow) getUnconfirmedDecreases() int64 {
+	return int64(row.DecreasesSent - row.DecreasesConfirmed)
+}
 
 // getBalance returns the link's part of the shard's free units.
-func (row *LinkRow) getBalance() int64 { return int64(row.Received-row.Sent) - row.getBurned() }
+func (row *LinkRow) getBalance() int64 { return int64(row.Received-row.Sent) - row.getDecreased() }
 
 // DescribeLimit returns what this shard, which is shard, knows of the whole pool's limit.
 func (pool *Pool) DescribeLimit(shard topology.ShardID) protocol.KnownLimit {
@@ -109,9 +119,17 @@ func (pool *Pool) DescribeLimit(shard topology.ShardID) protocol.KnownLimit {
 // addLimitCounters completes counters, whose Limit is the row's.
 func (pool *Pool) addLimitCounters(counters *protocol.PoolCounters) {
 	for _, link := range pool.links {
+<<<<<<< HEAD
 		counters.Burned += link.row.getBurned()
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		counters.Burned += link.row.getBurned()
+		counters.KnownLimit.UnconfirmedBurns += link.row.getUnconfirmedBurns()
+=======
+		counters.Decreased += link.row.getDecreased()
+		counters.KnownLimit.UnconfirmedDecreases += link.row.getUnconfirmedDecreases()
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
-	counters.Limit -= counters.Burned
+	counters.Limit -= counters.Decreased
 }
 
 // needsUpgrade reports whether the row has adjustments from format 1 that may be unannounced.
@@ -125,8 +143,8 @@ func (pool *Pool) UpgradeAdjustments(shard, origin topology.ShardID) {
 	switch row := &pool.row; {
 	case shard == origin && row.LimitVersion == 0 && row.Limit != row.CreatedLimit:
 		pool.addLimitVersion(row.Limit - row.CreatedLimit)
-	case shard != origin && row.Limit < 0 && pool.GetTotals(origin).CountedBurns == 0:
+	case shard != origin && row.Limit < 0 && pool.GetTotals(origin).CountedDecreases == 0:
 		totals := pool.OpenLink(origin).editRow()
-		totals.BurnsSent, totals.CountedBurns = uint64(-row.Limit), -row.Limit
+		totals.DecreasesSent, totals.CountedDecreases = uint64(-row.Limit), -row.Limit
 	}
 }

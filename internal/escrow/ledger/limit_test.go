@@ -22,10 +22,10 @@ func TestLimitReportsConverge(t *testing.T) {
 		if _, err := getLink(member).Merge(createdLimit/2, 0); err != nil {
 			t.Fatal(err)
 		}
-		originDelta, countedBurns := rapid.Int64Range(-2, 2).Draw(t, "originDelta"), rapid.Int64Range(0, 2).Draw(t, "countedBurns")
+		originDelta, countedDecreases := rapid.Int64Range(-2, 2).Draw(t, "originDelta"), rapid.Int64Range(0, 2).Draw(t, "countedDecreases")
 		getPool(origin).AdjustLimit(originDelta)
-		getPool(member).AdjustLimit(-countedBurns)
-		limit := createdLimit + originDelta - countedBurns
+		getPool(member).AdjustLimit(-countedDecreases)
+		limit := createdLimit + originDelta - countedDecreases
 
 		var reports [2][]protocol.LimitReport
 		reloadShard := func(shard int) {
@@ -48,9 +48,9 @@ func TestLimitReportsConverge(t *testing.T) {
 				getPool(origin).AdjustAtOrigin(delta)
 				limit += delta
 			},
-			"burn": func(t *rapid.T) {
+			"decrease": func(t *rapid.T) {
 				units := rapid.Int64Range(0, getPool(member).GetFree()).Draw(t, "units")
-				getLink(member).Burn(units)
+				getLink(member).DecreaseLimit(units)
 				limit -= units
 			},
 			"deliver": func(t *rapid.T) { deliverReport(shards.Draw(t, "from"), rapid.IntRange(0, 5).Draw(t, "age")) },

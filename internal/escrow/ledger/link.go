@@ -107,3 +107,5 @@ func (link *Link) editRow() *LinkRow {
 	}
 	return &link.row
 }
+
+func (link *Link) getRowKey() string { return linkRowPrefix + encodePeer(link.Peer) + link.pool.Name }

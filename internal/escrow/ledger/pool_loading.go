@@ -19,7 +19,9 @@ func (ledger *Ledger) GetPool(name string) *Pool {
 		return nil
 	}
 	pool := ledger.decodePool(rowKey, value)
-	ledger.pools[pool.Name] = pool
+	if !pool.row.isFinal() {
+		ledger.pools[pool.Name] = pool
+	}
 	return pool
 }
 
@@ -72,6 +74,9 @@ func (ledger *Ledger) newPool(rowKey string) *Pool {
 func (ledger *Ledger) decodePool(rowKey, value string) *Pool {
 	pool := ledger.newPool(rowKey)
 	pool.row, _ = decodePoolRow(value)
+	if saleValue, found := ledger.rows.Get(saleRowPrefix + pool.Name); found {
+		pool.saleRow, _ = decodeSaleRow(saleValue)
+	}
 	pool.free = pool.row.Limit - pool.row.Allocated
 	for linkKey := range ledger.rows.GetIndex(linkIndex).RangeKeys(rankPool(pool.Name).Value) {
 		if getPoolName(linkKey) == pool.Name {

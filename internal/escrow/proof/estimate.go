@@ -5,8 +5,8 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
-	"github.com/escrowd/escrowd/internal/escrow/lease"
 )
 
 // Estimate is what a shard believes about the whole pool. Only waits and the reason of a 503 depend on it.
@@ -58,7 +58,7 @@ func (pool *Pool) estimateMaxUnallocated(now time.Duration) int64 {
 }
 
 func (pool *Pool) getRecentBound(now time.Duration) protocol.LeaseGrant {
-	if grant := pool.sources[pool.tree.GetSiteIndex()].grant; now-grant.RequestedAt < lease.Duration {
+	if grant := pool.sources[pool.tree.GetSiteIndex()].grant; now-grant.RequestedAt < timing.LeaseDuration {
 		return grant
 	}
 	return protocol.LeaseGrant{}

@@ -4,15 +4,18 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/release"
-	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // A broker grants instant leases until it sees minVisibleRate requests per second beyond twice its
 // releases, enough to match almost every
 // release. That also bounds its load, however large its site is.
 const minVisibleRate = 400
+
+// sumsBitCount is the size of protocol.Shortage.Sums.
+const sumsBitCount = 64
 
 // RecordRelease counts a release that starts to search for a match at this shard.
 func (pool *Pool) RecordRelease(now time.Duration) { pool.releases.AddEvent(now, 1) }
@@ -46,8 +49,8 @@ func (pool *Pool) GetReleaseRouter(now time.Duration) release.Router {
 // TakeWaitingMember returns a member whose waiting requests would take exactly units, and tells it to expect them.
 func (pool *Pool) TakeWaitingMember(now time.Duration, units int64) (member topology.ShardID, found bool) {
 	for _, current := range pool.subscribers {
-		isWaiting := pool.isMember(current) && current.isUnproven && !current.isTaken && now-current.ReceivedAt < retry.Interval
-		takesUnits := current.shortage.Sums>>units&1 == 1 || current.shortage.Quantity == units
+		isWaiting := pool.isMember(current) && current.isUnproven && !current.isTaken && now-current.ReceivedAt < timing.RetryInterval
+		takesUnits := current.shortage.Sums>>units&1 == 1 || units >= sumsBitCount && current.shortage.Quantity == units
 		if !isWaiting || !takesUnits || pool.tree.Peers.IsSuspected(current.Shard) {
 			continue
 		}

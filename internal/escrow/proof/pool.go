@@ -19,19 +19,29 @@ type Need struct {
 	MaxQuantity               int64
 	FirstArrival, LastArrival time.Duration
 	sums                      uint64
+<<<<<<< HEAD
 	// RequestsCounts, RequestsPause and RequestsEstimate are as in protocol.Shortage.
 	RequestsCounts, RequestsPause, RequestsEstimate bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// RequestsCounts and RequestsPause are as in protocol.Shortage.
+	RequestsCounts, RequestsPause bool
+=======
+	// These are as in protocol.Shortage.
+	RequestsCounts, RequestsPause, RequestsAlignment bool
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	// Slack is how far the shard's count should be able to fall.
 	Slack int64
 }
 
-// AddRequest includes a waiting request.
-func (need *Need) AddRequest(quantity int64, arrivedAt time.Duration) {
+// AddRequest includes a waiting request. isMatchable is unset if a release alone could not complete it.
+func (need *Need) AddRequest(quantity int64, arrivedAt time.Duration, isMatchable bool) {
 	if need.MaxQuantity == 0 || arrivedAt < need.FirstArrival {
 		need.FirstArrival = arrivedAt
 	}
 	need.MaxQuantity, need.LastArrival = max(need.MaxQuantity, quantity), max(need.LastArrival, arrivedAt)
-	need.sums |= (need.sums | 1) << quantity
+	if isMatchable {
+		need.sums |= (need.sums | 1) << quantity
+	}
 }
 
 // Pool is one shard leader's state for one pool that is near its limit.
@@ -55,6 +65,8 @@ type Pool struct {
 	// countsDueAt is when the members have had time to report their counts, or deadline.Never if nobody asks for those.
 	countsDueAt time.Duration
 	estimate    Estimate
+	// alignmentEndsAt is when this shard stops requesting alignment.
+	alignmentEndsAt time.Duration
 
 	// Advance has nothing to do before wakeAt, unless isDirty is set or the account differs from these.
 	isDirty                     bool
@@ -68,7 +80,7 @@ func NewPool(prover *Prover, name string, account *ledger.Pool) *Pool {
 		Prover: prover, name: name, account: account, leases: lease.NewPool(prover.leader, name, account),
 		shortages: rate.NewEstimator(shortageTimeConstant), releases: rate.NewEstimator(shortageTimeConstant),
 		boundUsage: unused, floorUsage: unused,
-		sources: make([]source, len(prover.roundTrips)), countsDueAt: deadline.Never,
+		sources: make([]source, len(prover.tree.Cluster.Sites)), countsDueAt: deadline.Never,
 	}
 	pool.addInheritedSubscribers()
 	return pool
@@ -116,6 +128,12 @@ func (pool *Pool) Advance(now time.Duration, need Need) time.Duration {
 		return pool.wakeAt
 	}
 	pool.need, pool.advancedCount, pool.advancedFree = need, count, free
+	if need.RequestsAlignment {
+		pool.alignmentEndsAt = now + alignmentLifetime
+	}
+	for len(pool.sources) < len(pool.tree.Cluster.Sites) { // A site was added.
+		pool.sources = append(pool.sources, source{})
+	}
 	if pool.countsDueAt = min(pool.countsDueAt, now+countReportTime); !pool.areCountsRequested(now) {
 		pool.countsDueAt = deadline.Never
 	}

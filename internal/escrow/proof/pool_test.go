@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/escrow/release"
-	"github.com/escrowd/escrowd/internal/escrow/retry"
 	"github.com/escrowd/escrowd/internal/testing/escrowtest"
 )
 
@@ -61,7 +61,7 @@ func (fixture *fixture) grantFloors() (requestCount int) {
 	for source, floor := range map[topology.ShardID]protocol.Floor{origin: {Count: -ownCount, HasOrigin: true}, thirdBroker: {}} {
 		sent, _ := fixture.shard.TakeMessages(source)
 		for _, request := range sent.LeaseRequests {
-			grant := protocol.LeaseGrant{HolderTerm: 1, Version: uint64(fixture.now), Floor: floor, RequestedAt: request.RequestedAt, Duration: lease.Duration}
+			grant := protocol.LeaseGrant{HolderTerm: 1, Version: uint64(fixture.now), Floor: floor, RequestedAt: request.RequestedAt, Duration: timing.LeaseDuration}
 			fixture.HandleGrant(fixture.now, source, 1, &grant)
 			requestCount++
 		}
@@ -121,10 +121,10 @@ func TestMembersAreInvalidatedAfterOtherSites(t *testing.T) {
 func TestOtherSitesRefuseUntilAFailedHoldersLeaseExpires(t *testing.T) {
 	fixture := startInvalidation(t)
 	fixture.acknowledgeCount(origin, ownCount-3)
-	fixture.runFor(defaultRoundTrip + ackTimeout)
+	fixture.runFor(timing.SiteRoundTrip + ackTimeout)
 	fixture.expectCounts(origin, ownCount)
 	fixture.requestLease(origin, protocol.Shortage{})
-	fixture.runFor(lease.Duration - defaultRoundTrip - ackTimeout)
+	fixture.runFor(timing.LeaseDuration - timing.SiteRoundTrip - ackTimeout)
 	if fixture.acknowledgeCount(origin, ownCount-3); fixture.GetMinCount(fixture.now) != ownCount-3 {
 		t.Errorf("minCount=%d, expected %d", fixture.GetMinCount(fixture.now), ownCount-3)
 	}
@@ -144,8 +144,8 @@ func TestMembersHoldLeasesOnlyBeyondTheVisibleRate(t *testing.T) {
 func TestMemberIsToldOfOneMatchingRelease(t *testing.T) {
 	fixture := newSoldOutBroker(t)
 	var need Need
-	need.AddRequest(2, 0)
-	need.AddRequest(4, 0)
+	need.AddRequest(2, 0, true)
+	need.AddRequest(4, 0, true)
 	fixture.HandleRequest(fixture.now, member, 1, &protocol.LeaseRequest{Shortage: protocol.Shortage{Quantity: need.MaxQuantity, Sums: need.sums}})
 	for _, step := range []struct {
 		units    int64
@@ -170,7 +170,7 @@ func TestFloorsAreRenewedOnlyWhileRequestsKeepArriving(t *testing.T) {
 					t.Fatalf("the request at index=%d found no bound", index)
 				}
 			}
-			fixture.runFor(retry.Interval)
+			fixture.runFor(timing.RetryInterval)
 			renewalCount += fixture.grantFloors()
 		}
 		if maxCount := 2 * requestCount; renewalCount > maxCount || !fixture.IsIdle() {
@@ -182,7 +182,7 @@ func TestFloorsAreRenewedOnlyWhileRequestsKeepArriving(t *testing.T) {
 func TestWaitingRequestsShareAMembersLeaseRequest(t *testing.T) {
 	fixture := newFixture(t, member)
 	for range 1000 {
-		fixture.need.AddRequest(2, fixture.now)
+		fixture.need.AddRequest(2, fixture.now, true)
 		fixture.runFor(time.Millisecond)
 	}
 	if sent, _ := fixture.shard.TakeMessages(ownBroker); len(sent.LeaseRequests) != 4 {
@@ -193,15 +193,15 @@ func TestWaitingRequestsShareAMembersLeaseRequest(t *testing.T) {
 func TestReportOfUnreachableShardsExpiresBeforeItsLease(t *testing.T) {
 	for holder, grantors := range map[topology.ShardID][]topology.ShardID{member: {ownBroker}, ownBroker: {origin, thirdBroker}} {
 		fixture := newFixture(t, holder)
-		fixture.need.AddRequest(1, fixture.now)
+		fixture.need.AddRequest(1, fixture.now, true)
 		fixture.runFor(0)
 		for _, grantor := range grantors {
 			fixture.HandleGrant(fixture.now, grantor, 1, &protocol.LeaseGrant{
-				HolderTerm: 1, Version: 1, RequestedAt: fixture.now, Duration: lease.Duration,
+				HolderTerm: 1, Version: 1, RequestedAt: fixture.now, Duration: timing.LeaseDuration,
 				Availability: protocol.Availability{IsComplete: true, HasUnreachable: true},
 			})
 		}
-		for _, age := range []time.Duration{0, lease.Duration / 2} {
+		for _, age := range []time.Duration{0, timing.LeaseDuration / 2} {
 			if estimate := fixture.GetEstimate(fixture.now + age); estimate.IsComplete != (age == 0) {
 				t.Errorf("holder=%d has estimate=%+v at age=%v, expected it to be complete only at first", holder, estimate, age)
 			}

@@ -6,24 +6,22 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 )
-
-// defaultRoundTrip is assumed for another site until it has been measured.
-const defaultRoundTrip = 150 * time.Millisecond
 
 // Prover is the state that all pools of one shard's leader share.
 type Prover struct {
 	tree   *broker.Tree
 	leader *lease.Leader
-	// roundTrips is indexed by site, and 0 where nothing was measured.
-	roundTrips []time.Duration
+	// roundTrips is keyed by site index.
+	roundTrips map[int]time.Duration
 }
 
 // NewProver returns the state for one term.
 func NewProver(tree *broker.Tree, leader *lease.Leader) *Prover {
-	return &Prover{tree: tree, leader: leader, roundTrips: make([]time.Duration, len(tree.Cluster.Sites))}
+	return &Prover{tree: tree, leader: leader, roundTrips: map[int]time.Duration{}}
 }
 
 // GetRoundTrip returns the estimate for a site, which is 0 for the own one.
@@ -31,7 +29,7 @@ func (prover *Prover) GetRoundTrip(siteIndex int) time.Duration {
 	if siteIndex == prover.tree.GetSiteIndex() {
 		return 0
 	}
-	return cmp.Or(prover.roundTrips[siteIndex], defaultRoundTrip)
+	return cmp.Or(prover.roundTrips[siteIndex], timing.SiteRoundTrip)
 }
 
 // recordRoundTrip follows a longer sample only slowly, since that may include a commit or a failover.

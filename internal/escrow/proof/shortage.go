@@ -14,6 +14,8 @@ const (
 	hintLifetime = time.Second
 	// minReportedRateChange is the rise of a rate, beyond a doubling, that is reported before the next renewal.
 	minReportedRateChange = 30
+	// alignmentLifetime spans several epochs, since alignment shortens the waits that cause its request.
+	alignmentLifetime = 2 * time.Second
 	// countReportTime is how long members take to report their counts.
 	countReportTime = 50 * time.Millisecond
 )
@@ -22,10 +24,20 @@ func (subscriber *subscriber) hasRecentHints(now time.Duration) bool {
 	return now-subscriber.ReceivedAt < hintLifetime
 }
 
+func (subscriber *subscriber) requestsAlignment(now time.Duration) bool {
+	return subscriber.shortage.RequestsAlignment && subscriber.hasRecentHints(now)
+}
+
 func (pool *Pool) getOwnShortage(now time.Duration) protocol.Shortage {
 	return protocol.Shortage{
 		Quantity: pool.need.MaxQuantity, Sums: pool.need.sums, Rate: pool.shortages.GetEventRate(now),
+<<<<<<< HEAD
 		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause, RequestsEstimate: pool.need.RequestsEstimate,
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause,
+=======
+		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause, RequestsAlignment: now < pool.alignmentEndsAt,
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
@@ -36,6 +48,7 @@ func (pool *Pool) getSiteShortage(now time.Duration) protocol.Shortage {
 	shortage.IsRateAtMembers = shortage.Rate < min(release.FrequentRequestRate, pool.getVisibleRate(now)/2)
 	shortage.Rate = max(0, pool.getMatchRate(now)-pool.releases.GetEventRate(now))
 	for _, current := range pool.subscribers {
+		shortage.RequestsAlignment = shortage.RequestsAlignment || current.requestsAlignment(now) && pool.isMember(current)
 		if pool.isMember(current) && pool.isWaiting(now, current) {
 			shortage.Quantity = max(shortage.Quantity, current.shortage.Quantity)
 			shortage.RequestsCounts = shortage.RequestsCounts || current.shortage.RequestsCounts
@@ -52,10 +65,17 @@ func (pool *Pool) IsPauseRequested(now time.Duration) bool {
 	})
 }
 
+<<<<<<< HEAD
 // AreRaisesPaused is like IsPauseRequested, but includes the origin's own requests. Even a raise within the slack prevents
 // refusals: it keeps the floors from rising, and its units are spread over the sites. A nil pool has no waiting request.
 func (pool *Pool) AreRaisesPaused(now time.Duration) bool {
 	return pool != nil && (pool.need.RequestsPause || pool.IsPauseRequested(now))
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+// IsAlignmentRequested reports whether carts have recently competed for the last units of this pool and another.
+func (pool *Pool) IsAlignmentRequested(now time.Duration) bool {
+	return now < pool.alignmentEndsAt || slices.ContainsFunc(pool.subscribers, func(current *subscriber) bool { return current.requestsAlignment(now) })
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 func (pool *Pool) areCountsRequested(now time.Duration) bool {

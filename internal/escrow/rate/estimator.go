@@ -11,8 +11,8 @@ const (
 	minSignificantEvents = 6
 	// minWindow keeps one burst of requests from reading as a sustained rate.
 	minWindow = 100 * time.Millisecond
-	// A silence of maxSilentEvents mean intervals has a probability under 1%, so the rate has fallen.
-	maxSilentEvents = 5
+	// A gap of maxIdleIntervals mean intervals has a probability under 1%, so the rate has fallen.
+	maxIdleIntervals = 5
 )
 
 // Estimator is an exponentially decaying average that follows a sudden start or stop much faster
@@ -59,7 +59,7 @@ func (estimator *Estimator) GetEventRate(now time.Duration) float64 {
 	if estimator.events >= minSignificantEvents {
 		window = max(estimator.windowSeconds, minWindow.Seconds())
 	}
-	return min(estimator.events/window, maxSilentEvents/(now-estimator.lastEventAt).Seconds())
+	return min(estimator.events/window, maxIdleIntervals/(now-estimator.lastEventAt).Seconds())
 }
 
 // GetRate returns units per second, or 0 if there are too few recent events to tell.

@@ -3,6 +3,8 @@ package release
 import (
 	"testing"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
 
 func TestRoute(t *testing.T) {
@@ -25,7 +27,7 @@ func TestRoute(t *testing.T) {
 		"an exact match is likely":            {makeBroker(200, 200), Pending{}, ActionSearch},
 		"a later match is almost certain":     {makeBroker(200, 200), makeLocal(190), ActionCombine},
 		"other releases take the requests":    {makeBroker(200, 20), makeLocal(190), ActionEscalate},
-		"a usual size overruns the budget":    {makeBroker(200, 200), Pending{Units: 2, Age: timeBudget}, ActionSearch},
+		"a usual size overruns the budget":    {makeBroker(200, 200), Pending{Units: 2, Age: timing.ReleaseTimeBudget}, ActionSearch},
 		"every search ends":                   {makeBroker(200, 200), Pending{Units: 2, Age: MaxSearchTime}, ActionEscalate},
 		"an unusual size does not":            {makeBroker(200, 200), makeLocal(310), ActionEscalate},
 		"releases outnumber requests":         {makeBroker(200, -500), Pending{OlderCount: 100}, ActionEscalate},

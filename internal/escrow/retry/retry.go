@@ -5,19 +5,16 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+<<<<<<< HEAD
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	"github.com/escrowd/escrowd/internal/cluster/timing"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-const (
-	// Interval exceeds an inter-site round trip.
-	Interval = 250 * time.Millisecond
-	// UrgentInterval replaces it inside a site while a request waits.
-	UrgentInterval = 100 * time.Millisecond
-	// MaxInterval leaves time for a recall within the 2 s that the progress guarantee allows after a heal.
-	MaxInterval = 750 * time.Millisecond
-	// Resolution aligns the timers of different pools, so that their messages share an envelope.
-	Resolution = 25 * time.Millisecond
-)
+// Resolution aligns the timers of different pools, so that their messages share an envelope.
+const Resolution = 25 * time.Millisecond
 
 // Align rounds a deadline up to Resolution.
 func Align(at time.Duration) time.Duration { return deadline.AlignUp(at, Resolution) }
@@ -61,9 +58,17 @@ func (timer *Timer) GetDueTime(now, interval time.Duration, peers Peers, peer to
 		return timer.sentAt
 	}
 	const maxDoublingCount = 3
+<<<<<<< HEAD
 	dueAt := Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), MaxInterval))
 	if dueAt <= now && !peers.ConfirmDelivery(peer, timer.sentAt) {
 		return deadline.AlignUp(now+1, UrgentInterval)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	return Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), MaxInterval))
+=======
+	dueAt := Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), timing.MaxRetryInterval))
+	if dueAt <= now && !peers.ConfirmDelivery(peer, timer.sentAt) {
+		return deadline.AlignUp(now+1, timing.UrgentRetryInterval)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	return dueAt
 }

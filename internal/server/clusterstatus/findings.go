@@ -100,17 +100,17 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 	case len(reports.witnesses) == 0 && !hasReplica(func(replica replicaReport) bool { return replica.LastIndex > 0 }):
 		return api.Finding{
 			Problem: "stopped: every responding voter has an empty disk",
-			Action:  "In a new cluster, run `escrowd cluster bootstrap`. In any other, mount the data directories.", Runbook: "halted-shard",
+			Action:  "In a new cluster, or if they have just been added, run `escrowd cluster bootstrap`. Otherwise, mount the data directories.", Runbook: "halted-shard",
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.CanVouch }):
 		return api.Finding{
 			Problem: "stopped: nothing confirms that the voters' disks are current",
-			Action:  "Start or reconnect the nodes that the replicas name. Only if that is impossible, compare the positions and run `escrowd cluster vouch`.",
+			Action:  "Start or reconnect the nodes that the replicas name. Only if that is impossible, compare the positions and run `escrowd cluster vouch`, which can oversell if a disk is old.",
 			Runbook: "stalled-shard",
 		}
 	}
 	return api.Finding{
 		Problem: "stopped: the voters have elected no leader",
-		Action:  "Repeat this command. If it lasts, act on the replicas' problems.", Runbook: "node-that-is-not-ready",
+		Action:  "Wait a few seconds. If it lasts, act on the replicas' problems.", Runbook: "node-that-is-not-ready",
 	}
 }

@@ -50,6 +50,10 @@ func Summarize(cluster *topology.Cluster, view *api.Cluster, reports Reports) ap
 	for _, node := range view.Nodes {
 		id, _ := cluster.FindNode(node.Name)
 		described, finding := describeNode(node, reports[id])
+		if report := reports[id]; report != nil {
+			described.MinClusterVersion, described.MaxClusterVersion = int(report.MinClusterVersion), int(report.MaxClusterVersion)
+			status.ClusterVersion = max(status.ClusterVersion, int(report.ClusterVersion))
+		}
 		status.Nodes = append(status.Nodes, described)
 		if finding.Nodes = []string{node.Name}; survey.respondingSites[id.GetSiteIndex()] && !node.Drained {
 			warnings.addFinding(finding)

@@ -19,7 +19,7 @@ const ContentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 //go:embed static/*.html static/*.css static/*.js static/*.svg
 var assets embed.FS
 
-// contentTypes replaces package mime, whose answers depend on the host's files.
+// contentTypes replaces package mime, whose results depend on the host's files.
 var contentTypes = map[string]string{
 	".html": "text/html; charset=utf-8",
 	".css":  "text/css; charset=utf-8",
@@ -48,6 +48,7 @@ type Dashboard struct {
 	config  Config
 	reports reportCache
 	ranking poolRanking
+	names   nameScanner
 }
 
 // New returns the dashboard of one node.
@@ -55,6 +56,6 @@ func New(config Config) *Dashboard {
 	return &Dashboard{
 		config:  config,
 		reports: reportCache{credentials: config.Credentials, sources: map[string]*reportSource{}},
-		ranking: poolRanking{listPools: config.View.ListPools},
+		names:   nameScanner{listPools: config.View.ListPools},
 	}
 }

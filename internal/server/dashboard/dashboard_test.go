@@ -49,11 +49,7 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	var requestCount atomic.Int64
 	for index, handle := range []http.HandlerFunc{
 		func(output http.ResponseWriter, _ *http.Request) {
-			_ = json.MarshalWrite(output, Report{Node: "fra-0", IsReady: true, Links: make([]LinkSummary, 1), Replicas: []ReplicaReport{
-				{Shard: topology.MakeShardID(0, 0), IsLeader: true, VoterCount: 3},
-				{Shard: topology.MakeShardID(0, 1), IsLeader: true, VoterCount: 2},
-				{Shard: topology.MakeShardID(0, 2), IsLeader: true, VoterCount: 3, Problem: "halted"},
-			}})
+			_ = json.MarshalWrite(output, Report{Node: "fra-0", IsReady: true, Links: make([]LinkSummary, 1)})
 		},
 		func(http.ResponseWriter, *http.Request) { <-t.Context().Done() },
 		func(output http.ResponseWriter, _ *http.Request) { output.WriteHeader(http.StatusUnauthorized) },
@@ -69,7 +65,7 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	dashboard := New(Config{GetCluster: func() *topology.Cluster { return cluster }})
 
 	startedAt := time.Now()
-	expectedStates := []string{stateReady, stateSilent, stateFailed, stateFailed}
+	expectedStates := []string{stateReady, stateUnresponsive, stateFailed, stateFailed}
 	var overview Overview
 	for states := []string{}; !slices.Equal(states, expectedStates); {
 		if time.Since(startedAt) > fetchTimeout {
@@ -88,6 +84,7 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	if count, maxCount := requestCount.Load(), 4+3*int64(time.Since(startedAt)/minRoundInterval); count > maxCount {
 		t.Errorf("got requestCount=%d: expected at most %d", count, maxCount)
 	}
+<<<<<<< HEAD
 	expectedProblems := []Problem{
 		{"fra/3", "", "has stopped, unless a node that does not report is its leader", true},
 		{"fra/1", "fra-0", "serving with 2 of 3 voters", false}, {"fra/2", "fra-0", "halted", false},
@@ -95,6 +92,15 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	if !slices.Equal(overview.Problems, expectedProblems) {
 		t.Errorf("got problems=%+v: expected %+v", overview.Problems, expectedProblems)
 	}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	expectedProblems := []Problem{
+		{"fra/1", "fra-0", "serving with 2 of 3 voters"}, {"fra/2", "fra-0", "halted"}, {"fra/3", "", "no node that reports is its leader"},
+	}
+	if !slices.Equal(overview.Problems, expectedProblems) {
+		t.Errorf("got problems=%q: expected %q", overview.Problems, expectedProblems)
+	}
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Behind a balancer, each poll of the page can reach a node that has read no report lately.
@@ -152,26 +158,26 @@ func TestWaitsAreWeightedByRate(t *testing.T) {
 	}
 }
 
-func TestLargeClusterIsScannedRarelyAndRankedByRecentSales(t *testing.T) {
+func TestLargeClusterIsScannedRarely(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var scanCount atomic.Int64
-		ranking := poolRanking{listPools: func() ([]poolview.PoolStatus, bool) {
-			pools := make([]poolview.PoolStatus, 20_000)
-			pools[1] = poolview.PoolStatus{Name: "sold-earlier", Allocated: 1000}
-			pools[2] = poolview.PoolStatus{Name: "selling", Allocated: scanCount.Add(1)}
-			return pools, true
+		scanner := nameScanner{listPools: func(poolview.PoolFilter) poolview.PoolPage {
+			scanCount.Add(1)
+			return poolview.PoolPage{Pools: make([]poolview.PoolStatus, 20_000)}
 		}}
-		var scan *poolScan
 		for range 300 {
-			scan = ranking.getScan(200)
+			if nameCount := len(scanner.getScan(200).names); nameCount != 20_000 {
+				t.Fatalf("got nameCount=%d", nameCount)
+			}
 			time.Sleep(time.Second)
 		}
-		if first, second := scan.pools[0].Name, scan.pools[1].Name; scanCount.Load() != 2 || first != "selling" || second != "sold-earlier" {
-			t.Errorf("got scanCount=%d in 300 s, and the order %q, %q", scanCount.Load(), first, second)
+		if scanCount.Load() != 2 {
+			t.Errorf("got scanCount=%d in 300 s", scanCount.Load())
 		}
 	})
 }
 
+<<<<<<< HEAD
 func TestSoldOutPoolRanksBeforeIdleOnesAfterASiteReturns(t *testing.T) {
 	soldOut := poolview.PoolStatus{Name: "sold-out", Limit: 10, Allocated: 10, Complete: true}
 	ranking := poolRanking{listPools: func() ([]poolview.PoolStatus, bool) {
@@ -179,5 +185,25 @@ func TestSoldOutPoolRanksBeforeIdleOnesAfterASiteReturns(t *testing.T) {
 	}}
 	if pools := ranking.scanPools([]poolview.PoolStatus{{Name: "idle", Limit: 900}, soldOut}).pools; pools[0] != soldOut {
 		t.Errorf("pools=%+v, expected the sold-out one first", pools)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+func TestPoolStaysFirstAfterItsRush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ranking poolRanking
+		ranking.rankPools(map[string]float64{"hot": 4000, "steady": 400})
+		for _, expected := range []string{"hot", "steady"} {
+			time.Sleep(time.Minute)
+			if names := ranking.rankPools(map[string]float64{"steady": 400}); names[0] != expected {
+				t.Errorf("got names=%q, expected %q first", names, expected)
+			}
+		}
+	})
+}
+
+func TestExactMatchPrecedesBusierPools(t *testing.T) {
+	names := selectNames([]string{"show-1", "show-21"}, []string{"show-1", "show-2", "show-20", "show-21"}, "Show-2")
+	if expected := []string{"show-2", "show-21", "show-20"}; !slices.Equal(names, expected) {
+		t.Errorf("got names=%q, expected %q", names, expected)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }

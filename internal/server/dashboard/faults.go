@@ -12,7 +12,7 @@ import (
 
 const faultTimeout = 5 * time.Second
 
-// ErrNotDevCluster is the answer to every fault outside a dev cluster.
+// ErrNotDevCluster is the response to every fault outside a dev cluster.
 var ErrNotDevCluster = errors.New("faults can be injected only into a cluster that escrowd dev runs")
 
 // allowedActions are those that lose no data and that the page can undo.

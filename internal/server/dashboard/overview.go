@@ -2,24 +2,20 @@ package dashboard
 
 import (
 	"errors"
-	"fmt"
 	"net"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// maxProblemCount bounds Overview.Problems when a large site fails.
-const maxProblemCount = 20
-
 // Values of NodeOverview.State.
 const (
-	stateReady    = "ready"
-	stateNotReady = "not_ready"
-	stateSilent   = "silent"
-	stateFailed   = "failed"
+	stateReady        = "ready"
+	stateNotReady     = "not_ready"
+	stateUnresponsive = "silent"
+	stateFailed       = "failed"
 )
 
-// Overview combines the reports of all nodes that answer.
+// Overview combines the reports of all nodes that respond.
 type Overview struct {
 	// Node is the node that serves the page.
 	Node         string         `json:"node"`
@@ -28,14 +24,21 @@ type Overview struct {
 	// Rates, MedianWait and TailWait cover MeasuredNodeCount nodes. A node is measured from its
 	// second report on.
 	MeasuredNodeCount int       `json:"measured_node_count"`
-	Rates             Answers   `json:"rates"`
+	Rates             Responses `json:"rates"`
 	MedianWait        *Wait     `json:"p50"`
 	TailWait          *Wait     `json:"p99"`
+<<<<<<< HEAD
 	Problems          []Problem `json:"problems"`
 	// ProblemCount includes those beyond maxProblemCount.
 	ProblemCount int `json:"problem_count"`
 	// LeaderlessShardCount counts the problems that have IsLeaderless set, which come first.
 	LeaderlessShardCount int `json:"leaderless_shard_count"`
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	Problems          []Problem `json:"problems"`
+	// ProblemCount includes those beyond maxProblemCount.
+	ProblemCount int `json:"problem_count"`
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // SiteOverview describes one site.
@@ -60,6 +63,7 @@ type NodeOverview struct {
 	GrantRate     float64 `json:"grant_rate"`
 }
 
+<<<<<<< HEAD
 // Problem is a reason for which a shard does not serve, or has less redundancy than configured.
 type Problem struct {
 	Shard string `json:"shard"`
@@ -70,6 +74,17 @@ type Problem struct {
 	IsLeaderless bool `json:"leaderless"`
 }
 
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// Problem is a reason for which a shard does not serve, or has less redundancy than configured.
+type Problem struct {
+	Shard string `json:"shard"`
+	// Node is "" if the problem is not that of one replica.
+	Node string `json:"node"`
+	Text string `json:"text"`
+}
+
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 // GetOverview reads every node, from the node nodeName, on behalf of the caller who sent the
 // authorization header.
 func (dashboard *Dashboard) GetOverview(nodeName, authorization string) Overview {
@@ -98,10 +113,13 @@ func (dashboard *Dashboard) GetOverview(nodeName, authorization string) Overview
 		for destination := range cluster.Sites {
 			siteOverview.Cuts = append(siteOverview.Cuts, devCluster != nil && devCluster.IsCut(siteIndex, destination))
 			for _, report := range reports {
-				siteOverview.Links[destination].add(report.Links[destination])
+				if destination < len(report.Links) { // The node may not have loaded an added site yet.
+					siteOverview.Links[destination].add(report.Links[destination])
+				}
 			}
 		}
 		overview.Sites = append(overview.Sites, siteOverview)
+<<<<<<< HEAD
 		for _, problem := range listProblems(cluster, siteIndex, reports) {
 			if problem.IsLeaderless {
 				overview.Problems = append(overview.Problems, problem)
@@ -109,16 +127,28 @@ func (dashboard *Dashboard) GetOverview(nodeName, authorization string) Overview
 				replicaProblems = append(replicaProblems, problem)
 			}
 		}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		overview.Problems = append(overview.Problems, listProblems(cluster, siteIndex, reports)...)
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
+<<<<<<< HEAD
 	overview.LeaderlessShardCount, overview.Problems = len(overview.Problems), append(overview.Problems, replicaProblems...)
 	overview.Rates, overview.MedianWait, overview.TailWait = clusterRates.answers, clusterRates.findWait(0.5), clusterRates.findWait(0.99)
 	overview.ProblemCount = len(overview.Problems)
 	overview.Problems = overview.Problems[:min(overview.ProblemCount, maxProblemCount)]
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	overview.Rates, overview.MedianWait, overview.TailWait = clusterRates.answers, clusterRates.findWait(0.5), clusterRates.findWait(0.99)
+	overview.ProblemCount = len(overview.Problems)
+	overview.Problems = overview.Problems[:min(overview.ProblemCount, maxProblemCount)]
+=======
+	overview.Rates, overview.MedianWait, overview.TailWait = clusterRates.responses, clusterRates.findWait(0.5), clusterRates.findWait(0.99)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return overview
 }
 
 func describeNode(node *topology.Node, url string, observed observation) NodeOverview {
-	overview := NodeOverview{Name: node.Name, URL: url, State: stateSilent, IsDrained: node.Drained}
+	overview := NodeOverview{Name: node.Name, URL: url, State: stateUnresponsive, IsDrained: node.Drained}
 	if observed.report == nil {
 		if netError, isNetError := errors.AsType[net.Error](observed.err); observed.err != nil && (!isNetError || !netError.Timeout()) {
 			overview.State, overview.Error = stateFailed, observed.err.Error()
@@ -128,18 +158,15 @@ func describeNode(node *topology.Node, url string, observed observation) NodeOve
 	if overview.State = stateNotReady; observed.report.IsReady {
 		overview.State = stateReady
 	}
-	for _, replica := range observed.report.Replicas {
-		if replica.IsLeader {
-			overview.LedShardCount++
-		}
-	}
+	overview.LedShardCount = observed.report.LedShardCount
 	if observed.previous != nil {
 		var nodeRates rates
 		nodeRates.addInterval(&observed.previous.Counters, &observed.report.Counters)
-		overview.GrantRate = nodeRates.answers.Granted
+		overview.GrantRate = nodeRates.responses.Granted
 	}
 	return overview
 }
+<<<<<<< HEAD
 
 // listProblems takes the reports of one site's nodes.
 func listProblems(cluster *topology.Cluster, siteIndex int, reports []*Report) (problems []Problem) {
@@ -167,3 +194,29 @@ func listProblems(cluster *topology.Cluster, siteIndex int, reports []*Report) (
 	}
 	return problems
 }
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+
+// listProblems takes the reports of one site's nodes.
+func listProblems(cluster *topology.Cluster, siteIndex int, reports []*Report) (problems []Problem) {
+	ledShards := map[topology.ShardID]bool{}
+	for _, report := range reports {
+		for _, replica := range report.Replicas {
+			text := replica.Problem
+			if text == "" && replica.IsLeader && replica.VoterCount < cluster.ReplicaCount {
+				text = fmt.Sprintf("serving with %d of %d voters", replica.VoterCount, cluster.ReplicaCount)
+			}
+			if text != "" && cluster.HasShard(replica.Shard) {
+				problems = append(problems, Problem{cluster.FormatShard(replica.Shard), report.Node, text})
+			}
+			ledShards[replica.Shard] = ledShards[replica.Shard] || replica.IsLeader
+		}
+	}
+	for index := range cluster.Sites[siteIndex].ShardCount {
+		if shard := topology.MakeShardID(siteIndex, index); !ledShards[shard] {
+			problems = append(problems, Problem{Shard: cluster.FormatShard(shard), Text: "no node that reports is its leader"})
+		}
+	}
+	return problems
+}
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)

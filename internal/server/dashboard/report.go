@@ -18,25 +18,26 @@ type Report struct {
 	IsReady  bool   `json:"ready"`
 	Counters `json:",inline"`
 	// Links is indexed by the peers' site.
-	Links    []LinkSummary   `json:"links"`
-	Replicas []ReplicaReport `json:"replicas"`
+	Links         []LinkSummary `json:"links"`
+	LedShardCount int           `json:"led_shard_count"`
 }
 
 // Counters are cumulative since the node started.
 type Counters struct {
-	StartedAtMillis int64   `json:"started_at_ms"`
-	UptimeSeconds   float64 `json:"uptime_s"`
-	Answers         Answers `json:"answers"`
+	StartedAtMillis int64     `json:"started_at_ms"`
+	UptimeSeconds   float64   `json:"uptime_s"`
+	Responses       Responses `json:"answers"`
 	// CallCount counts the grant and batch calls, and Waits is their cumulative histogram.
 	CallCount float64      `json:"call_count"`
 	Waits     []WaitBucket `json:"waits"`
 }
 
-// Answers holds the counts or rates of the answers to grant requests, replays included.
-type Answers struct {
+// Responses holds the counts or rates of the responses to grant requests, replays included.
+type Responses struct {
 	Granted     float64 `json:"granted"`
 	SoldOut     float64 `json:"sold_out"`
 	Unavailable float64 `json:"unavailable"`
+	Closed      float64 `json:"closed"`
 }
 
 // WaitBucket counts the calls that took at most BoundSeconds.
@@ -54,19 +55,13 @@ type LinkSummary struct {
 	RoundTripMillis float64 `json:"rtt_ms"`
 }
 
-// ReplicaReport describes one replica on the reporting node.
-type ReplicaReport struct {
-	Shard      topology.ShardID `json:"shard"`
-	IsLeader   bool             `json:"leader"`
-	VoterCount int              `json:"voter_count"`
-	Problem    string           `json:"problem"`
-}
-
 // MakeReport condenses a node's status.
 func MakeReport(cluster *topology.Cluster, status *protocol.NodeStatus, isReady bool, counters Counters) Report {
 	report := Report{Node: cluster.GetNode(status.Node).Name, IsReady: isReady, Counters: counters, Links: SummarizeLinks(cluster, status.Links)}
 	for _, replica := range status.Replicas {
-		report.Replicas = append(report.Replicas, ReplicaReport{replica.Shard, replica.IsLeader(), replica.HealthyVoterCount, replica.Problem})
+		if replica.IsLeader() {
+			report.LedShardCount++
+		}
 	}
 	return report
 }
@@ -98,8 +93,8 @@ func (summary *LinkSummary) add(other LinkSummary) {
 
 // rates sums the per-second increases of Counters over nodes.
 type rates struct {
-	answers Answers
-	calls   float64
+	responses Responses
+	calls     float64
 	// waits maps a bucket's bound to its rate.
 	waits map[float64]float64
 }
@@ -107,9 +102,10 @@ type rates struct {
 // addInterval adds one node's rates between two of its reports.
 func (sum *rates) addInterval(previous, current *Counters) {
 	seconds := current.UptimeSeconds - previous.UptimeSeconds
-	sum.answers.Granted += (current.Answers.Granted - previous.Answers.Granted) / seconds
-	sum.answers.SoldOut += (current.Answers.SoldOut - previous.Answers.SoldOut) / seconds
-	sum.answers.Unavailable += (current.Answers.Unavailable - previous.Answers.Unavailable) / seconds
+	sum.responses.Granted += (current.Responses.Granted - previous.Responses.Granted) / seconds
+	sum.responses.SoldOut += (current.Responses.SoldOut - previous.Responses.SoldOut) / seconds
+	sum.responses.Unavailable += (current.Responses.Unavailable - previous.Responses.Unavailable) / seconds
+	sum.responses.Closed += (current.Responses.Closed - previous.Responses.Closed) / seconds
 	sum.calls += (current.CallCount - previous.CallCount) / seconds
 	if sum.waits == nil {
 		sum.waits = map[float64]float64{}

@@ -21,8 +21,8 @@ const (
 	minRoundInterval = 900 * time.Millisecond
 	// roundTimeout bounds a caller's wait. A slower report is used by the next round.
 	roundTimeout = 500 * time.Millisecond
-	// silenceTimeout is the age of an unanswered request at which its node counts as silent.
-	silenceTimeout = 1200 * time.Millisecond
+	// responseTimeout is the age of a pending request at which its node counts as unresponsive.
+	responseTimeout = 1200 * time.Millisecond
 	// fetchTimeout is long so that a paused node's accept queue fills slowly.
 	fetchTimeout = 10 * time.Second
 	// maxRateInterval keeps an average over a long gap from being shown as a current rate.
@@ -55,7 +55,7 @@ type reportSource struct {
 
 // observation is the current knowledge of one node.
 type observation struct {
-	// report is nil if the node is silent, or if err is set.
+	// report is nil if the node is unresponsive, or if err is set.
 	report *Report
 	// previous is nil unless it is a valid base for rates.
 	previous *Report
@@ -172,7 +172,7 @@ func fetchReport(transport *http.Transport, url, authorization string) (*Report,
 }
 
 func (source *reportSource) getObservation(now time.Time) observation {
-	isOverdue := !source.requestedAt.IsZero() && now.Sub(source.requestedAt) > silenceTimeout
+	isOverdue := !source.requestedAt.IsZero() && now.Sub(source.requestedAt) > responseTimeout
 	if source.current == nil || isOverdue || now.Sub(source.receivedAt) > maxRateInterval {
 		return observation{err: source.err}
 	}

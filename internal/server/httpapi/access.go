@@ -10,20 +10,34 @@ import (
 )
 
 // admitCaller reports whether the caller may use the route. If not, it rejects the request.
+<<<<<<< HEAD
 func (server *Server) admitCaller(exchange *exchange, route *route) bool {
 	if route.role == rolePublic {
-		return true
-	}
-	if err := exchange.checkOrigin(server.isTrustedHost); err != nil {
-		server.reject(exchange, problemForbidden, err.Error())
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (server *Server) admitCaller(exchange *exchange, route *route) bool {
+	if !server.admitConnection(exchange, int(server.streams.count.Load())) {
 		return false
 	}
-	return server.credentials == nil || server.authorize(exchange, route.role)
+	if route.role == rolePublic {
+=======
+func (server *Server) admitCaller(exchange *Exchange, route *Route) bool {
+	if !server.AdmitConnection(exchange, int(server.streams.count.Load())) {
+		return false
+	}
+	if route.Role == rolePublic {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		return true
+	}
+	if err := exchange.CheckOrigin(server.isTrustedHost); err != nil {
+		server.Reject(exchange, ProblemForbidden, err.Error())
+		return false
+	}
+	return server.credentials == nil || server.authorize(exchange, route.Role)
 }
 
-// checkOrigin rejects requests that a browser makes on behalf of another site. Checking the content
+// CheckOrigin rejects requests that a browser makes on behalf of another site. Checking the content
 // type would not do, because `curl -d` sends the same one as a cross-site form.
-func (exchange *exchange) checkOrigin(isTrustedHost func(host []byte) bool) error {
+func (exchange *Exchange) CheckOrigin(isTrustedHost func(host []byte) bool) error {
 	header := &exchange.http.Request.Header
 	host := header.Host()
 	if origin := header.Peek("Origin"); len(origin) > 0 {
@@ -45,6 +59,11 @@ func (exchange *exchange) checkOrigin(isTrustedHost func(host []byte) bool) erro
 func isUnregistrableHost(host []byte) bool {
 	isIPv4 := len(bytes.TrimLeft(host, "0123456789.:")) == 0
 	return isIPv4 || bytes.HasPrefix(host, []byte("[")) || bytes.IndexByte(host, '.') < 0
+}
+
+// IsAllowedHost reports whether a Host header is an IP address, a single-label name or one of names.
+func IsAllowedHost(host []byte, names []string) bool {
+	return isUnregistrableHost(host) || matchHost(host, names...)
 }
 
 // isTrustedHost also accepts the hosts that the configuration lists. With credentials, TLS and tokens defeat DNS rebinding.
@@ -78,11 +97,11 @@ func (server *Server) authenticate(authorization []byte) (role credentials.Role,
 	if server.credentials == nil {
 		return credentials.RoleAdmin, true
 	}
-	return server.credentials.Authenticate(parseBearerToken(authorization))
+	return server.credentials.Authenticate(ParseBearerToken(authorization))
 }
 
-// parseBearerToken returns nil for an Authorization header with another scheme.
-func parseBearerToken(authorization []byte) []byte {
+// ParseBearerToken returns nil for an Authorization header with another scheme.
+func ParseBearerToken(authorization []byte) []byte {
 	if scheme, token, _ := bytes.Cut(authorization, []byte(" ")); bytes.EqualFold(scheme, []byte("Bearer")) {
 		return bytes.TrimLeft(token, " ")
 	}
@@ -93,14 +112,14 @@ func formatForbiddenDetail(role, requiredRole credentials.Role) string {
 	return fmt.Sprintf("the token has role=%s: expected role=%s or higher", role, requiredRole)
 }
 
-func (server *Server) authorize(exchange *exchange, requiredRole credentials.Role) bool {
+func (server *Server) authorize(exchange *Exchange, requiredRole credentials.Role) bool {
 	role, isAuthenticated := server.authenticate(exchange.http.Request.Header.Peek("Authorization"))
 	if !isAuthenticated {
-		server.reject(exchange, problemUnauthorized, unauthorizedDetail)
+		server.Reject(exchange, problemUnauthorized, unauthorizedDetail)
 		return false
 	}
 	if role < requiredRole {
-		server.reject(exchange, problemForbidden, formatForbiddenDetail(role, requiredRole))
+		server.Reject(exchange, ProblemForbidden, formatForbiddenDetail(role, requiredRole))
 		return false
 	}
 	return true

@@ -16,7 +16,7 @@ import (
 )
 
 func TestForeignPageCannotDriveNode(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	fixture.server.backend.GetCluster().Sites[1].Nodes[0].ClientAddress = "nyc-0.example.test:7400"
 	for _, test := range []struct {
 		headers []string
@@ -43,7 +43,7 @@ func TestForeignPageCannotDriveNode(t *testing.T) {
 func startSecuredFixture(t *testing.T, logOutput io.Writer) (*fixture, apitest.Credentials) {
 	created := apitest.CreateCredentials(t)
 	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: slog.LevelDebug}))
-	fixture := startConfiguredFixture(t, answerSuccess, Config{Logger: logger, Credentials: created.Store})
+	fixture := startConfiguredFixture(t, respondWithSuccess, Config{Logger: logger, Credentials: created.Store})
 	fixture.baseURL = "https://" + fixture.address
 	fixture.client.Transport.(*http.Transport).TLSClientConfig = created.TLS
 	return fixture, created
@@ -55,12 +55,12 @@ func TestEachRouteRequiresItsDescribedRole(t *testing.T) {
 	description := loadDescription(t)
 	for _, route := range routes {
 		requiredRole := rolePublic
-		if _, name, found := strings.Cut(description.Paths.Value(route.pattern).GetOperation(route.method).Summary, "(role "); found {
+		if _, name, found := strings.Cut(description.Paths.Value(route.Pattern).GetOperation(route.Method).Summary, "(role "); found {
 			if err := requiredRole.UnmarshalText([]byte(strings.TrimSuffix(name, ")"))); err != nil {
 				t.Fatal(err)
 			}
 		}
-		call := route.method + " " + strings.NewReplacer("{", "", "}", "").Replace(route.pattern)
+		call := route.Method + " " + strings.NewReplacer("{", "", "}", "").Replace(route.Pattern)
 		for _, header := range []string{"Accept: */*", "Authorization: Bearer wrong", "Authorization: Basic " + created.ReadToken(t, credentials.RoleAdmin)} {
 			if status := fixture.sendCall(call, "", header).status; (status == 401) != (requiredRole != rolePublic) {
 				t.Errorf("%s without a valid token: got status=%d", call, status)

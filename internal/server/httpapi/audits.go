@@ -2,9 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"encoding/base64"
-	"fmt"
-	"strconv"
 
 	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -12,7 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
-func (server *Server) handleAudit(exchange *exchange) {
+func (server *Server) handleAudit(exchange *Exchange) {
 	audit, code := server.view.AuditPool(exchange.parameter)
 	if audit.Totals.Deleted {
 		code = protocol.CodePoolNotFound
@@ -39,19 +36,27 @@ func makeAuditDocument(cluster *topology.Cluster, audit *poolview.Audit) api.Aud
 	return document
 }
 
-func (server *Server) handleAuditPage(exchange *exchange) {
+func (server *Server) handleAuditPage(exchange *Exchange) {
 	cursor, cursorErr := parseCursor(exchange.query.Get("cursor"))
 	pageSize, pageSizeErr := exchange.parsePageSize(poolview.MaxAuditPageSize)
 	if err := cmp.Or(cursorErr, pageSizeErr); err != nil {
-		server.reject(exchange, problemInvalidRequest, err.Error())
+		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
+<<<<<<< HEAD
 	cluster, page := server.backend.GetCluster(), server.view.AuditPools(exchange.query.Get("prefix"), cursor, pageSize)
 	if page.IsOverloaded {
 		server.rejectExcessRead(exchange)
 		return
 	}
 	document := api.AuditList{Complete: page.Complete, NextCursor: base64.RawURLEncoding.EncodeToString([]byte(page.NextCursor))}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	cluster, page := server.backend.GetCluster(), server.view.AuditPools(exchange.query.Get("prefix"), cursor, pageSize)
+	document := api.AuditList{Complete: page.Complete, NextCursor: base64.RawURLEncoding.EncodeToString([]byte(page.NextCursor))}
+=======
+	page, cluster := server.view.AuditPools(exchange.query.Get("prefix"), cursor, pageSize), server.backend.GetCluster()
+	document := api.AuditList{Complete: page.Complete, NextCursor: formatCursor(page.NextCursor)}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for index := range page.Audits {
 		document.Audits = append(document.Audits, makeAuditDocument(cluster, &page.Audits[index]))
 	}
@@ -59,26 +64,4 @@ func (server *Server) handleAuditPage(exchange *exchange) {
 		document.UnreachableShards = append(document.UnreachableShards, cluster.FormatShard(shard))
 	}
 	exchange.writeDocument(document)
-}
-
-// parseCursor returns the name of a page's first pool, or "" for the first page.
-func parseCursor(cursor string) (string, error) {
-	name, err := base64.RawURLEncoding.DecodeString(cursor)
-	if cursor != "" && (err != nil || validateName("cursor", string(name)) != nil) {
-		return "", fmt.Errorf("cursor=%.*q is not the next_cursor of a page", maxExcerptLength, cursor)
-	}
-	return string(name), nil
-}
-
-// parsePageSize returns maxPageSize if the query has no limit.
-func (exchange *exchange) parsePageSize(maxPageSize int) (int, error) {
-	if !exchange.query.Has("limit") {
-		return maxPageSize, nil
-	}
-	value := exchange.query.Get("limit")
-	pageSize, err := strconv.Atoi(value)
-	if err != nil || pageSize < 1 || pageSize > maxPageSize {
-		return 0, fmt.Errorf("limit=%.*q must be an integer from 1 to %d", maxExcerptLength, value, maxPageSize)
-	}
-	return pageSize, nil
 }

@@ -1,18 +1,9 @@
 package httpapi
 
-import (
-	"testing"
-
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
-)
+import "testing"
 
 func TestAuditPageParameters(t *testing.T) {
-	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
-		if len(request.Query.Pools) == 0 {
-			request.Query = &protocol.Query{Pools: []string{"a", "b&1", "b&2"}}
-		}
-		return answerSuccess(request)
-	})
+	fixture := startFixtureWithPools(t, "a", "b&1", "b&2")
 	fixture.sendCall("GET /v1/audits?prefix=b%26&limit=1", "").assertContains(t, 200, `"next_cursor":"YiYy"`)
 	fixture.sendCall("GET /v1/audits?prefix=b%26&cursor=YiYy", "").assertContains(t, 200, `{"audits":[{"name":"b&2"`)
 	fixture.sendCall("GET /v1/audits?prefix=", "").assertContains(t, 200, `{"audits":[{"name":"a"`)

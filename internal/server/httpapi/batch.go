@@ -16,7 +16,7 @@ const (
 	// streamLinger is how long the first results of a streamed batch wait for the others. Most
 	// batches finish within it and are sent in one write.
 	streamLinger = 500 * time.Microsecond
-	// heartbeatInterval is the longest silence in a streamed batch. It lets a client tell a slow
+	// heartbeatInterval is the longest time without output in a streamed batch. It lets a client tell a slow
 	// item from a paused node.
 	heartbeatInterval = 100 * time.Millisecond
 )
@@ -26,85 +26,91 @@ type invalidItem struct {
 	err   error
 }
 
-// batch holds the items of one POST /v1/batch.
-type batch struct {
-	// requests, responses and itemIndexes describe the valid items.
-	requests     []protocol.Request
+// Batch holds the items of one POST /v1/batch.
+type Batch struct {
+	// Requests, responses and itemIndexes describe the valid items.
+	Requests     []protocol.Request
 	responses    []protocol.Response
 	itemIndexes  []int
 	invalidItems []invalidItem
 	// appendResult is like Server.appendResult, for a completed request.
 	appendResult func(output []byte, requestIndex int) []byte
 
+	// Completed gets the index in Requests of each request that has its result. A send never blocks.
+	Completed chan int
 	// The remaining fields are used only by streamed batches.
-	completed    chan int
 	pendingCount int
 	timer        *time.Timer
 }
 
 var batchPool = sync.Pool{New: func() any {
-	return &batch{completed: make(chan int, maxBatchItems), timer: time.NewTimer(heartbeatInterval)}
+	return &Batch{Completed: make(chan int, maxBatchItems), timer: time.NewTimer(heartbeatInterval)}
 }}
 
-func (batch *batch) addItem(request protocol.Request, err error) {
-	index := len(batch.requests) + len(batch.invalidItems)
+func (batch *Batch) addItem(request protocol.Request, err error) {
+	index := len(batch.Requests) + len(batch.invalidItems)
 	if err != nil {
 		batch.invalidItems = append(batch.invalidItems, invalidItem{index, err})
 		return
 	}
-	batch.requests = append(batch.requests, request)
+	batch.Requests = append(batch.Requests, request)
 	batch.itemIndexes = append(batch.itemIndexes, index)
 }
 
-// recycle must not be called while the backend may still write a response.
-func (batch *batch) recycle() {
-	batch.requests, batch.itemIndexes, batch.invalidItems = batch.requests[:0], batch.itemIndexes[:0], nil
+// Recycle must not be called while the backend may still write a response.
+func (batch *Batch) Recycle() {
+	batch.Requests, batch.itemIndexes, batch.invalidItems = batch.Requests[:0], batch.itemIndexes[:0], nil
 	batch.appendResult = nil
 	batchPool.Put(batch)
 }
 
-// parseBatch returns the request's batch, or rejects the request and returns nil.
-func (front *frontend) parseBatch(exchange *exchange) *batch {
-	batch := batchPool.Get().(*batch)
+// ParseBatch returns the request's batch, or rejects the request and returns nil.
+func (front *Frontend) ParseBatch(exchange *Exchange) *Batch {
+	batch := batchPool.Get().(*Batch)
 	if err := exchange.decoder.parseBatch(exchange.getBody(), batch.addItem); err != nil {
 		problem := problemInvalidRequest
 		if errors.Is(err, errBatchTooLarge) {
 			problem = problemTooLarge
 		}
-		front.reject(exchange, problem, err.Error())
-		batch.recycle()
+		front.Reject(exchange, problem, err.Error())
+		batch.Recycle()
 		return nil
 	}
 	return batch
 }
 
-func (server *Server) handleBatch(exchange *exchange) {
-	batch := server.parseBatch(exchange)
+func (server *Server) handleBatch(exchange *Exchange) {
+	batch := server.ParseBatch(exchange)
 	if batch == nil {
 		return
 	}
-	batch.responses = slices.Grow(batch.responses[:0], len(batch.requests))[:len(batch.requests)]
+	batch.responses = slices.Grow(batch.responses[:0], len(batch.Requests))[:len(batch.Requests)]
+	isStreamed := exchange.AcceptsLines()
 	batch.appendResult = func(output []byte, requestIndex int) []byte {
-		return server.appendResult(output, &batch.requests[requestIndex], &batch.responses[requestIndex])
-	}
-	if exchange.acceptsLines() {
-		if len(batch.requests) > 0 {
-			server.backend.Submit(batch.requests, batch.responses, batch.completed)
+		if isStreamed {
+			output = appendRouting(output, batch.responses[requestIndex].Routing)
 		}
-		server.streamBatch(exchange, batch)
+		return server.appendResult(output, &batch.Requests[requestIndex], &batch.responses[requestIndex])
+	}
+	if isStreamed {
+		if len(batch.Requests) > 0 {
+			server.backend.Submit(batch.Requests, batch.responses, batch.Completed)
+		}
+		server.StreamBatch(exchange, batch)
 		return
 	}
-	if len(batch.requests) > 0 {
-		server.backend.Execute(batch.requests, batch.responses)
+	if len(batch.Requests) > 0 {
+		server.backend.Execute(batch.Requests, batch.responses)
 	}
-	server.writeOrderedResults(exchange, batch)
+	server.WriteOrderedResults(exchange, batch)
 }
 
-func (front *frontend) writeOrderedResults(exchange *exchange, batch *batch) {
+// WriteOrderedResults responds with the results of a completed batch in the order of its items, and recycles it.
+func (front *Frontend) WriteOrderedResults(exchange *Exchange, batch *Batch) {
 	output := exchange.output[:0]
 	output = append(output, `{"results":[`...)
 	invalidItems, requestIndex := batch.invalidItems, 0
-	for index := range len(batch.requests) + len(batch.invalidItems) {
+	for index := range len(batch.Requests) + len(batch.invalidItems) {
 		if index > 0 {
 			output = append(output, ',')
 		}
@@ -118,7 +124,7 @@ func (front *frontend) writeOrderedResults(exchange *exchange, batch *batch) {
 		}
 	}
 	exchange.writeOutput(http.StatusOK, append(output, "]}"...))
-	batch.recycle()
+	batch.Recycle()
 }
 
 // appendResult appends the last members of a result object, and closes it.
@@ -126,33 +132,47 @@ func (server *Server) appendResult(output []byte, request *protocol.Request, res
 	if err := server.findIDError(request, response); err != nil {
 		return server.appendInvalidResult(output, err)
 	}
-	server.metrics.countAnswer(request.Operation, response)
-	output = appendResultHeader(output, getStatusCode(request, response), response.Replayed)
-	return append(appendAnswer(output, request, response), '}')
+	server.metrics.countResponse(request.Operation, response)
+	output = appendResultHeader(output, getStatusCode(request, response), response.Replayed, getGrantState(request, response))
+	return append(appendResponse(output, request, response), '}')
+}
+
+// appendRouting appends the members that follow the index of a result line, each with its comma.
+func appendRouting(output []byte, routing protocol.Routing) []byte {
+	if routing.IsSpread {
+		output = append(output, `"spread":true,`...)
+	}
+	if routing.Load > 0 {
+		output = append(appendInteger(output, `"load":`, int64(routing.Load)), ',')
+	}
+	return output
 }
 
 // appendResultHeader appends the members of a result object up to the value of its body.
-func appendResultHeader(output []byte, status int, isReplayed bool) []byte {
+func appendResultHeader(output []byte, status int, isReplayed bool, grantState string) []byte {
 	output = appendInteger(output, `"status":`, int64(status))
 	if isReplayed {
 		output = append(output, `,"replayed":true`...)
 	}
+	if grantState != "" {
+		output = appendString(append(output, `,"grant_state":`...), grantState)
+	}
 	return append(output, `,"body":`...)
 }
 
-func (front *frontend) appendInvalidResult(output []byte, err error) []byte {
+func (front *Frontend) appendInvalidResult(output []byte, err error) []byte {
 	front.countRejection(problemInvalidRequest)
 	return append(problemInvalidRequest.appendDocument(append(output, `"status":400,"body":`...), err.Error()), '}')
 }
 
-// streamBatch writes one line per item in order of completion, so that a slow item delays no other.
-func (front *frontend) streamBatch(exchange *exchange, batch *batch) {
+// StreamBatch writes one line per item in order of completion, so that a slow item delays no other.
+func (front *Frontend) StreamBatch(exchange *Exchange, batch *Batch) {
 	output := exchange.output[:0]
 	for _, item := range batch.invalidItems {
 		output = append(appendInteger(output, `{"index":`, int64(item.index)), ',')
 		output = append(front.appendInvalidResult(output, item.err), '\n')
 	}
-	batch.pendingCount = len(batch.requests)
+	batch.pendingCount = len(batch.Requests)
 	output, err := front.appendCompletedLines(output, batch)
 	if err != nil {
 		exchange.setLineHeaders()
@@ -160,7 +180,13 @@ func (front *frontend) streamBatch(exchange *exchange, batch *batch) {
 		return
 	}
 	firstLines := bytes.Clone(output)
+<<<<<<< HEAD
 	exchange.writeLinesWithin(writeTimeout, func(output []byte) ([]byte, error) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	exchange.writeLines(func(output []byte) ([]byte, error) {
+=======
+	exchange.WriteLines(func(output []byte) ([]byte, error) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if firstLines != nil {
 			output, firstLines = firstLines, nil
 			return output, nil
@@ -171,15 +197,15 @@ func (front *frontend) streamBatch(exchange *exchange, batch *batch) {
 
 // appendCompletedLines waits for results and appends them, or an empty line if none arrives within
 // heartbeatInterval. After the last result it recycles the batch and returns io.EOF.
-func (front *frontend) appendCompletedLines(output []byte, batch *batch) ([]byte, error) {
+func (front *Frontend) appendCompletedLines(output []byte, batch *Batch) ([]byte, error) {
 	batch.timer.Reset(heartbeatInterval)
 	for isFirst := true; batch.pendingCount > 0; isFirst = false {
 		var requestIndex int
 		select {
-		case requestIndex = <-batch.completed: // This is cheaper than the select with the timer.
+		case requestIndex = <-batch.Completed: // This is cheaper than the select with the timer.
 		default:
 			select {
-			case requestIndex = <-batch.completed:
+			case requestIndex = <-batch.Completed:
 			case <-batch.timer.C:
 				if isFirst {
 					output = append(output, '\n')
@@ -195,6 +221,6 @@ func (front *frontend) appendCompletedLines(output []byte, batch *batch) ([]byte
 		output = append(batch.appendResult(output, requestIndex), '\n')
 	}
 	batch.timer.Stop()
-	batch.recycle()
+	batch.Recycle()
 	return output, io.EOF
 }

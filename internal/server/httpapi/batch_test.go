@@ -27,7 +27,7 @@ func TestBatchItemsAreIndependentAndMatchSingleCalls(t *testing.T) {
 		if request.Pool == "empty" {
 			return protocol.Response{Code: protocol.CodeSoldOut, Replayed: true}
 		}
-		return answerSuccess(request)
+		return respondWithSuccess(request)
 	})
 	items := []struct{ item, singleCall, singleBody string }{
 		{item: `7`},
@@ -67,7 +67,7 @@ func TestBatchItemsAreIndependentAndMatchSingleCalls(t *testing.T) {
 }
 
 func TestBatchItemLimit(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	fixture.sendCall("POST /v1/batch", makeGrantBatch(maxBatchItems+1)).assertContains(t, 413, "more than 1000 items")
 	if requests := fixture.takeRequests(); len(requests) > 0 {
 		t.Errorf("request_count=%d reached the backend", len(requests))
@@ -82,7 +82,7 @@ func TestStreamedBatchSendsFastItemsAndHeartbeatsFirst(t *testing.T) {
 		if request.ID == "slow" {
 			<-unblock
 		}
-		return answerSuccess(request)
+		return respondWithSuccess(request)
 	})
 	body := `{"requests":[{"op":"release","grant_id":"slow"},{"op":"cancel","grant_id":"fast"},{}]}`
 	response, err := fixture.client.Do(fixture.makeRequest("POST /v1/batch", strings.NewReader(body), "Accept: application/x-ndjson"))
@@ -125,9 +125,9 @@ func BenchmarkHandler(b *testing.B) {
 		{"batch_1000_sold_out", "POST", "/v1/batch", makeGrantBatch(1000), protocol.CodeSoldOut},
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
-			backend := &apitest.Backend{Cluster: apitest.NewCluster(3, "a", "b", "c", "d", "fra"), Answer: func(request protocol.Request) protocol.Response {
+			backend := &apitest.Backend{Cluster: apitest.NewCluster(3, "a", "b", "c", "d", "fra"), Respond: func(request protocol.Request) protocol.Response {
 				if request.Query != nil {
-					return answerSuccess(request)
+					return respondWithSuccess(request)
 				}
 				return protocol.Response{Code: benchmark.code}
 			}}

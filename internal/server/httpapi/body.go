@@ -21,8 +21,8 @@ const (
 
 var errBodyBudgetExhausted = fmt.Errorf("the bodies in progress exceed %d bytes", maxBufferedBytes)
 
-// readBody reads the request body into exchange.body, or rejects the request and returns false.
-func (front *frontend) readBody(exchange *exchange) bool {
+// ReadBody reads the request body into exchange.body, or rejects the request and returns false.
+func (front *Frontend) ReadBody(exchange *Exchange) bool {
 	exchange.body.Reset()
 	stream := exchange.http.RequestBodyStream()
 	declaredSize := exchange.http.Request.Header.ContentLength() // Negative for a chunked body.
@@ -30,7 +30,7 @@ func (front *frontend) readBody(exchange *exchange) bool {
 		return true
 	}
 	if declaredSize > maxBodySize {
-		front.reject(exchange, problemTooLarge, fmt.Sprintf("Content-Length=%d exceeds %d bytes", declaredSize, maxBodySize))
+		front.Reject(exchange, problemTooLarge, fmt.Sprintf("Content-Length=%d exceeds %d bytes", declaredSize, maxBodySize))
 		return false
 	}
 	err := exchange.readUpTo(stream, smallBodySize+1)
@@ -39,13 +39,19 @@ func (front *frontend) readBody(exchange *exchange) bool {
 	}
 	switch {
 	case errors.Is(err, errBodyBudgetExhausted):
-		front.reject(exchange, problemOverloaded, err.Error())
+		front.Reject(exchange, problemOverloaded, err.Error())
 	case err != nil:
 		front.handleReadError(exchange.http, err)
 	case exchange.body.Len() > maxBodySize:
+<<<<<<< HEAD
 		front.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
 	case exchange.body.Len() < declaredSize: // fasthttp reports the end of the connection as the end of a large body.
 		front.handleReadError(exchange.http, io.ErrUnexpectedEOF)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		front.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
+=======
+		front.Reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	default:
 		return true
 	}
@@ -55,7 +61,7 @@ func (front *frontend) readBody(exchange *exchange) bool {
 }
 
 // readLargeBody reserves memory as the body arrives, and at most twice what has arrived.
-func (front *frontend) readLargeBody(exchange *exchange, stream io.Reader, declaredSize int) (err error) {
+func (front *Frontend) readLargeBody(exchange *Exchange, stream io.Reader, declaredSize int) (err error) {
 	if declaredSize < 0 {
 		declaredSize = maxBodySize
 	}
@@ -78,22 +84,22 @@ func (front *frontend) readLargeBody(exchange *exchange, stream io.Reader, decla
 }
 
 // readUpTo extends exchange.body until the stream ends or the body has size bytes.
-func (exchange *exchange) readUpTo(stream io.Reader, size int) error {
+func (exchange *Exchange) readUpTo(stream io.Reader, size int) error {
 	exchange.bodyReader = io.LimitedReader{R: stream, N: int64(size - exchange.body.Len())}
 	_, err := exchange.body.ReadFrom(&exchange.bodyReader)
 	return err
 }
 
-func (front *frontend) releaseBody(exchange *exchange) {
+func (front *Frontend) releaseBody(exchange *Exchange) {
 	if exchange.upload != nil {
 		front.bodyBudget.releaseReservation(exchange.upload)
 		exchange.upload = nil
 	}
 }
 
-// discardBody reads the rest of a rejected request. Closing a connection with unread data resets
+// DiscardBody reads the rest of a rejected request. Closing a connection with unread data resets
 // it, and the client would see that instead of the problem document.
-func discardBody(request *fasthttp.RequestCtx) {
+func DiscardBody(request *fasthttp.RequestCtx) {
 	if stream := request.RequestBodyStream(); stream != nil {
 		if _, err := io.CopyN(io.Discard, stream, maxDiscardedBytes); !errors.Is(err, io.EOF) {
 			closeAfterResponse(request)

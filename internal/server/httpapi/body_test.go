@@ -26,7 +26,7 @@ func TestStalledUploadsDoNotBlockOtherBodies(t *testing.T) {
 		"almost complete": {fmt.Sprintf("Content-Length: %d\r\n\r\n", maxBodySize), maxBodySize - 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fixture := startFixture(t, answerSuccess)
+			fixture := startFixture(t, respondWithSuccess)
 			const uploadCount = maxBufferedBytes / maxBodySize
 			for range uploadCount {
 				dialAndSend(t, fixture.address, header+test.framing+strings.Repeat(" ", test.sentSize))

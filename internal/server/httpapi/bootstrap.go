@@ -4,13 +4,14 @@ import (
 	"github.com/escrowd/escrowd/api"
 )
 
-func (server *Server) handleBootstrap(exchange *exchange) {
+func (server *Server) handleBootstrap(exchange *Exchange) {
+	mapVersion := server.backend.GetStatus().ConfiguredMapVersion
 	problems, err := server.backend.Bootstrap()
 	if err != nil {
 		exchange.writeProblem(problemNotReady, err.Error())
 		return
 	}
-	cluster, document := server.backend.GetCluster(), api.BootstrapStatus{Complete: len(problems) == 0}
+	cluster, document := server.backend.GetCluster(), api.BootstrapStatus{Complete: len(problems) == 0, MapVersion: mapVersion}
 	for _, shard := range cluster.ListShards() {
 		if problem, isPending := problems[shard]; isPending {
 			document.Pending = append(document.Pending, api.PendingShard{Shard: cluster.FormatShard(shard), Problem: problem})

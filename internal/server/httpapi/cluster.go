@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	_ "embed" // For the file below.
 	"fmt"
 	"math"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 	"github.com/escrowd/escrowd/internal/server/clusterstatus"
 )
 
+<<<<<<< HEAD
 //go:embed openapi.yaml
 var openAPIDocument []byte
 
@@ -24,6 +24,16 @@ func (server *Server) handleGetCluster(exchange *exchange) {
 		exchange.writeUnresponsiveLoop()
 		return
 	}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+func (server *Server) handleGetCluster(exchange *exchange) {
+	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
+=======
+func (server *Server) handleGetCluster(exchange *Exchange) {
+	status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	if len(exchange.http.Request.Header.Peek(linestream.SubsetHeader)) > 0 {
 		offset := computeSubsetOffset(status.Node.GetIndex(), cluster.Sites[status.Node.GetSiteIndex()].ShardCount, server.subsetCount.Add(1)-1)
 		exchange.http.Response.Header.Set(linestream.SubsetHeader, strconv.Itoa(offset))
@@ -31,22 +41,37 @@ func (server *Server) handleGetCluster(exchange *exchange) {
 	exchange.writeDocument(server.makeClusterDocument(cluster, &status))
 }
 
-func (server *Server) handleGetClusterStatus(exchange *exchange) {
+func (server *Server) handleGetClusterStatus(exchange *Exchange) {
 	reports := server.backend.SurveyNodes()
+<<<<<<< HEAD
 	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
 	if status.IsStale || len(reports) == 0 {
 		exchange.writeUnresponsiveLoop()
 		return
 	}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
+=======
+	if reports == nil { // A summary would describe every node as down.
+		exchange.writeProblem(problemNotReady, "the event loop of this node is blocked; check its disk and its log output, and ask another node")
+		return
+	}
+	status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	exchange.writeDocument(clusterstatus.Summarize(cluster, server.makeClusterDocument(cluster, &status), reports))
 }
 
+<<<<<<< HEAD
 func (exchange *exchange) writeUnresponsiveLoop() {
 	exchange.writeProblem(refusals[protocol.CodeTimeout].problem, "the node is stopping, reopening its data directory or blocked on its disk; ask another node")
 }
 
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+// makeClusterDocument requires that cluster was read after status, so that it lists all of its shards.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *protocol.NodeStatus) *api.Cluster {
-	document := &api.Cluster{ID: cluster.ID, Node: cluster.FormatNode(status.Node)}
+	document := &api.Cluster{ID: cluster.ID, Node: cluster.FormatNode(status.Node), MapVersion: status.ServingMapVersion}
 	scheme := "http://"
 	if server.credentials != nil {
 		scheme = "https://"
@@ -65,7 +90,7 @@ func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *pro
 		document.Shards = append(document.Shards, api.Shard{
 			Name: cluster.FormatShard(shard.Shard), Site: cluster.Sites[shard.Shard.GetSiteIndex()].Name,
 			Index: shard.Shard.GetIndex(), Leader: cluster.FormatNode(shard.Leader), Term: shard.Term,
-			LeaderMissing: shard.IsLeaderMissing,
+			LeaderMissing: shard.IsLeaderMissing, MapVersion: cluster.GetShardMapVersion(shard.Shard),
 		})
 	}
 	for _, link := range status.Links {
@@ -94,28 +119,28 @@ func computeSubsetOffset(nodeIndex, shardCount int, clientIndex uint32) int {
 	return int(fraction * float64(shardCount))
 }
 
-func (server *Server) handleVouch(exchange *exchange) {
+func (server *Server) handleVouch(exchange *Exchange) {
 	cluster := server.backend.GetCluster()
 	shards := cluster.ListShards()
 	index := slices.IndexFunc(shards, func(shard topology.ShardID) bool { return cluster.FormatShard(shard) == exchange.parameter })
 	if index < 0 {
-		server.reject(exchange, problemInvalidRequest, fmt.Sprintf("shard=%q is not in the cluster: expected SITE/INDEX", exchange.parameter))
+		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("shard=%q is not in the cluster: expected SITE/INDEX", exchange.parameter))
 		return
 	}
 	if err := server.backend.Vouch(shards[index]); err != nil {
-		server.reject(exchange, problemVouchRefused, err.Error())
+		server.Reject(exchange, problemVouchRefused, err.Error())
 		return
 	}
 	exchange.writeOutput(http.StatusNoContent, nil)
 }
 
-func (*Server) handleHealth(exchange *exchange) { exchange.writeHealth() }
+func (*Server) handleHealth(exchange *Exchange) { exchange.writeHealth() }
 
-func (exchange *exchange) writeHealth() {
+func (exchange *Exchange) writeHealth() {
 	exchange.writeOutput(http.StatusOK, append(exchange.output[:0], `{"status":"ok"}`...))
 }
 
-func (server *Server) handleReadiness(exchange *exchange) {
+func (server *Server) handleReadiness(exchange *Exchange) {
 	if !server.backend.IsReady() {
 		exchange.writeProblem(problemNotReady, "the node is starting, recovering, leaderless, stalled or stopping; `escrowd cluster status` names the problem")
 		return
@@ -123,6 +148,6 @@ func (server *Server) handleReadiness(exchange *exchange) {
 	server.handleHealth(exchange)
 }
 
-func (*Server) handleDescription(exchange *exchange) {
-	exchange.writeFile("application/yaml", openAPIDocument)
+func (*Server) handleDescription(exchange *Exchange) {
+	exchange.writeFile("application/yaml", api.OpenAPIDocument)
 }

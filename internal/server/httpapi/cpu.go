@@ -5,8 +5,9 @@ import (
 	runtimemetrics "runtime/metrics"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/base/threads"
 )
 
 const (
@@ -84,9 +85,7 @@ func (meter *utilizationMeter) getUtilization() float64 {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
 	if elapsed := time.Since(meter.sampledAt); elapsed >= utilizationInterval {
-		var usage syscall.Rusage
-		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for an invalid argument.
-		cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		cpuTime := threads.ReadCPUTime()
 		busyTime := max((cpuTime-meter.cpuTime)/time.Duration(meter.coreCount), time.Duration(meter.waitTime.Swap(0)))
 		meter.sampledAt, meter.cpuTime, meter.utilization = time.Now(), cpuTime, float64(busyTime)/float64(elapsed)
 	}

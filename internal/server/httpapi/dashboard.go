@@ -14,35 +14,36 @@ import (
 	"github.com/escrowd/escrowd/internal/server/dashboard"
 )
 
-func (server *Server) handleAsset(exchange *exchange) {
+func (server *Server) handleAsset(exchange *Exchange) {
 	content, contentType, found := dashboard.ReadAsset(cmp.Or(exchange.parameter, "index.html"))
 	if !found {
-		server.reject(exchange, problemNotFound, fmt.Sprintf("file=%q is not part of the dashboard", exchange.parameter))
+		server.Reject(exchange, ProblemNotFound, fmt.Sprintf("file=%q is not part of the dashboard", exchange.parameter))
 		return
 	}
 	exchange.writeFile(contentType, content)
 }
 
-func (server *Server) handleOverview(exchange *exchange) {
+func (server *Server) handleOverview(exchange *Exchange) {
 	nodeName := server.backend.GetCluster().FormatNode(server.backend.GetStatus().Node)
 	exchange.writeDocument(server.dashboard.GetOverview(nodeName, string(exchange.http.Request.Header.Peek("Authorization"))))
 }
 
-func (server *Server) handleBusiestPools(exchange *exchange) {
-	exchange.writeDocument(server.dashboard.GetPools(string(exchange.http.QueryArgs().Peek("filter"))))
+func (server *Server) handleBusiestPools(exchange *Exchange) {
+	query := exchange.http.QueryArgs()
+	exchange.writeDocument(server.dashboard.GetPools(string(query.Peek("filter")), query.GetUintOrZero("page")))
 }
 
-func (server *Server) handleReport(exchange *exchange) {
+func (server *Server) handleReport(exchange *Exchange) {
 	status := server.backend.GetStatus()
 	exchange.writeDocument(dashboard.MakeReport(server.backend.GetCluster(), &status, server.backend.IsReady(), server.metrics.readCounters()))
 }
 
-func (server *Server) handleFault(exchange *exchange) {
+func (server *Server) handleFault(exchange *Exchange) {
 	switch err := server.dashboard.ApplyFault(exchange.getBody()); {
 	case errors.Is(err, dashboard.ErrNotDevCluster):
-		server.reject(exchange, problemNotFound, err.Error())
+		server.Reject(exchange, ProblemNotFound, err.Error())
 	case err != nil:
-		server.reject(exchange, problemInvalidRequest, err.Error())
+		server.Reject(exchange, problemInvalidRequest, err.Error())
 	default:
 		exchange.writeOutput(http.StatusNoContent, nil)
 	}
@@ -51,13 +52,14 @@ func (server *Server) handleFault(exchange *exchange) {
 // readCounters reads the series that the dashboard shows, so that the hot path counts only once.
 func (metrics *metrics) readCounters() dashboard.Counters {
 	counters := dashboard.Counters{StartedAtMillis: metrics.startedAt.UnixMilli(), UptimeSeconds: time.Since(metrics.startedAt).Seconds()}
-	readAnswerCount := func(code protocol.Code) float64 {
-		return readSeries(metrics.answers[protocol.OperationGrant][code]()).GetCounter().GetValue()
+	readResponseCount := func(code protocol.Code) float64 {
+		return readSeries(metrics.responses[protocol.OperationGrant][code]()).GetCounter().GetValue()
 	}
-	counters.Answers.Granted, counters.Answers.SoldOut = readAnswerCount(protocol.CodeOK), readAnswerCount(protocol.CodeSoldOut)
+	counters.Responses.Granted, counters.Responses.SoldOut = readResponseCount(protocol.CodeOK), readResponseCount(protocol.CodeSoldOut)
+	counters.Responses.Closed = readResponseCount(protocol.CodePoolClosed)
 	for code := range protocol.Code(len(refusals)) {
 		if code.IsRetryable() {
-			counters.Answers.Unavailable += readAnswerCount(code)
+			counters.Responses.Unavailable += readResponseCount(code)
 		}
 	}
 	for _, getDuration := range metrics.saleDurations {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAssetsAreServedWithPolicy(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	fixture.sendCall("GET /assets/main.js", "").assertContains(t, 200, "pollForever")
 	page := fixture.sendCall("GET /", "")
 	page.assertContains(t, 200, "<title>escrowd</title>")
@@ -24,10 +24,10 @@ func TestAssetsAreServedWithPolicy(t *testing.T) {
 }
 
 func TestReportCountsGrants(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	fixture.sendCall("POST /v1/batch", makeGrantBatch(3))
 	fixture.sendCall("POST /v1/grants", validGrant)
-	fixture.sendCall("GET /dashboard/report", "").assertContains(t, 200, `"answers":{"granted":4,"sold_out":0,"unavailable":0},"call_count":2`)
+	fixture.sendCall("GET /dashboard/report", "").assertContains(t, 200, `"answers":{"granted":4,"sold_out":0,"unavailable":0,"closed":0},"call_count":2`)
 }
 
 func TestAlertsAndManualNameExportedMetrics(t *testing.T) {

@@ -22,13 +22,21 @@ const (
 	contentTypeProblem   = "application/problem+json"
 	contentTypeJSONLines = "application/x-ndjson"
 
+<<<<<<< HEAD
 	replayedHeader = "Idempotent-Replayed"
 
 	maxUnsentBytes = 32 << 10
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	replayedHeader = "Idempotent-Replayed"
+=======
+	// ReplayedHeader marks the response to a repeated call.
+	ReplayedHeader   = "Idempotent-Replayed"
+	grantStateHeader = "Escrowd-Grant-State"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
-// exchange is one request, its response and their reusable buffers.
-type exchange struct {
+// Exchange is one request, its response and their reusable buffers.
+type Exchange struct {
 	http *fasthttp.RequestCtx
 	// parameter is the route's decoded path parameter.
 	parameter  string
@@ -44,21 +52,44 @@ type exchange struct {
 	output   []byte
 }
 
-var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
+var exchangePool = sync.Pool{New: func() any { return new(Exchange) }}
+
+// AcquireExchange returns a pooled Exchange for request. The handler must call ReleaseExchange before it returns.
+func AcquireExchange(request *fasthttp.RequestCtx) *Exchange {
+	exchange := exchangePool.Get().(*Exchange)
+	exchange.http = request
+	return exchange
+}
+
+// ReleaseExchange frees the body's memory reservation and returns exchange to its pool.
+func (front *Frontend) ReleaseExchange(exchange *Exchange) {
+	front.releaseBody(exchange)
+	exchange.http = nil
+	exchangePool.Put(exchange)
+}
+
+// GetRequestCtx returns the underlying request and response.
+func (exchange *Exchange) GetRequestCtx() *fasthttp.RequestCtx { return exchange.http }
+
+// GetOutputBuffer returns an empty buffer, which writing the response overwrites.
+func (exchange *Exchange) GetOutputBuffer() []byte { return exchange.output[:0] }
+
+// CloneBody returns a copy of the bytes that ReadBody has read.
+func (exchange *Exchange) CloneBody() []byte { return bytes.Clone(exchange.body.Bytes()) }
 
 // getBody returns the request body without the byte order mark that some editors save in a file.
-func (exchange *exchange) getBody() []byte {
+func (exchange *Exchange) getBody() []byte {
 	return bytes.TrimPrefix(exchange.body.Bytes(), []byte("\ufeff"))
 }
 
 // parseBody returns the members of the request body.
-func (exchange *exchange) parseBody() *object {
+func (exchange *Exchange) parseBody() *object {
 	exchange.decoder.parseBody(exchange.getBody(), &exchange.object)
 	return &exchange.object
 }
 
 // getIdempotencyKey returns the header's value, or nil if it is absent or empty.
-func (exchange *exchange) getIdempotencyKey() []byte {
+func (exchange *Exchange) getIdempotencyKey() []byte {
 	if key := exchange.http.Request.Header.Peek("Idempotency-Key"); len(key) > 0 {
 		return key
 	}
@@ -66,7 +97,7 @@ func (exchange *exchange) getIdempotencyKey() []byte {
 }
 
 // writeOutput responds with a JSON document that was appended to exchange.output[:0].
-func (exchange *exchange) writeOutput(status int, output []byte) {
+func (exchange *Exchange) writeOutput(status int, output []byte) {
 	response := &exchange.http.Response
 	response.SetStatusCode(status)
 	if status == http.StatusNoContent {
@@ -86,7 +117,7 @@ func (exchange *exchange) writeOutput(status int, output []byte) {
 	exchange.setBody(append(output, '\n'))
 }
 
-func (exchange *exchange) setBody(output []byte) {
+func (exchange *Exchange) setBody(output []byte) {
 	if cap(output) <= maxBodySize {
 		exchange.output = output
 	}
@@ -98,7 +129,7 @@ func (exchange *exchange) setBody(output []byte) {
 }
 
 // writeDocument responds with the JSON encoding of a document off the hot path.
-func (exchange *exchange) writeDocument(document any) {
+func (exchange *Exchange) writeDocument(document any) {
 	output, err := json.Marshal(document, jsontext.AllowInvalidUTF8(true))
 	if err != nil {
 		panic(err) // Documents hold only strings, integers, finite floats and booleans.
@@ -107,7 +138,7 @@ func (exchange *exchange) writeDocument(document any) {
 }
 
 // writeFile responds with an embedded file.
-func (exchange *exchange) writeFile(contentType string, content []byte) {
+func (exchange *Exchange) writeFile(contentType string, content []byte) {
 	header := &exchange.http.Response.Header
 	header.SetContentType(contentType)
 	header.Set("Content-Security-Policy", dashboard.ContentSecurityPolicy)
@@ -116,30 +147,38 @@ func (exchange *exchange) writeFile(contentType string, content []byte) {
 	exchange.http.Response.SetBodyRaw(content)
 }
 
-func (exchange *exchange) writeProblem(problem *problem, detail string) {
+func (exchange *Exchange) writeProblem(problem *Problem, detail string) {
 	exchange.writeOutput(problem.status, problem.appendDocument(exchange.output[:0], detail))
 }
 
-func (exchange *exchange) writeAnswer(request *protocol.Request, response *protocol.Response) {
+func (exchange *Exchange) writeResponse(request *protocol.Request, response *protocol.Response) {
 	if response.Replayed {
-		exchange.http.Response.Header.Set(replayedHeader, "true")
+		exchange.setReplayHeaders(getGrantState(request, response))
 	}
-	exchange.writeOutput(getStatusCode(request, response), appendAnswer(exchange.output[:0], request, response))
+	exchange.writeOutput(getStatusCode(request, response), appendResponse(exchange.output[:0], request, response))
+}
+
+func (exchange *Exchange) setReplayHeaders(grantState string) {
+	exchange.http.Response.Header.Set(ReplayedHeader, "true")
+	if grantState != "" {
+		exchange.http.Response.Header.Set(grantStateHeader, grantState)
+	}
 }
 
 // writePoolRefusal responds with the problem for code, about the pool in the path.
-func (exchange *exchange) writePoolRefusal(code protocol.Code) {
-	exchange.writeAnswer(&protocol.Request{Pool: exchange.parameter}, &protocol.Response{Code: code})
+func (exchange *Exchange) writePoolRefusal(code protocol.Code) {
+	exchange.writeResponse(&protocol.Request{Pool: exchange.parameter}, &protocol.Response{Code: code})
 }
 
-func (exchange *exchange) setLineHeaders() {
+func (exchange *Exchange) setLineHeaders() {
 	exchange.http.SetContentType(contentTypeJSONLines)
 	exchange.http.Response.Header.Set("X-Accel-Buffering", "no") // nginx would otherwise delay heartbeats and results.
 }
 
-// writeLines responds with JSON Lines, which appendLines produces after the handler has returned.
+// WriteLines responds with JSON Lines, which appendLines produces after the handler has returned.
 // The stream ends after the output of the first call that returns an error. Unless that is io.EOF,
 // the connection closes without the final chunk, which HTTP clients report as a failure.
+<<<<<<< HEAD
 //
 // The response may be long, and its reader may do slow work for each line. TCP shows a reader's progress only in steps
 // of 64 KiB or more, so only idleTimeout without any ends the response.
@@ -150,12 +189,17 @@ func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, er
 
 // writeLinesWithin is writeLines with a timeout for each chunk.
 func (exchange *exchange) writeLinesWithin(timeout time.Duration, appendLines func(output []byte) ([]byte, error)) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, error)) {
+=======
+func (exchange *Exchange) WriteLines(appendLines func(output []byte) ([]byte, error)) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	exchange.setLineHeaders()
 	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), timeout: timeout, appendLines: appendLines, handleEnd: func() {}}, -1)
 }
 
-// runAfterResponse calls action at once, unless the response is streamed after the handler has returned.
-func (exchange *exchange) runAfterResponse(action func()) {
+// RunAfterResponse calls action at once, unless the response is streamed after the handler has returned.
+func (exchange *Exchange) RunAfterResponse(action func()) {
 	stream, isStreamed := exchange.http.Response.BodyStream().(*lineStream)
 	if !isStreamed {
 		action()

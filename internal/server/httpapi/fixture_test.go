@@ -34,16 +34,16 @@ type testResponse struct {
 	body   string
 }
 
-var answerSuccess = apitest.RespondWithSuccess
+var respondWithSuccess = apitest.RespondWithSuccess
 
-func startFixture(t testing.TB, answer func(protocol.Request) protocol.Response) *fixture {
-	return startConfiguredFixture(t, answer, Config{Logger: slog.New(slog.DiscardHandler), DevCluster: &dashboard.DevCluster{
+func startFixture(t testing.TB, respond func(protocol.Request) protocol.Response) *fixture {
+	return startConfiguredFixture(t, respond, Config{Logger: slog.New(slog.DiscardHandler), DevCluster: &dashboard.DevCluster{
 		IsCut:     func(int, int) bool { return false },
 		SendFault: func(context.Context, dashboard.Fault) error { return nil },
 	}})
 }
 
-func startConfiguredFixture(t testing.TB, answer func(protocol.Request) protocol.Response, config Config) *fixture {
+func startConfiguredFixture(t testing.TB, respond func(protocol.Request) protocol.Response, config Config) *fixture {
 	fixture := &fixture{t: t, client: &http.Client{Transport: &http.Transport{}}}
 	cluster := apitest.NewCluster(2, "fra", "nyc")
 	cluster.SharedNames = []string{testSharedName}
@@ -53,11 +53,11 @@ func startConfiguredFixture(t testing.TB, answer func(protocol.Request) protocol
 			site.Nodes[index].ClientAddress = listener.Addr().String()
 		}
 	}
-	config.Backend = &apitest.Backend{Cluster: cluster, Observe: reportTestProgress, Answer: func(request protocol.Request) protocol.Response {
+	config.Backend = &apitest.Backend{Cluster: cluster, Observe: reportTestProgress, Respond: func(request protocol.Request) protocol.Response {
 		fixture.mutex.Lock()
 		fixture.requests = append(fixture.requests, request)
 		fixture.mutex.Unlock()
-		return answer(request)
+		return respond(request)
 	}}
 	fixture.server, fixture.address = NewServer(config), listener.Addr().String()
 	fixture.baseURL = "http://" + fixture.address

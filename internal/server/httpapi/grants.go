@@ -3,56 +3,72 @@ package httpapi
 import "github.com/escrowd/escrowd/internal/cluster/protocol"
 
 // execute sends one request to its shard.
-func (server *Server) execute(exchange *exchange, request protocol.Request) *protocol.Response {
+func (server *Server) execute(exchange *Exchange, request protocol.Request) *protocol.Response {
+	if request.Operation.IsSaleCall() {
+		return server.executeSaleCall(request)
+	}
 	exchange.request[0] = request
 	server.backend.Execute(exchange.request[:], exchange.response[:])
 	return &exchange.response[0]
 }
 
-// answerRequest executes a request that was parsed from exchange.object and writes its answer. It
-// returns the answer's code, or CodeInvalidRequest if the body was invalid.
-func (server *Server) answerRequest(exchange *exchange, request protocol.Request) protocol.Code {
-	if err := exchange.object.finish(); err != nil {
-		server.reject(exchange, problemInvalidRequest, err.Error())
+// executeAndRespond executes a request that was parsed from exchange.object and writes its response. It
+// returns the response's code, or CodeInvalidRequest if the body was invalid.
+func (server *Server) executeAndRespond(exchange *Exchange, request protocol.Request) protocol.Code {
+	if !server.admitParsedBody(exchange) {
 		return protocol.CodeInvalidRequest
 	}
 	response := server.execute(exchange, request)
 	if err := server.findIDError(&request, response); err != nil {
-		server.reject(exchange, problemInvalidRequest, err.Error())
+		server.Reject(exchange, problemInvalidRequest, err.Error())
 	} else {
-		server.metrics.countAnswer(request.Operation, response)
-		exchange.writeAnswer(&request, response)
+		server.metrics.countResponse(request.Operation, response)
+		exchange.writeResponse(&request, response)
 	}
 	return response.Code
 }
 
 // callParser returns the request of a single call. Its error is that of exchange.object.finish.
-type callParser func(*exchange) protocol.Request
+type callParser func(*Exchange) protocol.Request
 
-func (exchange *exchange) parseGrantCall() protocol.Request {
+// ParseCall returns the request of a route for which IsGrantCall is true, or rejects it and returns false.
+func (front *Frontend) ParseCall(exchange *Exchange, route *Route) (request protocol.Request, isValid bool) {
+	request = route.parseCall(exchange)
+	return request, front.admitParsedBody(exchange)
+}
+
+// admitParsedBody rejects the request and returns false if exchange.object has an error.
+func (front *Frontend) admitParsedBody(exchange *Exchange) bool {
+	err := exchange.object.finish()
+	if err != nil {
+		front.Reject(exchange, problemInvalidRequest, err.Error())
+	}
+	return err == nil
+}
+
+func (exchange *Exchange) parseGrantCall() protocol.Request {
 	return parseGrant(exchange.parseBody(), exchange.getIdempotencyKey())
 }
 
-func (exchange *exchange) parseReleaseCall() protocol.Request {
+func (exchange *Exchange) parseReleaseCall() protocol.Request {
 	return parseRelease(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey())
+}
+
+func (exchange *Exchange) parseExtensionCall() protocol.Request {
+	return parseExtension(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey())
+}
+
+func (exchange *Exchange) parseCancelCall() protocol.Request {
+	return parseCancel(exchange.parseBody(), exchange.parameter)
 }
 
 // makeIDParser returns the parser of an operation whose only parameter is the id in the path.
 func makeIDParser(operation protocol.Operation) callParser {
-	return func(exchange *exchange) protocol.Request {
+	return func(exchange *Exchange) protocol.Request {
 		return protocol.Request{Operation: operation, ID: exchange.parameter}
 	}
 }
 
-func (server *Server) handleGrant(exchange *exchange) {
-	server.answerRequest(exchange, exchange.parseGrantCall())
-}
-
-func (server *Server) handleRelease(exchange *exchange) {
-	server.answerRequest(exchange, exchange.parseReleaseCall())
-}
-
-func makeIDHandler(operation protocol.Operation) func(*Server, *exchange) {
-	parseCall := makeIDParser(operation)
-	return func(server *Server, exchange *exchange) { server.answerRequest(exchange, parseCall(exchange)) }
+func makeCallHandler(parseCall callParser) func(*Server, *Exchange) {
+	return func(server *Server, exchange *Exchange) { server.executeAndRespond(exchange, parseCall(exchange)) }
 }

@@ -17,16 +17,16 @@ const (
 // leaves that slash as it is, and some proxies decode it. No route's suffix has a colon, so it is unambiguous.
 var shardIDPattern = regexp.MustCompile(`^(@|%40)[a-z0-9-]+/[0-9]+(:|%3[Aa])[^/]*$`)
 
-func (server *Server) handleIDs(exchange *exchange) {
-	server.writeIDs(exchange, func(pool string, ids []string) {
+func (server *Server) handleIDs(exchange *Exchange) {
+	server.WriteIDs(exchange, func(pool string, ids []string) {
 		for index, shard := range server.backend.SelectShards(pool, len(ids)) {
 			ids[index] = "@" + server.backend.GetCluster().FormatShard(shard) + ":" + rand.Text()
 		}
 	})
 }
 
-// writeIDs responds to POST /v1/ids. pool is "" if the request names none.
-func (front *frontend) writeIDs(exchange *exchange, fillIDs func(pool string, ids []string)) {
+// WriteIDs responds to POST /v1/ids. pool is "" if the request names none.
+func (front *Frontend) WriteIDs(exchange *Exchange, fillIDs func(pool string, ids []string)) {
 	body, pool, count := exchange.parseBody(), "", int64(1)
 	if body.hasField(fieldPool) {
 		pool = body.takeName(fieldPool)
@@ -35,7 +35,7 @@ func (front *frontend) writeIDs(exchange *exchange, fillIDs func(pool string, id
 		count = body.takeInteger(fieldIDCount, 1, maxIDCount)
 	}
 	if err := body.finish(); err != nil {
-		front.reject(exchange, problemInvalidRequest, err.Error())
+		front.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
 	ids := make([]string, count)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestNewIDsAreDistinctAndSaveNothing(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for body, expectedCount := range map[string]int{"": 1, "{}": 1, `{"pool":"show"}`: 1, `{"count":1000}`: 1000} {
 		response := fixture.sendCall("POST /v1/ids", body)
 		response.assertContains(t, http.StatusOK, `{"ids":["@fra/0:`)
@@ -30,7 +30,7 @@ func TestNewIDsAreDistinctAndSaveNothing(t *testing.T) {
 }
 
 func TestOnlyTheSlashBeforeShardNumberMayBeUnencoded(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for _, call := range []string{"GET /v1/grants/@fra/1:a", "GET /v1/grants/%40fra/1%3Aa", "GET /v1/grants/@fra%2F1:a", "POST /v1/grants/@fra/1:a/confirm"} {
 		fixture.sendCall(call, "").assertContains(t, http.StatusOK, `{"id":"@fra/1:a",`)
 	}

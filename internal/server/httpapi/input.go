@@ -7,17 +7,18 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strconv"
 
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/base/pathname"
 )
 
 // pathParameterAliases maps a path parameter to the query parameter that can hold its value. Proxies
 // do not normalise a query.
 var pathParameterAliases = map[string]string{"id": "grant_id", "pool": "pool_name"}
 
-// admitInput rejects an API request with input that its handler would ignore. Without that input the
+// AdmitInput rejects an API request with input that its handler would ignore. Without that input the
 // call can do more than was meant: a release without a quantity returns every unit.
-func (front *frontend) admitInput(exchange *exchange, route *route) bool {
+func (front *Frontend) AdmitInput(exchange *Exchange, route *Route) bool {
 	if !route.isAPI {
 		return true
 	}
@@ -28,11 +29,11 @@ func (front *frontend) admitInput(exchange *exchange, route *route) bool {
 	if err == nil {
 		err = exchange.checkIdempotencyKeys()
 	}
-	if err == nil && !route.hasBody {
+	if err == nil && !route.HasBody {
 		err = exchange.parseBody().finish()
 	}
 	if err != nil {
-		front.reject(exchange, problemInvalidRequest, err.Error())
+		front.Reject(exchange, problemInvalidRequest, err.Error())
 	}
 	return err == nil
 }
@@ -65,7 +66,7 @@ func (exchange *exchange) findRawHeader(name string) (value []byte, found bool) 
 }
 
 // parseQuery sets exchange.query, and exchange.parameter if the query holds it.
-func (exchange *exchange) parseQuery(route *route) (err error) {
+func (exchange *Exchange) parseQuery(route *Route) (err error) {
 	exchange.query = nil
 	if target := exchange.http.Request.Header.RequestURI(); bytes.IndexByte(target, '#') >= 0 {
 		return fmt.Errorf("target=%q has a fragment: encode # as %%23", formatExcerpt(target))
@@ -79,9 +80,9 @@ func (exchange *exchange) parseQuery(route *route) (err error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(exchange.query)) {
 		switch values := exchange.query[name]; {
-		case !slices.Contains(route.queryNames, name):
+		case !slices.Contains(route.QueryNames, name):
 			return fmt.Errorf("unknown query parameter %.*s=%.*q", maxExcerptLength, name, maxExcerptLength, values[0])
-		case len(values) > 1:
+		case len(values) > 1 && name != repeatableQueryName:
 			return fmt.Errorf("duplicate query parameter %s=%.*q", name, maxExcerptLength, values[1])
 		case values[0] == "" && name != "prefix": // Every name begins with the empty prefix.
 			return fmt.Errorf("query parameter %s=\"\" has 0 bytes: give it a value or omit it", name)
@@ -92,15 +93,27 @@ func (exchange *exchange) parseQuery(route *route) (err error) {
 		return nil
 	}
 	name := exchange.query.Get(alias)
-	if exchange.parameter != protocol.NamePlaceholder {
+	if exchange.parameter != pathname.Placeholder {
 		return fmt.Errorf("query parameter %s=%.*q needs %q in the path, which has %s=%q",
-			alias, maxExcerptLength, name, protocol.NamePlaceholder, route.parameterName, exchange.parameter)
+			alias, maxExcerptLength, name, pathname.Placeholder, route.parameterName, exchange.parameter)
 	}
 	exchange.parameter = name
 	return validateName(alias, name)
 }
 
-func (exchange *exchange) checkIdempotencyKeys() error {
+func (exchange *Exchange) parseQueryInteger(name string, defaultValue, minValue, maxValue int) (int, error) {
+	if !exchange.query.Has(name) {
+		return defaultValue, nil
+	}
+	text := exchange.query.Get(name)
+	value, err := strconv.Atoi(text)
+	if err != nil || value < minValue || value > maxValue {
+		return 0, fmt.Errorf("%s=%.*q must be an integer from %d to %d", name, maxExcerptLength, text, minValue, maxValue)
+	}
+	return value, nil
+}
+
+func (exchange *Exchange) checkIdempotencyKeys() error {
 	keys := exchange.http.Request.Header.PeekAll("Idempotency-Key")
 	for _, key := range keys {
 		if !bytes.Equal(key, keys[0]) {

@@ -19,13 +19,13 @@ func (fixture *fixture) assertNothingExecuted() {
 func TestNoAPIRouteIgnoresInput(t *testing.T) {
 	description := loadDescription(t)
 	for _, route := range routes {
-		if !strings.HasPrefix(route.pattern, "/v1/") {
+		if !strings.HasPrefix(route.Pattern, "/v1/") {
 			continue
 		}
-		t.Run(route.method+route.pattern, func(t *testing.T) {
-			fixture := startFixture(t, answerSuccess)
-			call := route.method + " " + strings.Replace(route.pattern, "{"+route.parameterName+"}", "a", 1)
-			body := exampleBodies[description.Paths.Value(route.pattern).GetOperation(route.method).OperationID]
+		t.Run(route.Method+route.Pattern, func(t *testing.T) {
+			fixture := startFixture(t, respondWithSuccess)
+			call := route.Method + " " + strings.Replace(route.Pattern, "{"+route.parameterName+"}", "a", 1)
+			body := exampleBodies[description.Paths.Value(route.Pattern).GetOperation(route.Method).OperationID]
 			for query, detail := range map[string]string{
 				"quantity=1&id=r": `unknown query parameter id=\"r\"`,
 				"Force=true":      "unknown query parameter Force",
@@ -45,7 +45,7 @@ func TestNoAPIRouteIgnoresInput(t *testing.T) {
 }
 
 func TestQueryParameterNeedsExactlyOneValue(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for _, query := range []string{"force=true&force=false", "force=true&%66orce=true", "force=", "force"} {
 		fixture.sendCall("DELETE /v1/pools/show?"+query, "").assertContains(t, 400, "force=")
 	}
@@ -54,7 +54,7 @@ func TestQueryParameterNeedsExactlyOneValue(t *testing.T) {
 
 // Ignoring the end of each of these requests would release a whole grant or delete another pool.
 func TestPartOfARequestIsNotExecuted(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for _, header := range []string{
 		"DELETE /v1/pools/show#2 HTTP/1.1",
 		"POST /v1/grants/a/releases HTTP/1.1\r\nContent-Length: 23",
@@ -73,7 +73,7 @@ func TestPartOfARequestIsNotExecuted(t *testing.T) {
 }
 
 func TestQueryCanHoldThePathParameter(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	fixture.sendCall("GET /v1/grants/-?grant_id=u%2F..%2Fa%2Bb", "").assertContains(t, 200, `"id":"u/../a+b"`)
 	fixture.sendCall("GET /v1/grants/-?", "").assertContains(t, 200, `"id":"-"`)
 	fixture.sendCall("GET /v1/grants/-?grant_id=", "").assertContains(t, 400, "0 bytes")
@@ -84,14 +84,14 @@ func TestDescriptionListsExactlyTheQueryParameters(t *testing.T) {
 	description := loadDescription(t)
 	for _, route := range routes {
 		var described []string
-		item := description.Paths.Value(route.pattern)
-		for _, parameter := range slices.Concat(item.GetOperation(route.method).Parameters, item.Parameters) {
+		item := description.Paths.Value(route.Pattern)
+		for _, parameter := range slices.Concat(item.GetOperation(route.Method).Parameters, item.Parameters) {
 			if parameter.Value.In == "query" {
 				described = append(described, parameter.Value.Name)
 			}
 		}
-		if route.isAPI && !slices.Equal(described, route.queryNames) {
-			t.Errorf("%s %s: described=%q differs from accepted=%q", route.method, route.pattern, described, route.queryNames)
+		if route.isAPI && !slices.Equal(described, route.QueryNames) {
+			t.Errorf("%s %s: described=%q differs from accepted=%q", route.Method, route.Pattern, described, route.QueryNames)
 		}
 	}
 }

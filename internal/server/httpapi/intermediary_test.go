@@ -12,7 +12,7 @@ import (
 )
 
 func TestHealthRoutesAcceptTheMethodsOfHealthChecks(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for call, status := range map[string]int{
 		"OPTIONS /readyz": 200, "OPTIONS /healthz": 200, "HEAD /readyz": 200, "HEAD /healthz": 200, "OPTIONS /v1/pools": 405,
 	} {
@@ -21,7 +21,7 @@ func TestHealthRoutesAcceptTheMethodsOfHealthChecks(t *testing.T) {
 }
 
 func TestAcceptListSelectsStreaming(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for accept, expected := range map[string]string{
 		"application/x-ndjson, */*":                          contentTypeJSONLines,
 		"application/problem+json,Application/X-NDJSON":      contentTypeJSONLines,
@@ -43,7 +43,7 @@ func TestAcceptListSelectsStreaming(t *testing.T) {
 }
 
 func TestStreamedResponseDisablesProxyBuffering(t *testing.T) {
-	if value := startFixture(t, answerSuccess).sendCall("GET /v1/pools/show/grants", "").header.Get("X-Accel-Buffering"); value != "no" {
+	if value := startFixture(t, respondWithSuccess).sendCall("GET /v1/pools/show/grants", "").header.Get("X-Accel-Buffering"); value != "no" {
 		t.Errorf("X-Accel-Buffering=%q, expected no", value)
 	}
 }
@@ -54,7 +54,7 @@ func TestHTTP10ExportIsNotChunkedAndFailsVisibly(t *testing.T) {
 			if !isComplete && request.Query.Shard.GetSiteIndex() == 1 {
 				return protocol.Response{Code: protocol.CodeHomeUnreachable}
 			}
-			return answerSuccess(request)
+			return respondWithSuccess(request)
 		})
 		conn := dialAndSend(t, fixture.address, "GET /v1/pools/show/grants?partial=true HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
@@ -70,14 +70,14 @@ func TestHTTP10ExportIsNotChunkedAndFailsVisibly(t *testing.T) {
 }
 
 func TestSharedNameIsAnAllowedHost(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for host, status := range map[string]int{testSharedName: 201, strings.ToUpper(testSharedName) + ".:7400": 201, "other." + testSharedName: 403} {
 		fixture.sendCall("POST /v1/grants", validGrant, "Host: "+host).assertContains(t, status, "")
 	}
 }
 
 func TestNullMemberCountsAsOmitted(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for _, test := range []struct {
 		call, body string
 		headers    []string

@@ -25,9 +25,9 @@ const (
 	maxQueueWait      = 250 * time.Millisecond
 
 	// A request is stale if it is one of the first initialRequestCount of its connection, and the client has
-	// closed that although the answer took less than promptAnswerTime.
+	// closed that although the response took less than promptResponseTime.
 	initialRequestCount = 4
-	promptAnswerTime    = 100 * time.Millisecond
+	promptResponseTime  = 100 * time.Millisecond
 	// Beyond this rate, a stale request has its address's new connections closed for sheddingPeriod.
 	staleRequestsPerCoreSecond = 50
 	staleBurstPerCore          = 16
@@ -52,11 +52,11 @@ func newConnectionPacer() *connectionPacer {
 	}
 }
 
-// observeAnswer looks for a client whose requests queue for its connections until their deadlines. It sends
+// observeResponse looks for a client whose requests queue for its connections until their deadlines. It sends
 // each just in time to cancel it, which closes the connection, so it would never catch up. Failing its
 // dials for a moment empties the head of that queue.
-func (pacer *connectionPacer) observeAnswer(request *fasthttp.RequestCtx, duration time.Duration) {
-	if request.ConnRequestNum() > initialRequestCount || duration >= promptAnswerTime {
+func (pacer *connectionPacer) observeResponse(request *fasthttp.RequestCtx, duration time.Duration) {
+	if request.ConnRequestNum() > initialRequestCount || duration >= promptResponseTime {
 		return
 	}
 	if conn, isTLS := request.Conn().(*tls.Conn); isTLS && conn.NetConn().(clientSocket).HasPeerClosed() {
@@ -81,7 +81,7 @@ func getRemoteAddress(conn net.Conn) netip.Addr {
 type clientSocket interface {
 	net.Conn
 	HasPeerClosed() bool
-	GetSilence() time.Duration
+	GetIdleTime() time.Duration
 }
 
 // pacedListener gives TLS handshakes only the CPU time that nothing else needs. Clients open more connections
@@ -112,8 +112,8 @@ func (listener *pacedListener) Accept() (net.Conn, error) {
 }
 
 func (listener *pacedListener) admitSocket(socket clientSocket) bool {
-	// A client sends its hello and then waits, so its silence is its time in the queue.
-	now, wait := time.Now(), socket.GetSilence()
+	// A client sends its hello and then waits, so its idle time is its time in the queue.
+	now, wait := time.Now(), socket.GetIdleTime()
 	if wait <= now.Sub(listener.lastAcceptAt) {
 		listener.standingSince = now // It arrived after its predecessor had left the queue.
 	}

@@ -81,9 +81,9 @@ type queuedSocket struct {
 	arrival  time.Time
 }
 
-func (queuedSocket) HasPeerClosed() bool              { return false }
-func (socket queuedSocket) GetSilence() time.Duration { return time.Since(socket.arrival) }
-func (queuedSocket) RemoteAddr() net.Addr             { return &net.TCPAddr{IP: firstAddress.AsSlice()} }
+func (queuedSocket) HasPeerClosed() bool               { return false }
+func (socket queuedSocket) GetIdleTime() time.Duration { return time.Since(socket.arrival) }
+func (queuedSocket) RemoteAddr() net.Addr              { return &net.TCPAddr{IP: firstAddress.AsSlice()} }
 
 func (socket queuedSocket) Close() error {
 	socket.listener.closedCount++
@@ -140,8 +140,8 @@ func TestStandingQueueIsKeptShort(t *testing.T) {
 		}
 		measureAccepts(t, listener, perSecondCount)
 		for range 5 * perSecondCount {
-			if conn, _ := listener.Accept(); conn.(clientSocket).GetSilence() > maxQueueWait {
-				t.Fatalf("a connection got its handshake after wait=%v", conn.(clientSocket).GetSilence())
+			if conn, _ := listener.Accept(); conn.(clientSocket).GetIdleTime() > maxQueueWait {
+				t.Fatalf("a connection got its handshake after wait=%v", conn.(clientSocket).GetIdleTime())
 			}
 		}
 		if shedCount := listener.shedCounts[shedQueueTimeout].Load(); shedCount != uint64(source.closedCount) {
@@ -232,12 +232,12 @@ func TestStaleRequestIsRecognized(t *testing.T) {
 		name              string
 		token             string
 		earlierCount      int
-		answerTime        time.Duration
+		responseTime      time.Duration
 		isClosed, isStale bool
 	}{
 		{name: "closed at once", token: sellToken, isClosed: true, isStale: true},
 		{name: "still open", token: sellToken},
-		{name: "slow answer", token: sellToken, answerTime: promptAnswerTime, isClosed: true},
+		{name: "slow response", token: sellToken, responseTime: promptResponseTime, isClosed: true},
 		{name: "old connection", token: sellToken, earlierCount: initialRequestCount, isClosed: true},
 		{name: "anonymous", token: "wrong", isClosed: true},
 	} {
@@ -245,8 +245,8 @@ func TestStaleRequestIsRecognized(t *testing.T) {
 			isSent := make(chan struct{})
 			fixture := startConfiguredFixture(t, func(request protocol.Request) protocol.Response {
 				<-isSent
-				time.Sleep(test.answerTime)
-				return answerSuccess(request)
+				time.Sleep(test.responseTime)
+				return respondWithSuccess(request)
 			}, Config{Logger: slog.New(slog.DiscardHandler), Credentials: created.Store})
 			conn, err := tls.Dial("tcp", fixture.address, created.TLS)
 			if err != nil {
@@ -262,7 +262,7 @@ func TestStaleRequestIsRecognized(t *testing.T) {
 			fmt.Fprintf(conn, "POST /v1/grants HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
 				test.token, len(validGrant), validGrant)
 			if test.isClosed {
-				_ = conn.NetConn().(*net.TCPConn).CloseWrite() // The end of the answer then shows that the handler has returned.
+				_ = conn.NetConn().(*net.TCPConn).CloseWrite() // The end of the response then shows that the handler has returned.
 			}
 			close(isSent)
 			_, _ = io.Copy(io.Discard, conn)
@@ -332,7 +332,7 @@ func TestOverdueAndDroppedConnectionsAreCounted(t *testing.T) {
 		}
 		defer conn.Close()
 	}
-	front := newFrontend(nil, func(*problem) {}, logger)
+	front := NewFrontend(nil, func(*Problem) {}, logger)
 	listener := &pacedListener{Listener: socket, pacer: newTestPacer(), shedCounts: &front.shedCounts}
 	listener.waitForIdleCore = func(time.Duration) { time.Sleep(standingQueueTime * 2 / 3) }
 	go func() { _ = front.serveListener(listener, socket, logger) }() // Ends when socket closes.
@@ -348,7 +348,7 @@ func TestConnectionsLeaveDescriptorsForTheDisk(t *testing.T) {
 		syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorCount, Max: original.Max})); err != nil {
 		t.Fatal(err)
 	}
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original); err != nil { // The clients need descriptors too.
 		t.Fatal(err)
 	}

@@ -22,22 +22,28 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
+// GetOperationName returns the metric label of operation.
+func GetOperationName(operation protocol.Operation) string { return operationNames[operation] }
+
 var operationNames = [...]string{
 	protocol.OperationGrant:      "grant",
 	protocol.OperationGetGrant:   "get_grant",
 	protocol.OperationConfirm:    "confirm",
 	protocol.OperationRelease:    "release",
 	protocol.OperationCancel:     "cancel",
+	protocol.OperationExtend:     "extend",
 	protocol.OperationAdjust:     "adjust",
 	protocol.OperationCreatePool: "create_pool",
 	protocol.OperationDeletePool: "delete_pool",
+	protocol.OperationOpenPool:   "open_pool",
+	protocol.OperationClosePool:  "close_pool",
 }
 
 // metrics holds a server's Prometheus series. No label value comes from a request. Series on the hot
 // path are resolved once, at first use, so that counting is one atomic addition.
 type metrics struct {
 	handler    fasthttp.RequestHandler
-	answers    [len(operationNames)][len(refusals)]func() prometheus.Counter
+	responses  [len(operationNames)][len(refusals)]func() prometheus.Counter
 	durations  []func() prometheus.Observer
 	replays    prometheus.Counter
 	rejections *prometheus.CounterVec
@@ -65,7 +71,7 @@ func NewProcessRegistry() *prometheus.Registry {
 
 func newMetrics(collector nodeCollector, shedCounts *shedCounts) *metrics {
 	registry := NewProcessRegistry()
-	registry.MustRegister(collector)
+	registry.MustRegister(collector, newDiskWriteCollector())
 	factory := promauto.With(registry)
 	metrics := &metrics{
 		startedAt:  time.Now(),
@@ -80,13 +86,13 @@ func newMetrics(collector nodeCollector, shedCounts *shedCounts) *metrics {
 	shedCounts.registerMetrics(registry)
 	handshakes := factory.NewCounterVec(prometheus.CounterOpts{Name: "escrowd_tls_handshakes_total", Help: "TLS handshakes with clients."}, []string{"resumed"})
 	metrics.fullHandshakes, metrics.resumedHandshakes = handshakes.WithLabelValues("false"), handshakes.WithLabelValues("true")
-	answers := factory.NewCounterVec(prometheus.CounterOpts{
+	responses := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "escrowd_answers_total", Help: "Answers to clients, batch items included, by operation and result.",
 	}, []string{"operation", "result"})
 	for operation, operationName := range operationNames {
 		for code, refusal := range refusals {
-			metrics.answers[operation][code] = sync.OnceValue(func() prometheus.Counter {
-				return answers.WithLabelValues(operationName, formatResult(refusal.problem))
+			metrics.responses[operation][code] = sync.OnceValue(func() prometheus.Counter {
+				return responses.WithLabelValues(operationName, formatResult(refusal.problem))
 			})
 		}
 	}
@@ -96,27 +102,27 @@ func newMetrics(collector nodeCollector, shedCounts *shedCounts) *metrics {
 	}, []string{"method", "route"})
 	for _, route := range routes {
 		metrics.durations = append(metrics.durations, sync.OnceValue(func() prometheus.Observer {
-			return durations.WithLabelValues(route.method, route.pattern)
+			return durations.WithLabelValues(route.Method, route.Pattern)
 		}))
-		if route.pattern == linestream.Path {
+		if route.Pattern == linestream.Path {
 			metrics.streamDuration = metrics.durations[route.index]
 		}
-		if route.pattern == "/v1/grants" || route.pattern == "/v1/batch" || route.pattern == linestream.Path {
+		if route.Pattern == "/v1/grants" || route.Pattern == "/v1/batch" || route.Pattern == linestream.Path {
 			metrics.saleDurations = append(metrics.saleDurations, metrics.durations[route.index])
 		}
 	}
 	return metrics
 }
 
-func formatResult(problem *problem) string {
+func formatResult(problem *Problem) string {
 	if problem == nil {
 		return "ok"
 	}
 	return cmp.Or(problem.reason, problem.code)
 }
 
-func (metrics *metrics) countAnswer(operation protocol.Operation, response *protocol.Response) {
-	metrics.answers[operation][response.Code]().Inc()
+func (metrics *metrics) countResponse(operation protocol.Operation, response *protocol.Response) {
+	metrics.responses[operation][response.Code]().Inc()
 	if response.Replayed {
 		metrics.replays.Inc()
 	}
@@ -135,15 +141,15 @@ func (metrics *metrics) countHandshake(state tls.ConnectionState) error {
 	return nil
 }
 
-func (metrics *metrics) countRejection(problem *problem) {
+func (metrics *metrics) countRejection(problem *Problem) {
 	metrics.rejections.WithLabelValues(formatResult(problem)).Inc()
 }
 
-func (metrics *metrics) observeDuration(route *route, duration time.Duration) {
+func (metrics *metrics) observeDuration(route *Route, duration time.Duration) {
 	metrics.durations[route.index]().Observe(duration.Seconds())
 }
 
-func (server *Server) handleMetrics(exchange *exchange) { server.metrics.handler(exchange.http) }
+func (server *Server) handleMetrics(exchange *Exchange) { server.metrics.handler(exchange.http) }
 
 // nodeCollector exports the backend's status at each scrape.
 type nodeCollector struct {
@@ -160,6 +166,7 @@ func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 func (collector nodeCollector) Collect(output chan<- prometheus.Metric) {
 	status, cluster := collector.backend.GetStatus(), collector.backend.GetCluster()
 	collector.collectHealth(output, cluster, &status)
+	collectStorage(output, &status)
 	for field, value := range reflect.ValueOf(status.Counters).Fields() {
 		name := strings.ToLower(wordBoundary.ReplaceAllString(field.Name, "${1}_${2}"))
 		description := prometheus.NewDesc("escrowd_"+name+"_total", "Count of "+strings.ReplaceAll(name, "_", " ")+".", nil, nil)

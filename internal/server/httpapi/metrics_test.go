@@ -10,7 +10,7 @@ import (
 func TestStreamedBatchIsTimedToItsLastResult(t *testing.T) {
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
 		time.Sleep(3 * heartbeatInterval)
-		return answerSuccess(request)
+		return respondWithSuccess(request)
 	})
 	fixture.sendCall("POST /v1/batch", makeGrantBatch(2), "Accept: "+contentTypeJSONLines).assertContains(t, 200, "granted")
 	metrics := fixture.sendCall("GET /metrics", "")
@@ -20,5 +20,5 @@ func TestStreamedBatchIsTimedToItsLastResult(t *testing.T) {
 
 // Prometheus's rate() cannot see the increments before a series' first sample.
 func TestOverloadCounterIsExportedBeforeAnyOverload(t *testing.T) {
-	startFixture(t, answerSuccess).sendCall("GET /metrics", "").assertContains(t, 200, `escrowd_rejections_total{result="overloaded"} 0`)
+	startFixture(t, respondWithSuccess).sendCall("GET /metrics", "").assertContains(t, 200, `escrowd_rejections_total{result="overloaded"} 0`)
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
-// acceptsLines reports whether the Accept headers prefer JSON Lines to JSON. The first wins a tie, and wildcards
+// AcceptsLines reports whether the Accept headers prefer JSON Lines to JSON. The first wins a tie, and wildcards
 // select neither.
-func (exchange *exchange) acceptsLines() bool {
+func (exchange *Exchange) AcceptsLines() bool {
 	bestType, bestQuality := contentTypeJSON, 0.0
 	for _, header := range exchange.http.Request.Header.PeekAll("Accept") {
 		for element := range strings.SplitSeq(string(header), ",") {

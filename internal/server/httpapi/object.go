@@ -8,15 +8,13 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/escrowd/escrowd/internal/base/pathname"
 )
 
 const (
-	maxNameLength = 255
 	// maxExcerptLength bounds the part of an invalid value that an error repeats.
 	maxExcerptLength = 80
 )
@@ -34,12 +32,15 @@ const (
 	fieldDelta
 	fieldLimit
 	fieldSiteWeights
+	fieldOpensAt
 	fieldTimeout
 	fieldIDCount
+	fieldItems
+	fieldIfState
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "timeout_ms", "count"}
+var fieldNames = [fieldCount]string{"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at", "timeout_ms", "count", "items", "if_state"}
 
 // bodyDecoder reads one request body.
 type bodyDecoder struct {
@@ -226,28 +227,7 @@ func parseInteger(fieldName string, value jsontext.Value, minimum, maximum int64
 }
 
 // validateName checks an id or a pool name.
-func validateName(fieldName, name string) error {
-	switch {
-	case len(name) == 0 || len(name) > maxNameLength:
-		return fmt.Errorf("%s=%.*q has %d bytes: expected 1 to %d", fieldName, maxExcerptLength, name, len(name), maxNameLength)
-	case isPrintableASCII(name):
-		return nil
-	case !utf8.ValidString(name):
-		return fmt.Errorf("%s=%q must be valid UTF-8", fieldName, name)
-	case strings.ContainsFunc(name, unicode.IsControl):
-		return fmt.Errorf("%s=%q must not contain control characters", fieldName, name)
-	}
-	return nil
-}
-
-func isPrintableASCII(text string) bool {
-	for index := range len(text) {
-		if text[index] < ' ' || text[index] > '~' {
-			return false
-		}
-	}
-	return true
-}
+func validateName(fieldName, name string) error { return pathname.Validate(fieldName, name) }
 
 func formatExcerpt(value []byte) string {
 	if len(value) > maxExcerptLength {

@@ -13,6 +13,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
@@ -20,15 +21,20 @@ var exampleBodies = map[string]string{
 	"grant":      `{"id":"a","pool":"show","quantity":2,"ttl_ms":1000}`,
 	"makeIds":    `{"pool":"show","count":2}`,
 	"release":    `{"id":"r","quantity":1}`,
+	"extend":     `{"id":"e","ttl_ms":1000}`,
+	"cancel":     `{"if_state":"held"}`,
 	"createPool": `{"limit":10,"site_weights":{"fra":2}}`,
+	"openPool":   `{"id":"a"}`,
+	"closePool":  `{"id":"a"}`,
 	"applyFault": `{"action":"cut","sites":["fra","nyc"]}`,
 	"adjustPool": `{"id":"a","delta":-1}`,
 	"batch": `{"requests":[{"op":"grant","id":"a","pool":"show","quantity":1},{"op":"release","grant_id":"a"},` +
+		`{"op":"grant","id":"b","items":[{"pool":"show","quantity":1}]},{"op":"extend","grant_id":"b","id":"e","ttl_ms":1},` +
 		`{"op":"confirm","grant_id":"a"},{"op":"cancel","grant_id":"a"}]}`,
 }
 
 func loadDescription(t *testing.T) *openapi3.T {
-	description, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
+	description, err := openapi3.NewLoader().LoadFromData(api.OpenAPIDocument)
 	if err == nil {
 		err = description.Validate(t.Context())
 	}
@@ -46,7 +52,7 @@ func TestDescriptionListsExactlyTheRoutes(t *testing.T) {
 		}
 	}
 	for _, route := range routes {
-		served = append(served, route.method+" "+route.pattern)
+		served = append(served, route.Method+" "+route.Pattern)
 	}
 	slices.Sort(described)
 	slices.Sort(served)
@@ -56,18 +62,18 @@ func TestDescriptionListsExactlyTheRoutes(t *testing.T) {
 }
 
 // validateExample sends the route's example request, and validates it and its response.
-func validateExample(fixture *fixture, description *openapi3.T, route *route) (testResponse, error) {
-	item := description.Paths.Value(route.pattern)
-	operation := item.GetOperation(route.method)
+func validateExample(fixture *fixture, description *openapi3.T, route *Route) (testResponse, error) {
+	item := description.Paths.Value(route.Pattern)
+	operation := item.GetOperation(route.Method)
 	parameters := map[string]string{"id": "a", "pool": "show", "shard": "fra%2F0", "file": "style.css"}
 	path := route.prefix + parameters[route.parameterName] + route.suffix
-	if route.method == http.MethodDelete {
+	if route.Method == http.MethodDelete {
 		path += "?force=true"
 	}
 	input := &openapi3filter.RequestValidationInput{
-		Request:    fixture.makeRequest(route.method+" "+path, strings.NewReader(exampleBodies[operation.OperationID]), "Content-Type: application/json"),
+		Request:    fixture.makeRequest(route.Method+" "+path, strings.NewReader(exampleBodies[operation.OperationID]), "Content-Type: application/json"),
 		PathParams: parameters,
-		Route:      &routers.Route{Spec: description, Path: route.pattern, PathItem: item, Method: route.method, Operation: operation},
+		Route:      &routers.Route{Spec: description, Path: route.Pattern, PathItem: item, Method: route.Method, Operation: operation},
 		Options:    &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, IncludeResponseStatus: true},
 	}
 	if err := openapi3filter.ValidateRequest(fixture.t.Context(), input); err != nil {
@@ -83,16 +89,16 @@ func validateExample(fixture *fixture, description *openapi3.T, route *route) (t
 func TestSuccessesMatchDescription(t *testing.T) {
 	description := loadDescription(t)
 	for index := range routes {
-		route, fixture := &routes[index], startFixture(t, answerSuccess)
+		route, fixture := &routes[index], startFixture(t, respondWithSuccess)
 		if response, err := validateExample(fixture, description, route); err != nil || response.status >= 300 && response.status != http.StatusUpgradeRequired {
-			t.Errorf("%s %s: got status=%d body=%s and err=%v", route.method, route.pattern, response.status, response.body, err)
+			t.Errorf("%s %s: got status=%d body=%s and err=%v", route.Method, route.Pattern, response.status, response.body, err)
 		}
 	}
 }
 
 func TestEveryRefusalMatchesDescriptionAndReplaysIdentically(t *testing.T) {
 	description := loadDescription(t)
-	for code := protocol.CodeOK; code <= protocol.CodeTimeout; code++ {
+	for code := protocol.CodeOK; code <= protocol.CodePoolNotInGrant; code++ {
 		var isReplay atomic.Bool
 		fixture := startFixture(t, func(protocol.Request) protocol.Response {
 			return protocol.Response{Code: code, Replayed: isReplay.Swap(true)}
@@ -131,7 +137,7 @@ func TestEveryCallOnAnIDOfADeletedPoolMatchesDescription(t *testing.T) {
 func TestValidationDetectsUndescribedMember(t *testing.T) {
 	description := loadDescription(t)
 	delete(description.Components.Schemas["Decision"].Value.Properties, "expires_at")
-	if _, err := validateExample(startFixture(t, answerSuccess), description, &routes[0]); err == nil {
+	if _, err := validateExample(startFixture(t, respondWithSuccess), description, &routes[0]); err == nil {
 		t.Error("a body with an undescribed member passed")
 	}
 }

@@ -71,11 +71,11 @@ func parseIdempotencyKey(header []byte) (string, error) {
 }
 
 func parseGrant(body *object, idempotencyKey []byte) protocol.Request {
-	request := protocol.Request{
-		Operation: protocol.OperationGrant,
-		ID:        body.takeID(idempotencyKey),
-		Pool:      body.takeName(fieldPool),
-		Quantity:  body.takeInteger(fieldQuantity, 1, protocol.MaxUnits),
+	request := protocol.Request{Operation: protocol.OperationGrant, ID: body.takeID(idempotencyKey)}
+	if body.hasField(fieldItems) {
+		request.Pool, request.Cart = body.takeCart()
+	} else {
+		request.Pool, request.Quantity = body.takeItem()
 	}
 	if body.hasField(fieldTTL) {
 		request.TTLMillis = body.takeInteger(fieldTTL, 1, maxTTLMillis)
@@ -92,10 +92,31 @@ func parseRelease(body *object, grantID string, idempotencyKey []byte) protocol.
 			body.fail("quantity=null is ambiguous with id=%q: omit quantity to release all that remains", request.ReleaseID)
 		}
 	}
+	if body.hasField(fieldPool) {
+		request.Pool = body.takeName(fieldPool)
+	} else if body.isNull(fieldPool) && !body.isNull(fieldQuantity) && !body.hasField(fieldQuantity) {
+		body.fail("pool=null is ambiguous: omit pool to release every item")
+	}
 	if body.hasField(fieldQuantity) {
 		request.Quantity = body.takeInteger(fieldQuantity, 1, protocol.MaxUnits)
 		if request.ReleaseID == "" {
 			body.fail("field id is required with quantity=%d", request.Quantity)
+		}
+	}
+	return request
+}
+
+func parseExtension(body *object, grantID string, idempotencyKey []byte) protocol.Request {
+	return protocol.Request{
+		Operation: protocol.OperationExtend, ID: grantID, ReleaseID: body.takeID(idempotencyKey), TTLMillis: body.takeInteger(fieldTTL, 1, maxTTLMillis),
+	}
+}
+
+func parseCancel(body *object, grantID string) protocol.Request {
+	request := protocol.Request{Operation: protocol.OperationCancel, ID: grantID, IfHeld: body.hasField(fieldIfState)}
+	if request.IfHeld {
+		if state := body.takeText(fieldIfState); string(state) != stateNames[protocol.StateHeld] {
+			body.fail("if_state=%q must be held", formatExcerpt(state))
 		}
 	}
 	return request
@@ -120,6 +141,9 @@ func parsePoolCreation(body *object, pool string, cluster *topology.Cluster) pro
 		Pool:      pool,
 		Quantity:  body.takeInteger(fieldLimit, 0, protocol.MaxUnits),
 		Query:     &protocol.Query{},
+	}
+	if body.hasField(fieldOpensAt) {
+		request.Query.OpensAtMillis = body.takeOpeningTime()
 	}
 	if body.hasField(fieldSiteWeights) {
 		var err error
@@ -162,9 +186,11 @@ func parseBatchItem(item *object) protocol.Request {
 	case "confirm":
 		return protocol.Request{Operation: protocol.OperationConfirm, ID: item.takeName(fieldGrantID)}
 	case "cancel":
-		return protocol.Request{Operation: protocol.OperationCancel, ID: item.takeName(fieldGrantID)}
+		return parseCancel(item, item.takeName(fieldGrantID))
+	case "extend":
+		return parseExtension(item, item.takeName(fieldGrantID), nil)
 	default:
-		item.fail("op=%s must be grant, release, confirm or cancel", strconv.Quote(formatExcerpt(operation)))
+		item.fail("op=%s must be grant, release, confirm, extend or cancel", strconv.Quote(formatExcerpt(operation)))
 		return protocol.Request{}
 	}
 }

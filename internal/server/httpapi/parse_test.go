@@ -5,17 +5,19 @@ import (
 	"fmt"
 	"net/url"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"unicode"
 
 	"pgregory.net/rapid"
 
+	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 func TestInvalidRequestNamesFieldAndValue(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	makeGrant := func(id, quantity string) string { return `{"id":` + id + `,"pool":"p","quantity":` + quantity + `}` }
 	for _, test := range []struct{ call, body, detail, header string }{
 		{call: "POST /v1/grants", body: ``, detail: "field id is required"},
@@ -83,7 +85,7 @@ func TestInvalidRequestNamesFieldAndValue(t *testing.T) {
 }
 
 func TestValidRequestReachesBackend(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for _, test := range []struct {
 		call, body, header string
 		expected           protocol.Request
@@ -109,9 +111,9 @@ func TestValidRequestReachesBackend(t *testing.T) {
 }
 
 func TestAnyValidIDSurvivesPathAndBody(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	characters := rapid.OneOf(rapid.RuneFrom([]rune(`/%.+? #"\:@`)), rapid.Rune().Filter(func(r rune) bool { return !unicode.IsControl(r) }))
-	ids := rapid.OneOf(rapid.SampledFrom([]string{".", "..", "a/confirm", "%2F", "http://x"}), rapid.StringOfN(characters, 1, -1, maxNameLength))
+	ids := rapid.OneOf(rapid.SampledFrom([]string{".", "..", "a/confirm", "%2F", "http://x"}), rapid.StringOfN(characters, 1, -1, pathname.MaxLength))
 	rapid.Check(t, func(t *rapid.T) {
 		id := ids.Draw(t, "id")
 		encodedID, _ := json.Marshal(id)
@@ -137,9 +139,11 @@ func TestAnyValidIDSurvivesPathAndBody(t *testing.T) {
 func FuzzParseBatch(f *testing.F) {
 	f.Add([]byte(`{"requests":[{"op":"grant","id":"\u00e9","pool":"p","quantity":1,"ttl_ms":5},7,{"op":"cancel","grant_id":"\ud800"}]}`))
 	f.Add([]byte(`{"requests":[{"op":"release","grant_id":"a","id":"r","quantity":2},{"op":"confirm","grant_id":"a"}]} `))
+	f.Add([]byte(`{"requests":[{"op":"grant","id":"a","items":[{"pool":"q","quantity":1},{"pool":"p","quantity":2}]}]}`))
+	f.Add([]byte(`{"requests":[{"op":"extend","grant_id":"a","id":"e","ttl_ms":5},{"op":"cancel","grant_id":"a","if_state":"held"}]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var decoder bodyDecoder
-		var parsed batch
+		var parsed Batch
 		var single object
 		decoder.parseBody(body, &single)
 		if parseGrant(&single, nil); single.finish() == nil && !json.Valid(body) {
@@ -149,7 +153,7 @@ func FuzzParseBatch(f *testing.F) {
 			return
 		}
 		var reference struct{ Requests []json.RawMessage }
-		if err := json.Unmarshal(body, &reference); err != nil || len(reference.Requests) != len(parsed.requests)+len(parsed.invalidItems) {
+		if err := json.Unmarshal(body, &reference); err != nil || len(reference.Requests) != len(parsed.Requests)+len(parsed.invalidItems) {
 			t.Fatalf("encoding/json found item_count=%d and err=%v", len(reference.Requests), err)
 		}
 		for _, item := range parsed.invalidItems {
@@ -157,19 +161,25 @@ func FuzzParseBatch(f *testing.F) {
 				t.Fatalf("problem=%s is not JSON", document)
 			}
 		}
-		for index, request := range parsed.requests {
+		for index, request := range parsed.Requests {
 			var item struct {
 				ID, Pool string
 				GrantID  string `json:"grant_id"`
 				Quantity int64
-				TTL      int64 `json:"ttl_ms"`
+				TTL      int64  `json:"ttl_ms"`
+				IfState  string `json:"if_state"`
+				Items    []protocol.Item
 			}
 			err := json.Unmarshal(reference.Requests[parsed.itemIndexes[index]], &item)
-			expected := protocol.Request{Operation: request.Operation, ID: item.ID, Pool: item.Pool, Quantity: item.Quantity, TTLMillis: item.TTL}
+			expected := protocol.Request{Operation: request.Operation, ID: item.ID, Pool: item.Pool, Quantity: item.Quantity, TTLMillis: item.TTL, IfHeld: item.IfState != ""}
+			if len(item.Items) > 0 {
+				expected.Pool, expected.Cart = item.Items[0].Pool, &protocol.Cart{Items: item.Items}
+				slices.SortFunc(item.Items, func(left, right protocol.Item) int { return strings.Compare(left.Pool, right.Pool) })
+			}
 			if request.Operation != protocol.OperationGrant {
 				expected.ID, expected.ReleaseID = item.GrantID, item.ID
 			}
-			if err != nil || request != expected {
+			if err != nil || !reflect.DeepEqual(request, expected) {
 				t.Fatalf("got request=%+v: expected %+v (err=%v)", request, expected, err)
 			}
 		}

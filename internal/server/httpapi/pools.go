@@ -1,12 +1,19 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+<<<<<<< HEAD
 	"strconv"
 	"time"
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	"strconv"
+=======
+	"slices"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/poolview"
@@ -21,19 +28,19 @@ const (
 	maxFenceLag          = 450 * time.Millisecond
 )
 
-func (server *Server) handleCreatePool(exchange *exchange) {
+func (server *Server) handleCreatePool(exchange *Exchange) {
 	request := parsePoolCreation(exchange.parseBody(), exchange.parameter, server.backend.GetCluster())
-	if server.answerPoolChange(exchange, request, "pool creation", "limit", request.Quantity) == protocol.CodeOK {
-		server.view.RecordCreation()
+	if server.executePoolChange(exchange, request, "pool creation", "limit", request.Quantity) == protocol.CodeOK {
+		server.view.RecordCreation(request.Pool)
 	}
 }
 
-func (server *Server) handleAdjustment(exchange *exchange) {
+func (server *Server) handleAdjustment(exchange *Exchange) {
 	request := parseAdjustment(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey())
-	server.answerPoolChange(exchange, request, "pool adjustment", "id", request.ID, "delta", request.Quantity)
+	server.executePoolChange(exchange, request, "pool adjustment", "id", request.ID, "delta", request.Quantity)
 }
 
-func (server *Server) handleGetPool(exchange *exchange) {
+func (server *Server) handleGetPool(exchange *Exchange) {
 	status, code := server.view.GetPool(exchange.parameter)
 	if code != protocol.CodeOK {
 		exchange.writePoolRefusal(code)
@@ -42,6 +49,7 @@ func (server *Server) handleGetPool(exchange *exchange) {
 	exchange.writeOutput(http.StatusOK, appendPoolStatus(exchange.output[:0], &status))
 }
 
+<<<<<<< HEAD
 func (server *Server) handleListPools(exchange *exchange) {
 	exchange.http.SetContentType(contentTypeJSON)
 	exchange.http.Response.SetBodyRaw(server.view.EncodePools(encodePoolList))
@@ -60,9 +68,27 @@ func encodePoolList(pools []poolview.PoolStatus, complete bool) []byte {
 }
 
 func (server *Server) handleDeletePool(exchange *exchange) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (server *Server) handleListPools(exchange *exchange) {
+	pools, complete := server.view.ListPools()
+	output := []byte(`{"pools":[`)
+	for index := range pools {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		output = appendPoolStatus(output, &pools[index])
+	}
+	output = strconv.AppendBool(append(output, `],"complete":`...), complete)
+	exchange.writeOutput(http.StatusOK, append(output, '}'))
+}
+
+func (server *Server) handleDeletePool(exchange *exchange) {
+=======
+func (server *Server) handleDeletePool(exchange *Exchange) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	force, err := exchange.parseBooleanQuery("force")
 	if err != nil {
-		server.reject(exchange, problemInvalidRequest, err.Error())
+		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: exchange.parameter, Query: &protocol.Query{Force: force}}
@@ -87,6 +113,7 @@ func (server *Server) handleDeletePool(exchange *exchange) {
 			return
 		}
 	}
+<<<<<<< HEAD
 	exchange.writePoolRefusal(protocol.CodeTimeout)
 }
 
@@ -101,6 +128,13 @@ func (server *Server) fenceDeletion(exchange *exchange, request *protocol.Reques
 		} else if code != protocol.CodeOK {
 			query.Rejection = code
 		}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if server.answerPoolChange(exchange, request, "pool deletion", "force", force) == protocol.CodeOK {
+		server.view.RecordDeletion(request.Pool)
+=======
+	if server.executePoolChange(exchange, request, "pool deletion", "force", force) == protocol.CodeOK {
+		server.view.RecordDeletion(request.Pool)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	if query.Rejection != 0 {
 		time.Sleep(time.Until(arrivedAt.Add(deletionRefusalDelay)))
@@ -136,7 +170,7 @@ func (front *frontend) rejectAbandonedDeletion(exchange *exchange) bool {
 }
 
 // parseBooleanQuery returns false for a query parameter that is absent.
-func (exchange *exchange) parseBooleanQuery(name string) (bool, error) {
+func (exchange *Exchange) parseBooleanQuery(name string) (bool, error) {
 	switch value := exchange.query.Get(name); {
 	case value == "true":
 		return true, nil
@@ -157,8 +191,16 @@ func (server *Server) checkDeletion(pool string) protocol.Code {
 		return code
 	case audit.Totals.Deleted:
 		// The origin knows whether the deletion has finished.
+<<<<<<< HEAD
 	case audit.HasUnreachableShard():
 		// A partial sum proves nothing, because a silent shard's Allocated may be negative.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	case !audit.Complete:
+		// A partial sum proves nothing, because a silent shard's Allocated may be negative.
+=======
+	case !audit.Complete:
+		// A partial sum proves nothing, because an unresponsive shard's Allocated may be negative.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		return protocol.CodeRightsUnreachable
 	case audit.Totals.HadDetachedHandoff || time.Since(startedAt) >= protocol.RecentCreditInterval:
 		// Allocated may include a release that completed before the audit.
@@ -169,10 +211,11 @@ func (server *Server) checkDeletion(pool string) protocol.Code {
 	return protocol.CodeOK
 }
 
-func (server *Server) handleExport(exchange *exchange) {
-	allowPartial, err := exchange.parseBooleanQuery("partial")
-	if err != nil {
-		server.reject(exchange, problemInvalidRequest, err.Error())
+func (server *Server) handleExport(exchange *Exchange) {
+	allowPartial, partialErr := exchange.parseBooleanQuery("partial")
+	state, stateErr := exchange.parseStateQuery()
+	if err := cmp.Or(partialErr, stateErr); err != nil {
+		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
 	export, code := server.view.StartExport(exchange.parameter, allowPartial)
@@ -180,10 +223,12 @@ func (server *Server) handleExport(exchange *exchange) {
 		server.refusePoolRead(exchange, code)
 		return
 	}
-	exchange.writeLines(func(output []byte) ([]byte, error) {
+	exchange.WriteLines(func(output []byte) ([]byte, error) {
 		grants, err := export.ReadGrants()
 		for index := range grants {
-			output = append(appendGrantStatus(output, grants[index].ID, &grants[index]), '\n')
+			if state == protocol.StateNone || grants[index].State == state {
+				output = append(appendGrantStatus(output, grants[index].ID, &grants[index]), '\n')
+			}
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			problem := refusals[protocol.CodeHomeUnreachable].problem
@@ -191,4 +236,14 @@ func (server *Server) handleExport(exchange *exchange) {
 		}
 		return output, err
 	})
+}
+
+// parseStateQuery returns StateNone, which no exported grant has, if the parameter is absent.
+func (exchange *Exchange) parseStateQuery() (protocol.State, error) {
+	name := exchange.query.Get("state")
+	state := protocol.State(max(slices.Index(stateNames[:], name), 0))
+	if state == protocol.StateNone && exchange.query.Has("state") {
+		return state, fmt.Errorf("state=%.*q must be held, confirmed, released or expired", maxExcerptLength, name)
+	}
+	return state, nil
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// problem is a kind of RFC 9457 problem document.
-type problem struct {
+// Problem is a kind of RFC 9457 problem document.
+type Problem struct {
 	status int
 	code   string
 	// reason is set only for the code "unavailable".
@@ -18,19 +18,19 @@ type problem struct {
 	prefix string
 }
 
-func newProblem(status int, code, reason string) *problem {
+func newProblem(status int, code, reason string) *Problem {
 	prefix := fmt.Sprintf(`{"type":"about:blank","title":%q,"status":%d,"code":%q,`, http.StatusText(status), status, code)
 	if reason != "" {
 		prefix += fmt.Sprintf(`"reason":%q,`, reason)
 	}
-	return &problem{status: status, code: code, reason: reason, prefix: prefix + `"detail":`}
+	return &Problem{status: status, code: code, reason: reason, prefix: prefix + `"detail":`}
 }
 
-func newUnavailableProblem(reason string) *problem {
+func newUnavailableProblem(reason string) *Problem {
 	return newProblem(http.StatusServiceUnavailable, "unavailable", reason)
 }
 
-func (problem *problem) appendDocument(output []byte, detail string) []byte {
+func (problem *Problem) appendDocument(output []byte, detail string) []byte {
 	return append(appendString(append(output, problem.prefix...), detail), '}')
 }
 
@@ -38,8 +38,8 @@ func (problem *problem) appendDocument(output []byte, detail string) []byte {
 var (
 	problemInvalidRequest   = newProblem(http.StatusBadRequest, "invalid_request", "")
 	problemUnauthorized     = newProblem(http.StatusUnauthorized, "unauthorized", "")
-	problemForbidden        = newProblem(http.StatusForbidden, "forbidden", "")
-	problemNotFound         = newProblem(http.StatusNotFound, "not_found", "")
+	ProblemForbidden        = newProblem(http.StatusForbidden, "forbidden", "")
+	ProblemNotFound         = newProblem(http.StatusNotFound, "not_found", "")
 	problemMethodNotAllowed = newProblem(http.StatusMethodNotAllowed, "method_not_allowed", "")
 	problemRequestTimeout   = newProblem(http.StatusRequestTimeout, "request_timeout", "")
 	problemVouchRefused     = newProblem(http.StatusConflict, "vouch_refused", "")
@@ -58,7 +58,7 @@ const (
 // refusal describes a protocol.Code other than CodeOK. Its detail is "id=ID" or "pool=POOL"
 // followed by the explanation, and so depends on nothing that a replay could change.
 type refusal struct {
-	problem     *problem
+	problem     *Problem
 	namesPool   bool
 	explanation string
 }
@@ -66,9 +66,12 @@ type refusal struct {
 var refusals = [...]refusal{
 	protocol.CodeSoldOut: {newProblem(http.StatusConflict, "sold_out", ""), false,
 		"was refused: the pool had too few unallocated units"},
-	protocol.CodeCancelled: {newProblem(http.StatusConflict, "cancelled", ""), false, "was cancelled"},
-	protocol.CodeExpired:   {newProblem(http.StatusConflict, "expired", ""), false, "expired before it was confirmed"},
-	protocol.CodeReleased:  {newProblem(http.StatusConflict, "released", ""), false, "was released before it was confirmed"},
+	protocol.CodeCancelled:      {newProblem(http.StatusConflict, "cancelled", ""), false, "was cancelled"},
+	protocol.CodeExpired:        {newProblem(http.StatusConflict, "expired", ""), false, "expired before it was confirmed"},
+	protocol.CodeReleased:       {newProblem(http.StatusConflict, "released", ""), false, "was released before it was confirmed"},
+	protocol.CodeConfirmed:      {newProblem(http.StatusConflict, "confirmed", ""), false, "is confirmed, and no longer a hold"},
+	protocol.CodePoolRequired:   {problemInvalidRequest, false, "has items, so field pool is required with quantity"},
+	protocol.CodePoolNotInGrant: {problemInvalidRequest, true, "is not a pool of the grant"},
 	protocol.CodeIDConflict: {newProblem(http.StatusUnprocessableEntity, "id_conflict", ""), false,
 		"was used with other parameters"},
 	protocol.CodeReleaseExceedsGrant: {newProblem(http.StatusUnprocessableEntity, "release_exceeds_grant", ""), false,
@@ -76,7 +79,7 @@ var refusals = [...]refusal{
 	protocol.CodeLimitTooLarge: {problemInvalidRequest, true, "would exceed limit=9007199254740991 with this delta"},
 	protocol.CodeGrantNotFound: {newProblem(http.StatusNotFound, "grant_not_found", ""), false, "has no outcome"},
 	protocol.CodePoolNotFound:  {newProblem(http.StatusNotFound, "pool_not_found", ""), true, "does not exist"},
-	protocol.CodePoolExists:    {newProblem(http.StatusConflict, "pool_exists", ""), true, "was created with another limit"},
+	protocol.CodePoolExists:    {newProblem(http.StatusConflict, "pool_exists", ""), true, "was created with another limit or opens_at"},
 	protocol.CodePoolDeleted: {newProblem(http.StatusConflict, "pool_deleted", ""), true,
 		"was deleted, and its name cannot be reused"},
 	protocol.CodePoolInUse: {newProblem(http.StatusConflict, "pool_in_use", ""), true,
@@ -84,6 +87,8 @@ var refusals = [...]refusal{
 	protocol.CodeInvalidRequest: {problemInvalidRequest, false, "names a site that is not in the cluster"},
 	protocol.CodeUnsafeName: {problemInvalidRequest, false,
 		"must not have a segment '.' or '..', nor begin or end with a slash or a backslash, because proxies normalise paths"},
+	protocol.CodePoolClosed:       {newProblem(http.StatusLocked, "pool_closed", ""), true, "is closed; the same id can be granted once it opens"},
+	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d open and close calls", protocol.MaxSaleCalls)},
 	protocol.CodeRightsUnreachable: {newUnavailableProblem("rights_unreachable"), false,
 		"is undecided: the pool's remaining units may be on unreachable shards"},
 	protocol.CodeHomeUnreachable: {newUnavailableProblem("home_unreachable"), false, "depends on a shard that is unreachable"},
@@ -91,10 +96,15 @@ var refusals = [...]refusal{
 	protocol.CodeTimeout:         {newUnavailableProblem("timeout"), false, "got no answer in time, and may have been decided"},
 }
 
-func appendPendingDeletion(output []byte, pool string, pendingSites []string) []byte {
-	output = refusals[protocol.CodeRightsUnreachable].problem.appendDocument(output, fmt.Sprintf(
-		"pool=%s is deleted, but pending_sites=%s may still sell it; the deletion finishes by itself once they are reachable",
-		pool, strings.Join(pendingSites, ",")))
+var pendingChangeDetails = map[protocol.Operation]string{
+	protocol.OperationDeletePool: "pool=%s is deleted, but pending_sites=%s may still sell it; the deletion finishes by itself once they are reachable",
+	protocol.OperationClosePool:  "the close of pool=%s is saved, but pending_sites=%s may still sell it; they apply it once they are reachable",
+	protocol.OperationOpenPool:   "the opening of pool=%s is saved, but pending_sites=%s may not sell it yet; they apply it once they are reachable",
+}
+
+func appendPendingChange(output []byte, request *protocol.Request, pendingSites []string) []byte {
+	detail := fmt.Sprintf(pendingChangeDetails[request.Operation], request.Pool, strings.Join(pendingSites, ","))
+	output = refusals[protocol.CodeRightsUnreachable].problem.appendDocument(output, detail)
 	output = append(output[:len(output)-1], `,"pending_sites":[`...)
 	for index, site := range pendingSites {
 		if index > 0 {
@@ -105,21 +115,29 @@ func appendPendingDeletion(output []byte, pool string, pendingSites []string) []
 	return append(output, "]}"...)
 }
 
-func appendRefusal(output []byte, request *protocol.Request, code protocol.Code) []byte {
-	refusal := &refusals[code]
+func appendRefusal(output []byte, request *protocol.Request, response *protocol.Response) []byte {
+	refusal, pool := &refusals[response.Code], request.Pool
+	if request.Cart != nil || pool == "" {
+		pool = response.Grant.Pool
+	}
 	subject, value := `"id=`, request.ID
 	switch {
-	case refusal.namesPool && request.Pool == "":
+	case response.Code == protocol.CodeIDConflict && request.Operation.IsSaleCall():
+		value = request.Query.SaleCallID
+	case refusal.namesPool && pool == "":
 		subject = `"the pool of id=`
 	case refusal.namesPool || request.ID == "":
-		subject, value = `"pool=`, request.Pool
-	case code == protocol.CodeIDConflict && request.ReleaseID != "":
+		subject, value = `"pool=`, pool
+	case response.Code == protocol.CodeIDConflict && request.ReleaseID != "":
 		value = request.ReleaseID
 	}
 	output = append(output, refusal.problem.prefix...)
 	output = append(output, subject...)
 	output = appendEscaped(output, value)
 	output = append(output, ' ')
-	output = append(output, refusal.explanation...)
-	return append(output, `"}`...)
+	output = append(append(output, refusal.explanation...), '"')
+	if request.Cart != nil && pool != "" {
+		output = appendString(append(output, `,"pool":`...), pool)
+	}
+	return append(output, '}')
 }

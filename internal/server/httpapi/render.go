@@ -46,18 +46,27 @@ func getStatusCode(request *protocol.Request, response *protocol.Response) int {
 	}
 }
 
-// appendAnswer appends the body of a response. It does not read Replayed, and it reads only request
+// getGrantState returns the current state beside a replayed confirm or extension, and otherwise "".
+func getGrantState(request *protocol.Request, response *protocol.Response) string {
+	if response.Replayed && (request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationExtend) {
+		return stateNames[response.GrantState]
+	}
+	return ""
+}
+
+// appendResponse appends the body of a response. It does not read Replayed, and it reads only request
 // fields that a replay must repeat, so a replay is byte-identical.
-func appendAnswer(output []byte, request *protocol.Request, response *protocol.Response) []byte {
+func appendResponse(output []byte, request *protocol.Request, response *protocol.Response) []byte {
 	if response.Code != protocol.CodeOK {
 		if response.Report != nil {
-			return appendPendingDeletion(output, request.Pool, response.Report.PendingSites)
+			return appendPendingChange(output, request, response.Report.PendingSites)
 		}
-		return appendRefusal(output, request, response.Code)
+		return appendRefusal(output, request, response)
 	}
 	switch request.Operation {
 	case protocol.OperationGrant:
-		output = appendGrantDecision(output, request.ID, request.Pool, request.Quantity, protocol.OutcomeGranted)
+		output = appendString(append(output, `{"id":`...), request.ID)
+		output = appendOutcome(appendRequestedUnits(output, request), protocol.OutcomeGranted)
 		output = appendExpiry(output, response.Grant.ExpiresAtMillis)
 	case protocol.OperationRelease:
 		output = appendInteger(output, `{"released":`, response.Released)
@@ -69,6 +78,9 @@ func appendAnswer(output []byte, request *protocol.Request, response *protocol.R
 	case protocol.OperationCreatePool:
 		output = appendString(append(output, `{"name":`...), request.Pool)
 		output = appendInteger(output, `,"limit":`, request.Quantity)
+		output = appendOpeningTime(output, request.Query.OpensAtMillis)
+	case protocol.OperationOpenPool, protocol.OperationClosePool:
+		output = appendSaleResult(output, request)
 	case protocol.OperationDeletePool:
 		return output
 	default:
@@ -77,17 +89,23 @@ func appendAnswer(output []byte, request *protocol.Request, response *protocol.R
 	return append(output, '}')
 }
 
-func appendGrantDecision(output []byte, id, pool string, quantity int64, outcome protocol.Outcome) []byte {
-	output = appendString(append(output, `{"id":`...), id)
-	output = appendString(append(output, `,"pool":`...), pool)
-	output = appendInteger(output, `,"quantity":`, quantity)
+func appendOutcome(output []byte, outcome protocol.Outcome) []byte {
 	return append(append(append(output, `,"outcome":"`...), outcomeNames[outcome]...), '"')
 }
 
 func appendGrantStatus(output []byte, id string, grant *protocol.Grant) []byte {
-	output = appendGrantDecision(output, id, grant.Pool, grant.Quantity, grant.Outcome)
-	output = appendString(append(output, `,"state":`...), stateNames[grant.State])
-	output = appendInteger(output, `,"remaining":`, grant.Remaining)
+	// In a pool's export, a cart also has the members of a grant of that pool alone.
+	hasOnePool := grant.Cart == nil || grant.Pool != ""
+	if output = appendString(append(output, `{"id":`...), id); hasOnePool {
+		output = appendItem(append(output, ','), grant.Pool, grant.Quantity)
+	}
+	output = appendString(append(appendOutcome(output, grant.Outcome), `,"state":`...), stateNames[grant.State])
+	if hasOnePool {
+		output = appendInteger(output, `,"remaining":`, grant.Remaining)
+	}
+	if grant.Cart != nil {
+		output = appendItems(output, grant.Cart.Items, true)
+	}
 	if grant.State == protocol.StateHeld || grant.State == protocol.StateExpired {
 		output = appendExpiry(output, grant.ExpiresAtMillis)
 	}
@@ -108,6 +126,7 @@ func appendPoolStatus(output []byte, pool *poolview.PoolStatus) []byte {
 	output = appendInteger(output, `,"allocated":`, pool.Allocated)
 	output = appendInteger(output, `,"held":`, pool.Held)
 	output = appendInteger(output, `,"available":`, pool.Available)
+	output = appendOpeningTime(strconv.AppendBool(append(output, `,"open":`...), !pool.IsClosed), pool.OpensAtMillis)
 	return append(strconv.AppendBool(append(output, `,"complete":`...), pool.Complete), '}')
 }
 

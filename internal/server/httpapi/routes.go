@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/dashboard"
@@ -16,6 +18,7 @@ import (
 // rolePublic marks the routes that need no token.
 const rolePublic credentials.Role = 0
 
+<<<<<<< HEAD
 // route is one method and path pattern. A pattern has at most one {parameter}.
 type route struct {
 	method  string
@@ -27,6 +30,29 @@ type route struct {
 	hasBody    bool
 	// isLargeRead marks a route that reads every node or shard, and holds memory in proportion.
 	isLargeRead bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// route is one method and path pattern. A pattern has at most one {parameter}.
+type route struct {
+	method  string
+	pattern string
+	role    credentials.Role
+	handle  func(*Server, *exchange)
+	// queryNames and hasBody describe the input that handle reads. API routes reject any other.
+	queryNames []string
+	hasBody    bool
+=======
+// Route is one method and path pattern. A pattern has at most one {parameter}.
+type Route struct {
+	Method  string
+	Pattern string
+	Role    credentials.Role
+	handle  func(*Server, *Exchange)
+	// parseCall is set for a call on one grant, and compileRoutes derives handle from it.
+	parseCall callParser
+	// QueryNames and HasBody describe the input that handle reads. API routes reject any other.
+	QueryNames []string
+	HasBody    bool
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	index int
 	isAPI bool
@@ -36,6 +62,7 @@ type route struct {
 
 // routes is searched in order, so the frequent ones come first. A router library is of no use here,
 // because an id such as ".." or "a%2Fb" needs the path exactly as it was sent.
+<<<<<<< HEAD
 var routes = compileRoutes([]route{
 	{method: http.MethodPost, pattern: "/v1/grants", role: credentials.RoleSell, handle: (*Server).handleGrant, hasBody: true},
 	{method: http.MethodPost, pattern: idsPath, role: credentials.RoleSell, handle: (*Server).handleIDs, hasBody: true},
@@ -67,40 +94,120 @@ var routes = compileRoutes([]route{
 	{method: http.MethodGet, pattern: "/dashboard/pools", role: credentials.RoleRead, handle: (*Server).handleBusiestPools, isLargeRead: true},
 	{method: http.MethodGet, pattern: dashboard.ReportPath, role: credentials.RoleRead, handle: (*Server).handleReport},
 	{method: http.MethodPost, pattern: "/dashboard/faults", role: credentials.RoleAdmin, handle: (*Server).handleFault},
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+var routes = compileRoutes([]route{
+	{method: http.MethodPost, pattern: "/v1/grants", role: credentials.RoleSell, handle: (*Server).handleGrant, hasBody: true},
+	{method: http.MethodPost, pattern: idsPath, role: credentials.RoleSell, handle: (*Server).handleIDs, hasBody: true},
+	{method: http.MethodPost, pattern: "/v1/batch", role: credentials.RoleSell, handle: (*Server).handleBatch, hasBody: true},
+	{method: http.MethodGet, pattern: "/v1/pools/{pool}", role: credentials.RoleRead, handle: (*Server).handleGetPool},
+	{method: http.MethodPost, pattern: "/v1/grants/{id}/releases", role: credentials.RoleSell, handle: (*Server).handleRelease, hasBody: true},
+	{method: http.MethodPost, pattern: "/v1/grants/{id}/confirm", role: credentials.RoleSell, handle: makeIDHandler(protocol.OperationConfirm)},
+	{method: http.MethodPost, pattern: "/v1/grants/{id}/cancel", role: credentials.RoleSell, handle: makeIDHandler(protocol.OperationCancel)},
+	{method: http.MethodGet, pattern: "/v1/grants/{id}", role: credentials.RoleRead, handle: makeIDHandler(protocol.OperationGetGrant)},
+	{method: http.MethodGet, pattern: "/v1/pools", role: credentials.RoleRead, handle: (*Server).handleListPools},
+	{method: http.MethodPut, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleCreatePool, hasBody: true},
+	{method: http.MethodDelete, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleDeletePool, queryNames: []string{"force"}},
+	{method: http.MethodPost, pattern: "/v1/pools/{pool}/adjustments", role: credentials.RoleAdmin, handle: (*Server).handleAdjustment, hasBody: true},
+	{method: http.MethodGet, pattern: "/v1/pools/{pool}/audit", role: credentials.RoleRead, handle: (*Server).handleAudit},
+	{method: http.MethodGet, pattern: "/v1/audits", role: credentials.RoleRead, handle: (*Server).handleAuditPage, queryNames: []string{"prefix", "cursor", "limit"}},
+	{method: http.MethodGet, pattern: "/v1/pools/{pool}/grants", role: credentials.RoleRead, handle: (*Server).handleExport, queryNames: []string{"partial"}},
+	{method: http.MethodGet, pattern: linestream.Path, role: credentials.RoleRead, handle: (*Server).handleStream},
+	{method: http.MethodGet, pattern: "/v1/cluster", role: credentials.RoleRead, handle: (*Server).handleGetCluster},
+	{method: http.MethodPost, pattern: "/v1/cluster/bootstrap", role: credentials.RoleAdmin, handle: (*Server).handleBootstrap},
+	{method: http.MethodGet, pattern: "/v1/cluster/status", role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus},
+	{method: http.MethodPost, pattern: "/v1/shards/{shard}/vouch", role: credentials.RoleAdmin, handle: (*Server).handleVouch},
+	{method: http.MethodGet, pattern: "/metrics", role: credentials.RoleRead, handle: (*Server).handleMetrics},
+	{method: http.MethodGet, pattern: "/healthz", role: rolePublic, handle: (*Server).handleHealth},
+	{method: http.MethodGet, pattern: "/readyz", role: rolePublic, handle: (*Server).handleReadiness},
+	{method: http.MethodGet, pattern: "/openapi.yaml", role: rolePublic, handle: (*Server).handleDescription},
+	{method: http.MethodGet, pattern: "/", role: rolePublic, handle: (*Server).handleAsset},
+	{method: http.MethodGet, pattern: "/assets/{file}", role: rolePublic, handle: (*Server).handleAsset},
+	{method: http.MethodGet, pattern: "/dashboard/overview", role: credentials.RoleRead, handle: (*Server).handleOverview},
+	{method: http.MethodGet, pattern: "/dashboard/pools", role: credentials.RoleRead, handle: (*Server).handleBusiestPools},
+	{method: http.MethodGet, pattern: dashboard.ReportPath, role: credentials.RoleRead, handle: (*Server).handleReport},
+	{method: http.MethodPost, pattern: "/dashboard/faults", role: credentials.RoleAdmin, handle: (*Server).handleFault},
+=======
+var routes = compileRoutes([]Route{
+	{Method: http.MethodPost, Pattern: "/v1/grants", Role: credentials.RoleSell, parseCall: (*Exchange).parseGrantCall, HasBody: true},
+	{Method: http.MethodPost, Pattern: idsPath, Role: credentials.RoleSell, handle: (*Server).handleIDs, HasBody: true},
+	{Method: http.MethodPost, Pattern: "/v1/batch", Role: credentials.RoleSell, handle: (*Server).handleBatch, HasBody: true},
+	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}", Role: credentials.RoleRead, handle: (*Server).handleGetPool},
+	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/releases", Role: credentials.RoleSell, parseCall: (*Exchange).parseReleaseCall, HasBody: true},
+	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/confirm", Role: credentials.RoleSell, parseCall: makeIDParser(protocol.OperationConfirm)},
+	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/cancel", Role: credentials.RoleSell, parseCall: (*Exchange).parseCancelCall, HasBody: true},
+	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/extensions", Role: credentials.RoleSell, parseCall: (*Exchange).parseExtensionCall, HasBody: true},
+	{Method: http.MethodGet, Pattern: "/v1/grants/{id}", Role: credentials.RoleRead, parseCall: makeIDParser(protocol.OperationGetGrant)},
+	{Method: http.MethodGet, Pattern: "/v1/pools", Role: credentials.RoleRead, handle: (*Server).handleListPools, QueryNames: []string{"prefix", repeatableQueryName, "cursor", "limit"}},
+	{Method: http.MethodPut, Pattern: "/v1/pools/{pool}", Role: credentials.RoleAdmin, handle: (*Server).handleCreatePool, HasBody: true},
+	{Method: http.MethodDelete, Pattern: "/v1/pools/{pool}", Role: credentials.RoleAdmin, handle: (*Server).handleDeletePool, QueryNames: []string{"force"}},
+	{Method: http.MethodPost, Pattern: "/v1/pools/{pool}/adjustments", Role: credentials.RoleAdmin, handle: (*Server).handleAdjustment, HasBody: true},
+	{Method: http.MethodPost, Pattern: "/v1/pools/{pool}/open", Role: credentials.RoleAdmin, handle: makeSaleHandler(protocol.OperationOpenPool, "pool opening"), HasBody: true},
+	{Method: http.MethodPost, Pattern: "/v1/pools/{pool}/close", Role: credentials.RoleAdmin, handle: makeSaleHandler(protocol.OperationClosePool, "pool closing"), HasBody: true},
+	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/audit", Role: credentials.RoleRead, handle: (*Server).handleAudit},
+	{Method: http.MethodGet, Pattern: eventsPath, Role: credentials.RoleRead, handle: (*Server).handleEvents, QueryNames: []string{"site", "cursor", "limit", "wait_ms"}},
+	{Method: http.MethodGet, Pattern: "/v1/audits", Role: credentials.RoleRead, handle: (*Server).handleAuditPage, QueryNames: []string{"prefix", "cursor", "limit"}},
+	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/grants", Role: credentials.RoleRead, handle: (*Server).handleExport, QueryNames: []string{"state", "partial"}},
+	{Method: http.MethodGet, Pattern: linestream.Path, Role: credentials.RoleRead, handle: (*Server).handleStream},
+	{Method: http.MethodGet, Pattern: "/v1/cluster", Role: credentials.RoleRead, handle: (*Server).handleGetCluster},
+	{Method: http.MethodPost, Pattern: "/v1/cluster/bootstrap", Role: credentials.RoleAdmin, handle: (*Server).handleBootstrap},
+	{Method: http.MethodPost, Pattern: "/v1/cluster/finalize-upgrade", Role: credentials.RoleAdmin, handle: (*Server).handleFinalizeUpgrade},
+	{Method: http.MethodGet, Pattern: "/v1/cluster/status", Role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus},
+	{Method: http.MethodPost, Pattern: "/v1/shards/{shard}/vouch", Role: credentials.RoleAdmin, handle: (*Server).handleVouch},
+	{Method: http.MethodGet, Pattern: "/metrics", Role: credentials.RoleRead, handle: (*Server).handleMetrics},
+	{Method: http.MethodGet, Pattern: "/healthz", Role: rolePublic, handle: (*Server).handleHealth},
+	{Method: http.MethodGet, Pattern: "/readyz", Role: rolePublic, handle: (*Server).handleReadiness},
+	{Method: http.MethodGet, Pattern: "/openapi.yaml", Role: rolePublic, handle: (*Server).handleDescription},
+	{Method: http.MethodGet, Pattern: "/", Role: rolePublic, handle: (*Server).handleAsset},
+	{Method: http.MethodGet, Pattern: "/assets/{file}", Role: rolePublic, handle: (*Server).handleAsset},
+	{Method: http.MethodGet, Pattern: "/dashboard/overview", Role: credentials.RoleRead, handle: (*Server).handleOverview},
+	{Method: http.MethodGet, Pattern: "/dashboard/pools", Role: credentials.RoleRead, handle: (*Server).handleBusiestPools},
+	{Method: http.MethodGet, Pattern: dashboard.ReportPath, Role: credentials.RoleRead, handle: (*Server).handleReport},
+	{Method: http.MethodPost, Pattern: "/dashboard/faults", Role: credentials.RoleAdmin, handle: (*Server).handleFault},
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 })
 
-func compileRoutes(routes []route) []route {
+func compileRoutes(routes []Route) []Route {
 	for index := range routes {
 		route := &routes[index]
 		var rest string
 		route.index = index
-		route.prefix, rest, _ = strings.Cut(route.pattern, "{")
+		if route.IsGrantCall() {
+			route.handle = makeCallHandler(route.parseCall)
+		}
+		route.prefix, rest, _ = strings.Cut(route.Pattern, "{")
 		route.parameterName, route.suffix, _ = strings.Cut(rest, "}")
-		route.isAPI = strings.HasPrefix(route.pattern, "/v1/")
+		route.isAPI = strings.HasPrefix(route.Pattern, "/v1/")
 		if name, found := pathParameterAliases[route.parameterName]; found {
-			route.queryNames = append(route.queryNames, name)
+			route.QueryNames = append(route.QueryNames, name)
 		}
 	}
 	return routes
 }
 
 // matchMethod accepts HEAD for GET, and OPTIONS, which is the default of HAProxy's checks, on the health routes.
-func (route *route) matchMethod(method []byte) bool {
+func (route *Route) matchMethod(method []byte) bool {
 	switch string(method) {
 	case http.MethodHead:
-		return route.method == http.MethodGet
+		return route.Method == http.MethodGet
 	case http.MethodOptions:
-		return route.isHealthCheck()
+		return route.IsHealthCheck()
 	}
-	return string(method) == route.method
+	return string(method) == route.Method
 }
 
-func (route *route) isHealthCheck() bool {
-	return route.pattern == "/healthz" || route.pattern == "/readyz"
+// ListRoutes returns a copy of the route table.
+func ListRoutes() []Route { return slices.Clone(routes) }
+
+// IsGrantCall reports whether the route is a call on one grant, which has an equivalent on the stream.
+func (route *Route) IsGrantCall() bool { return route.parseCall != nil }
+
+// IsHealthCheck reports whether the route is /healthz or /readyz.
+func (route *Route) IsHealthCheck() bool {
+	return route.Pattern == "/healthz" || route.Pattern == "/readyz"
 }
 
 // matchPath returns the route's parameter, still percent-encoded.
-func (route *route) matchPath(path []byte) (parameter []byte, matched bool) {
+func (route *Route) matchPath(path []byte) (parameter []byte, matched bool) {
 	end := len(path) - len(route.suffix)
 	if end < len(route.prefix) || string(path[:len(route.prefix)]) != route.prefix || string(path[end:]) != route.suffix {
 		return nil, false
@@ -112,9 +219,9 @@ func (route *route) matchPath(path []byte) (parameter []byte, matched bool) {
 	return parameter, bytes.IndexByte(parameter, '/') < 0 || route.parameterName == "id" && shardIDPattern.Match(parameter)
 }
 
-// findRoute sets exchange.parameter and returns the request's route, or rejects the request and
+// FindRoute sets exchange.parameter and returns the request's route, or rejects the request and
 // returns nil.
-func (front *frontend) findRoute(exchange *exchange) *route {
+func (front *Frontend) FindRoute(exchange *Exchange) *Route {
 	path, method := exchange.http.URI().PathOriginal(), exchange.http.Method()
 	for index := range routes {
 		route := &routes[index]
@@ -123,7 +230,7 @@ func (front *frontend) findRoute(exchange *exchange) *route {
 		}
 		if parameter, matched := route.matchPath(path); matched {
 			if err := exchange.setParameter(route.parameterName, parameter); err != nil {
-				front.reject(exchange, problemInvalidRequest, err.Error())
+				front.Reject(exchange, problemInvalidRequest, err.Error())
 				return nil
 			}
 			return route
@@ -133,7 +240,7 @@ func (front *frontend) findRoute(exchange *exchange) *route {
 	return nil
 }
 
-func (exchange *exchange) setParameter(name string, encoded []byte) (err error) {
+func (exchange *Exchange) setParameter(name string, encoded []byte) (err error) {
 	if name == "" {
 		exchange.parameter = ""
 		return nil
@@ -144,18 +251,31 @@ func (exchange *exchange) setParameter(name string, encoded []byte) (err error) 
 	return validateName(name, exchange.parameter)
 }
 
-func (front *frontend) rejectUnrouted(exchange *exchange, method, path []byte) {
+func (front *Frontend) rejectUnrouted(exchange *Exchange, method, path []byte) {
 	var allowedMethods []string
 	for index := range routes {
 		if _, matched := routes[index].matchPath(path); matched {
-			allowedMethods = append(allowedMethods, routes[index].method)
+			allowedMethods = append(allowedMethods, routes[index].Method)
 		}
 	}
 	if len(allowedMethods) == 0 {
-		front.reject(exchange, problemNotFound, fmt.Sprintf("path=%q is not part of the API", formatExcerpt(path)))
+		front.Reject(exchange, ProblemNotFound, fmt.Sprintf("path=%q is not part of the API", formatExcerpt(path)))
 		return
 	}
 	allowed := strings.Join(allowedMethods, ", ")
 	exchange.http.Response.Header.Set("Allow", allowed)
-	front.reject(exchange, problemMethodNotAllowed, fmt.Sprintf("method=%s is not allowed: expected %s", formatExcerpt(method), allowed))
+	front.Reject(exchange, problemMethodNotAllowed, fmt.Sprintf("method=%s is not allowed: expected %s", formatExcerpt(method), allowed))
+}
+
+// FormatTarget encodes the path again, because net/http would decode the slashes of one that has other raw bytes.
+func (exchange *Exchange) FormatTarget(route *Route) string {
+	parameter := exchange.parameter
+	if exchange.query.Has(pathParameterAliases[route.parameterName]) {
+		parameter = pathname.Placeholder
+	}
+	target := route.prefix + url.PathEscape(parameter) + route.suffix
+	if len(exchange.query) > 0 {
+		target += "?" + exchange.query.Encode()
+	}
+	return target
 }

@@ -1,4 +1,5 @@
-// Package httpapi serves the public HTTP API of one node.
+// Package httpapi serves the public HTTP API of one node. Its Frontend gives package proxy the same routes,
+// limits, parsers and problem documents.
 package httpapi
 
 import (
@@ -16,13 +17,14 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/dashboard"
+	"github.com/escrowd/escrowd/internal/server/eventfeed"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
 // Backend is the node behind the API. Its methods are called from many goroutines at once.
 type Backend interface {
 	poolview.Backend
-	// Execute blocks until responses[i] answers requests[i] for every i. It may keep the requests'
+	// Execute blocks until responses[i] holds the result of requests[i] for every i. It may keep the requests'
 	// strings and Query, but neither slice.
 	Execute(requests []protocol.Request, responses []protocol.Response)
 	// SubmitObserved returns at once. It uses submission until its last ObserveResponse.
@@ -39,8 +41,10 @@ type Backend interface {
 	GetStatus() protocol.NodeStatus
 	// Bootstrap takes one step toward creating a new cluster's shards, and returns the problems of those that remain.
 	Bootstrap() (problems map[topology.ShardID]string, err error)
-	// SurveyNodes returns the report of each node that responds.
+	// SurveyNodes returns the report of each node that responds, or nil if the event loop is blocked.
 	SurveyNodes() map[topology.NodeID]*protocol.NodeReport
+	// RaiseClusterVersion saves version, which the node's packets then spread.
+	RaiseClusterVersion(version protocol.Version)
 	// Vouch declares this node's disk current for a stalled shard.
 	Vouch(shard topology.ShardID) error
 }
@@ -57,10 +61,11 @@ type Config struct {
 
 // Server is the HTTP server of one node.
 type Server struct {
-	*frontend
+	*Frontend
 	backend     Backend
 	credentials *credentials.Store
 	view        *poolview.View
+	feed        *eventfeed.Feed
 	dashboard   *dashboard.Dashboard
 	metrics     *metrics
 	pacer       *connectionPacer
@@ -78,7 +83,9 @@ func NewServer(config Config) *Server {
 		backend:     config.Backend,
 		credentials: config.Credentials,
 		view:        poolview.New(config.Backend),
+		feed:        eventfeed.New(config.Backend, config.Backend.GetNodeID().GetSiteIndex()),
 		pacer:       newConnectionPacer(),
+		streams:     streamSet{activity: make(protocol.Wakeup, 1)},
 		logger:      config.Logger,
 
 		largeReadCounts: make([]atomic.Int32, len(routes)),
@@ -86,7 +93,7 @@ func NewServer(config Config) *Server {
 	server.dashboard = dashboard.New(dashboard.Config{
 		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
 	})
-	server.frontend = newFrontend(server.handleRequest, func(problem *problem) { server.metrics.countRejection(problem) }, config.Logger)
+	server.Frontend = NewFrontend(server.handleRequest, func(problem *Problem) { server.metrics.countRejection(problem) }, config.Logger)
 	server.metrics = newMetrics(nodeCollector{config.Backend, config.Credentials}, &server.shedCounts)
 	return server
 }
@@ -114,18 +121,32 @@ func (server *Server) Serve(listener net.Listener) error {
 	return server.serveListener(listener, socket, server.logger)
 }
 
-// Shutdown closes the listener and waits until every request in progress is answered or ctx ends.
+// Shutdown closes the listener and waits until every request in progress has a response or ctx ends.
 func (server *Server) Shutdown(ctx context.Context) error {
 	server.streams.isDraining.Store(true)
-	return cmp.Or(server.drainConnections(ctx), server.streams.waitUntilDrained(ctx))
+	server.streams.activity.Signal()
+	return cmp.Or(server.DrainConnections(ctx), server.streams.waitUntilDrained(ctx))
 }
 
 func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
+<<<<<<< HEAD
 	exchange := exchangePool.Get().(*exchange)
 	exchange.http = request
 	route := server.findRoute(exchange)
 	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) && server.admitInput(exchange, route) {
 		server.runRoute(exchange, route)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	exchange := exchangePool.Get().(*exchange)
+	exchange.http = request
+	route := server.findRoute(exchange)
+	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) && server.admitInput(exchange, route) {
+		route.handle(server, exchange)
+=======
+	exchange := AcquireExchange(request)
+	route := server.FindRoute(exchange)
+	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.ReadBody(exchange) && server.AdmitInput(exchange, route) {
+		route.handle(server, exchange)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		startedAt := request.Time()
 		duration := time.Since(startedAt)
 		if _, isStreamed := request.Response.BodyStream().(*lineStream); isStreamed {
@@ -133,23 +154,21 @@ func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
 		} else {
 			server.metrics.observeDuration(route, duration)
 		}
-		if route.role == credentials.RoleSell { // Anonymous callers must not be able to start the shedding.
-			server.pacer.observeAnswer(request, duration)
+		if route.Role == credentials.RoleSell { // Anonymous callers must not be able to start the shedding.
+			server.pacer.observeResponse(request, duration)
 		}
 	} else {
-		discardBody(request)
+		DiscardBody(request)
 	}
-	server.releaseBody(exchange)
-	exchange.http = nil
-	exchangePool.Put(exchange)
+	server.ReleaseExchange(exchange)
 }
 
 // admitLoad refuses a sale while the node is overloaded. It runs before the body is parsed, which
 // makes a refused batch far cheaper than a served one. Reads and administration still pass.
-func (server *Server) admitLoad(exchange *exchange, route *route) bool {
-	if route.role == credentials.RoleSell && !server.backend.AdmitRequest() {
+func (server *Server) admitLoad(exchange *Exchange, route *Route) bool {
+	if route.Role == credentials.RoleSell && !server.backend.AdmitRequest() {
 		server.shedCounts[shedRequestLimit].Add(1)
-		server.reject(exchange, problemOverloaded, overloadedDetail)
+		server.Reject(exchange, problemOverloaded, overloadedDetail)
 		return false
 	}
 	return true

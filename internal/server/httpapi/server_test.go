@@ -20,7 +20,7 @@ import (
 const validGrant = `{"id":"a","pool":"p","quantity":1}`
 
 func TestUnroutedRequestGetsProblem(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	fixture.sendCall("GET /v1/grants/a/b", "").assertContains(t, 404, `"code":"not_found"`)
 	fixture.sendCall("GET /v1/x/../pools", "").assertContains(t, 404, `"code":"not_found"`)
 	response := fixture.sendCall("PATCH /v1/pools/p", "{}")
@@ -32,7 +32,7 @@ func TestUnroutedRequestGetsProblem(t *testing.T) {
 }
 
 func TestByteOrderMarkIsIgnored(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for call, body := range map[string]string{"POST /v1/grants": validGrant, "POST /v1/batch": makeGrantBatch(2)} {
 		expected := fixture.sendCall(call, body)
 		fixture.sendCall(call, "\ufeff"+body+"\r\n").assertContains(t, expected.status, expected.body)
@@ -52,7 +52,7 @@ func TestPlaintextRequestToSecuredNodeIsToldTheScheme(t *testing.T) {
 }
 
 func TestSizeLimits(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for size, status := range map[int]int{smallBodySize: 201, smallBodySize + 1: 201, maxBodySize: 201, maxBodySize + 1: 413, 8 << 20: 413} {
 		body := validGrant + strings.Repeat(" ", size-len(validGrant))
 		fixture.sendCall("POST /v1/grants", body).assertContains(t, status, "")
@@ -66,7 +66,7 @@ func TestSizeLimits(t *testing.T) {
 }
 
 func TestLargeBodiesAreShedWhileSmallOnesPass(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	var complete upload
 	fixture.server.bodyBudget.growReservation(&complete, maxBufferedBytes)
 	fixture.server.bodyBudget.finishUpload(&complete)
@@ -78,7 +78,7 @@ func TestLargeBodiesAreShedWhileSmallOnesPass(t *testing.T) {
 }
 
 func TestOverloadedNodeRefusesSalesButNotReads(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	fixture.server.backend.(*apitest.Backend).IsFull.Store(true)
 	fixture.sendCall("POST /v1/batch", makeGrantBatch(1000)).assertContains(t, 503, `"reason":"overloaded"`)
 	fixture.sendCall("POST /v1/grants", validGrant).assertContains(t, 503, `"reason":"overloaded"`)
@@ -99,7 +99,7 @@ func TestSlowOrMalformedRequestIsCutOff(t *testing.T) {
 		{"POST /v1/grants HTTP/1.1\r\nHost: localhost\r\nContent-Length: many\r\n\r\n", 400},
 		{"GET /v1/grants/%zz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n", 400},
 	} {
-		backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Answer: answerSuccess}
+		backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Respond: respondWithSuccess}
 		listener := apitest.Listen(t, &backend.Cluster.Sites[0].Nodes[0])
 		server := NewServer(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)})
 		server.http.ReadTimeout = 100 * time.Millisecond
@@ -121,7 +121,7 @@ func TestSlowOrMalformedRequestIsCutOff(t *testing.T) {
 func TestResponsesWithoutAHandlerOutliveAnIdlePeriod(t *testing.T) {
 	const timeout = 500 * time.Millisecond
 	created := apitest.CreateCredentials(t)
-	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Answer: answerSuccess}
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Respond: respondWithSuccess}
 	listener := apitest.Listen(t, &backend.Cluster.Sites[0].Nodes[0])
 	server := NewServer(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler), Credentials: created.Store})
 	server.http.ReadTimeout, server.http.WriteTimeout = timeout, timeout
@@ -160,7 +160,7 @@ func TestShutdownWaitsForRequestInProgress(t *testing.T) {
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
 		close(started)
 		time.Sleep(100 * time.Millisecond)
-		return answerSuccess(request)
+		return respondWithSuccess(request)
 	})
 	shutdownResult := make(chan error)
 	go func() {
@@ -218,7 +218,7 @@ func TestIncompleteExportFailsVisibly(t *testing.T) {
 		if request.Query.Cursor != "" {
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}
 		}
-		response := answerSuccess(request)
+		response := respondWithSuccess(request)
 		response.Report.NextCursor = "next"
 		return response
 	})
@@ -234,7 +234,7 @@ func TestIncompleteExportFailsVisibly(t *testing.T) {
 }
 
 func TestMetrics(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	fixture.sendCall("POST /v1/batch", makeGrantBatch(3))
 	fixture.sendCall("POST /v1/grants", "secret")
 	response := fixture.sendCall("GET /metrics", "")

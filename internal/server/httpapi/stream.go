@@ -35,9 +35,9 @@ type stream struct {
 	events []streamEvent
 	// pendingCount is the number of calls that the backend has not completed.
 	pendingCount int
-	// silentTickCount runs while calls are pending and nothing is written, and idleTickCount while nothing is read.
-	silentTickCount, idleTickCount int
-	isEnded                        bool
+	// pendingTickCount runs while calls are pending and nothing is written, and idleTickCount while nothing is read.
+	pendingTickCount, idleTickCount int
+	isEnded                         bool
 }
 
 // streamBatch is the valid calls of one read.
@@ -118,7 +118,7 @@ func (stream *stream) handleLines(lines []byte) {
 func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
 
 // rejectLines gives all calls one result without parsing them, which keeps an overload's refusals cheap.
-func (stream *stream) rejectLines(lines []byte, problem *problem, detail string) {
+func (stream *stream) rejectLines(lines []byte, problem *Problem, detail string) {
 	callCount := 0
 	for line := range bytes.Lines(lines) {
 		if !isBlank(line) {
@@ -130,7 +130,7 @@ func (stream *stream) rejectLines(lines []byte, problem *problem, detail string)
 	}
 }
 
-func (stream *stream) rejectCalls(callCount int, problem *problem, detail string) {
+func (stream *stream) rejectCalls(callCount int, problem *Problem, detail string) {
 	stream.server.metrics.rejections.WithLabelValues(formatResult(problem)).Add(float64(callCount))
 	if problem == problemOverloaded {
 		stream.server.shedCounts[shedRequestLimit].Add(uint64(callCount))
@@ -151,7 +151,7 @@ func (stream *stream) submitLines(lines []byte, role credentials.Role) []byte {
 		}
 		switch request, timeout, err := stream.decoder.parseStreamCall(line); {
 		case request.Operation != protocol.OperationGetGrant && role < credentials.RoleSell:
-			stream.rejectCalls(1, problemForbidden, formatForbiddenDetail(role, credentials.RoleSell))
+			stream.rejectCalls(1, ProblemForbidden, formatForbiddenDetail(role, credentials.RoleSell))
 		case err != nil:
 			stream.rejectCalls(1, problemInvalidRequest, err.Error())
 		default:
@@ -171,6 +171,7 @@ func (stream *stream) submitLines(lines []byte, role credentials.Role) []byte {
 	stream.mutex.Lock()
 	stream.pendingCount += count
 	stream.mutex.Unlock()
+	stream.server.streams.activity.Signal()
 	stream.server.backend.SubmitObserved(&batch.Submission)
 	return lines
 }
@@ -188,4 +189,38 @@ func (decoder *bodyDecoder) parseStreamCall(line []byte) (request protocol.Reque
 		request = parseBatchItem(&item)
 	}
 	return request, timeout, item.finish()
+}
+
+// AppendStreamCall is the inverse of parseStreamCall.
+func AppendStreamCall(output []byte, request *protocol.Request) []byte {
+	operation, idKey := operationNames[request.Operation], `,"grant_id":`
+	switch request.Operation {
+	case protocol.OperationGrant:
+		idKey = `,"id":`
+	case protocol.OperationGetGrant:
+		operation = "get"
+	}
+	output = appendString(append(output, `{"op":`...), operation)
+	if request.Cart != nil {
+		// The first item selects the pool whose width the result reports.
+		items := request.Cart.Items
+		first := slices.IndexFunc(items, func(item protocol.Item) bool { return item.Pool == request.Pool })
+		output = appendItems(output, slices.Concat(items[first:], items[:first]), false)
+	} else if request.Pool != "" {
+		output = appendString(append(output, `,"pool":`...), request.Pool)
+	}
+	output = appendString(append(output, idKey...), request.ID)
+	if request.ReleaseID != "" {
+		output = appendString(append(output, `,"id":`...), request.ReleaseID)
+	}
+	if request.IfHeld {
+		output = append(output, `,"if_state":"held"`...)
+	}
+	if request.Quantity != 0 {
+		output = appendInteger(output, `,"quantity":`, request.Quantity)
+	}
+	if request.TTLMillis != 0 {
+		output = appendInteger(output, `,"ttl_ms":`, request.TTLMillis)
+	}
+	return append(output, '}')
 }

@@ -14,7 +14,7 @@ import (
 
 func (fixture *fixture) advanceStreamTime(tickCount int) {
 	for range tickCount {
-		fixture.server.streams.tickStreams()
+		fixture.server.streams.tickStreams(1)
 	}
 }
 
@@ -32,7 +32,7 @@ func (stream *testStream) assertClosed(expected ws.StatusCode) {
 }
 
 func TestPingsKeepStreamOpen(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	stream := fixture.openStream("")
 	for range 10 {
 		err := wsutil.WriteClientMessage(stream.socket, ws.OpPing, []byte("a"))
@@ -76,7 +76,7 @@ func TestFrameLengthWithItsTopBitSetClosesStreamWithItsStatus(t *testing.T) {
 }
 
 func TestOldHandshakeGetsSupportedVersion(t *testing.T) {
-	response := startFixture(t, answerSuccess).sendCall("GET /v1/stream", "",
+	response := startFixture(t, respondWithSuccess).sendCall("GET /v1/stream", "",
 		"Connection: Upgrade", "Upgrade: websocket", "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==", "Sec-WebSocket-Version: 8")
 	if version := response.header.Get("Sec-WebSocket-Version"); response.status != http.StatusUpgradeRequired || version != "13" {
 		t.Errorf("got status=%d and version=%q, expected 426 and 13", response.status, version)
@@ -93,7 +93,7 @@ func measureLiveHeap() int {
 
 func TestIdleStreamKeepsNoBuffersOfLargeMessage(t *testing.T) {
 	const streamCount, callCount, maxGrowthPerStream = 100, 400, 8 << 10
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	var streams []*testStream
 	for range streamCount {
 		stream := fixture.openStream("")

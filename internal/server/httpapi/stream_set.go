@@ -14,23 +14,30 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// streamTickInterval is the resolution of heartbeats. One ticker serves all streams, so that a busy
-// stream costs no timer.
-const streamTickInterval = heartbeatInterval / 2
+const (
+	// streamTickInterval is the resolution of heartbeats. One ticker serves all streams, so that a busy
+	// stream costs no timer.
+	streamTickInterval = heartbeatInterval / 2
+	// After quietTickCount ticks without a call, one tick stands for that many until the next call.
+	quietTickCount = 20
+)
 
 // streamSet holds the open streams of a server, which fasthttp neither counts nor drains.
 type streamSet struct {
 	count      atomic.Int64
 	isDraining atomic.Bool
+	// activity has a value after a call, while one is pending, and during a drain.
+	activity protocol.Wakeup
 
 	mutex     sync.Mutex
 	members   map[*stream]struct{}
 	isTicking bool
 }
 
-func (server *Server) handleStream(exchange *exchange) {
+func (server *Server) handleStream(exchange *Exchange) {
 	upgrader := ws.Upgrader{Header: ws.HandshakeHeaderHTTP(http.Header{
 		linestream.NodeHeader: {server.backend.GetCluster().FormatNode(server.backend.GetNodeID())},
 	})}
@@ -42,7 +49,7 @@ func (server *Server) handleStream(exchange *exchange) {
 	if err != nil {
 		exchange.http.Response.Header.Set("Upgrade", "websocket")
 		exchange.http.Response.Header.Set("Sec-WebSocket-Version", "13")
-		server.reject(exchange, problemUpgradeRequired, fmt.Sprintf("path=%s requires a WebSocket handshake: %v", linestream.Path, err))
+		server.Reject(exchange, problemUpgradeRequired, fmt.Sprintf("path=%s requires a WebSocket handshake: %v", linestream.Path, err))
 		return
 	}
 	authorization := bytes.Clone(exchange.http.Request.Header.Peek("Authorization"))
@@ -79,13 +86,25 @@ func (set *streamSet) removeStream(removed *stream) {
 
 // runTicker also relays the backend's stall notices. It ends once no stream is left.
 func (set *streamSet) runTicker(backend Backend) {
-	for ticks := time.Tick(streamTickInterval); ; {
+	ticker, quietCount := time.NewTicker(streamTickInterval), 0
+	defer ticker.Stop()
+	for {
+		tickCount, activity := 1, protocol.Wakeup(nil)
+		if quietCount >= quietTickCount {
+			tickCount, activity = quietTickCount, set.activity
+		}
 		select {
 		case id := <-backend.GetStallNotices():
 			set.broadcastEvent(streamEvent{stalledNode: backend.GetCluster().FormatNode(id)})
-		case <-ticks:
-			if !set.tickStreams() {
+		case <-activity:
+			quietCount = 0
+			ticker.Reset(streamTickInterval)
+		case <-ticker.C:
+			if !set.tickStreams(tickCount) {
 				return
+			}
+			if quietCount++; quietCount == quietTickCount {
+				ticker.Reset(quietTickCount * streamTickInterval)
 			}
 		}
 	}
@@ -101,11 +120,11 @@ func (set *streamSet) broadcastEvent(event streamEvent) {
 }
 
 // tickStreams reports false if no stream is left.
-func (set *streamSet) tickStreams() bool {
+func (set *streamSet) tickStreams(tickCount int) bool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	for member := range set.members {
-		member.handleTick()
+		member.handleTick(tickCount)
 	}
 	set.isTicking = len(set.members) > 0
 	return set.isTicking

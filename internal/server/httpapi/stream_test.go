@@ -77,7 +77,7 @@ func startBlockingFixture(t *testing.T) (_ *fixture, unblock chan struct{}) {
 		if request.Operation == protocol.OperationCancel {
 			<-unblock
 		}
-		return answerSuccess(request)
+		return respondWithSuccess(request)
 	}), unblock
 }
 
@@ -123,7 +123,7 @@ func TestStreamReportsProgressAndRespondsOutOfOrder(t *testing.T) {
 }
 
 func TestStreamRefusesAWholeMessageUnderOverload(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	stream, backend := fixture.openStream(""), fixture.server.backend.(*apitest.Backend)
 	backend.IsFull.Store(true)
 	stream.sendLines(grantLine, "", grantLine, grantLine)
@@ -173,7 +173,7 @@ func TestShutdownCompletesTheCallsOfAStream(t *testing.T) {
 }
 
 func TestStreamOfAClientThatDoesNotReadIsNotRead(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	stream, message := fixture.openStream(""), []byte(strings.Repeat(`{"op":"`+strings.Repeat("x", 80)+"\"}\n", 1000))
 	for range 1000 {
 		_ = stream.socket.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))

@@ -38,7 +38,7 @@ type streamEvent struct {
 type streamRejection struct {
 	firstIndex int64
 	callCount  int
-	problem    *problem
+	problem    *Problem
 	detail     string
 }
 
@@ -62,7 +62,7 @@ func (stream *stream) addEvent(event streamEvent, completedCount int) {
 	stream.pendingCount -= completedCount
 }
 
-func (stream *stream) handleTick() {
+func (stream *stream) handleTick(tickCount int) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	if stream.idleTickCount >= shrinkTickCount && len(stream.events) == 0 {
@@ -71,8 +71,9 @@ func (stream *stream) handleTick() {
 	if stream.conn.TakeKeepalive() {
 		stream.idleTickCount = 0
 	}
-	if stream.idleTickCount++; stream.pendingCount > 0 {
-		stream.silentTickCount++
+	if stream.idleTickCount += tickCount; stream.pendingCount > 0 {
+		stream.server.streams.activity.Signal()
+		stream.pendingTickCount++
 	}
 	if stream.isWriteDue() || stream.isCloseDue() {
 		stream.writerWakeup.Signal()
@@ -81,7 +82,7 @@ func (stream *stream) handleTick() {
 
 // isWriteDue requires the mutex. A write without events is a heartbeat.
 func (stream *stream) isWriteDue() bool {
-	return len(stream.events) > 0 || stream.silentTickCount >= heartbeatTickCount
+	return len(stream.events) > 0 || stream.pendingTickCount >= heartbeatTickCount
 }
 
 // isCloseDue requires the mutex.
@@ -96,7 +97,7 @@ func (stream *stream) writeEvents() {
 		stream.mutex.Lock()
 		isWriteDue, isCloseDue, isEnded := stream.isWriteDue(), stream.isCloseDue(), stream.isEnded
 		if buffers.events, stream.events = stream.events, buffers.events[:0]; isWriteDue {
-			stream.silentTickCount = 0
+			stream.pendingTickCount = 0
 		}
 		stream.mutex.Unlock()
 		if isEnded {
@@ -145,13 +146,11 @@ func (server *Server) appendStreamEvent(output []byte, event streamEvent) []byte
 	if event.isParked {
 		return append(output, `,"status":102}`...)
 	}
-	if width := batch.Responses[event.index].Width; width > 0 {
-		output = appendInteger(output, `,"width":`, int64(width))
-	}
+	output = appendRouting(append(output, ','), batch.Responses[event.index].Routing)
 	if leader := batch.leaders[event.index]; leader != "" {
-		output = appendString(append(output, `,"leader":`...), leader)
+		output = append(appendString(append(output, `"leader":`...), leader), ',')
 	}
-	output = server.appendResult(append(output, ','), &batch.Requests[event.index], &batch.Responses[event.index])
+	output = server.appendResult(output, &batch.Requests[event.index], &batch.Responses[event.index])
 	if batch.unwrittenCount--; batch.unwrittenCount == 0 {
 		server.metrics.streamDuration().Observe(time.Since(batch.startedAt).Seconds())
 		batch.stream = nil

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/affinity"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
-func TestClientsSpreadTheirStreamsOverTheSite(t *testing.T) {
+func TestClientsSpreadTheirStreamsOverTheFirstShards(t *testing.T) {
 	const shardCount, clientCount, subsetSize = 40, 40, 4
-	const meanCount = clientCount * subsetSize / shardCount
+	const meanCount = clientCount * subsetSize / affinity.MinWidth
 	for _, endpointCount := range []int{1, 3, 10, 30, shardCount} {
 		cluster, servers := apitest.NewCluster(shardCount, "fra"), []*Server{}
 		listeners := []net.Listener{}
@@ -33,8 +34,8 @@ func TestClientsSpreadTheirStreamsOverTheSite(t *testing.T) {
 			connected.NewID()
 		}
 		streamCounts := waitForStreams(servers, clientCount*subsetSize)
-		if slices.Min(streamCounts) == 0 || slices.Max(streamCounts) >= 2*meanCount {
-			t.Errorf("endpointCount=%d: got streamCounts=%v, expected each above 0 and below twice meanCount=%d", endpointCount, streamCounts, meanCount)
+		if slices.Max(streamCounts[affinity.MinWidth:]) > 0 || slices.Max(streamCounts) > meanCount*9/8 {
+			t.Errorf("endpointCount=%d: got streamCounts=%v, expected about meanCount=%d at the first shards only", endpointCount, streamCounts, meanCount)
 		}
 	}
 }

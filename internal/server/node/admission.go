@@ -19,15 +19,15 @@ func (node *Node) IsOverloaded() bool {
 // AdmitRequest reports whether the node has room for a client's request.
 //
 // Refusing a single request costs a third as much as serving it, so unpaced refusals would take all
-// the CPU and starve the peer connections. Beyond half the rate of answers they are therefore
+// the CPU and starve the peer connections. Beyond half the rate of responses they are therefore
 // delayed, which leaves their connections unread. See journal/admission-control.md.
 func (node *Node) AdmitRequest() bool {
 	limit := node.admissionLimit.Load()
 	if node.pendingRequestCount.Load() < limit {
 		return true
 	}
-	answerInterval := engine.NodeTargetLatency / time.Duration(limit)
-	time.Sleep(node.refusals.reserveDelay(time.Since(node.startedAt), 2*answerInterval))
+	responseInterval := engine.NodeTargetLatency / time.Duration(limit)
+	time.Sleep(node.refusals.reserveDelay(time.Since(node.startedAt), 2*responseInterval))
 	return false
 }
 

@@ -5,6 +5,6 @@ import "github.com/escrowd/escrowd/internal/cluster/topology"
 // Bootstrap takes one step toward creating a new cluster's shards, and returns the problems of those that remain.
 func (node *Node) Bootstrap() (problems map[topology.ShardID]string, err error) {
 	err = errStopped
-	node.runOnLoop(func() { problems, err = node.engine.GetHost().Bootstrap(), nil })
+	node.runOnLoop(func() { problems, err = node.engine.GetReplicaManager().Bootstrap(), nil })
 	return problems, err
 }

@@ -16,14 +16,14 @@ type inboundPacket struct {
 	packet *protocol.Packet
 }
 
-// events is the input of one turn of the event loop.
+// events is the input of one iteration of the event loop.
 type events struct {
 	submissions []*submission
 	packets     []inboundPacket
 	packetBytes int
 	callbacks   []func()
-	// needsTurn keeps the loop from becoming idle, although there may be no event.
-	needsTurn bool
+	// needsIteration keeps the loop from becoming idle, although there may be no event.
+	needsIteration bool
 }
 
 func (group *events) reset() {
@@ -34,12 +34,12 @@ func (group *events) reset() {
 }
 
 func (group *events) isEmpty() bool {
-	return len(group.submissions) == 0 && len(group.packets) == 0 && len(group.callbacks) == 0 && !group.needsTurn
+	return len(group.submissions) == 0 && len(group.packets) == 0 && len(group.callbacks) == 0 && !group.needsIteration
 }
 
-// inbox hands events to the loop. A turn takes all of them at once, so batches grow with load.
+// inbox hands events to the loop. An iteration takes all of them at once, so batches grow with load.
 //
-// The loop has one owner at a time. A goroutine that finds it idle may run one turn itself, which
+// The loop has one owner at a time. A goroutine that finds it idle may run one iteration itself, which
 // saves waking a thread. Whatever arrives meanwhile is left to the goroutine of Node.Run.
 type inbox struct {
 	mutex    sync.Mutex
@@ -63,7 +63,7 @@ func (inbox *inbox) add(enqueue func(*events)) (isAdded, isOwner bool) {
 	return true, isOwner
 }
 
-// addAndWake leaves the turn to the goroutine of Node.Run, so its caller may hold locks.
+// addAndWake leaves the iteration to the goroutine of Node.Run, so its caller may hold locks.
 func (inbox *inbox) addAndWake(enqueue func(*events)) {
 	if _, isOwner := inbox.add(enqueue); isOwner {
 		inbox.passOwnership()

@@ -18,7 +18,7 @@ func TestEveryEventIsHandledByOneOwnerAtATime(t *testing.T) {
 		unhandled.Done()
 	}
 	var group events
-	runTurn := func() {
+	runIteration := func() {
 		inbox.swap(&group)
 		for _, callback := range group.callbacks {
 			callback()
@@ -34,7 +34,7 @@ func TestEveryEventIsHandledByOneOwnerAtATime(t *testing.T) {
 				if index%2 == 0 {
 					inbox.addCallback(handleEvent)
 				} else if _, isOwner := inbox.add(func(queued *events) { queued.callbacks = append(queued.callbacks, handleEvent) }); isOwner {
-					runTurn()
+					runIteration()
 				}
 			}
 		}()
@@ -43,7 +43,7 @@ func TestEveryEventIsHandledByOneOwnerAtATime(t *testing.T) {
 		for {
 			select {
 			case <-inbox.handOff:
-				runTurn()
+				runIteration()
 			case <-t.Context().Done():
 				return
 			}

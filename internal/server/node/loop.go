@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ func (node *Node) openEngine() (err error) {
 		Send:     node.sendPacket,
 		ReadSite: node.startSiteRead,
 		Respond: func(token uint64, response *protocol.Response) {
+			response.Routing.Load = adjustLoad(response.Routing.Load, runtime.NumCPU())
 			node.completeOnLoop(node.pending.remove(token), response)
 		},
 	})
@@ -47,7 +49,7 @@ func (node *Node) closeEngine() error {
 	node.executor.isStopped = true
 	node.failPendingRequests()
 	node.executor.running.Wait()
-	return node.engine.GetHost().Close()
+	return node.engine.GetReplicaManager().Close()
 }
 
 // Run runs the event loop until ctx ends or the disk fails, and then closes the node. Corruption is
@@ -55,9 +57,16 @@ func (node *Node) closeEngine() error {
 func (node *Node) Run(ctx context.Context) error {
 	defer node.close()
 	go node.keepWatermarkFile()
+<<<<<<< HEAD
 	go node.removeLastWriteFile()
 	go node.reportMachineLoad()
 	go node.keepReadinessCurrent()
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	go node.reportMachineLoad()
+=======
+	go node.watchDiskSpace()
+	go node.releaseMemoryAfterCompactions()
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for {
 		err := errors.Join(node.runEngine(ctx), node.closeEngine())
 		if !errors.Is(err, storage.ErrCorrupt) || node.GetCluster().ReplicaCount == 1 {
@@ -73,62 +82,49 @@ func (node *Node) Run(ctx context.Context) error {
 
 // runEngine starts and returns as the owner of the loop.
 func (node *Node) runEngine(ctx context.Context) error {
-	defer node.timer.Stop()
-	node.turnErr, node.timerDeadline = nil, 0
-	for ctx.Err() == nil && node.turnErr == nil {
-		if node.runTurn() && node.inbox.release() {
-			node.waitForOwnership(ctx)
+	defer node.timer.stop()
+	defer context.AfterFunc(ctx, node.requestIteration)()
+	node.iterationErr = nil
+	for ctx.Err() == nil && node.iterationErr == nil {
+		if node.runIteration() && node.inbox.release() {
+			<-node.inbox.handOff
 		}
 	}
-	return node.turnErr
+	return node.iterationErr
 }
 
-// waitForOwnership returns when another goroutine passes the loop on, or when the timer or the end of
-// ctx finds it idle.
-func (node *Node) waitForOwnership(ctx context.Context) {
-	for isOwner := false; !isOwner; {
-		select {
-		case <-node.inbox.handOff:
-			return
-		case <-node.timer.C:
-		case <-ctx.Done():
-		}
-		_, isOwner = node.inbox.add(func(queued *events) { queued.needsTurn = true })
-	}
+func (node *Node) requestIteration() {
+	node.inbox.addAndWake(func(queued *events) { queued.needsIteration = true })
 }
 
 // addAndRun queues an event, and handles it on the calling goroutine if the loop is idle. It reports
 // false if the loop has ended.
 func (node *Node) addAndRun(enqueue func(*events)) bool {
 	isAdded, isOwner := node.inbox.add(enqueue)
-	if isOwner && (!node.runTurn() || !node.inbox.release()) {
+	if isOwner && (!node.runIteration() || !node.inbox.release()) {
 		node.inbox.passOwnership()
 	}
 	return isAdded
 }
 
-// runTurn handles the queued events, and reports false if the engine has failed.
-func (node *Node) runTurn() bool {
+// runIteration handles the queued events, and reports false if the engine has failed.
+func (node *Node) runIteration() bool {
 	defer node.signalWakeups()
-	node.inbox.swap(&node.turnEvents)
+	node.inbox.swap(&node.iterationEvents)
 	// Leases depend on this order: the clock is read after the events have arrived.
 	now, err := node.clock.readTime()
-	if node.turnErr = err; err != nil {
+	if node.iterationErr = err; err != nil {
 		return false
 	}
-	node.handleEvents(now, &node.turnEvents)
-	node.turnEvents.reset()
-	if node.turnErr = node.engine.Advance(now); node.turnErr != nil {
+	node.handleEvents(now, &node.iterationEvents)
+	node.iterationEvents.reset()
+	if node.iterationErr = node.engine.Advance(now); node.iterationErr != nil {
 		return false
 	}
 	node.admissionLimit.Store(int64(min(maxPendingRequests, node.engine.GetAdmissionLimit())))
 	node.streamLimit.Store(int64(node.engine.GetStreamLimit()))
-	node.stallNotices.sendNotices(now.Monotonic, node.engine.GetHost().ListStalledFollowers())
-	// A timer that is too early only causes an empty turn, so it is never moved back.
-	if next := node.engine.GetNextDeadline(); node.timerDeadline <= now.Monotonic || next < node.timerDeadline {
-		node.timerDeadline = next
-		node.timer.Reset(next - now.Monotonic - node.clock.getReadingAge())
-	}
+	node.stallNotices.sendNotices(now.Monotonic, node.engine.GetReplicaManager().ListStalledFollowers())
+	node.timer.setDeadline(now.Monotonic+node.clock.getReadingAge(), node.engine.GetNextDeadline())
 	return true
 }
 
@@ -138,7 +134,7 @@ func (node *Node) handleEvents(now engine.Time, group *events) {
 	}
 	for _, inbound := range group.packets {
 		if inbound.packet == nil {
-			node.engine.GetHost().ReportDisconnect(now.Monotonic, inbound.from)
+			node.engine.GetReplicaManager().ReportDisconnect(now.Monotonic, inbound.from)
 			continue
 		}
 		node.engine.Receive(now, inbound.from, inbound.packet)
@@ -146,7 +142,7 @@ func (node *Node) handleEvents(now engine.Time, group *events) {
 		packetPool.Put(inbound.packet)
 	}
 	for _, submitted := range group.submissions {
-		// The last answer returns the submission to its caller, so the slice is read first.
+		// The last response returns the submission to its caller, so the slice is read first.
 		requests := submitted.requests
 		for index := range requests {
 			if token := node.pending.add(pendingRequest{submitted, index}); submitted.observed != nil {

@@ -23,7 +23,7 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
-const handoverPollInterval = 5 * time.Millisecond
+const leadershipPollInterval = 5 * time.Millisecond
 
 var errStopped = errors.New("node has stopped")
 
@@ -49,6 +49,7 @@ type Node struct {
 	startedAt  time.Time
 	directory  *disk.Directory
 	watermarks *disk.BootMemory
+<<<<<<< HEAD
 	// witnessWatermarks is a second file, because earlier versions expect the birth time at the end of the first.
 	witnessWatermarks *disk.BootMemory
 	transport         *transport.Transport
@@ -60,6 +61,25 @@ type Node struct {
 	surveys           singleflight.Group
 	querySlots        chan struct{}
 	lastStatus        atomic.Pointer[protocol.NodeStatus]
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	transport  *transport.Transport
+	aggregator *poolview.Aggregator
+	inbox      inbox
+	stopped    chan struct{}
+	refusals   refusalPacer
+	timer      *time.Timer
+	surveys    singleflight.Group
+=======
+	transport  *transport.Transport
+	aggregator *poolview.Aggregator
+	inbox      inbox
+	stopped    chan struct{}
+	refusals   refusalPacer
+	surveys    singleflight.Group
+	querySlot  chan struct{}
+	lastStatus atomic.Pointer[protocol.NodeStatus]
+	diskSpace  atomic.Pointer[protocol.DiskSpace]
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64
@@ -68,21 +88,30 @@ type Node struct {
 	stallNotices        stallNotices
 
 	// Only the owner of the loop uses these.
-	clock         engineClock
-	engine        *engine.Engine
-	executor      *executor
-	pending       pendingTable
-	wakeups       []protocol.Wakeup
-	sendBuffer    []byte
-	turnEvents    events
-	turnErr       error
-	timerDeadline time.Duration
+	clock           engineClock
+	engine          *engine.Engine
+	executor        *executor
+	pending         pendingTable
+	wakeups         []protocol.Wakeup
+	sendBuffer      []byte
+	iterationEvents events
+	iterationErr    error
+	timer           loopTimer
 }
 
 // Open locks and replays the data directory. The caller must then call Run.
 func Open(config Config) (*Node, error) {
+<<<<<<< HEAD
 	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), timer: time.NewTimer(0)}
 	node.stallNotices, node.querySlots = newStallNotices(), make(chan struct{}, maxQueuedQueries)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), timer: time.NewTimer(0)}
+	node.stallNotices = newStallNotices()
+=======
+	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{})}
+	node.timer.expire = node.requestIteration
+	node.stallNotices, node.querySlot = newStallNotices(), make(chan struct{}, 1)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	node.cluster.Store(config.Cluster)
 	node.admissionLimit.Store(maxPendingRequests)
 	node.streamLimit.Store(maxPendingRequests)
@@ -91,6 +120,9 @@ func Open(config Config) (*Node, error) {
 	var err error
 	if node.directory, err = disk.OpenDirectory(config.DataDirectory); err != nil {
 		return nil, err
+	}
+	if err := node.directory.GetAsyncWriteError(); err != nil {
+		config.Logger.Info("io_uring is unavailable, so each log write blocks a thread, which costs more CPU", "cause", err)
 	}
 	if err := node.openWatermarks(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open watermarkDirectory=%q: %w", config.WatermarkDirectory, err), node.directory.Close())
@@ -106,7 +138,7 @@ func Open(config Config) (*Node, error) {
 	node.transport = transport.New(transport.Config{
 		Cluster: config.Cluster, Node: config.Node, Listener: listener,
 		Credentials: config.Credentials, Emulator: config.Emulator, Logger: config.Logger,
-		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect,
+		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect, GetClusterVersion: node.engine.GetClusterVersion,
 	})
 	return node, nil
 }
@@ -142,10 +174,11 @@ func (node *Node) runOnLoop(action func()) bool {
 	}
 }
 
-// HandOver gives the node's leaderships to other replicas. It returns when they have them, or when
+// TransferLeaderships gives the node's leaderships to other replicas. It returns when they have them, or when
 // ctx ends. The node still forwards requests afterwards.
-func (node *Node) HandOver(ctx context.Context) {
+func (node *Node) TransferLeaderships(ctx context.Context) {
 	node.isStopping.Store(true)
+<<<<<<< HEAD
 	node.inbox.addCallback(func() { node.engine.GetHost().BeginShutdown() })
 	for ctx.Err() == nil {
 		if isFinished, _ := queryLoop(node, func() bool { return node.engine.GetHost().IsReadyToStop() }); isFinished {
@@ -156,6 +189,17 @@ func (node *Node) HandOver(ctx context.Context) {
 			return
 		case <-time.After(handoverPollInterval):
 		}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	node.runOnLoop(func() { node.engine.GetHost().BeginShutdown() })
+	isFinished := false
+	for ctx.Err() == nil && node.runOnLoop(func() { isFinished = node.engine.GetHost().IsReadyToStop() }) && !isFinished {
+		time.Sleep(handoverPollInterval)
+=======
+	node.runOnLoop(func() { node.engine.GetReplicaManager().BeginShutdown() })
+	isFinished := false
+	for ctx.Err() == nil && node.runOnLoop(func() { isFinished = node.engine.GetReplicaManager().IsReadyToStop() }) && !isFinished {
+		time.Sleep(leadershipPollInterval)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
@@ -175,6 +219,6 @@ func (node *Node) SetCluster(cluster *topology.Cluster) {
 // Vouch declares this node's disk current for a stalled shard.
 func (node *Node) Vouch(shard topology.ShardID) error {
 	err := errStopped
-	node.runOnLoop(func() { err = node.engine.GetHost().Vouch(shard) })
+	node.runOnLoop(func() { err = node.engine.GetReplicaManager().Vouch(shard) })
 	return err
 }

@@ -18,7 +18,7 @@ const maxInlineRequests = 16
 type submission struct {
 	requests  []protocol.Request
 	responses []protocol.Response
-	// completed receives each answered index if the caller streams. Otherwise done receives one value.
+	// completed receives each completed index if the caller streams. Otherwise done receives one value.
 	completed      chan<- int
 	done           chan struct{}
 	remainingCount int
@@ -30,7 +30,7 @@ type submission struct {
 
 var submissionPool = sync.Pool{New: func() any { return &submission{done: make(chan struct{}, 1)} }}
 
-// Execute blocks until responses[i] answers requests[i] for every i.
+// Execute blocks until responses[i] holds the result of requests[i] for every i.
 func (node *Node) Execute(requests []protocol.Request, responses []protocol.Response) {
 	if len(requests) == 0 {
 		return
@@ -43,7 +43,7 @@ func (node *Node) Execute(requests []protocol.Request, responses []protocol.Resp
 	submissionPool.Put(pooled)
 }
 
-// Submit waits for no answer. For every i, it sets responses[i] and then sends i on completed, whose
+// Submit waits for no response. For every i, it sets responses[i] and then sends i on completed, whose
 // capacity must be at least len(requests).
 func (node *Node) Submit(requests []protocol.Request, responses []protocol.Response, completed chan<- int) {
 	node.enqueue(&submission{requests: requests, responses: responses, completed: completed})
@@ -140,7 +140,7 @@ func (table *pendingTable) remove(token uint64) pendingRequest {
 	return pending
 }
 
-// failPendingRequests answers the requests of an engine that has stopped. They may have committed.
+// failPendingRequests responds to the requests of an engine that has stopped. They may have committed.
 func (node *Node) failPendingRequests() {
 	for _, pending := range node.pending.slots {
 		if pending.submission != nil {

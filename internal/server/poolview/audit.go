@@ -26,6 +26,8 @@ type Audit struct {
 	Balanced bool
 	// Shards is set only by AuditPool.
 	Shards []ShardAudit
+	// hasUnlistedShards is set if this node's configuration lacks a shard that may serve.
+	hasUnlistedShards bool
 }
 
 // HasUnreachableShard requires an audit from AuditPool.
@@ -54,6 +56,7 @@ type AuditPage struct {
 // AuditPool reads a pool, deleted or not, from every shard. The code is CodeOK, CodePoolNotFound, CodeOverloaded,
 // or CodeHomeUnreachable if the origin is unreachable and no other shard has a record of the pool.
 func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
+<<<<<<< HEAD
 	if !view.auditLimit.admitAudit(1) {
 		return Audit{}, protocol.CodeOverloaded
 	}
@@ -63,13 +66,19 @@ func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
 		return Audit{}, protocol.CodeOverloaded
 	}
 	cluster, sum := view.backend.GetCluster(), &sums[0]
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	cluster, sum := view.backend.GetCluster(), &view.sumSites([]string{pool})[0]
+=======
+	sums, cluster, isMapCurrent := view.sumSites([]string{pool})
+	sum := &sums[0]
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	switch {
 	case !sum.HasOrigin && !slices.Contains(sum.UnreachableShards, cluster.GetOrigin(pool)):
 		return Audit{}, protocol.CodePoolNotFound
 	case sum.Totals.Pool == "":
 		return Audit{}, protocol.CodeHomeUnreachable
 	}
-	audit, unitsByShard := makeAudit(sum), map[topology.ShardID]protocol.ShardUnits{}
+	audit, unitsByShard := makeAudit(sum, isMapCurrent), map[topology.ShardID]protocol.ShardUnits{}
 	for _, units := range sum.Shards {
 		unitsByShard[units.Shard] = units
 	}
@@ -81,31 +90,73 @@ func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
 	return audit, protocol.CodeOK
 }
 
+<<<<<<< HEAD
 // AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. A pool that another
 // node created within maxStaleness can be missing.
 func (view *View) AuditPools(prefix, cursor string, pageSize int) (page AuditPage) {
 	if !view.auditLimit.admitAudit(MaxAuditPageSize) { // Even a short page reads that many names.
 		return AuditPage{IsOverloaded: true}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. The names are
+// those of ListPools, so a pool that another node created within maxStaleness can be missing.
+func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
+	list := view.list.getListForPage(cursor == "")
+	page := AuditPage{Complete: list.complete}
+	var pools []string
+	for _, listed := range list.listFrom(max(prefix, cursor)) {
+		if !strings.HasPrefix(listed.Pool, prefix) {
+			break
+		}
+		if len(pools) == pageSize {
+			page.NextCursor = listed.Pool
+			break
+		}
+		if !listed.Deleted {
+			pools = append(pools, listed.Pool)
+		}
+=======
+// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. The names are
+// those of ListPools, so a pool that another node created within maxStaleness can be missing.
+func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
+	list := view.list.getList(nameRange{prefix: prefix, cursor: cursor, limit: pageSize})
+	page := AuditPage{Complete: list.complete, NextCursor: list.nextCursor}
+	var pools []string
+	for _, listed := range list.pools {
+		pools = append(pools, listed.Pool)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
+<<<<<<< HEAD
 	defer view.auditLimit.finishAudit(MaxAuditPageSize)
 	pools, areNamesRefused := view.selectPagePools(&page, prefix, cursor, pageSize)
 	sums, areSumsRefused := view.sumPools(pools)
 	if areNamesRefused || areSumsRefused {
 		return AuditPage{IsOverloaded: true}
 	}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	for index, sum := range view.sumSites(pools) {
+=======
+	sums, _, isMapCurrent := view.sumSites(pools)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for index, sum := range sums {
 		sum.Totals.Pool = pools[index] // Every shard with a record may have failed since the list was read.
 		if !sum.Totals.Deleted {
-			page.Audits = append(page.Audits, makeAudit(&sum))
+			page.Audits = append(page.Audits, makeAudit(&sum, isMapCurrent))
 			page.UnreachableShards = append(page.UnreachableShards, sum.UnreachableShards...)
 		}
 	}
 	slices.Sort(page.UnreachableShards)
 	page.UnreachableShards = slices.Compact(page.UnreachableShards)
+<<<<<<< HEAD
 	page.Complete = page.Complete && !slices.ContainsFunc(page.Audits, func(audit Audit) bool { return !audit.Complete })
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	page.Complete = page.Complete && len(page.UnreachableShards) == 0
+=======
+	page.Complete = page.Complete && isMapCurrent && len(page.UnreachableShards) == 0
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return page
 }
 
+<<<<<<< HEAD
 // poolSum is one pool's sum over all sites.
 type poolSum struct {
 	protocol.AuditSum
@@ -144,6 +195,13 @@ func (sum *poolSum) hasNegativeTerm() bool {
 
 func makeAudit(sum *poolSum) Audit {
 	audit := Audit{Totals: sum.Totals, Complete: len(sum.UnreachableShards) == 0}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func makeAudit(sum *protocol.AuditSum) Audit {
+	audit := Audit{Totals: sum.Totals, Complete: len(sum.UnreachableShards) == 0}
+=======
+func makeAudit(sum *protocol.AuditSum, isMapCurrent bool) Audit {
+	audit := Audit{Totals: sum.Totals, Complete: isMapCurrent && len(sum.UnreachableShards) == 0, hasUnlistedShards: !isMapCurrent}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for _, link := range sum.Links {
 		audit.InFlight += link.Units
 	}
@@ -163,7 +221,13 @@ func makeAudit(sum *poolSum) Audit {
 // isShardValid is the audit's check of one shard's counters. A shard that accepts handoffs can have a negative
 // Allocated. spec/handoff.md bounds only its count, and only outside the origin.
 func isShardValid(counters *protocol.PoolCounters, isOrigin bool) bool {
+<<<<<<< HEAD
 	isCountValid := isOrigin || counters.HasOverdraft || counters.Allocated-counters.Limit-counters.Burned+counters.ReportedCount >= 0
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	isCountValid := isOrigin || counters.Allocated-counters.Limit-counters.Burned+counters.ReportedCount >= 0
+=======
+	isCountValid := isOrigin || counters.Allocated-counters.Limit-counters.Decreased+counters.ReportedCount >= 0
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return counters.Free >= 0 && isCountValid
 }
 

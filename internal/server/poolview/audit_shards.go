@@ -17,7 +17,7 @@ const (
 
 // shardSources implements auditSources for the shards of one site.
 type shardSources struct {
-	backend   Backend
+	backend   *MapTracker
 	timeout   time.Duration
 	siteIndex int
 	pools     []string
@@ -41,7 +41,7 @@ func auditShards(backend Backend, timeout time.Duration, siteIndex int, query *p
 }
 
 // sumShards audits pools on the shards of one site. The timeout applies to each round.
-func sumShards(backend Backend, timeout time.Duration, siteIndex int, pools []string) []protocol.AuditSum {
+func sumShards(backend *MapTracker, timeout time.Duration, siteIndex int, pools []string) []protocol.AuditSum {
 	shardCount := backend.GetCluster().Sites[siteIndex].ShardCount
 	sources := &shardSources{backend: backend, timeout: timeout, siteIndex: siteIndex, pools: pools}
 	for range pools {
@@ -75,7 +75,7 @@ func (sources *shardSources) readParts(poolIndexes [][]int) {
 }
 
 // executePaced is executeWithin, except that it sends the requests one by one, over at most maxShardReadDelay.
-func executePaced(backend Backend, timeout time.Duration, requests []protocol.Request) []protocol.Response {
+func executePaced(backend *MapTracker, timeout time.Duration, requests []protocol.Request) []protocol.Response {
 	responses := make([]protocol.Response, len(requests))
 	var group sync.WaitGroup
 	for index, request := range requests {
@@ -106,5 +106,5 @@ func (sources *shardSources) addParts(builder *sumBuilder, poolIndex int) {
 }
 
 func (sources *shardSources) findSource(shard topology.ShardID) (int, bool) {
-	return shard.GetIndex(), shard.GetSiteIndex() == sources.siteIndex
+	return shard.GetIndex(), shard.GetSiteIndex() == sources.siteIndex && shard.GetIndex() < len(sources.parts[0])
 }

@@ -53,10 +53,10 @@ func TestAuditAfterHandoffs(t *testing.T) {
 		origin, other protocol.PoolCounters
 		isBalanced    bool
 	}{
-		"negative at the origin": {protocol.PoolCounters{Limit: 10, Allocated: -3, Free: 9}, protocol.PoolCounters{Allocated: 4}, true},
-		"negative after a burn":  {protocol.PoolCounters{Limit: 10, Allocated: 4, Free: 5}, protocol.PoolCounters{Limit: -2, Allocated: -1}, true},
-		"negative count":         {protocol.PoolCounters{Limit: 10, Allocated: 4, Free: 7}, protocol.PoolCounters{Allocated: -1}, false},
-		"negative total":         {protocol.PoolCounters{Limit: 10, Allocated: -3, Free: 11}, protocol.PoolCounters{Allocated: 2}, false},
+		"negative at the origin":          {protocol.PoolCounters{Limit: 10, Allocated: -3, Free: 9}, protocol.PoolCounters{Allocated: 4}, true},
+		"negative after a limit decrease": {protocol.PoolCounters{Limit: 10, Allocated: 4, Free: 5}, protocol.PoolCounters{Limit: -2, Allocated: -1}, true},
+		"negative count":                  {protocol.PoolCounters{Limit: 10, Allocated: 4, Free: 7}, protocol.PoolCounters{Allocated: -1}, false},
+		"negative total":                  {protocol.PoolCounters{Limit: 10, Allocated: -3, Free: 11}, protocol.PoolCounters{Allocated: 2}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
@@ -154,7 +154,7 @@ func TestAuditPageReadsEachShardOnce(t *testing.T) {
 			cluster.createScatteredPool(random, fmt.Sprint("show-", index), 0)
 		}
 		view := New(cluster.makeBackend(0))
-		view.ListPools()
+		view.ListPools(PoolFilter{Limit: MaxAuditPageSize})
 		cluster.takeRequestCount()
 		page := view.AuditPools("", "", MaxAuditPageSize)
 		expectedCount := len(cluster.layout.Sites) * (1 + shardsPerSite)
@@ -169,7 +169,7 @@ func TestAuditNamesOnlyTheFailedShard(t *testing.T) {
 		runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 			cluster.createPool("show", 10)
 			view, failed := New(cluster.makeBackend(0)), cluster.selectRemoteShard("show", shardIndex)
-			view.ListPools()
+			view.ListPools(PoolFilter{Limit: 1})
 			cluster.setUnreachable(failed, true)
 			page := view.AuditPools("", "", 1)
 			if page.Complete || page.Audits[0].Balanced || !slices.Equal(page.UnreachableShards, []topology.ShardID{failed}) {

@@ -3,7 +3,9 @@ package poolview
 import (
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,16 +26,22 @@ const (
 type testCluster struct {
 	layout      *topology.Cluster
 	aggregators []*Aggregator
+	mapVersion  atomic.Uint32
 
 	mutex        sync.Mutex
 	counters     map[topology.ShardID]map[string]protocol.PoolCounters
 	unreachable  map[topology.ShardID]bool
 	requestCount int
+<<<<<<< HEAD
 	// beforeShardRead, unless it is nil, runs at the shard before each read. Set it before the first read.
 	beforeShardRead func(query *protocol.Query)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	rowCount     int
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
-// runOnCluster runs test against five sites, and then checks that the caches fall silent.
+// runOnCluster runs test against five sites, and then checks that the caches stop sending requests.
 func runOnCluster(t *testing.T, shardsPerSite int, test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &testCluster{
@@ -55,7 +63,7 @@ func runOnCluster(t *testing.T, shardsPerSite int, test func(*testing.T, *testCl
 }
 
 func (cluster *testCluster) makeBackend(siteIndex int) Backend {
-	return &apitest.Backend{Cluster: cluster.layout, Answer: func(request protocol.Request) protocol.Response {
+	return &apitest.Backend{Cluster: cluster.layout, Respond: func(request protocol.Request) protocol.Response {
 		shard := request.Query.Shard
 		oneWayDelay := time.Millisecond
 		if shard.GetSiteIndex() != siteIndex {
@@ -73,6 +81,8 @@ func (cluster *testCluster) makeBackend(siteIndex int) Backend {
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}
 		case request.Operation == protocol.OperationReadSite:
 			return cluster.aggregators[shard.GetSiteIndex()].ReadSite(request.Query)
+		case request.Operation == protocol.OperationListGrants:
+			return protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{}}
 		default:
 			if cluster.beforeShardRead != nil {
 				cluster.beforeShardRead(request.Query)
@@ -85,13 +95,14 @@ func (cluster *testCluster) makeBackend(siteIndex int) Backend {
 func (cluster *testCluster) readShard(query *protocol.Query) *protocol.Report {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	report, pools := &protocol.Report{}, query.Pools
+	report, pools := &protocol.Report{MapVersion: cluster.mapVersion.Load()}, query.Pools
 	if len(pools) == 0 {
 		pools = slices.Sorted(maps.Keys(cluster.counters[query.Shard]))
-		start, _ := slices.BinarySearch(pools, query.Cursor)
-		if pools = pools[start:]; len(pools) > testPageSize {
-			pools, report.NextCursor = pools[:testPageSize], pools[testPageSize]
+		pools = slices.DeleteFunc(pools, func(pool string) bool { return pool < query.Cursor || !strings.HasPrefix(pool, query.Prefix) })
+		if pageSize := min(query.PageSize, testPageSize); len(pools) > pageSize {
+			pools, report.NextCursor = pools[:pageSize], pools[pageSize]
 		}
+		cluster.rowCount += len(pools)
 	}
 	for _, pool := range pools {
 		if counters, found := cluster.counters[query.Shard][pool]; found {

@@ -22,11 +22,7 @@ type SiteShare struct {
 // those of which no reachable shard has a record.
 func (view *View) GetDistributions(pools []string) (distributions []Distribution) {
 	notBefore := time.Now().Add(-maxStaleness)
-	for _, pool := range pools {
-		for _, site := range view.sites {
-			site.tryRead(pool, notBefore) // New pools share one fetch.
-		}
-	}
+	view.prefetchPools(pools, notBefore)
 	for _, pool := range pools {
 		readings := view.readSites(nil, pool, notBefore)
 		if origin := &readings[view.backend.GetCluster().GetOrigin(pool).GetSiteIndex()]; origin.counters.Pool == "" {

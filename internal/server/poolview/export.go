@@ -15,7 +15,7 @@ const exportShardCount = 16
 // Export iterates over the granted ids of one pool. It holds no resource, and it has at most one
 // page outstanding per shard, so a slow reader slows the scan.
 type Export struct {
-	backend      Backend
+	backend      *MapTracker
 	allowPartial bool
 	pending      []protocol.Request
 	// missingShards names the shards that did not list all their grants.
@@ -24,8 +24,8 @@ type Export struct {
 	failedRoundCount int
 }
 
-// StartExport checks that the pool exists and that every shard answers, so that most failures come
-// before the first byte of output. With allowPartial, shards that do not answer are skipped, and are
+// StartExport checks that the pool exists and that every shard responds, so that most failures come
+// before the first byte of output. With allowPartial, shards that do not respond are skipped, and are
 // reported only after the grants of all others.
 func (view *View) StartExport(pool string, allowPartial bool) (*Export, protocol.Code) {
 	audit, code := view.AuditPool(pool)
@@ -44,6 +44,9 @@ func (view *View) StartExport(pool string, allowPartial bool) (*Export, protocol
 		} else {
 			export.addMissingShard(part.Shard)
 		}
+	}
+	if audit.hasUnlistedShards {
+		export.missingShards = append(export.missingShards, "(not in this node's configuration)")
 	}
 	return export, protocol.CodeOK
 }

@@ -1,10 +1,9 @@
-// Package poolview answers the reads that span shards: pool status, the pool list, audits and
+// Package poolview serves the reads that span shards: pool status, the pool list, audits and
 // exports. Shards are read at different instants, so a sum is exact only while its pool is idle.
 package poolview
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -20,9 +19,9 @@ type Backend interface {
 	GetCluster() *topology.Cluster
 }
 
-// executeWithin returns one response per request. A request unanswered after timeout has CodeTimeout.
-func executeWithin(backend Backend, timeout time.Duration, requests ...protocol.Request) []protocol.Response {
-	// The backend may write to submitted after the timeout, so answers are copied out of it.
+// executeWithin returns one response per request. A request without a response after timeout has CodeTimeout.
+func executeWithin(backend *MapTracker, timeout time.Duration, requests ...protocol.Request) []protocol.Response {
+	// The backend may write to submitted after the timeout, so responses are copied out of it.
 	submitted := make([]protocol.Response, len(requests))
 	responses := slices.Repeat([]protocol.Response{{Code: protocol.CodeTimeout}}, len(requests))
 	completed := make(chan int, len(requests))
@@ -32,7 +31,9 @@ func executeWithin(backend Backend, timeout time.Duration, requests ...protocol.
 	for range requests {
 		select {
 		case index := <-completed:
-			responses[index] = submitted[index]
+			if responses[index] = submitted[index]; responses[index].Report != nil {
+				backend.RecordVersion(responses[index].Report.MapVersion)
+			}
 		case <-timer.C:
 			return responses
 		}
@@ -55,15 +56,27 @@ func makeRequests(operation protocol.Operation, shards []topology.ShardID, query
 type totals struct {
 	pools map[string]protocol.PoolCounters
 	// readAt is no later than the instant at which any of the shards was read.
-	readAt time.Time
-	// complete is set if every shard answered.
+	readAt    time.Time
+	startedAt time.Time
+	// complete is set if every shard responded.
 	complete bool
+<<<<<<< HEAD
 	// hasFailedRequest is set if a request got no report. An aggregator's report can be incomplete without that.
 	hasFailedRequest bool
 	// originPools is the set of pools that their origins reported directly.
 	originPools map[string]bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// failedShards lists the shards whose request failed.
+	failedShards []topology.ShardID
+=======
+	// failedShards lists the shards whose request failed.
+	failedShards []topology.ShardID
+	// observeRow, unless it is nil, is called for each pool of each report.
+	observeRow func(source topology.ShardID, pool string)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
+<<<<<<< HEAD
 // sumPages executes the requests, follows their cursors to the end, and sums the reports by pool.
 // The timeout applies to each page.
 func sumPages(backend Backend, timeout time.Duration, requests []protocol.Request) totals {
@@ -88,12 +101,65 @@ func sumPages(backend Backend, timeout time.Duration, requests []protocol.Reques
 			}
 			if cursor := response.Report.NextCursor; cursor != "" {
 				nextRequests = append(nextRequests, makeNextPageRequest(request, cursor))
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// sumPages executes the requests, follows their cursors to the end, and sums the reports by pool.
+// The timeout applies to each page.
+func sumPages(backend Backend, timeout time.Duration, requests []protocol.Request) totals {
+	startedAt := time.Now()
+	sum := totals{pools: map[string]protocol.PoolCounters{}, complete: true}
+	var ageMillis int64
+	for len(requests) > 0 {
+		var nextRequests []protocol.Request
+		for index, response := range executeWithin(backend, timeout, requests...) {
+			if response.Code != protocol.CodeOK {
+				sum.complete, sum.failedShards = false, append(sum.failedShards, requests[index].Query.Shard)
+				continue
+			}
+			request := requests[index]
+			ageMillis = max(ageMillis, response.Report.AgeMillis)
+			sum.complete = sum.complete && !response.Report.Incomplete
+			for _, counters := range response.Report.Pools {
+				sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
+			}
+			if cursor := response.Report.NextCursor; cursor != "" {
+				nextRequests = append(nextRequests, makeNextPageRequest(request, cursor))
+=======
+func newTotals() *totals {
+	now := time.Now()
+	return &totals{pools: map[string]protocol.PoolCounters{}, startedAt: now, readAt: now, complete: true}
+}
+
+// sumReports executes requests that name their pools, and sums the reports by pool.
+func sumReports(backend *MapTracker, timeout time.Duration, requests []protocol.Request) totals {
+	sum := newTotals()
+	sum.addPages(backend, timeout, requests)
+	return *sum
+}
+
+// addPages executes the requests, and returns those for the next pages.
+func (sum *totals) addPages(backend *MapTracker, timeout time.Duration, requests []protocol.Request) (nextRequests []protocol.Request) {
+	for index, response := range executeWithin(backend, timeout, requests...) {
+		request, report := requests[index], response.Report
+		if response.Code != protocol.CodeOK {
+			sum.complete, sum.failedShards = false, append(sum.failedShards, request.Query.Shard)
+			continue
+		}
+		if readAt := sum.startedAt.Add(-time.Duration(report.AgeMillis) * time.Millisecond); readAt.Before(sum.readAt) {
+			sum.readAt = readAt
+		}
+		sum.complete = sum.complete && !report.Incomplete
+		for _, counters := range report.Pools {
+			sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
+			if sum.observeRow != nil {
+				sum.observeRow(request.Query.Shard, counters.Pool)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			}
 		}
-		requests = nextRequests
+		if report.NextCursor != "" {
+			nextRequests = append(nextRequests, makeNextPageRequest(request, report.NextCursor))
+		}
 	}
-	sum.readAt = startedAt.Add(-time.Duration(ageMillis) * time.Millisecond)
-	return sum
+	return nextRequests
 }
 
 // dropPoolsWithoutOrigin omits from a complete sum the pools that were created after their origin was read. Only the
@@ -113,6 +179,7 @@ func makeNextPageRequest(request protocol.Request, cursor string) protocol.Reque
 
 func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 	return protocol.PoolCounters{
+<<<<<<< HEAD
 		Pool:       cmp.Or(sum.Pool, counters.Pool),
 		Limit:      sum.Limit + counters.Limit,
 		Allocated:  sum.Allocated + counters.Allocated,
@@ -124,6 +191,25 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		HasRecentCredit:    sum.HasRecentCredit || counters.HasRecentCredit,
 		HasDetachedHandoff: sum.HasDetachedHandoff || counters.HasDetachedHandoff,
 		HadDetachedHandoff: sum.HadDetachedHandoff || counters.HadDetachedHandoff,
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		Pool:       cmp.Or(sum.Pool, counters.Pool),
+		Limit:      sum.Limit + counters.Limit,
+		Allocated:  sum.Allocated + counters.Allocated,
+		Held:       sum.Held + counters.Held,
+		Free:       sum.Free + counters.Free,
+		Deleted:    sum.Deleted || counters.Deleted,
+		KnownLimit: sum.KnownLimit.Merge(counters.KnownLimit),
+=======
+		Pool:        cmp.Or(sum.Pool, counters.Pool),
+		Limit:       sum.Limit + counters.Limit,
+		Allocated:   sum.Allocated + counters.Allocated,
+		Held:        sum.Held + counters.Held,
+		Free:        sum.Free + counters.Free,
+		Deleted:     sum.Deleted || counters.Deleted,
+		Sale:        sum.Sale.Merge(counters.Sale),
+		AttemptRate: sum.AttemptRate + counters.AttemptRate,
+		KnownLimit:  sum.KnownLimit.Merge(counters.KnownLimit),
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
@@ -134,14 +220,6 @@ func getLimit(sum *protocol.PoolCounters, complete bool) int64 {
 		return sum.Limit
 	}
 	return sum.KnownLimit.GetLimit()
-}
-
-func (sum totals) listSorted() []protocol.PoolCounters {
-	sorted := make([]protocol.PoolCounters, 0, len(sum.pools))
-	for _, pool := range slices.Sorted(maps.Keys(sum.pools)) {
-		sorted = append(sorted, sum.pools[pool])
-	}
-	return sorted
 }
 
 func listSiteShards(cluster *topology.Cluster, siteIndex int) []topology.ShardID {

@@ -28,6 +28,7 @@ func (selector *aggregatorSelector) selectShard() (shard topology.ShardID, recor
 	return topology.MakeShardID(selector.siteIndex, selector.shardCount-1-offset), recordFailure
 }
 
+<<<<<<< HEAD
 // readAggregator sums one site. If a candidate fails before remoteTimeout it asks the next, so that a failed shard hides no other.
 func readAggregator(backend Backend, query protocol.Query, selector *aggregatorSelector) (sum totals) {
 	startedAt := time.Now()
@@ -38,6 +39,29 @@ func readAggregator(backend Backend, query protocol.Query, selector *aggregatorS
 		}
 		if recordFailure(); time.Since(startedAt) >= remoteTimeout {
 			break
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// readAggregators sums the sites of selectors.
+func readAggregators(backend Backend, query protocol.Query, selectors ...*aggregatorSelector) totals {
+	shards, failureRecorders := make([]topology.ShardID, len(selectors)), make([]func(), len(selectors))
+	for index, selector := range selectors {
+		shards[index], failureRecorders[index] = selector.selectShard()
+	}
+	sum := sumPages(backend, remoteTimeout, makeRequests(protocol.OperationReadSite, shards, query))
+	for index, recordFailure := range failureRecorders {
+		if slices.Contains(sum.failedShards, shards[index]) {
+			recordFailure()
+=======
+// readAggregators calls read with one request for each site of selectors, and returns its result.
+func readAggregators(query protocol.Query, selectors []*aggregatorSelector, read func([]protocol.Request) totals) totals {
+	shards, failureRecorders := make([]topology.ShardID, len(selectors)), make([]func(), len(selectors))
+	for index, selector := range selectors {
+		shards[index], failureRecorders[index] = selector.selectShard()
+	}
+	sum := read(makeRequests(protocol.OperationReadSite, shards, query))
+	for index, recordFailure := range failureRecorders {
+		if slices.Contains(sum.failedShards, shards[index]) {
+			recordFailure()
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 	}
 	return sum

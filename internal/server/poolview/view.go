@@ -1,7 +1,9 @@
 package poolview
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -24,14 +26,26 @@ type PoolStatus struct {
 	Limit     int64
 	Allocated int64
 	Held      int64
+<<<<<<< HEAD
 	// Available is Limit - Allocated, but at least 0, if Complete is set, and otherwise the rights of the shards that answer.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	// Available is Limit - Allocated if Complete is set, and otherwise the rights of the shards that answer.
+=======
+	// Available is Limit - Allocated if Complete is set, and otherwise the rights of the shards that respond.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	Available int64
 	// Complete is false if some shards' figures are missing or more than one second old, or may lack a completed release.
 	Complete bool
+	// IsClosed follows the latest call that a responding shard has, or else this node's clock.
+	IsClosed bool
+	// OpensAtMillis is 0 once a call has opened or closed the pool.
+	OpensAtMillis int64
+	AttemptRate   float64
 }
 
 // View is one node's view of all pools. It is safe for concurrent use.
 type View struct {
+<<<<<<< HEAD
 	backend    Backend
 	selectors  []*aggregatorSelector
 	sites      []*siteCache
@@ -40,10 +54,34 @@ type View struct {
 	// deletedPools is the set of pools deleted through this node in the last idleTimeout. After
 	// that the site caches have seen the tombstone, or have evicted the pool.
 	deletedPools sync.Map
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	backend   Backend
+	selectors []*aggregatorSelector
+	sites     []*siteCache
+	list      listCache
+	// deletedPools is the set of pools deleted through this node in the last idleTimeout. After
+	// that the site caches have seen the tombstone, or have evicted the pool.
+	deletedPools sync.Map
+=======
+	backend *MapTracker
+	readers atomic.Pointer[siteReaders]
+	list    listCache
+	// changedPools holds the poolChange of each pool that this node has changed, until the site caches have
+	// seen the change or have evicted the pool.
+	changedPools sync.Map
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
+
+type poolChange uint8
+
+const (
+	poolCreated poolChange = iota
+	poolDeleted
+)
 
 // New returns a view that reads through backend. It sends nothing until it is read.
 func New(backend Backend) *View {
+<<<<<<< HEAD
 	view := &View{backend: backend, auditLimit: newAuditLimit(viewPageCount, viewQueueTimeout)}
 	for siteIndex, site := range backend.GetCluster().Sites {
 		selector := &aggregatorSelector{siteIndex: siteIndex, shardCount: site.ShardCount}
@@ -52,32 +90,78 @@ func New(backend Backend) *View {
 			return readAggregator(backend, protocol.Query{Pools: pools}, selector)
 		}))
 	}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	view := &View{backend: backend}
+	for siteIndex, site := range backend.GetCluster().Sites {
+		selector := &aggregatorSelector{siteIndex: siteIndex, shardCount: site.ShardCount}
+		view.selectors = append(view.selectors, selector)
+		view.sites = append(view.sites, newSiteCache(viewRefreshInterval, func(pools []string) totals {
+			return readAggregators(backend, protocol.Query{Pools: pools}, selector)
+		}))
+	}
+	view.list = listCache{maxAge: maxStaleness, scan: func(force bool) totals {
+		return readAggregators(backend, protocol.Query{Force: force}, view.selectors...)
+	}}
+=======
+	view := &View{backend: NewMapTracker(backend, 0)}
+	view.readers.Store(&siteReaders{})
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	view.list = listCache{maxAge: maxStaleness, scan: view.scanSites}
 	return view
 }
 
+// siteReaders is immutable, and indexed by site.
+type siteReaders struct {
+	selectors []*aggregatorSelector
+	caches    []*siteCache
+}
+
+// getReaders returns the readers of the sites of cluster.
+func (view *View) getReaders(cluster *topology.Cluster) siteReaders {
+	for {
+		readers, siteCount := view.readers.Load(), len(cluster.Sites)
+		siteIndex := len(readers.caches)
+		if siteIndex >= siteCount {
+			return siteReaders{readers.selectors[:siteCount], readers.caches[:siteCount]}
+		}
+		selector := &aggregatorSelector{siteIndex: siteIndex, shardCount: cluster.Sites[siteIndex].GetInitialShardCount()}
+		cache := newSiteCache(viewRefreshInterval, func(pools []string) totals {
+			return readAggregators(protocol.Query{Pools: pools}, []*aggregatorSelector{selector}, func(requests []protocol.Request) totals {
+				return sumReports(view.backend, remoteTimeout, requests)
+			})
+		})
+		view.readers.CompareAndSwap(readers, &siteReaders{append(slices.Clip(readers.selectors), selector), append(slices.Clip(readers.caches), cache)})
+	}
+}
+
 // RecordCreation makes later reads of this view show a pool that was just created.
-func (view *View) RecordCreation() { view.list.invalidate() }
+func (view *View) RecordCreation(pool string) {
+	view.list.invalidate()
+	if _, isRecorded := view.changedPools.LoadOrStore(pool, poolCreated); !isRecorded {
+		time.AfterFunc(maxStaleness, func() { view.changedPools.CompareAndDelete(pool, poolCreated) })
+	}
+}
 
 // RecordDeletion makes later reads of this view omit a pool that was just deleted.
 func (view *View) RecordDeletion(pool string) {
 	view.list.invalidate()
-	view.deletedPools.Store(pool, struct{}{})
-	time.AfterFunc(idleTimeout, func() { view.deletedPools.Delete(pool) })
+	view.changedPools.Store(pool, poolDeleted)
+	time.AfterFunc(idleTimeout, func() { view.changedPools.Delete(pool) })
 }
 
 // GetPool returns a pool's status. The code is CodeOK, CodePoolNotFound or CodeHomeUnreachable.
 func (view *View) GetPool(pool string) (PoolStatus, protocol.Code) {
-	if _, deleted := view.deletedPools.Load(pool); deleted {
+	if change, _ := view.changedPools.Load(pool); change == poolDeleted {
 		return PoolStatus{}, protocol.CodePoolNotFound
 	}
 	notBefore := time.Now().Add(-maxStaleness)
-	origin := view.backend.GetCluster().GetOrigin(pool)
+	cluster := view.backend.GetCluster()
+	origin := cluster.GetOrigin(pool)
 	// An unknown name goes straight to its origin, so "not found" is never stale and never cached.
 	var originCounters protocol.PoolCounters
-	if !view.sites[origin.GetSiteIndex()].hasPool(pool) {
+	if !view.getReaders(cluster).caches[origin.GetSiteIndex()].hasPool(pool) {
 		requests := makeRequests(protocol.OperationReadPools, []topology.ShardID{origin}, protocol.Query{Pools: []string{pool}})
-		originReport := sumPages(view.backend, statusTimeout, requests)
+		originReport := sumReports(view.backend, statusTimeout, requests)
 		if originCounters = originReport.pools[pool]; originCounters.Deleted || originReport.complete && originCounters.Pool == "" {
 			return PoolStatus{}, protocol.CodePoolNotFound
 		}
@@ -110,17 +194,27 @@ func sumReadings(readings []reading, notBefore time.Time) (PoolStatus, protocol.
 	return makePoolStatus(sum, currentFree, complete, time.Since(notBefore)), protocol.CodeOK
 }
 
-// readSites appends one reading per site.
+// readSites returns one reading per site, in the memory of readings.
 func (view *View) readSites(readings []reading, pool string, notBefore time.Time) []reading {
+	isMapCurrent := view.backend.ReadAllShards(func(cluster *topology.Cluster) {
+		readings = readCaches(readings[:0], view.getReaders(cluster).caches, pool, notBefore)
+	})
+	for index := range readings {
+		readings[index].complete = readings[index].complete && isMapCurrent
+	}
+	return readings
+}
+
+func readCaches(readings []reading, caches []*siteCache, pool string, notBefore time.Time) []reading {
 	// The first pass starts every site's fetch, so that the waits of the second pass overlap.
 	mustWait := false
-	for _, site := range view.sites {
+	for _, site := range caches {
 		reading, updated := site.tryRead(pool, notBefore)
 		readings, mustWait = append(readings, reading), mustWait || updated != nil
 	}
 	if mustWait {
 		deadline := time.Now().Add(statusTimeout)
-		for siteIndex, site := range view.sites {
+		for siteIndex, site := range caches {
 			readings[siteIndex] = site.read(pool, notBefore, deadline)
 		}
 	}
@@ -139,9 +233,18 @@ func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool,
 	}
 	available := max(limit-allocated, 0)
 	if !complete {
+<<<<<<< HEAD
 		// The silent shards may have sold all their rights, or have freed units that the others count as allocated.
 		available = min(currentFree, limit)
 		allocated = min(allocated, limit-available)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		available = min(available, currentFree) // The silent shards may have sold all their rights.
+=======
+		available = min(available, currentFree) // The unresponsive shards may have sold all their rights.
 	}
-	return PoolStatus{Name: sum.Pool, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete}
+	return PoolStatus{
+		Name: sum.Pool, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete,
+		IsClosed: time.Now().UnixMilli() < sum.Sale.GetClosedUntilMillis(), OpensAtMillis: sum.Sale.OpensAtMillis, AttemptRate: float64(sum.AttemptRate),
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	}
 }

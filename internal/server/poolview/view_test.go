@@ -11,18 +11,24 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// readers holds the two cached ways to read the pool "show".
+// readers holds the cached ways to read the pool "show".
 var readers = map[string]func(*View) PoolStatus{
 	"status": func(view *View) PoolStatus {
 		status, _ := view.GetPool("show")
 		return status
 	},
-	"list": func(view *View) PoolStatus {
-		if pools, _ := view.ListPools(); len(pools) > 0 {
+	"list":       makePageReader(PoolFilter{}),
+	"later page": makePageReader(PoolFilter{Cursor: "show", Limit: 1}),
+	"names":      makePageReader(PoolFilter{Names: []string{"show"}}),
+}
+
+func makePageReader(filter PoolFilter) func(*View) PoolStatus {
+	return func(view *View) PoolStatus {
+		if pools := view.ListPools(filter).Pools; len(pools) > 0 {
 			return pools[0]
 		}
 		return PoolStatus{}
-	},
+	}
 }
 
 func TestCompleteReadIsAtMostOneSecondStale(t *testing.T) {
@@ -124,7 +130,7 @@ func TestOwnCreationAndDeletionAreVisibleAtOnce(t *testing.T) {
 				}
 				expectLimit(0)
 				cluster.createPool("show", 10)
-				view.RecordCreation()
+				view.RecordCreation("show")
 				expectLimit(10)
 				cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{Pool: "show", Limit: 10, Deleted: true})
 				view.RecordDeletion("show")
@@ -187,7 +193,8 @@ func TestListFollowsPages(t *testing.T) {
 			cluster.createPool(pool, 10)
 			cluster.setCounters(cluster.selectRemoteShard(pool, 1), protocol.PoolCounters{Pool: pool, Allocated: 3})
 		}
-		pools, complete := New(cluster.makeBackend(0)).ListPools()
+		page := New(cluster.makeBackend(0)).ListPools(PoolFilter{})
+		pools, complete := page.Pools, page.Complete
 		if len(pools) != poolCount || !complete {
 			t.Fatalf("got pool_count=%d complete=%t", len(pools), complete)
 		}

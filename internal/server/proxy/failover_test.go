@@ -29,10 +29,16 @@ func TestIDsLeaveDeadSiteAndReturn(t *testing.T) {
 	assertSellsIn("fra")
 	nodes[0].stopServer()
 	assertSellsIn("nyc")
+	// If nyc took over the larger limit, the two sites' calls could hold every connection.
+	limiter := proxy.proxy.callLimiter
+	for range limiter.remoteLimit {
+		_ = limiter.acquireSlot("nyc", "fra", 2)
+	}
+	proxy.sendCall("POST /v1/grants/@nyc:a/cancel", "").AssertContains(t, http.StatusServiceUnavailable, "in progress for site=nyc")
 	listener, err := net.Listen("tcp", cluster.GetNode(0).ClientAddress)
 	if err != nil {
 		t.Fatal(err)
 	}
-	serveBackend(t, &apitest.Backend{Cluster: cluster, Answer: apitest.RespondWithSuccess}, nil, listener)
+	serveBackend(t, &apitest.Backend{Cluster: cluster, Respond: apitest.RespondWithSuccess}, nil, listener)
 	assertSellsIn("fra")
 }

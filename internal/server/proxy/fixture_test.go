@@ -51,7 +51,7 @@ func startNode(t *testing.T, store *credentials.Store, respond responder) *testN
 			site.Nodes[index].ClientAddress = listener.Addr().String()
 		}
 	}
-	return serveBackend(t, &apitest.Backend{Cluster: cluster, Answer: respond}, store, listener)
+	return serveBackend(t, &apitest.Backend{Cluster: cluster, Respond: respond}, store, listener)
 }
 
 // startCluster returns one server without credentials for each node of cluster.
@@ -61,7 +61,7 @@ func startCluster(t *testing.T, cluster *topology.Cluster) (nodes []*testNode) {
 		listeners = append(listeners, apitest.Listen(t, cluster.GetNode(id)))
 	}
 	for index, id := range cluster.ListNodes() {
-		nodes = append(nodes, serveBackend(t, &apitest.Backend{Cluster: cluster, Node: id, Answer: apitest.RespondWithSuccess}, nil, listeners[index]))
+		nodes = append(nodes, serveBackend(t, &apitest.Backend{Cluster: cluster, Node: id, Respond: apitest.RespondWithSuccess}, nil, listeners[index]))
 	}
 	return nodes
 }
@@ -127,10 +127,18 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, respond responder) *fixture {
+<<<<<<< HEAD
 	return startConfiguredFixture(t, Config{}, respond)
 }
 
 func startConfiguredFixture(t *testing.T, config Config, respond responder) *fixture {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	return startFixtureWithConfig(t, Config{}, respond)
+}
+
+func startFixtureWithConfig(t *testing.T, config Config, respond responder) *fixture {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	created := apitest.CreateCredentials(t)
 	node := startNode(t, created.Store, respond)
 	config.Endpoints, config.TLS = []string{node.baseURL}, created.TLS

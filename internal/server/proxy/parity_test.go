@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"pgregory.net/rapid"
 
+	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
@@ -29,15 +30,15 @@ func respondByHash(request protocol.Request) protocol.Response {
 	if request.ID == "" && request.Operation != protocol.OperationCreatePool && request.Operation != protocol.OperationDeletePool {
 		return response
 	}
-	query := request.Query
-	request.Query, response.Report = nil, nil
-	hash := xxhash.Sum64String(fmt.Sprint(request, query))
+	query, cart := request.Query, request.Cart
+	request.Query, request.Cart, response.Report = nil, nil, nil
+	hash := xxhash.Sum64String(fmt.Sprint(request, query, cart))
 	// The proxy retries these two until its timeout.
 	if code := protocol.Code(hash >> 8 % uint64(2*protocol.CodeTimeout)); code > protocol.CodeOK && code <= protocol.CodeTimeout &&
 		code != protocol.CodeHomeUnreachable && code != protocol.CodeTimeout {
 		response.Code = code
 	}
-	response.Replayed, response.Released = hash&1 == 0, int64(hash>>32)
+	response.Replayed, response.Released, response.GrantState = hash&1 == 0, int64(hash>>32), protocol.State(hash>>1&3)
 	return response
 }
 
@@ -49,9 +50,11 @@ var (
 	parityIntegers = rapid.OneOf(rapid.StringMatching(`[1-9][0-9]{0,2}`), rapid.SampledFrom([]string{"1", "2", "9007199254740991", "0", "-1", "1.5", "null", `"1"`}))
 	// parityFields lists the body members of each route and of each batch operation.
 	parityFields = map[string][]string{
-		"/v1/grants": {"id", "pool", "quantity", "ttl_ms"}, "/v1/grants/{id}/releases": {"id", "quantity"}, "/v1/ids": {"pool", "count"},
-		"/v1/pools/{pool}": {"limit"}, "/v1/pools/{pool}/adjustments": {"id", "delta"},
-		"grant": {"id", "pool", "quantity", "ttl_ms"}, "release": {"grant_id", "id", "quantity"}, "confirm": {"grant_id"}, "cancel": {"grant_id"}, "get": {"grant_id"},
+		"/v1/grants": {"id", "pool", "quantity", "ttl_ms"}, "/v1/grants/{id}/releases": {"id", "pool", "quantity"}, "/v1/ids": {"pool", "count"},
+		"/v1/pools/{pool}": {"limit"}, "/v1/pools/{pool}/open": {"id"}, "/v1/pools/{pool}/close": {"id"}, "/v1/pools/{pool}/adjustments": {"id", "delta"},
+		"grant": {"id", "pool", "quantity", "ttl_ms"}, "release": {"grant_id", "id", "pool", "quantity"}, "confirm": {"grant_id"}, "get": {"grant_id"},
+		"cancel": {"grant_id", "if_state"}, "extend": {"grant_id", "id", "ttl_ms"},
+		"/v1/grants/{id}/cancel": {"if_state"}, "/v1/grants/{id}/extensions": {"id", "ttl_ms"},
 	}
 	randomIDPattern = regexp.MustCompile(`"@fra/[01]:[A-Z2-7]{26}"`)
 )
@@ -59,11 +62,17 @@ var (
 func drawRareEvent(t *rapid.T, label string) bool { return rapid.IntRange(0, 15).Draw(t, label) == 7 }
 
 func drawObject(t *rapid.T, fieldNames []string, members ...string) string {
+	if slices.Equal(fieldNames, parityFields["grant"]) && rapid.Bool().Draw(t, "isCart") {
+		items := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) string { return drawObject(t, []string{"pool", "quantity"}) }), 0, 3).Draw(t, "items")
+		fieldNames, members = []string{"id", "ttl_ms"}, append(members, `"items":[`+strings.Join(items, ",")+"]")
+	}
 	for _, name := range fieldNames {
 		value := parityIntegers.Draw(t, name)
 		if name == "id" || name == "pool" || name == "grant_id" {
 			quoted, _ := jsontext.AppendQuote(nil, parityNames.Draw(t, name)) // The names are valid UTF-8.
 			value = string(quoted)
+		} else if name == "if_state" && !drawRareEvent(t, "isNumber") {
+			value = `"held"`
 		}
 		if !drawRareEvent(t, "isAbsent") {
 			members = append(members, fmt.Sprintf("%q:\n%s", name, value))
@@ -75,7 +84,7 @@ func drawObject(t *rapid.T, fieldNames []string, members ...string) string {
 	return "{" + strings.Join(members, ",") + "}"
 }
 
-func drawBody(t *rapid.T, route httpapi.RelayedRoute) string {
+func drawBody(t *rapid.T, route httpapi.Route) string {
 	switch {
 	case !route.HasBody && !drawRareEvent(t, "hasUnexpectedBody"):
 		return ""
@@ -89,14 +98,14 @@ func drawBody(t *rapid.T, route httpapi.RelayedRoute) string {
 	return `{"requests":[` + strings.Join(items, ",") + "]}"
 }
 
-func drawTarget(t *rapid.T, route httpapi.RelayedRoute) string {
+func drawTarget(t *rapid.T, route httpapi.Route) string {
 	target, rest, _ := strings.Cut(route.Pattern, "{")
 	query := url.Values{}
 	if parameterName, suffix, found := strings.Cut(rest, "}"); found {
 		name := parityNames.Draw(t, parameterName)
 		if drawRareEvent(t, "isNameInQuery") {
 			query.Set(map[string]string{"id": "grant_id", "pool": "pool_name"}[parameterName], name)
-			name = protocol.NamePlaceholder
+			name = pathname.Placeholder
 		}
 		target += url.PathEscape(name) + suffix
 	}
@@ -125,7 +134,7 @@ type parityCall struct {
 	isForbidden       bool
 }
 
-func (fixture *fixture) drawCall(t *rapid.T, route httpapi.RelayedRoute) parityCall {
+func (fixture *fixture) drawCall(t *rapid.T, route httpapi.Route) parityCall {
 	role := rapid.SampledFrom([]credentials.Role{credentials.RoleAdmin, route.Role, credentials.RoleSell, credentials.RoleRead}).Draw(t, "role")
 	call := parityCall{route.Method + " " + drawTarget(t, route), drawBody(t, route), []string{fixture.formatAuthorization(role)}, role < route.Role}
 	if drawRareEvent(t, "hasInvalidToken") {
@@ -158,7 +167,10 @@ func TestProxyRespondsLikeNode(t *testing.T) {
 		_ = seed.Set("1")
 	}
 	fixture := startFixture(t, respondByHash)
-	for _, route := range httpapi.ListRelayedRoutes() {
+	for _, route := range httpapi.ListRoutes() {
+		if selectRelayHandler(&route) == nil {
+			continue
+		}
 		calls := rapid.Custom(func(t *rapid.T) parityCall { return fixture.drawCall(t, route) })
 		t.Run(route.Method+route.Pattern, rapid.MakeCheck(func(t *rapid.T) { fixture.compareResponses(t, calls.Draw(t, "call")) }))
 		// Most drawn calls are invalid, so a small number of checks may include no success.

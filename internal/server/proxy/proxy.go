@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
 
@@ -29,7 +30,12 @@ type Config struct {
 	// AllowedHosts are the names with dots that a Host header may hold.
 	AllowedHosts []string
 
+<<<<<<< HEAD
 	// itemTimeout replaces callTimeout for grant calls in tests.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// itemTimeout replaces timing.ProxyCallTimeout for grant calls in tests.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	itemTimeout time.Duration
 }
 
@@ -37,7 +43,7 @@ type Config struct {
 type Proxy struct {
 	endpoints   []string
 	logger      *slog.Logger
-	relay       *httpapi.Relay
+	relay       *relay
 	monitor     *http.ServeMux
 	connections *client.ConnectionPool
 	upstreams   *upstreamSet
@@ -55,6 +61,8 @@ type Proxy struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	background  sync.WaitGroup
+
+	itemTimeout time.Duration
 }
 
 // New returns a proxy that is not yet listening. The caller must call Shutdown.
@@ -68,10 +76,11 @@ func New(config Config) *Proxy {
 	proxy.monitor.Handle("/metrics", promhttp.HandlerFor(proxy.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}))
 	proxy.monitor.Handle("/healthz", httpapi.MakeHealthHandler(func() error { return nil }))
 	proxy.monitor.Handle("/readyz", httpapi.MakeHealthHandler(proxy.readiness.getError))
-	proxy.relay = httpapi.NewRelay(httpapi.RelayConfig{
+	proxy.relay = newRelay(relayConfig{
 		AcquireUpstream: proxy.acquireUpstream, ObserveResponse: proxy.metrics.observeResponse,
 		Monitor: proxy.monitor, Registry: proxy.metrics.registry, AllowedHosts: config.AllowedHosts, Logger: config.Logger,
 	})
+	proxy.itemTimeout = cmp.Or(config.itemTimeout, timing.ProxyCallTimeout)
 	connectionLimit := proxy.relay.GetConnectionLimit()
 	proxy.batchLimiter, proxy.callLimiter = newSiteLimiter(maxBatchItems, maxBatchItems), newSiteLimiter(connectionLimit/2, connectionLimit/4)
 	proxy.runPeriodically(readinessInterval, func() {
@@ -104,7 +113,7 @@ func (proxy *Proxy) logIDSite() {
 	}
 }
 
-func (proxy *Proxy) acquireUpstream(token []byte) (httpapi.Upstream, error) {
+func (proxy *Proxy) acquireUpstream(token []byte) (*upstream, error) {
 	acquired, err := proxy.upstreams.acquireUpstream(token)
 	if err != nil {
 		proxy.recordResult("connect", "", err)
@@ -120,7 +129,9 @@ func (proxy *Proxy) SetTLS(config *tls.Config) { proxy.connections.SetTLS(config
 func (proxy *Proxy) GetMonitorHandler() http.Handler { return proxy.monitor }
 
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil.
-func (proxy *Proxy) Serve(listener net.Listener) error { return proxy.relay.Serve(listener) }
+func (proxy *Proxy) Serve(listener net.Listener) error {
+	return proxy.relay.ServePlaintext(listener, proxy.logger)
+}
 
 // MarkStopping makes /readyz fail. Calls are served until Shutdown.
 func (proxy *Proxy) MarkStopping() { proxy.readiness.isStopping.Store(true) }

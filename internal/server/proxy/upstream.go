@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -16,15 +17,24 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
-// callTimeout exceeds a node's own timeout, whose response names the cause better.
-const callTimeout = 5 * time.Second
+const (
+	maxIDsResponseSize = 64 << 10
+)
 
+<<<<<<< HEAD
 const maxIDsResponseSize = 64 << 10
 
 // upstream implements httpapi.Upstream with the Go client of one token.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// upstream implements httpapi.Upstream with the Go client of one token.
+=======
+// upstream sends calls to the cluster with the Go client of one token. It is safe for concurrent use.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 type upstream struct {
 	proxy *Proxy
 	token string
@@ -59,7 +69,7 @@ func (upstream *upstream) ensureVerified() error {
 
 // verifyToken uses the proxy's shared connections, so an invalid token causes no handshake.
 func (upstream *upstream) verifyToken() error {
-	ctx, cancel := context.WithTimeout(upstream.lifetime, callTimeout)
+	ctx, cancel := context.WithTimeout(upstream.lifetime, timing.ProxyCallTimeout)
 	defer cancel()
 	connected, err := upstream.ensureClient(ctx)
 	if err != nil {
@@ -71,7 +81,16 @@ func (upstream *upstream) verifyToken() error {
 		return err
 	}
 	defer response.Body.Close()
+<<<<<<< HEAD
 	if err = checkIDsResponse(response); err != nil && !errors.Is(err, client.ErrForbidden) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	if response.StatusCode == http.StatusUnauthorized {
+		refusal := &client.Error{}
+		return cmp.Or[error](json.UnmarshalRead(response.Body, refusal), refusal)
+=======
+	err = checkIDsResponse(response)
+	if err != nil && !errors.Is(err, client.ErrForbidden) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		return err
 	}
 	if upstream.canSell.Store(err == nil); err == nil {
@@ -110,7 +129,13 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 	}
 	connected, err := client.Connect(ctx, client.Config{
 		Endpoints: extendEndpoints(proxy.endpoints, proxy.upstreams.listSiteURLs(), learnedEndpointCount),
+<<<<<<< HEAD
 		Token:     token, Connections: proxy.connections, ReturnOverload: true,
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		Token:     upstream.token, Connections: proxy.connections, ReturnOverload: true,
+=======
+		Token:     upstream.token, Connections: proxy.connections, DialStream: dialRawSocket, ReturnOverload: true,
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	})
 	if err != nil {
 		return nil, err
@@ -121,6 +146,15 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 	return connected, nil
 }
 
+func dialRawSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := (&net.Dialer{}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return rawio.NewConn(socket.(*net.TCPConn)), nil
+}
+
+// CanSell reports whether the token has the role sell, or a higher one.
 func (upstream *upstream) CanSell() bool { return upstream.canSell.Load() }
 
 func (upstream *upstream) NewID(pool string) string {
@@ -129,6 +163,7 @@ func (upstream *upstream) NewID(pool string) string {
 	return id
 }
 
+<<<<<<< HEAD
 // makeID also updates Proxy.idSite.
 func (upstream *upstream) makeID(pool string) (id, site string) {
 	connected := upstream.client.Load()
@@ -150,6 +185,12 @@ func (upstream *upstream) acquireSlot(limiter *siteLimiter, site string) error {
 }
 
 func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, error) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, error) {
+=======
+// AdmitItem does not block. Unless it fails, the caller must call the sender once.
+func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	proxy, connected := upstream.proxy, upstream.client.Load()
 	limiter := proxy.callLimiter
 	if item.IsInBatch {
@@ -157,7 +198,13 @@ func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, erro
 	}
 	site, err := connected.GetHomeSite(item.GrantID)
 	if err == nil {
+<<<<<<< HEAD
 		err = upstream.acquireSlot(limiter, site)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		err = limiter.acquireSlot(site, proxy.idSite.Load().(string), connected.GetSiteCount())
+=======
+		err = limiter.acquireSlot(site, connected.GetPreferredSite(), connected.GetSiteCount())
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	if err != nil {
 		proxy.recordResult(item.Operation, site, err)
@@ -169,7 +216,7 @@ func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, erro
 	}, nil
 }
 
-func (upstream *upstream) sendItem(item httpapi.Item, site string) (httpapi.Result, error) {
+func (upstream *upstream) sendItem(item streamItem, site string) (httpapi.Result, error) {
 	inProgress := upstream.proxy.metrics.callsInProgress.WithLabelValues(site)
 	inProgress.Inc()
 	defer inProgress.Dec()
@@ -183,9 +230,10 @@ func (upstream *upstream) sendItem(item httpapi.Item, site string) (httpapi.Resu
 	if response.Status == 0 {
 		return httpapi.Result{}, convertClientError(err)
 	}
-	return httpapi.Result{Status: response.Status, Replayed: response.Replayed, Body: response.Body}, nil
+	return httpapi.Result{Status: response.Status, Replayed: response.Replayed, GrantState: string(response.GrantState), Body: response.Body}, nil
 }
 
+// SendRequest returns a node's response of any status, or else an error. target is the path and query.
 func (upstream *upstream) SendRequest(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
 	response, err := upstream.client.Load().SendRequest(ctx, method, target, header, body)
 	failure := err
@@ -204,7 +252,7 @@ func (upstream *upstream) SendRequest(ctx context.Context, method, target string
 // convertClientError marks the errors whose problem the caller gets unchanged.
 func convertClientError(err error) error {
 	if cause, isProblem := errors.AsType[*client.Error](err); isProblem {
-		return &httpapi.RelayError{Code: cause.Code, Reason: cause.Reason, Detail: cause.Detail}
+		return &relayError{Code: cause.Code, Reason: cause.Reason, Detail: cause.Detail}
 	}
 	return err
 }

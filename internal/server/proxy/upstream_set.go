@@ -114,6 +114,7 @@ func (upstream *upstream) removeFromSet() {
 	}
 }
 
+// ReleaseReference is called once, when the response has ended or its connection has failed.
 func (upstream *upstream) ReleaseReference() {
 	set := upstream.proxy.upstreams
 	set.mutex.Lock()

@@ -126,6 +126,7 @@ func TestUnavailableNodeVerifiesNoToken(t *testing.T) {
 		t.Errorf("got connectCount=%d, expected 1", count)
 	}
 }
+<<<<<<< HEAD
 
 func TestTokenWithSurroundingSpaceIsRefusedAsAtANode(t *testing.T) {
 	fixture := startFixture(t, apitest.RespondWithSuccess)
@@ -153,3 +154,6 @@ func TestFirstSiteRegainsItsLimitWithoutANewID(t *testing.T) {
 	}
 	apitest.WaitUntil(t, "site=fra has the limit of a local site", func() bool { return countSlots("nyc") == countSlots("fra") })
 }
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)

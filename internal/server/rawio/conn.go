@@ -102,11 +102,11 @@ func (conn *Conn) HasPeerClosed() (hasClosed bool) {
 	return hasClosed
 }
 
-// GetSilence returns the time since the kernel last received data, or since the connection opened. It is 0
+// GetIdleTime returns the time since the kernel last received data, or since the connection opened. It is 0
 // on systems other than Linux.
-func (conn *Conn) GetSilence() (silence time.Duration) {
-	_ = conn.raw.Control(func(descriptor uintptr) { silence = getSilence(descriptor) }) // Fails only if this end is closed.
-	return silence
+func (conn *Conn) GetIdleTime() (idleTime time.Duration) {
+	_ = conn.raw.Control(func(descriptor uintptr) { idleTime = getIdleTime(descriptor) }) // Fails only if this end is closed.
+	return idleTime
 }
 
 // SetResetOnClose selects whether Close, or the end of the process, resets the connection and discards unsent data.

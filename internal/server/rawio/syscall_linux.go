@@ -10,7 +10,7 @@ import (
 
 const peerClosedEvent = unix.POLLRDHUP
 
-func getSilence(descriptor uintptr) time.Duration {
+func getIdleTime(descriptor uintptr) time.Duration {
 	info, _ := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO) // A failure leaves it zeroed.
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }

@@ -11,7 +11,7 @@ import (
 
 const peerClosedEvent = unix.POLLHUP
 
-func getSilence(uintptr) time.Duration { return 0 }
+func getIdleTime(uintptr) time.Duration { return 0 }
 
 func isBacklogFull(uintptr) bool { return false }
 

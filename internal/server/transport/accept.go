@@ -74,7 +74,7 @@ func (transport *Transport) admitConnection(ctx context.Context, conn net.Conn) 
 	}
 	var source *peer
 	err = connection.runHandshake(ctx, func() (err error) {
-		source, err = transport.answerHandshake(connection)
+		source, err = transport.acceptHandshake(connection)
 		return err
 	})
 	if err == nil {

@@ -14,15 +14,22 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
+<<<<<<< HEAD
 // protocolVersion covers the handshake, the frames and the payloads inside them.
 const protocolVersion = 7
 
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// protocolVersion covers the handshake, the frames and the payloads inside them.
+const protocolVersion = 4
+
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 var protocolMagic = [4]byte{'E', 'S', 'C', 'P'}
 
-// hello is the first message in each direction, after the TLS handshake if there is one.
+// hello is the first message in each direction, after the TLS handshake if there is one. Its layout is the same in all versions.
 type hello struct {
 	Magic       [4]byte
-	Version     uint32
+	Versions    versionOffer
 	ClusterHash uint64
 	// LayoutHash covers what id routing depends on. Nodes that disagree on it could decide one id twice.
 	LayoutHash  uint64
@@ -102,7 +109,7 @@ func (transport *Transport) initiateHandshake(connection *connection, peerID top
 		return err
 	}
 	if received.Source != peerID {
-		return fmt.Errorf("node id=%#x answered, expected id=%#x", received.Source, peerID)
+		return fmt.Errorf("node id=%#x responded, expected id=%#x", received.Source, peerID)
 	}
 	return connection.exchangeSourceAddresses(connection.socket.tcp.LocalAddr())
 }
@@ -118,8 +125,8 @@ func (connection *connection) exchangeSourceAddresses(source net.Addr) error {
 	return err
 }
 
-// answerHandshake is the acceptor's side. It returns the authenticated peer.
-func (transport *Transport) answerHandshake(connection *connection) (*peer, error) {
+// acceptHandshake is the acceptor's side. It returns the authenticated peer.
+func (transport *Transport) acceptHandshake(connection *connection) (*peer, error) {
 	if transport.credentials != nil {
 		connection.stream = tls.Server(connection.link, transport.credentials.GetPeerConfig(""))
 	}
@@ -127,7 +134,7 @@ func (transport *Transport) answerHandshake(connection *connection) (*peer, erro
 	if err := binary.Read(connection.stream, binary.LittleEndian, &received); err != nil {
 		return nil, err
 	}
-	// Answering before checking lets the dialler log the cause of a mismatch too.
+	// Responding before checking lets the dialler log the cause of a mismatch too.
 	if err := errors.Join(transport.writeHello(connection, received.Source), transport.checkHello(received)); err != nil {
 		return nil, err
 	}
@@ -147,40 +154,36 @@ func (transport *Transport) answerHandshake(connection *connection) (*peer, erro
 
 func (transport *Transport) writeHello(connection *connection, destination topology.NodeID) error {
 	message := transport.hello
-	message.Destination = destination
+	message.Destination, message.Versions = destination, transport.makeVersionOffer()
+	message.LayoutHash = transport.hashLayout(destination)
 	return binary.Write(connection.stream, binary.LittleEndian, message)
 }
 
 func (transport *Transport) checkHello(received hello) error {
+	versionErr := transport.makeVersionOffer().checkPeer(received.Versions)
 	switch expected := transport.hello; {
 	case received.Magic != expected.Magic:
 		return fmt.Errorf("magic=%q is not the peer protocol, or only one side uses TLS", received.Magic[:])
-	case received.Version != expected.Version:
-		return fmt.Errorf("the peer speaks version=%d, expected version=%d", received.Version, expected.Version)
+	case versionErr != nil:
+		return versionErr
 	case received.ClusterHash != expected.ClusterHash:
 		return errors.New("the peer has another cluster_id")
-	case received.LayoutHash != expected.LayoutHash:
-		return errors.New("the peer's configuration has other sites, shards, brokers, founding hosts or replicas")
+	case received.LayoutHash != transport.hashLayout(received.Source):
+		return errors.New("the peer's configuration has other sites, shards, brokers, initial hosts or replicas")
 	case received.Destination != transport.node:
 		return fmt.Errorf("the peer addressed node id=%#x, but this is id=%#x", received.Destination, transport.node)
 	}
 	return nil
 }
 
+func (transport *Transport) hashLayout(peer topology.NodeID) uint64 {
+	return transport.layout.Load().cluster.HashLayout(transport.node.GetSiteIndex(), peer.GetSiteIndex())
+}
+
 func buildHello(cluster *topology.Cluster, node topology.NodeID) hello {
-	layout := xxhash.New()
-	fmt.Fprint(layout, cluster.ReplicaCount)
-	for _, site := range cluster.Sites {
-		fmt.Fprintf(layout, "\n%q %d", site.Name, site.GetBrokerCount())
-		for _, founder := range site.Nodes[:site.ShardCount] {
-			fmt.Fprintf(layout, " %q", founder.Host)
-		}
-	}
 	return hello{
 		Magic:       protocolMagic,
-		Version:     protocolVersion,
 		ClusterHash: xxhash.Sum64String(cluster.ID),
-		LayoutHash:  layout.Sum64(),
 		Source:      node,
 	}
 }

@@ -114,7 +114,7 @@ func (peer *peer) connectSocket(isRetry bool) connectResult {
 }
 
 func (peer *peer) acquireDialPermit(isRetry bool) bool {
-	if peer.site.silentPeerCount.Load() >= suspicionThreshold {
+	if peer.site.unresponsivePeerCount.Load() >= suspicionThreshold {
 		return peer.site.dialLimiter.Allow()
 	}
 	return !isRetry || peer.transport.redialLimiter.Allow()
@@ -135,7 +135,7 @@ func (peer *peer) attemptConnect(ctx context.Context, results chan<- connectResu
 		return
 	}
 	if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
-		// The peer's kernel answered, so the link works even if the process is paused or dead.
+		// The peer's kernel responded, so the link works even if the process is paused or dead.
 		peer.site.confirmLink()
 	}
 	select {

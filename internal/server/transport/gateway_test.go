@@ -15,19 +15,19 @@ func newLargeNetwork(t *testing.T, siteCount int) *testNetwork {
 	return newTestNetwork(t, networkOptions{siteCount: siteCount, nodesPerSite: largeSiteSize, roundTrip: testRoundTrip})
 }
 
-// requestFromSite sends a request to every node of site 1 at once, and returns the number answered.
-func (network *testNetwork) requestFromSite(from topology.NodeID, timeout time.Duration) (answeredCount int) {
+// requestFromSite sends a request to every node of site 1 at once, and returns the number of responses.
+func (network *testNetwork) requestFromSite(from topology.NodeID, timeout time.Duration) (responseCount int) {
 	var requests sync.WaitGroup
-	answers := make(chan struct{}, largeSiteSize)
+	responses := make(chan struct{}, largeSiteSize)
 	for index := range largeSiteSize {
 		requests.Go(func() {
-			if _, isAnswered := network.tryRequest(from, topology.MakeNodeID(1, index), timeout); isAnswered {
-				answers <- struct{}{}
+			if _, hasResponse := network.tryRequest(from, topology.MakeNodeID(1, index), timeout); hasResponse {
+				responses <- struct{}{}
 			}
 		})
 	}
 	requests.Wait()
-	return len(answers)
+	return len(responses)
 }
 
 func (network *testNetwork) countConnections(from topology.NodeID, siteIndex int) (connectionCount int) {
@@ -41,24 +41,24 @@ func (network *testNetwork) countConnections(from topology.NodeID, siteIndex int
 
 func TestHealNeedsFewConnections(t *testing.T) {
 	network := newLargeNetwork(t, 2).startAllNodes()
-	requireAllAnswers := func(stage string) {
-		answeredCount := network.requestFromSite(localNode, healLimit)
+	requireAllResponses := func(stage string) {
+		responseCount := network.requestFromSite(localNode, healLimit)
 		// The other site dials this node too, and a cut adds the few peers that were being dialled.
 		const limit = 2*gatewaysPerSite - 1 + int(demandLifetime/extraGatewayInterval) + 1 + bypassBurst
-		if connectionCount := network.countConnections(localNode, 1); answeredCount != largeSiteSize || connectionCount > limit {
-			t.Errorf("%s: answeredCount=%d and connectionCount=%d, expected %d and at most %d", stage, answeredCount, connectionCount, largeSiteSize, limit)
+		if connectionCount := network.countConnections(localNode, 1); responseCount != largeSiteSize || connectionCount > limit {
+			t.Errorf("%s: responseCount=%d and connectionCount=%d, expected %d and at most %d", stage, responseCount, connectionCount, largeSiteSize, limit)
 		}
 	}
-	requireAllAnswers("at the start")
+	requireAllResponses("at the start")
 	network.cutLink(0, 1)
-	if answeredCount := network.requestFromSite(localNode, 4*time.Second); answeredCount != 0 {
-		t.Fatalf("answeredCount=%d during the cut", answeredCount)
+	if responseCount := network.requestFromSite(localNode, 4*time.Second); responseCount != 0 {
+		t.Fatalf("responseCount=%d during the cut", responseCount)
 	}
 	network.links.HealAll()
-	requireAllAnswers("after the heal")
+	requireAllResponses("after the heal")
 }
 
-func TestSilentGatewayIsBypassed(t *testing.T) {
+func TestUnresponsiveGatewayIsBypassed(t *testing.T) {
 	network := newLargeNetwork(t, 2).startAllNodes()
 	destination := remoteNode + largeSiteSize/2
 	network.requireResponse(localNode, destination, testTimeout)
@@ -90,7 +90,7 @@ func TestSlowGatewayIsAvoided(t *testing.T) {
 
 	local := network.nodes[localNode]
 	local.getPeer(remoteNode + 1).slowUntil.Store(0) // A busy machine may have delayed its frames too.
-	if gateway := local.selectGateway(local.getNow(), local.sites[1]); gateway.id != remoteNode+1 {
+	if gateway := local.selectGateway(local.getNow(), local.layout.Load().sites[1]); gateway.id != remoteNode+1 {
 		t.Errorf("gateway=%#x, expected the second one", gateway.id)
 	}
 }
@@ -115,8 +115,8 @@ func TestFailedLinkIsRelayedToEveryNode(t *testing.T) {
 	network := newLargeNetwork(t, 3).startAllNodes()
 	network.requestFromSite(localNode, testTimeout)
 	network.cutLink(0, 1)
-	if answeredCount := network.requestFromSite(localNode, healLimit); answeredCount != largeSiteSize {
-		t.Errorf("answeredCount=%d, expected %d", answeredCount, largeSiteSize)
+	if responseCount := network.requestFromSite(localNode, healLimit); responseCount != largeSiteSize {
+		t.Errorf("responseCount=%d, expected %d", responseCount, largeSiteSize)
 	}
 }
 

@@ -9,18 +9,18 @@ import (
 
 // Every frame is acknowledged by the next frame in the other direction, or by an empty one if there
 // is none within two ticks. A frame that carries an acknowledgement needs none, so a request and its
-// response cost no extra frame. If the response is lost, the requester sees the silence.
+// response cost no extra frame. If the response is lost, the requester times out.
 const (
 	tickInterval = 50 * time.Millisecond
 	// freshEchoLifetime covers a delayed acknowledgement, and ends well before a cut is detected.
 	freshEchoLifetime = 3 * tickInterval
-	// silenceAllowance is added to the round trip before a peer counts as silent. Traffic then
+	// responseAllowance is added to the round trip before a peer counts as unresponsive. Traffic then
 	// takes another path.
-	silenceAllowance = 250 * time.Millisecond
+	responseAllowance = 250 * time.Millisecond
 	// A gateway that adds slowAllowance to one round trip is avoided for slowHoldTime, unless the other is slow too.
 	slowAllowance = 75 * time.Millisecond
 	slowHoldTime  = 30 * time.Second
-	// redialDelay and disconnectDelay count from the silence timeout. A silent connection stays in
+	// redialDelay and disconnectDelay count from the response timeout. An unresponsive connection stays in
 	// use until it is replaced or disconnected, because a peer that is short of CPU looks the same.
 	redialDelay     = 250 * time.Millisecond
 	disconnectDelay = 2 * time.Second
@@ -36,11 +36,11 @@ const (
 	assumedRoundTrip = 100 * time.Millisecond
 )
 
-// liveness is the part of a peer that detects silence. The peer's mutex guards it.
+// liveness is the part of a peer that detects missing responses. The peer's mutex guards it.
 type liveness struct {
 	isAwaitingAck bool
-	// silence is counted in ticks, not read from the clock, so a local pause does not add to it.
-	silence time.Duration
+	// responseWait is counted in ticks, not read from the clock, so a local pause does not add to it.
+	responseWait time.Duration
 
 	owesAck, isAckDue bool
 	freshEchoDeadline time.Duration
@@ -75,9 +75,9 @@ func (peer *peer) stampHeader(now time.Duration, header *frameHeader) {
 func (peer *peer) beginDelivery(now time.Duration, source *connection, header frameHeader) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.needsTick.Store(true)
+	peer.requestTick()
 	peer.deliveryCount.Add(1)
-	peer.clearSilence()
+	peer.markResponsive()
 	peer.clockOffset = header.timestamp - toTimestamp(now)
 	peer.freshEchoDeadline = now + freshEchoLifetime
 	peer.owesAck = peer.owesAck || header.flags&flagAck == 0
@@ -92,20 +92,20 @@ func (peer *peer) beginDelivery(now time.Duration, source *connection, header fr
 	}
 }
 
-// recordProgress keeps both ends from mistaking the transfer of a large frame for silence.
+// recordProgress keeps both ends from mistaking the transfer of a large frame for an unresponsive peer.
 func (peer *peer) recordProgress() {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.needsTick.Store(true)
-	peer.clearSilence()
+	peer.requestTick()
+	peer.markResponsive()
 	peer.owesAck = true
 }
 
-// clearSilence requires the mutex.
-func (peer *peer) clearSilence() {
-	peer.isAwaitingAck, peer.silence = false, 0
-	if peer.isSilent.Load() {
-		peer.isSilent.Store(false)
+// markResponsive requires the mutex.
+func (peer *peer) markResponsive() {
+	peer.isAwaitingAck, peer.responseWait = false, 0
+	if peer.isUnresponsive.Load() {
+		peer.isUnresponsive.Store(false)
 		if peer.wasConnected.Load() && peer.allowAbsenceLog() {
 			peer.transport.logger.Info("peer answers again", "peer", peer.getName())
 		}
@@ -128,15 +128,16 @@ func (peer *peer) recordRoundTrip(now, sample time.Duration) {
 	peer.site.roundTrip.Store(int64(sample))
 }
 
-// getSilenceTimeout requires the mutex.
-func (peer *peer) getSilenceTimeout() time.Duration {
+// getResponseTimeout requires the mutex.
+func (peer *peer) getResponseTimeout() time.Duration {
 	roundTrip := cmp.Or(peer.roundTrip, time.Duration(peer.site.roundTrip.Load()))
 	if peer.current == nil && peer.isHandshaking {
 		roundTrip *= handshakeRoundTrips
 	}
-	return silenceAllowance + roundTrip
+	return responseAllowance + roundTrip
 }
 
+<<<<<<< HEAD
 // needsRedial requires the mutex and a current connection.
 func (peer *peer) needsRedial() bool {
 	if !peer.current.hasIntermediary {
@@ -144,6 +145,17 @@ func (peer *peer) needsRedial() bool {
 	}
 	nodeCount := len(peer.transport.layout.Load().peers[peer.site.index])
 	return peer.hasConnectionFailed(redialDelay, min(slowPeerDelay, time.Duration(nodeCount)*redialDelayPerNode))
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// hasConnectionFailed reports whether the current connection is still silent delay after its timeout. It requires the mutex.
+func (peer *peer) hasConnectionFailed(delay time.Duration) bool {
+	excess := peer.silence - peer.getSilenceTimeout() - delay
+	return excess > slowPeerDelay || excess > 0 && (peer.isEmulated() || !peer.current.socket.isAcknowledged())
+=======
+// hasConnectionFailed reports whether the current connection is still unresponsive delay after its timeout. It requires the mutex.
+func (peer *peer) hasConnectionFailed(delay time.Duration) bool {
+	excess := peer.responseWait - peer.getResponseTimeout() - delay
+	return excess > slowPeerDelay || excess > 0 && (peer.isEmulated() || !peer.current.socket.isAcknowledged())
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // hasConnectionFailed reports whether the current connection is still silent delay after its timeout, and for
@@ -167,7 +179,7 @@ func (peer *peer) advanceTimers(now time.Duration) {
 		// Back-pressure stops the reader, which is not a failure of the link for either end.
 		peer.owesAck = true
 	} else if peer.isAwaitingAck {
-		peer.advanceSilence()
+		peer.advanceResponseWait()
 	}
 	if peer.current == nil {
 		peer.owesAck = false
@@ -179,21 +191,43 @@ func (peer *peer) advanceTimers(now time.Duration) {
 	peer.expirePendingFrames(now)
 	peer.startDialling(now)
 
-	isUndecided := peer.isAwaitingAck && (peer.current != nil || !peer.isSilent.Load())
-	peer.needsTick.Store(isDelivering || isUndecided || peer.owesAck || len(peer.pending) > 0)
+	isUndecided := peer.isAwaitingAck && (peer.current != nil || !peer.isUnresponsive.Load())
+	if isDelivering || isUndecided || peer.owesAck || len(peer.pending) > 0 {
+		peer.requestTick()
+	}
 }
 
+<<<<<<< HEAD
 // advanceSilence requires the mutex.
 func (peer *peer) advanceSilence() {
 	peer.silence += tickInterval
 	timeout := peer.getSilenceTimeout()
 	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay, slowPeerDelay) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// advanceSilence requires the mutex.
+func (peer *peer) advanceSilence() {
+	peer.silence += tickInterval
+	timeout := peer.getSilenceTimeout()
+	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay) {
+=======
+func (peer *peer) requestTick() {
+	if !peer.needsTick.Swap(true) {
+		peer.transport.tickRequests.Signal()
+	}
+}
+
+// advanceResponseWait requires the mutex.
+func (peer *peer) advanceResponseWait() {
+	peer.responseWait += tickInterval
+	timeout := peer.getResponseTimeout()
+	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		peer.closeConnections((*connection).discardAndClose)
 	}
-	if peer.silence <= timeout || peer.isSilent.Swap(true) {
+	if peer.responseWait <= timeout || peer.isUnresponsive.Swap(true) {
 		return
 	}
-	peer.site.silentPeerCount.Add(1)
+	peer.site.unresponsivePeerCount.Add(1)
 	if peer.allowAbsenceLog() {
 		peer.transport.logger.Info("peer is silent", "peer", peer.getName(), "timeout", timeout)
 	}
@@ -207,5 +241,11 @@ func (peer *peer) getStatus(now time.Duration) (status protocol.LinkStatus, isKn
 	isDirect := peer.hasWorkingConnection() && !isOutgoingCut
 	isRelayed := !isDirect && (now < peer.forwardedUntil || int64(now) < peer.site.relayedUntil.Load())
 	status = protocol.LinkStatus{Peer: peer.id, Reachable: isDirect || isRelayed, Relayed: isRelayed, RoundTrip: peer.roundTrip}
+<<<<<<< HEAD
 	return status, peer.hasWorkingConnection() || ((peer.isSilent.Load() || isOutgoingCut) && now < peer.demandDeadline)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	return status, isDirect || (peer.isSilent.Load() && now < peer.demandDeadline)
+=======
+	return status, isDirect || (peer.isUnresponsive.Load() && now < peer.demandDeadline)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/transport/emulation"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
@@ -101,7 +102,7 @@ func (network *testNetwork) openCredentials(id topology.NodeID) *credentials.Sto
 	return store
 }
 
-// startNode starts a node that answers each request, unless an override replaces Receive.
+// startNode starts a node that responds to each request, unless an override replaces Receive.
 func (network *testNetwork) startNode(id topology.NodeID, overrides ...func(*Config)) *Transport {
 	var self atomic.Pointer[Transport]
 	nodeConfig := Config{
@@ -120,6 +121,7 @@ func (network *testNetwork) startNode(id topology.NodeID, overrides ...func(*Con
 				}
 			}
 		},
+		GetClusterVersion: func() protocol.Version { return protocol.SupportedVersions.Max },
 	}
 	for _, override := range overrides {
 		override(&nodeConfig)
@@ -141,7 +143,7 @@ func (network *testNetwork) startAllNodes() *testNetwork {
 }
 
 // tryRequest retransmits a request, as the layers above do, and returns the time to its response.
-func (network *testNetwork) tryRequest(from, to topology.NodeID, timeout time.Duration) (elapsed time.Duration, isAnswered bool) {
+func (network *testNetwork) tryRequest(from, to topology.NodeID, timeout time.Duration) (elapsed time.Duration, hasResponse bool) {
 	id, done := network.lastRequestID.Add(1), make(chan struct{})
 	network.responses.Store(id, done)
 	startTime := time.Now()
@@ -158,8 +160,8 @@ func (network *testNetwork) tryRequest(from, to topology.NodeID, timeout time.Du
 
 func (network *testNetwork) requireResponse(from, to topology.NodeID, limit time.Duration) time.Duration {
 	network.Helper()
-	elapsed, isAnswered := network.tryRequest(from, to, limit)
-	if !isAnswered {
+	elapsed, hasResponse := network.tryRequest(from, to, limit)
+	if !hasResponse {
 		network.Fatalf("node %#x got no response from node %#x within %s", from, to, limit)
 	}
 	return elapsed

@@ -12,8 +12,8 @@ import (
 type siteLink struct {
 	index     int
 	roundTrip atomic.Int64
-	// silentPeerCount counts the peers that have become silent since the site's last sign of life.
-	silentPeerCount atomic.Int32
+	// unresponsivePeerCount counts the peers that have become unresponsive since the site's last sign of life.
+	unresponsivePeerCount atomic.Int32
 	// failedUntil is in the future while this node finds that the link has failed, and
 	// relayRequestedUntil while the other site does.
 	failedUntil, relayRequestedUntil atomic.Int64
@@ -37,7 +37,7 @@ func newSiteLink(index int) *siteLink {
 }
 
 // confirmLink records a sign of life.
-func (site *siteLink) confirmLink() { site.silentPeerCount.Store(0) }
+func (site *siteLink) confirmLink() { site.unresponsivePeerCount.Store(0) }
 
 // learnedHop is the neighbour through which frames have recently arrived, and so can return.
 type learnedHop struct {
@@ -50,7 +50,7 @@ func (hop *learnedHop) recordArrival(now time.Duration, neighbour *peer) {
 	hop.mutex.Lock()
 	defer hop.mutex.Unlock()
 	// Slower copies of a search must not displace the neighbour that was first.
-	if neighbour == hop.neighbour || now >= hop.expiresAt-pathLifetime/2 || hop.neighbour.isSilent.Load() {
+	if neighbour == hop.neighbour || now >= hop.expiresAt-pathLifetime/2 || hop.neighbour.isUnresponsive.Load() {
 		hop.neighbour, hop.expiresAt = neighbour, now+pathLifetime
 	}
 }
@@ -59,7 +59,7 @@ func (hop *learnedHop) recordArrival(now time.Duration, neighbour *peer) {
 func (hop *learnedHop) getNeighbour(now time.Duration) *peer {
 	hop.mutex.Lock()
 	defer hop.mutex.Unlock()
-	if now >= hop.expiresAt || hop.neighbour.isSilent.Load() {
+	if now >= hop.expiresAt || hop.neighbour.isUnresponsive.Load() {
 		return nil
 	}
 	return hop.neighbour
@@ -68,9 +68,9 @@ func (hop *learnedHop) getNeighbour(now time.Duration) *peer {
 // forwarding is the part of a peer that watches the path through other nodes, whose acknowledgements
 // do not show that they deliver. The peer's mutex guards it.
 type forwarding struct {
-	// unansweredSince and lastSendTime bound a series of frames without an answer.
-	unansweredSince, lastSendTime time.Duration
-	hasBypassed                   bool
+	// awaitingSince and lastSendTime bound a series of frames without a response.
+	awaitingSince, lastSendTime time.Duration
+	hasBypassed                 bool
 	// forwardedUntil is in the future shortly after another node has delivered a frame from the peer.
 	forwardedUntil time.Duration
 }
@@ -87,13 +87,13 @@ func (peer *peer) recordForwardedSend(now time.Duration, isGatewayWorking bool) 
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	if peer.lastSendTime == 0 || now-peer.lastSendTime > pathLifetime {
-		peer.unansweredSince, peer.hasBypassed = now, false
+		peer.awaitingSince, peer.hasBypassed = now, false
 	}
 	peer.lastSendTime = now
 	if peer.hasBypassed && !isGatewayWorking {
-		peer.unansweredSince = now
+		peer.awaitingSince = now
 	}
-	if now >= peer.demandDeadline && now-peer.unansweredSince > pathLifetime && peer.site.bypassLimiter.Allow() {
+	if now >= peer.demandDeadline && now-peer.awaitingSince > pathLifetime && peer.site.bypassLimiter.Allow() {
 		peer.hasBypassed = true
 		peer.recordDemand(now)
 	}

@@ -21,7 +21,7 @@ const (
 	// minPendingLifetime is how long a frame waits for a connection. Older ones have been retransmitted.
 	minPendingLifetime = 500 * time.Millisecond
 	absenceLogInterval = 5 * time.Second
-	silenceLogBurst    = 20
+	timeoutLogBurst    = 20
 )
 
 type pendingFrame struct {
@@ -38,8 +38,8 @@ type peer struct {
 
 	// needsTick lets the ticker skip idle peers without locking them.
 	needsTick atomic.Bool
-	// isSilent is set when the silence timeout expires, and cleared by any direct frame.
-	isSilent atomic.Bool
+	// isUnresponsive is set when the response timeout expires, and cleared by any direct frame.
+	isUnresponsive atomic.Bool
 	// slowUntil is in the future for slowHoldTime after a late frame.
 	slowUntil atomic.Int64
 	// wasConnected is set once a connection has been adopted.
@@ -94,7 +94,7 @@ func (peer *peer) keepConnected(now time.Duration) {
 
 // recordDemand requires the mutex.
 func (peer *peer) recordDemand(now time.Duration) {
-	peer.needsTick.Store(true)
+	peer.requestTick()
 	peer.demandDeadline = now + demandLifetime
 	if peer.current == nil {
 		peer.isAwaitingAck = true
@@ -113,7 +113,9 @@ func (peer *peer) isUsable() bool {
 }
 
 // hasWorkingConnection requires the mutex.
-func (peer *peer) hasWorkingConnection() bool { return peer.current != nil && !peer.isSilent.Load() }
+func (peer *peer) hasWorkingConnection() bool {
+	return peer.current != nil && !peer.isUnresponsive.Load()
+}
 
 // writeFrame requires the mutex and a current connection.
 func (peer *peer) writeFrame(now time.Duration, header frameHeader, payload []byte) {
@@ -129,7 +131,7 @@ func (peer *peer) writeFrame(now time.Duration, header frameHeader, payload []by
 
 // expirePendingFrames requires the mutex.
 func (peer *peer) expirePendingFrames(now time.Duration) {
-	lifetime := max(minPendingLifetime, peer.getSilenceTimeout())
+	lifetime := max(minPendingLifetime, peer.getResponseTimeout())
 	peer.pending = slices.DeleteFunc(peer.pending, func(frame pendingFrame) bool {
 		isExpired := now-frame.queuedAt > lifetime
 		if isExpired {
@@ -149,7 +151,7 @@ func (peer *peer) adoptConnection(slot **connection, adopted *connection) {
 		adopted.closeGracefully()
 		return
 	}
-	if peer.isSilent.Load() {
+	if peer.isUnresponsive.Load() {
 		peer.closeConnections((*connection).discardAndClose)
 	} else if *slot != nil {
 		(*slot).discardAndClose()
@@ -158,10 +160,10 @@ func (peer *peer) adoptConnection(slot **connection, adopted *connection) {
 	peer.transport.goroutines.Go(func() { peer.transport.readConnection(peer, adopted) })
 
 	now := peer.transport.getNow()
-	peer.clearSilence()
+	peer.markResponsive()
 	peer.wasConnected.Store(true)
 	peer.site.confirmLink()
-	peer.needsTick.Store(true)
+	peer.requestTick()
 	for _, frame := range peer.pending {
 		peer.writeFrame(now, frame.header, frame.payload)
 	}
@@ -210,7 +212,7 @@ func (peer *peer) closePermanently() {
 // overloaded, each node would otherwise log every other.
 func (peer *peer) allowAbsenceLog() bool {
 	if peer.wasConnected.Load() {
-		return peer.transport.silenceLogLimiter.Allow()
+		return peer.transport.timeoutLogLimiter.Allow()
 	}
 	return peer.transport.absenceLogLimiter.Allow()
 }

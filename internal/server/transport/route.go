@@ -21,7 +21,7 @@ const (
 	gatewaysPerSite = 2
 	// extraGatewayInterval spaces the dials to random nodes of a site that has no working gateway.
 	extraGatewayInterval = time.Second
-	// A destination that gives no answer through a gateway for pathLifetime is dialled itself, in case
+	// A destination that gives no response through a gateway for pathLifetime is dialled itself, in case
 	// the gateway is at fault. The rate is limited, because an overloaded site looks the same.
 	bypassRate  = rate.Limit(2)
 	bypassBurst = 4
@@ -35,7 +35,7 @@ const (
 	maxSearchWidth = 3
 	searchRate     = rate.Limit(10)
 	searchBurst    = 32
-	// suspicionThreshold is the number of silent peers at which dials to their site are paced.
+	// suspicionThreshold is the number of unresponsive peers at which dials to their site are paced.
 	suspicionThreshold = 2
 )
 
@@ -91,7 +91,7 @@ func (transport *Transport) routeFrame(now time.Duration, destination *peer, hea
 	}
 	site := destination.site
 	switch {
-	case nextHop.isSilent.Load() || site.silentPeerCount.Load() > 0:
+	case nextHop.isUnresponsive.Load() || site.unresponsivePeerCount.Load() > 0:
 		site.failedUntil.Store(int64(now + failureHoldTime))
 		header.flags = flagLinkFailed
 	case int64(now) < site.relayRequestedUntil.Load():
@@ -104,7 +104,7 @@ func (transport *Transport) routeFrame(now time.Duration, destination *peer, hea
 
 // selectNextHop returns the neighbour that gets a frame for another site.
 func (transport *Transport) selectNextHop(now time.Duration, destination *peer, source topology.NodeID) *peer {
-	// An answer that retraces its request depends on no further node, and carries the acknowledgements.
+	// A response that retraces its request depends on no further node, and carries the acknowledgements.
 	if neighbour := destination.returnHop.getNeighbour(now); neighbour != nil && source == transport.node {
 		return neighbour
 	}
@@ -125,9 +125,9 @@ func (transport *Transport) sendThroughRelays(now time.Duration, site *siteLink,
 	if !site.searchLimiter.Allow() {
 		return
 	}
-	firstIndex, copyCount := site.searchCount.Add(1), 0
-	for offset := range uint32(len(transport.sites)) {
-		third := transport.sites[(firstIndex+offset)%uint32(len(transport.sites))]
+	sites, firstIndex, copyCount := transport.layout.Load().sites, site.searchCount.Add(1), 0
+	for offset := range uint32(len(sites)) {
+		third := sites[(firstIndex+offset)%uint32(len(sites))]
 		if third == site || third == transport.ownSite || copyCount == maxSearchWidth {
 			continue
 		}
@@ -167,10 +167,10 @@ func (transport *Transport) selectGateway(now time.Duration, site *siteLink) *pe
 	if len(candidates) == 0 {
 		return nil
 	}
-	gatewayCount, areAllSilent := min(gatewaysPerSite, len(candidates)), true
+	gatewayCount, areAllUnresponsive := min(gatewaysPerSite, len(candidates)), true
 	for _, gateway := range candidates[:gatewayCount] {
 		gateway.keepConnected(now)
-		areAllSilent = areAllSilent && gateway.isSilent.Load()
+		areAllUnresponsive = areAllUnresponsive && gateway.isUnresponsive.Load()
 	}
 	for _, gateway := range candidates[:gatewayCount] {
 		if !gateway.isSlow(now) && gateway.isUsable() {
@@ -182,7 +182,7 @@ func (transport *Transport) selectGateway(now time.Duration, site *siteLink) *pe
 			return candidate
 		}
 	}
-	if others := candidates[gatewayCount:]; areAllSilent && len(others) > 0 && site.extraGatewayLimiter.Allow() {
+	if others := candidates[gatewayCount:]; areAllUnresponsive && len(others) > 0 && site.extraGatewayLimiter.Allow() {
 		others[rand.N(len(others))].keepConnected(now)
 	}
 	return candidates[0]
@@ -190,7 +190,7 @@ func (transport *Transport) selectGateway(now time.Duration, site *siteLink) *pe
 
 // dialAllGateways connects ahead of any failure, which takes a whole handshake off the time to switch.
 func (transport *Transport) dialAllGateways(now time.Duration) {
-	for _, site := range transport.sites {
+	for _, site := range transport.layout.Load().sites {
 		if site != transport.ownSite {
 			transport.selectGateway(now, site)
 		}

@@ -2,7 +2,7 @@
 //
 // A payload may be lost, duplicated or reordered, but is never altered; the layers above retransmit.
 // Connections are dialled on first use and kept: to any node of the local site, and to a few gateways
-// in each other site. While traffic flows, a silent connection is detected, bypassed and redialled.
+// in each other site. While traffic flows, an unresponsive connection is detected, bypassed and redialled.
 package transport
 
 import (
@@ -38,6 +38,8 @@ type Config struct {
 	// ReportDisconnect, unless nil, is called when the other end has closed a peer's last connection,
 	// after that connection's last Receive.
 	ReportDisconnect func(peer topology.NodeID)
+	// GetClusterVersion is called concurrently, in each handshake.
+	GetClusterVersion func() protocol.Version
 }
 
 // Counters are cumulative since New.
@@ -63,19 +65,21 @@ type Transport struct {
 	receive          func(from topology.NodeID, payload []byte)
 	reportDisconnect func(peer topology.NodeID)
 
+	getClusterVersion func() protocol.Version
+
 	startTime  time.Time
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	sites   []*siteLink
 	ownSite *siteLink
 	layout  atomic.Pointer[layout]
 	// hasDialledGateways is set by the first message to another site.
 	hasDialledGateways atomic.Bool
-	// absenceLogLimiter is shared by the peers that have never been connected, and silenceLogLimiter by the others.
-	absenceLogLimiter, silenceLogLimiter *rate.Limiter
+	// absenceLogLimiter is shared by the peers that have never been connected, and timeoutLogLimiter by the others.
+	absenceLogLimiter, timeoutLogLimiter *rate.Limiter
 	redialLimiter                        *rate.Limiter
+	tickRequests                         protocol.Wakeup
 
 	messagesSent, bytesSent, messagesRelayed, messagesDropped, dials atomic.Uint64
 }
@@ -83,6 +87,7 @@ type Transport struct {
 // layout is an immutable view of the cluster.
 type layout struct {
 	cluster *topology.Cluster
+	sites   []*siteLink
 	// peers is indexed by site and node. The local node and removed nodes are nil.
 	peers [][]*peer
 	// gatewayOrders lists each site's peers in order of preference as a gateway.
@@ -110,21 +115,16 @@ func New(config Config) *Transport {
 		logger:           config.Logger,
 		receive:          config.Receive,
 		reportDisconnect: config.ReportDisconnect,
+		tickRequests:     make(protocol.Wakeup, 1),
 		startTime:        time.Now(),
 		redialLimiter:    rate.NewLimiter(redialRate, redialBurst),
+
+		getClusterVersion: config.GetClusterVersion,
 	}
 	transport.absenceLogLimiter = rate.NewLimiter(rate.Every(absenceLogInterval), 1)
-	transport.silenceLogLimiter = rate.NewLimiter(rate.Every(time.Second), silenceLogBurst)
+	transport.timeoutLogLimiter = rate.NewLimiter(rate.Every(time.Second), timeoutLogBurst)
 	transport.lifetime, transport.cancel = context.WithCancel(context.Background())
-	for index := range config.Cluster.Sites {
-		site := newSiteLink(index)
-		transport.sites = append(transport.sites, site)
-		if index == config.Node.GetSiteIndex() {
-			transport.ownSite = site
-		} else {
-			site.roundTrip.Store(int64(assumedRoundTrip))
-		}
-	}
+	transport.ownSite = newSiteLink(config.Node.GetSiteIndex())
 	transport.layout.Store(&layout{})
 	transport.SetCluster(config.Cluster)
 	transport.goroutines.Go(transport.acceptConnections)
@@ -146,13 +146,21 @@ func (transport *Transport) Send(to topology.NodeID, payload []byte) {
 // SetCluster switches to a legal successor of the current layout, and disconnects removed nodes.
 // Calls must not overlap.
 func (transport *Transport) SetCluster(cluster *topology.Cluster) {
-	next := &layout{cluster: cluster, peers: make([][]*peer, len(cluster.Sites))}
+	next := &layout{cluster: cluster, sites: transport.layout.Load().sites, peers: make([][]*peer, len(cluster.Sites))}
+	for index := len(next.sites); index < len(cluster.Sites); index++ {
+		site := transport.ownSite
+		if index != site.index {
+			site = newSiteLink(index)
+			site.roundTrip.Store(int64(assumedRoundTrip))
+		}
+		next.sites = append(next.sites, site)
+	}
 	for _, id := range cluster.ListNodes() {
 		entry := transport.getPeer(id)
 		if id == transport.node || cluster.GetNode(id).IsRemoved() {
 			entry = nil
 		} else if entry == nil {
-			entry = &peer{transport: transport, id: id, site: transport.sites[id.GetSiteIndex()]}
+			entry = &peer{transport: transport, id: id, site: next.sites[id.GetSiteIndex()]}
 		}
 		next.peers[id.GetSiteIndex()] = append(next.peers[id.GetSiteIndex()], entry)
 	}
@@ -166,7 +174,7 @@ func (transport *Transport) SetCluster(cluster *topology.Cluster) {
 	}
 }
 
-// GetLinks describes the path to each neighbour that is connected, relayed, or failing to answer. A path
+// GetLinks describes the path to each neighbour that is connected, relayed, or failing to respond. A path
 // is judged only while it is in use: an idle connection counts as reachable, and a failed path that
 // has no traffic is omitted.
 func (transport *Transport) GetLinks() []protocol.LinkStatus {
@@ -194,6 +202,7 @@ func (transport *Transport) GetCounters() Counters {
 // Close closes the listener and every connection, and waits for running Receive calls.
 func (transport *Transport) Close() {
 	transport.cancel()
+	transport.tickRequests.Signal()
 	_ = transport.listener.Close()
 	for peer := range transport.layout.Load().rangePeers {
 		peer.closePermanently()
@@ -225,12 +234,15 @@ func (transport *Transport) sleepFor(duration time.Duration) bool {
 	}
 }
 
-// runTimers serves all peers from one ticker, so that sending a message arms no timer.
+// runTimers serves all peers from one ticker, so that sending a message arms no timer. It stops while none needs it.
 func (transport *Transport) runTimers() {
-	for transport.sleepFor(tickInterval) {
+	for range transport.tickRequests {
+		if !transport.sleepFor(tickInterval - transport.getNow()%tickInterval) {
+			return
+		}
 		now := transport.getNow()
 		for peer := range transport.layout.Load().rangePeers {
-			if peer.needsTick.Load() {
+			if peer.needsTick.Swap(false) {
 				peer.advanceTimers(now)
 			}
 		}

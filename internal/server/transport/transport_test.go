@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -203,6 +204,9 @@ func TestMisconfiguredPeerIsRefused(t *testing.T) {
 			network.requireNoError(authority.AddToBundle(foreign.file.ResolvePath(foreign.file.Security.CAFile)))
 			nodeConfig.Credentials = foreign.openCredentials(0)
 		}, "certificate"},
+		"unsupported cluster version": {1, func(_ *testNetwork, nodeConfig *Config) {
+			nodeConfig.GetClusterVersion = func() protocol.Version { return protocol.SupportedVersions.Max + 1 }
+		}, "the peer supports versions="},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

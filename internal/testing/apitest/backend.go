@@ -20,9 +20,9 @@ import (
 type Backend struct {
 	Cluster *topology.Cluster
 	Node    topology.NodeID
-	// Answer is called concurrently. It may block to imitate a slow or unreachable shard.
-	Answer func(protocol.Request) protocol.Response
-	// Observe, unless it is nil, precedes Answer for a request from a stream.
+	// Respond is called concurrently. It may block to imitate a slow or unreachable shard.
+	Respond func(protocol.Request) protocol.Response
+	// Observe, unless it is nil, precedes Respond for a request from a stream.
 	Observe func(submission *protocol.Submission, index int)
 	// IsFull makes the backend overloaded.
 	IsFull       atomic.Bool
@@ -38,6 +38,9 @@ func RespondWithSuccess(request protocol.Request) protocol.Response {
 	response := protocol.Response{Code: protocol.CodeOK, Grant: grant, Released: 1}
 	if query := request.Query; query != nil {
 		response.Report = &protocol.Report{Grants: []protocol.Grant{grant}}
+		event := protocol.Event{Position: query.Position, Type: protocol.EventReleased, Pool: "show", Quantity: 1, GrantID: "g", ChangeID: "r"}
+		response.Report.Events = &protocol.EventPage{NextPosition: query.Position + 1}
+		response.Report.Events.Encoded, _ = event.MarshalMsg(nil)
 		pools := query.Pools
 		if len(pools) == 0 {
 			pools = []string{"show"}
@@ -114,18 +117,18 @@ func Serve(t testing.TB, server Server, listener net.Listener) {
 	})
 }
 
-// Execute answers the requests in order.
+// Execute responds to the requests in order.
 func (backend *Backend) Execute(requests []protocol.Request, responses []protocol.Response) {
 	for index, request := range requests {
-		responses[index] = backend.Answer(request)
+		responses[index] = backend.Respond(request)
 	}
 }
 
-// Submit answers the requests concurrently.
+// Submit responds to the requests concurrently.
 func (backend *Backend) Submit(requests []protocol.Request, responses []protocol.Response, completed chan<- int) {
 	for index, request := range requests {
 		go func() {
-			responses[index] = backend.Answer(request)
+			responses[index] = backend.Respond(request)
 			completed <- index
 		}()
 	}
@@ -139,7 +142,7 @@ func (backend *Backend) SubmitObserved(submission *protocol.Submission) {
 			if backend.Observe != nil {
 				backend.Observe(submission, index)
 			}
-			submission.Responses[index] = backend.Answer(request)
+			submission.Responses[index] = backend.Respond(request)
 			observer.ObserveResponse(index)
 			wakeup.Signal()
 		}()
@@ -169,9 +172,14 @@ func (backend *Backend) IsOverloaded() bool { return backend.IsFull.Load() }
 // GetNodeID returns backend.Node.
 func (backend *Backend) GetNodeID() topology.NodeID { return backend.Node }
 
-// SurveyNodes reports only this node.
+// SurveyNodes reports every node as ready, and only this node's replicas.
 func (backend *Backend) SurveyNodes() map[topology.NodeID]*protocol.NodeReport {
-	return map[topology.NodeID]*protocol.NodeReport{backend.Node: {Version: "test", IsReady: true, Replicas: backend.GetStatus().Replicas}}
+	reports := map[topology.NodeID]*protocol.NodeReport{}
+	for _, id := range backend.Cluster.ListNodes() {
+		reports[id] = &protocol.NodeReport{Version: "test", IsReady: true}
+	}
+	reports[backend.Node].Replicas = backend.GetStatus().Replicas
+	return reports
 }
 
 // GetStatus reports every shard at its preferred node, one link and one replica.
@@ -181,12 +189,16 @@ func (backend *Backend) GetStatus() protocol.NodeStatus {
 		Links:    []protocol.LinkStatus{{Peer: backend.Node, Reachable: true, RoundTrip: time.Millisecond}},
 		Replicas: []protocol.ReplicaStatus{{Role: "leader", Term: 1, Voters: []topology.NodeID{backend.Node}}},
 		Counters: protocol.Counters{PeerMessagesSent: 7},
+		Disk:     &protocol.DiskSpace{SizeBytes: 100, AvailableBytes: 50},
 	}
 	for _, shard := range backend.Cluster.ListShards() {
 		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: shard.GetPreferredNode(), Term: 1})
 	}
 	return status
 }
+
+// RaiseClusterVersion does nothing.
+func (*Backend) RaiseClusterVersion(protocol.Version) {}
 
 // Bootstrap reports that every shard exists.
 func (*Backend) Bootstrap() (map[topology.ShardID]string, error) {

@@ -34,7 +34,7 @@ func TestIncompleteAuditIsNeitherALeakNorAPass(t *testing.T) {
 			var readCount atomic.Int64
 			layout := apitest.NewCluster(2, "fra")
 			layout.Sites[0].Nodes = layout.Sites[0].Nodes[:1]
-			backend := &apitest.Backend{Cluster: layout, Answer: func(request protocol.Request) protocol.Response {
+			backend := &apitest.Backend{Cluster: layout, Respond: func(request protocol.Request) protocol.Response {
 				isOrigin := request.Query.Shard == layout.GetOrigin("run-0")
 				if isOrigin && test.isOriginDown || !isOrigin && readCount.Add(1) <= test.failedReadCount {
 					return protocol.Response{Code: protocol.CodeHomeUnreachable}

@@ -37,7 +37,7 @@ type Run struct {
 	Part     workload.Part
 	Observer Observer
 	loadgen.Options
-	// DrainTimeout bounds the wait for answers after the last arrival and the last fault, and the
+	// DrainTimeout bounds the wait for responses after the last arrival and the last fault, and the
 	// wait for each later call.
 	DrainTimeout time.Duration
 	// Start is the common start time of the parts. The zero value means as soon as possible.
@@ -93,10 +93,8 @@ func (run *Run) SendPart(ctx context.Context) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if record.Start = run.Start; run.Start.IsZero() {
-		record.Start = time.Now().Add(startDelay)
-	} else if lateness := time.Since(run.Start); lateness > 0 {
-		return nil, fmt.Errorf("start=%s passed %v before this part was ready", run.Start.Format(time.RFC3339), lateness.Round(time.Millisecond))
+	if record.Start, err = run.selectStart(ctx); err != nil {
+		return nil, err
 	}
 	run.generator.SetStart(record.Start)
 	run.Observer.ReportEvent(fmt.Sprintf("sending %d attempts in %v s", len(plan.Attempts), run.Workload.Duration))
@@ -121,7 +119,7 @@ func (run *Run) driveTraffic(ctx context.Context, record *Record) error {
 		lastEvent = max(lastEvent, fault.Start+fault.Duration)
 	}
 	for _, stream := range run.Workload.Streams {
-		lastEvent = max(lastEvent, *stream.End+stream.HoldTTL)
+		lastEvent = max(lastEvent, *stream.End+stream.HoldTTL*3/2) // An extension adds half a TTL.
 	}
 	var group sync.WaitGroup
 	var faultErr error
@@ -159,6 +157,9 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 
 func (run *Run) summarizeHistory(plan *workload.Plan) *history.Summary {
 	options := history.Options{EarlyExpiry: earlyExpiry + run.ClockSkew, ClockSkew: run.ClockSkew, Resolution: run.ClockSkew}
+	if options.OpeningError = options.EarlyExpiry; run.Cluster.Directory != "" {
+		options.OpeningError = time.Millisecond // The nodes have this machine's clock.
+	}
 	if len(run.listOwnFaults()) == 0 && !run.HasExternalFaults {
 		options.LateExpiry = loadgen.ExpiryDelay
 	}

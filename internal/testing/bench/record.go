@@ -23,6 +23,7 @@ import (
 const recordVersion = 1
 
 // Record is the result of one part of a run, or of its audit. Records merge into a Report.
+// gob matches fields by name, so renaming one, at any depth, needs a new recordVersion.
 type Record struct {
 	Version int
 	Header  Header

@@ -49,11 +49,11 @@ type Report struct {
 	Seconds        []SecondReport   `json:"seconds"`
 }
 
-// Milliseconds is a wait. That of an unanswered request is infinite, which JSON shows as null.
+// Milliseconds is a wait. That of a request without a response is infinite, which JSON shows as null.
 type Milliseconds float64
 
 func convertWait(wait time.Duration) Milliseconds {
-	if wait == loadgen.Unanswered {
+	if wait == loadgen.InfiniteWait {
 		return Milliseconds(math.Inf(1))
 	}
 	return Milliseconds(wait.Microseconds()) / 1000
@@ -89,6 +89,7 @@ var classNames = [loadgen.ClassCount]struct{ key, label string }{
 	loadgen.ClassLateRefusals:    {"late_refusals", "refusals from 1 s after the sell-out"},
 	loadgen.ClassOpenReleases:    {"open_releases", "releases, open pools"},
 	loadgen.ClassSoldOutReleases: {"sold_out_releases", "releases, sold-out pools"},
+	loadgen.ClassExtensions:      {"extensions", "extensions"},
 	loadgen.ClassConfirms:        {"confirms", "confirms"},
 	loadgen.ClassBareAttempts:    {"bare_attempts", "bare ids: attempts"},
 	loadgen.ClassBareFollowUps:   {"bare_follow_ups", "bare ids: releases and confirms"},
@@ -143,6 +144,7 @@ type CostReport struct {
 	RebalanceMessages  float64 `json:"rebalance_messages_per_answer"`
 	Transfers          float64 `json:"transfers_per_answer"`
 	Fsyncs             float64 `json:"fsyncs_per_answer"`
+	DiskBytes          float64 `json:"disk_bytes_per_answer"`
 	TransfersPerSecond float64 `json:"transfers_per_s"`
 	Elections          float64 `json:"elections"`
 	PeakMemory         float64 `json:"peak_memory_mib"`
@@ -222,7 +224,7 @@ func sumUsage(series []Usage) (total Usage) {
 }
 
 func (report *Report) addStreams(record *Record) {
-	var unansweredCount int64
+	var noResponseCount int64
 	var totals [loadgen.ClassCount]loadgen.Histogram
 	for index, stream := range record.Measurements.Streams {
 		window := record.Header.Streams[index]
@@ -237,7 +239,7 @@ func (report *Report) addStreams(record *Record) {
 			added.Waits[classNames[class].key] = SummarizeWaits(&stream.Waits[class])
 			totals[class].Merge(&stream.Waits[class])
 			if class != loadgen.ClassLateRefusals {
-				unansweredCount += stream.Waits[class].UnansweredCount
+				noResponseCount += stream.Waits[class].UnansweredCount
 			}
 		}
 		report.Streams = append(report.Streams, added)
@@ -246,8 +248,8 @@ func (report *Report) addStreams(record *Record) {
 	for class := range totals {
 		report.Waits[classNames[class].key] = SummarizeWaits(&totals[class])
 	}
-	if unansweredCount > 0 {
-		report.Problems = append(report.Problems, fmt.Sprintf("%d requests got no final answer within the drain timeout", unansweredCount))
+	if noResponseCount > 0 {
+		report.Problems = append(report.Problems, fmt.Sprintf("%d requests got no final answer within the drain timeout", noResponseCount))
 	}
 }
 
@@ -271,10 +273,11 @@ func (report *Report) addSeconds(record *Record) {
 
 func (report *Report) addCost(series []Usage) {
 	total := sumUsage(series)
-	getPerAnswer := func(counter int) float64 { return divideOrZero(total.Counters[counter], float64(report.AnswerCount)) }
+	getPerResponse := func(counter int) float64 { return divideOrZero(total.Counters[counter], float64(report.AnswerCount)) }
 	report.Cost = CostReport{
-		CPUMicroseconds: 1e6 * getPerAnswer(counterCPUSeconds), PeerMessages: getPerAnswer(counterPeerMessages),
-		RebalanceMessages: getPerAnswer(counterRebalanceMessages), Transfers: getPerAnswer(counterTransfers), Fsyncs: getPerAnswer(counterFsyncs),
+		CPUMicroseconds: 1e6 * getPerResponse(counterCPUSeconds), PeerMessages: getPerResponse(counterPeerMessages),
+		RebalanceMessages: getPerResponse(counterRebalanceMessages), Transfers: getPerResponse(counterTransfers), Fsyncs: getPerResponse(counterFsyncs),
+		DiskBytes:          getPerResponse(counterDiskBytes),
 		TransfersPerSecond: divideOrZero(total.Counters[counterTransfers], float64(len(series))),
 		Elections:          total.Counters[counterElections], PeakNodeMemory: total.MaxMemoryBytes / mebibyte,
 	}

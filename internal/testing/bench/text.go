@@ -104,8 +104,8 @@ func (report *Report) writeFailures(output io.Writer) {
 
 func (report *Report) writeCost(output io.Writer) {
 	cost := &report.Cost
-	fmt.Fprintf(output, "Per answer: %.1f µs of CPU, %.3f peer messages, %.3f rebalance messages, %.3f transfers, %.3f fsyncs\n",
-		cost.CPUMicroseconds, cost.PeerMessages, cost.RebalanceMessages, cost.Transfers, cost.Fsyncs)
+	fmt.Fprintf(output, "Per answer: %.1f µs of CPU, %.3f peer messages, %.3f rebalance messages, %.3f transfers, %.3f fsyncs, %.0f bytes to disk\n",
+		cost.CPUMicroseconds, cost.PeerMessages, cost.RebalanceMessages, cost.Transfers, cost.Fsyncs, cost.DiskBytes)
 	if cost.ProxyCPUMicroseconds > 0 {
 		fmt.Fprintf(output, "Proxies: %.1f µs of CPU per answer, ids included\n", cost.ProxyCPUMicroseconds)
 	}
@@ -159,7 +159,7 @@ func (printer *ProgressPrinter) ReportEvent(text string) { printer.PrintLine("--
 
 // ReportSecond implements Observer.
 func (printer *ProgressPrinter) ReportSecond(index int, second *loadgen.SecondMeasurements) {
-	columns := []string{fmt.Sprintf("%5d s %8d granted %8d sold out", index+1, second.GrantCount, second.RefusalCount)}
+	columns := []string{fmt.Sprintf("%5d s %8d granted %8d refused", index+1, second.GrantCount, second.RefusalCount)}
 	for _, class := range []struct {
 		label string
 		waits *loadgen.Histogram

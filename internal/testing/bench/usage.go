@@ -20,12 +20,13 @@ const (
 	counterTransfers
 	counterFsyncs
 	counterElections
+	counterDiskBytes
 	counterCount
 )
 
 var counterMetrics = [counterCount]string{
 	"process_cpu_seconds_total", "escrowd_peer_messages_sent_total", "escrowd_rebalance_messages_total",
-	"escrowd_transfers_total", "escrowd_fsyncs_total", "escrowd_elections_total",
+	"escrowd_transfers_total", "escrowd_fsyncs_total", "escrowd_elections_total", "escrowd_disk_written_bytes_total",
 }
 
 // Usage is what a set of nodes used in one second.
@@ -97,22 +98,37 @@ func (run *Run) monitorUsage(ctx context.Context) (series []Usage) {
 	return series
 }
 
-func (client *monitorClient) scrapeNode(ctx context.Context, address string) (result scrape, err error) {
+// ReadMetrics scrapes a node. getValue returns the sum of a metric's series.
+func (cluster *Cluster) ReadMetrics(ctx context.Context, address string) (getValue func(name string) float64, err error) {
+	client := cluster.newMonitorClient(scrapeTimeout)
+	defer client.http.CloseIdleConnections()
+	return client.readMetrics(ctx, address)
+}
+
+func (client *monitorClient) readMetrics(ctx context.Context, address string) (getValue func(name string) float64, err error) {
 	err = client.getPage(ctx, address, "/metrics", func(response *http.Response) error {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(response.Body)
-		getValue := func(name string) (sum float64) {
+		getValue = func(name string) (sum float64) {
 			for _, metric := range families[name].GetMetric() {
 				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 			}
 			return sum
 		}
-		for index, name := range counterMetrics {
-			result.Counters[index] = getValue(name)
-		}
-		result.MemoryBytes = getValue("process_resident_memory_bytes")
-		result.MaxMemoryBytes, result.processStart = result.MemoryBytes, getValue("process_start_time_seconds")
 		return err
 	})
-	return result, err
+	return getValue, err
+}
+
+func (client *monitorClient) scrapeNode(ctx context.Context, address string) (result scrape, err error) {
+	getValue, err := client.readMetrics(ctx, address)
+	if err != nil {
+		return result, err
+	}
+	for index, name := range counterMetrics {
+		result.Counters[index] = getValue(name)
+	}
+	result.MemoryBytes = getValue("process_resident_memory_bytes")
+	result.MaxMemoryBytes, result.processStart = result.MemoryBytes, getValue("process_start_time_seconds")
+	return result, nil
 }

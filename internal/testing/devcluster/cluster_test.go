@@ -111,7 +111,7 @@ func TestNodeFaultsAreInForceOnReturn(t *testing.T) {
 		requireNoError(t, sendFault("pause", "fra-0"))
 	}
 	if cluster.nodes[0].isReady(t.Context(), client) {
-		t.Error("a paused node answered")
+		t.Error("a paused node responded")
 	}
 	requireNoError(t, sendFault("resume", "fra-0"))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))

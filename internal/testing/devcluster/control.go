@@ -56,11 +56,11 @@ func (cluster *Cluster) serveFaults() {
 		if err != nil {
 			return
 		}
-		go cluster.answerFault(conn)
+		go cluster.respondToFault(conn)
 	}
 }
 
-func (cluster *Cluster) answerFault(conn net.Conn) {
+func (cluster *Cluster) respondToFault(conn net.Conn) {
 	defer conn.Close()
 	var fault Fault
 	err := json.NewDecoder(conn).Decode(&fault)

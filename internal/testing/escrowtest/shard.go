@@ -55,7 +55,7 @@ func NewShard(id topology.ShardID, createdLimit int64) *Shard {
 // AddCount grants units that it first takes from a peer, or releases units if count is negative.
 func (shard *Shard) AddCount(peer topology.ShardID, count int64) {
 	if count < 0 {
-		shard.Account.Release("", &ledger.Record{Remaining: -count}, -count, protocol.StateReleased)
+		shard.Account.Release("", &ledger.Record{Pool: PoolName, Remaining: -count}, -count, protocol.EventReleased, "")
 		return
 	}
 	link := shard.Account.OpenLink(peer)

@@ -14,16 +14,25 @@ var allowedProblems = [...][]Result{
 	OperationConfirm: {ResultSoldOut, ResultCancelled, ResultExpired, ResultReleased, ResultIDConflict, ResultGrantNotFound, ResultPoolNotFound},
 	OperationRelease: {ResultSoldOut, ResultCancelled, ResultExpired, ResultReleaseExceedsGrant, ResultIDConflict, ResultGrantNotFound, ResultPoolNotFound},
 	OperationCancel:  {ResultIDConflict, ResultPoolNotFound},
+	OperationExtend:  {ResultSoldOut, ResultCancelled, ResultExpired, ResultReleased, ResultConfirmed, ResultIDConflict, ResultGrantNotFound, ResultPoolNotFound},
 	OperationCreate:  {ResultPoolExists, ResultPoolDeleted},
+	OperationOpen:    {ResultIDConflict, ResultPoolNotFound},
+	OperationClose:   {ResultIDConflict, ResultPoolNotFound},
 	OperationDelete:  {ResultPoolInUse, ResultPoolNotFound},
 }
 
 func isResultAllowed(call *Call) bool {
+	if call.Result == ResultPoolClosed {
+		return call.Operation == OperationGrant
+	}
+	if call.Operation == OperationCancel && call.Result == ResultConfirmed {
+		return call.IfHeld
+	}
 	return call.Result <= ResultOK || slices.Contains(allowedProblems[call.Operation], call.Result)
 }
 
 func (call *Call) isLifecycle() bool {
-	return call.Operation == OperationCreate || call.Operation == OperationDelete
+	return call.Operation == OperationCreate || call.Operation == OperationDelete || call.isSaleCall()
 }
 
 // isClaim reports whether the call asks for the id's outcome to be decided.
@@ -61,6 +70,15 @@ func compareRequests(a, b *Call) int {
 		return cmp.Compare(a.ID, b.ID)
 	}
 	order := cmp.Or(cmp.Compare(a.Operation, b.Operation), cmp.Compare(a.ReleaseID, b.ReleaseID), cmp.Compare(a.Quantity, b.Quantity))
+	if order == 0 && a.Operation == OperationExtend {
+		return cmp.Compare(a.TTL, b.TTL)
+	}
+	if order == 0 && a.IfHeld != b.IfHeld {
+		if a.IfHeld {
+			return 1
+		}
+		return -1
+	}
 	if order != 0 || !a.isClaim() {
 		return order
 	}
@@ -102,35 +120,38 @@ func splitRuns(calls []Call, isSameRun func(a, b *Call) bool) iter.Seq[[]Call] {
 	}
 }
 
-// getOutcome returns the outcome of the id that the call reveals, or ResultUnanswered.
+// getOutcome returns the outcome of the id that the call reveals, or ResultNoResponse.
 func (call *Call) getOutcome() Result {
 	switch {
 	case call.isClaim() && (call.Result == ResultOK || call.Result == ResultSoldOut || call.Result == ResultCancelled):
 		return call.Result
-	case call.Result == ResultExpired:
+	case call.Result == ResultExpired, call.Result == ResultConfirmed:
 		return ResultOK
 	case call.Result != ResultOK:
-		return ResultUnanswered
+		return ResultNoResponse
 	case call.Operation == OperationRead:
 		return call.Outcome
-	case call.Operation == OperationConfirm || call.Released > 0:
+	case call.Operation == OperationConfirm || call.Operation == OperationExtend || call.Released > 0:
 		return ResultOK
 	}
-	return ResultUnanswered
+	return ResultNoResponse
 }
 
-// hasSavedAnswer reports whether every later retry must replay the call's answer.
-func (call *Call) hasSavedAnswer() bool {
+// hasSavedResponse reports whether every later retry must replay the call's response.
+func (call *Call) hasSavedResponse() bool {
 	if call.isClaim() {
-		return call.getOutcome() != ResultUnanswered
+		return call.getOutcome() != ResultNoResponse
+	}
+	if call.Operation == OperationExtend {
+		return slices.Contains([]Result{ResultOK, ResultExpired, ResultReleased, ResultConfirmed}, call.Result)
 	}
 	return call.Operation == OperationRelease && call.Result == ResultOK
 }
 
-// findFirstAnswer returns the saved answer that arrived first, or nil.
-func findFirstAnswer(retries []Call) (first *Call) {
+// findFirstResponse returns the saved response that arrived first, or nil.
+func findFirstResponse(retries []Call) (first *Call) {
 	for index := range retries {
-		if call := &retries[index]; call.hasSavedAnswer() && (first == nil || call.End < first.End) {
+		if call := &retries[index]; call.hasSavedResponse() && (first == nil || call.End < first.End) {
 			first = call
 		}
 	}

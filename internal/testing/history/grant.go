@@ -42,7 +42,7 @@ func (summarizer *Summarizer) addGrant(pool *PoolSummary, calls []Call, decided 
 	possibleFrom := options.roundDown(decided.start)
 	pool.MaxAllocated.addStep(possibleFrom, quantity)
 	summarizer.events = summarizer.events[:0]
-	summarizer.addCancelEvents(calls, quantity)
+	summarizer.addCancelEvents(calls, decided.claim)
 	if decided.end == never {
 		if index := slices.IndexFunc(summarizer.events, func(event event) bool { return event.kind == atMost }); index >= 0 {
 			pool.MaxAllocated.addStep(max(possibleFrom, options.roundUp(summarizer.events[index].time-1)), -quantity)
@@ -65,7 +65,7 @@ func (summarizer *Summarizer) addGrant(pool *PoolSummary, calls []Call, decided 
 		}
 	}
 	if laterMinimum > quantity {
-		summarizer.reportViolation(ReleaseOnce, "%v: an answer accounts for units=%d", decided.claim, laterMinimum)
+		summarizer.reportViolation(ReleaseOnce, "%v: a response accounts for units=%d", decided.claim, laterMinimum)
 		return
 	}
 	lower, upper, surelyKept, notReturned := quantity, quantity, quantity, quantity
@@ -95,10 +95,14 @@ func (summarizer *Summarizer) addGrant(pool *PoolSummary, calls []Call, decided 
 	}
 }
 
-func (summarizer *Summarizer) addCancelEvents(calls []Call, quantity int64) {
+func (summarizer *Summarizer) addCancelEvents(calls []Call, claim *Call) {
+	// A conditional cancel returns units only of a hold, which is then never confirmed.
+	isConfirmed := claim.TTL == 0 || slices.ContainsFunc(calls, func(call Call) bool { return call.showsConfirmed() })
 	for index := range calls {
 		if call := &calls[index]; call.Operation == OperationCancel {
-			summarizer.addEvent(mayReturn, call.Start, quantity)
+			if !call.IfHeld || !isConfirmed {
+				summarizer.addEvent(mayReturn, call.Start, claim.Quantity)
+			}
 			if call.Result == ResultOK {
 				summarizer.addEvent(atMost, call.End+1, 0)
 			}
@@ -107,36 +111,36 @@ func (summarizer *Summarizer) addCancelEvents(calls []Call, quantity int64) {
 }
 
 func (summarizer *Summarizer) addReleaseEvents(calls []Call, quantity int64) {
-	var answers []*Call
+	var responses []*Call
 	for retries := range groupByRequest(calls) {
 		if retries[0].Operation != OperationRelease {
 			continue
 		}
-		start, answer := retries[0].Start, findFirstAnswer(retries)
-		if answer == nil {
+		start, response := retries[0].Start, findFirstResponse(retries)
+		if response == nil {
 			if mayTakeEffect(retries) {
 				summarizer.addEvent(mayReturn, start, cmp.Or(retries[0].Quantity, quantity))
 			}
 			continue
 		}
-		if answer.Quantity == 0 && answer.Remaining != 0 || answer.Quantity != 0 && answer.Released != answer.Quantity {
-			summarizer.reportViolation(ReleaseOnce, "%v has released=%d remaining=%d", answer, answer.Released, answer.Remaining)
+		if response.Quantity == 0 && response.Remaining != 0 || response.Quantity != 0 && response.Released != response.Quantity {
+			summarizer.reportViolation(ReleaseOnce, "%v has released=%d remaining=%d", response, response.Released, response.Remaining)
 		}
-		if last := len(answers) - 1; last >= 0 && answers[last].ReleaseID == answer.ReleaseID && answer.Released > 0 {
-			summarizer.reportViolation(ReleaseOnce, "%v and %v share release_id=%d", answers[last], answer, answer.ReleaseID)
+		if last := len(responses) - 1; last >= 0 && responses[last].ReleaseID == response.ReleaseID && response.Released > 0 {
+			summarizer.reportViolation(ReleaseOnce, "%v and %v share release_id=%d", responses[last], response, response.ReleaseID)
 		}
-		summarizer.addEvent(mayReturn, start, answer.Released)
-		summarizer.addEvent(hasReturned, answer.End+1, answer.Released)
-		summarizer.addObservation(start, answer.End, answer.Remaining, answer.Remaining+answer.Released)
-		if answer.Released > 0 {
-			answers = append(answers, answer)
+		summarizer.addEvent(mayReturn, start, response.Released)
+		summarizer.addEvent(hasReturned, response.End+1, response.Released)
+		summarizer.addObservation(start, response.End, response.Remaining, response.Remaining+response.Released)
+		if response.Released > 0 {
+			responses = append(responses, response)
 		}
 	}
 	// Each release returns the units from Remaining up to Remaining+Released, so none may overlap.
-	slices.SortFunc(answers, func(a, b *Call) int { return cmp.Compare(a.Remaining, b.Remaining) })
-	for index := 1; index < len(answers); index++ {
-		if previous := answers[index-1]; previous.Remaining+previous.Released > answers[index].Remaining {
-			summarizer.reportViolation(ReleaseOnce, "%v and %v returned the same units", previous, answers[index])
+	slices.SortFunc(responses, func(a, b *Call) int { return cmp.Compare(a.Remaining, b.Remaining) })
+	for index := 1; index < len(responses); index++ {
+		if previous := responses[index-1]; previous.Remaining+previous.Released > responses[index].Remaining {
+			summarizer.reportViolation(ReleaseOnce, "%v and %v returned the same units", previous, responses[index])
 		}
 	}
 }
@@ -144,7 +148,8 @@ func (summarizer *Summarizer) addReleaseEvents(calls []Call, quantity int64) {
 // addHoldEvents adds what reads, denials and the expiry of a hold imply.
 func (summarizer *Summarizer) addHoldEvents(calls []Call, decided decision) {
 	claim, options := decided.claim, &summarizer.summary.Options
-	confirmedBy, confirmSentAt, lastHeldAt, isExpired := never, never, -never, false
+	expiry := findExpiry(calls, decided, options)
+	confirmedBy, confirmSentAt, lastHeldAt, isExpired := never, never, expiry.lastExtendedAt, false
 	if claim.TTL == 0 {
 		confirmedBy, confirmSentAt = -never, -never
 	}
@@ -157,14 +162,14 @@ func (summarizer *Summarizer) addHoldEvents(calls []Call, decided decision) {
 			summarizer.addObservation(call.Start, call.End, call.Remaining, call.Remaining)
 		case call.Result == ResultReleaseExceedsGrant:
 			summarizer.addEvent(atMost, call.End+1, call.Quantity-1)
-		case call.Result == ResultExpired || isConfirm && (call.Result == ResultReleased || call.Result == ResultCancelled):
+		case call.Result == ResultExpired || call.Result == ResultReleased || isConfirm && call.Result == ResultCancelled:
 			summarizer.addEvent(atMost, call.End+1, 0)
 		}
 		if isConfirm && (call.Result == ResultOK || !call.Result.IsFinal()) {
 			confirmSentAt = min(confirmSentAt, call.Start)
 		}
 		switch {
-		case isConfirm && call.Result == ResultOK || isRead && call.State == StateConfirmed:
+		case call.showsConfirmed():
 			confirmedBy = min(confirmedBy, call.End)
 		case isRead && call.State == StateHeld:
 			lastHeldAt = max(lastHeldAt, call.Start)
@@ -174,9 +179,9 @@ func (summarizer *Summarizer) addHoldEvents(calls []Call, decided decision) {
 	}
 	switch {
 	case confirmedBy == never:
-		summarizer.addEvent(mayReturn, decided.start+claim.TTL-options.EarlyExpiry, claim.Quantity)
-		if options.LateExpiry > 0 && (isExpired || confirmSentAt == never) {
-			summarizer.addEvent(atMost, decided.end+claim.TTL+options.LateExpiry+1, 0)
+		summarizer.addEvent(mayReturn, expiry.earliest, claim.Quantity)
+		if options.LateExpiry > 0 && expiry.latest != never && (isExpired || confirmSentAt == never) {
+			summarizer.addEvent(atMost, expiry.latest+options.LateExpiry+1, 0)
 		}
 	case isExpired:
 		summarizer.reportViolation(OneOutcome, "%v is both confirmed and expired", claim)
@@ -186,4 +191,35 @@ func (summarizer *Summarizer) addHoldEvents(calls []Call, decided decision) {
 	case lastHeldAt > confirmedBy:
 		summarizer.reportViolation(NothingLost, "%v is held at %v, after it was confirmed", claim, lastHeldAt)
 	}
+}
+
+func (call *Call) showsConfirmed() bool {
+	return call.Result == ResultConfirmed || call.Result == ResultOK && (call.Operation == OperationConfirm || call.Operation == OperationRead && call.State == StateConfirmed)
+}
+
+// expiryBounds says when a hold that is not confirmed becomes due.
+type expiryBounds struct {
+	// latest is never if an extension has no response.
+	earliest, latest time.Duration
+	// lastExtendedAt precedes a successful extension.
+	lastExtendedAt time.Duration
+}
+
+func findExpiry(calls []Call, decided decision, options *Options) expiryBounds {
+	ttl := decided.claim.TTL
+	bounds := expiryBounds{decided.start + ttl - options.EarlyExpiry, min(decided.end, never-ttl) + ttl, -never}
+	for retries := range groupByRequest(calls) {
+		first := &retries[0]
+		if first.Operation != OperationExtend {
+			continue
+		}
+		if saved := findFirstResponse(retries); saved != nil && saved.Result == ResultOK {
+			bounds = expiryBounds{
+				max(bounds.earliest, first.Start+max(0, first.TTL-options.EarlyExpiry)), max(bounds.latest, saved.End+first.TTL), max(bounds.lastExtendedAt, first.Start),
+			}
+		} else if saved == nil && mayTakeEffect(retries) {
+			bounds.latest = never
+		}
+	}
+	return bounds
 }

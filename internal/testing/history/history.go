@@ -22,31 +22,36 @@ const (
 	OperationRead                         // ID
 	OperationConfirm                      // ID
 	OperationRelease                      // ID, ReleaseID (0 is the implicit id), Quantity (0 for all)
-	OperationCancel                       // ID
+	OperationCancel                       // ID, IfHeld
+	OperationExtend                       // ID, ReleaseID (the id of the extension), TTL
 	OperationAdjust                       // ID, Pool, Quantity (the signed delta)
-	OperationCreate                       // Pool, Quantity (the limit)
+	OperationCreate                       // Pool, Quantity (the limit), OpensAt (0 for none)
 	OperationDelete                       // Pool, Force
+	OperationOpen                         // Pool, ReleaseID (the id of the call)
+	OperationClose                        // Pool, ReleaseID
 )
 
-var operationNames = []string{"", "grant", "read", "confirm", "release", "cancel", "adjust", "create", "delete", "expire", "reserve"}
+var operationNames = []string{"", "grant", "read", "confirm", "release", "cancel", "extend", "adjust", "create", "delete", "open", "close", "expire", "reserve"}
 
 func (operation Operation) String() string { return operationNames[operation] }
 
 // MarshalText implements encoding.TextMarshaler.
 func (operation Operation) MarshalText() ([]byte, error) { return []byte(operation.String()), nil }
 
-// Result is the answer to a call.
+// Result is the response to a call.
 type Result uint8
 
-// Results. A call that is unanswered or unavailable may take effect at any later time.
+// Results. A call without a response, or with the result unavailable or closed, may take effect at any later time.
 const (
-	ResultUnanswered  Result = iota
+	ResultNoResponse  Result = iota
 	ResultUnavailable        // 503
+	ResultPoolClosed         // 423
 	ResultOK                 // 2xx
 	ResultSoldOut
 	ResultCancelled
 	ResultExpired
 	ResultReleased
+	ResultConfirmed
 	ResultIDConflict
 	ResultReleaseExceedsGrant
 	ResultLimitTooLarge
@@ -59,7 +64,7 @@ const (
 )
 
 var resultNames = []string{
-	"unanswered", "unavailable", "ok", "sold_out", "cancelled", "expired", "released", "id_conflict",
+	"unanswered", "unavailable", "pool_closed", "ok", "sold_out", "cancelled", "expired", "released", "confirmed", "id_conflict",
 	"release_exceeds_grant", "limit_too_large", "grant_not_found", "pool_not_found", "pool_exists",
 	"pool_deleted", "pool_in_use", "unexpected",
 }
@@ -75,7 +80,7 @@ func (result Result) IsFinal() bool { return result >= ResultOK && result != Res
 // ParseProblemCode returns the result for the code member of a problem document.
 func ParseProblemCode(code string) Result {
 	for index, name := range resultNames {
-		if result := Result(index); name == code && result != ResultOK && result != ResultUnanswered {
+		if result := Result(index); name == code && result != ResultOK && result != ResultNoResponse {
 			return result
 		}
 	}
@@ -94,28 +99,32 @@ const (
 	StateExpired
 )
 
-// Call is one send and its answer. It holds no pointer, so the garbage collector does not scan a
+// Call is one send and its response. It holds no pointer, so the garbage collector does not scan a
 // history. The recorder maps request ids, release ids and pool names to numbers one to one.
 type Call struct {
 	ID uint64 `json:"id"`
-	// Start is a time before the send. End is a time after the answer, and is unused without one.
+	// Start is a time before the send. End is a time after the response, and is unused without one.
 	Start    time.Duration `json:"start_ns"`
 	End      time.Duration `json:"end_ns"`
 	TTL      time.Duration `json:"ttl_ns,omitempty"`
+	OpensAt  time.Duration `json:"opens_at_ns,omitempty"`
 	Quantity int64         `json:"quantity,omitempty"`
 	// Released is set by a successful release; Remaining by a successful release or read.
 	Released  int64  `json:"released,omitempty"`
 	Remaining int64  `json:"remaining,omitempty"`
 	Pool      uint32 `json:"pool"`
 	ReleaseID uint32 `json:"release_id,omitempty"`
-	// BodyHash is a hash of the answer's body, or 0 if the recorder has no access to the body.
+	// BodyHash is a hash of the response's body, or 0 if the recorder has no access to the body.
 	BodyHash uint32 `json:"body_hash,omitempty"`
 	// Status is the HTTP status, if any. It appears in messages and is not checked.
 	Status    uint16    `json:"status,omitempty"`
 	Operation Operation `json:"operation"`
 	Force     bool      `json:"force,omitempty"`
+	IfHeld    bool      `json:"if_held,omitempty"`
 	Result    Result    `json:"result"`
-	// Replayed is the Idempotent-Replayed header. It is checked for grants and releases.
+	// IsItem is set by SplitCart.
+	IsItem bool `json:"is_item,omitempty"`
+	// Replayed is the Idempotent-Replayed header. It is checked for grants, releases and extensions.
 	Replayed bool `json:"replayed,omitempty"`
 	// Outcome and State are set by a successful read. Outcome is ResultOK for "granted",
 	// ResultSoldOut or ResultCancelled.
@@ -150,8 +159,10 @@ type Options struct {
 	Resolution time.Duration
 	// EarlyExpiry is how long before the end of its TTL a hold may expire, owing to server clocks.
 	EarlyExpiry time.Duration
+	// OpeningError is how long before or after its opens_at a pool may open, for the same reason.
+	OpeningError time.Duration
 	// LateExpiry is how long after the end of its TTL an unconfirmed hold may keep its units. If it
-	// is 0, as it must be under faults, the hold may keep them until an answer says otherwise.
+	// is 0, as it must be under faults, the hold may keep them until a response says otherwise.
 	LateExpiry time.Duration
 }
 

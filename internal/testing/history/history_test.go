@@ -56,8 +56,8 @@ func TestCheck(t *testing.T) {
 		{name: "sale after a hold expires", calls: []Call{hold, makeGrant(2, 3, 100, 110, ResultOK)}},
 		{name: "oversell after a confirm", calls: []Call{hold, makeCall(OperationConfirm, 1, 0, 30, ResultOK), makeGrant(2, 3, 200, 210, ResultOK)}, expected: NoOversell},
 		{name: "oversell after a decrease", calls: []Call{granted, makeCall(OperationAdjust, 2, -3, 30, ResultOK)}, expected: NoOversell},
-		{name: "sale after an unanswered raise", calls: []Call{granted, makeCall(OperationAdjust, 2, 1, 30, ResultUnanswered), makeGrant(3, 3, 40, 50, ResultOK)}},
-		{name: "unanswered release that a read rules out", calls: []Call{granted, makeCall(OperationRelease, 1, 0, 30, ResultUnanswered), makeGrant(2, 3, 40, 50, ResultOK), makeRead(StateConfirmed, 8, 60)}, expected: NoOversell},
+		{name: "sale after a raise without a response", calls: []Call{granted, makeCall(OperationAdjust, 2, 1, 30, ResultNoResponse), makeGrant(3, 3, 40, 50, ResultOK)}},
+		{name: "release without a response that a read rules out", calls: []Call{granted, makeCall(OperationRelease, 1, 0, 30, ResultNoResponse), makeGrant(2, 3, 40, 50, ResultOK), makeRead(StateConfirmed, 8, 60)}, expected: NoOversell},
 		{name: "delete of a pool in use", calls: []Call{granted, makeCall(OperationDelete, 0, 0, 30, ResultOK)}, expected: NoOversell},
 
 		{name: "two outcomes", calls: []Call{granted, makeGrant(1, 8, 10, 30, ResultSoldOut)}, expected: OneOutcome},
@@ -81,7 +81,7 @@ func TestCheck(t *testing.T) {
 
 		{name: "audit above the history", calls: []Call{granted}, audits: makeAudit(9, 1), expected: NoLeak},
 		{name: "audit unbalanced", calls: []Call{granted}, audits: makeAudit(8, 1), expected: NoLeak},
-		{name: "audit with an unanswered grant", calls: []Call{granted, makeGrant(2, 1, 30, 0, ResultUnanswered)}, audits: makeAudit(9, 1)},
+		{name: "audit with a grant without a response", calls: []Call{granted, makeGrant(2, 1, 30, 0, ResultNoResponse)}, audits: makeAudit(9, 1)},
 
 		{name: "released twice", calls: []Call{granted, makeRelease(1, 8, 0, 30, 40), makeRelease(2, 8, 0, 30, 40)}, expected: ReleaseOnce},
 		{name: "same units released twice", calls: []Call{granted, makeRelease(1, 3, 5, 30, 40), makeRelease(2, 3, 5, 30, 40)}, expected: ReleaseOnce},
@@ -91,7 +91,7 @@ func TestCheck(t *testing.T) {
 		{name: "sold_out right after a release", calls: []Call{granted, makeRelease(1, 1, 7, 30, 40), makeGrant(2, 3, 41, 50, ResultSoldOut)}, expected: NoFalseSoldOut},
 		{name: "sold_out during a release", calls: []Call{granted, makeRelease(1, 1, 7, 30, 40), makeGrant(2, 3, 40, 50, ResultSoldOut)}},
 		{name: "sold_out decided by an earlier 503", calls: []Call{granted, makeGrant(2, 3, 25, 26, ResultUnavailable), makeRelease(1, 1, 7, 30, 40), makeGrant(2, 3, 45, 50, ResultSoldOut)}},
-		{name: "sold_out explained by an unanswered grant", calls: []Call{makeGrant(1, 8, 10, 0, ResultUnanswered), makeGrant(2, 3, 30, 40, ResultSoldOut)}},
+		{name: "sold_out explained by a grant without a response", calls: []Call{makeGrant(1, 8, 10, 0, ResultNoResponse), makeGrant(2, 3, 30, 40, ResultSoldOut)}},
 		{name: "sold_out not explained by a later grant", calls: []Call{makeGrant(2, 3, 5, 9, ResultSoldOut), granted}, expected: NoFalseSoldOut},
 		{name: "refusals that explain only each other", calls: []Call{makeGrant(1, 8, 10, 40, ResultSoldOut), makeGrant(2, 8, 10, 40, ResultSoldOut)}, expected: NoFalseSoldOut},
 
@@ -135,12 +135,12 @@ func TestCheck(t *testing.T) {
 	}
 }
 
-// drawHistory executes random requests on the model, then widens their intervals and drops answers.
+// drawHistory executes random requests on the model, then widens their intervals and drops responses.
 func drawHistory(t *rapid.T) ([]Call, []Audit) {
 	limits := map[uint32]int64{0: 10, 1: 10}
 	calls := []Call{createCall, createCall}
 	calls[1].Pool = 1
-	operations := []Operation{OperationGrant, OperationGrant, OperationGrant, OperationRelease, OperationRelease, OperationRead, OperationConfirm, OperationCancel, OperationAdjust}
+	operations := []Operation{OperationGrant, OperationGrant, OperationGrant, OperationRelease, OperationRelease, OperationRead, OperationConfirm, OperationCancel, OperationExtend, OperationAdjust}
 	var state model
 	now := time.Duration(100)
 	expiries := map[uint64]time.Duration{}
@@ -158,6 +158,10 @@ func drawHistory(t *rapid.T) ([]Call, []Audit) {
 			request.TTL = 50 * time.Duration(request.ID%2)
 		case OperationRelease:
 			request.ReleaseID, request.Quantity = rapid.Uint32Range(0, 2).Draw(t, "releaseID"), rapid.Int64Range(0, 3).Draw(t, "quantity")
+		case OperationExtend:
+			request.ReleaseID, request.TTL = rapid.Uint32Range(1, 2).Draw(t, "extensionID"), rapid.SampledFrom([]time.Duration{20, 90}).Draw(t, "ttl")
+		case OperationCancel:
+			request.IfHeld = rapid.Bool().Draw(t, "ifHeld")
 		case OperationAdjust:
 			request.ID, request.Quantity = request.ID+10, rapid.SampledFrom([]int64{-4, 3}).Draw(t, "delta")
 		}
@@ -165,7 +169,7 @@ func drawHistory(t *rapid.T) ([]Call, []Audit) {
 		if fate := rapid.IntRange(0, 9).Draw(t, "fate"); fate < 9 {
 			state, call = state.apply(limits, request)
 			if call.TTL > 0 && call.Result == ResultOK && !call.Replayed {
-				expiries[call.ID] = now + call.TTL
+				expiries[call.ID] = max(expiries[call.ID], now+call.TTL)
 			}
 			if fate == 8 {
 				call = request

@@ -27,9 +27,23 @@ func (summarizer *Summarizer) Add(calls []Call) {
 		if !isResultAllowed(call) {
 			summarizer.reportViolation(NoUnexpectedStatus, "%v", call)
 		}
-		if call.isLifecycle() {
+		switch {
+		case call.isLifecycle():
 			pool := summarizer.summary.getPool(call.Pool)
 			pool.Lifecycle = append(pool.Lifecycle, *call)
+<<<<<<< HEAD
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		} else if call.isClaim() && call.Result == ResultPoolNotFound {
+			pool := summarizer.summary.getPool(call.Pool)
+			pool.Absences = append(pool.Absences, *call)
+=======
+		case call.isClaim() && call.Result == ResultPoolNotFound:
+			pool := summarizer.summary.getPool(call.Pool)
+			pool.Absences = append(pool.Absences, *call)
+		case call.Result == ResultPoolClosed:
+			evidence := &summarizer.summary.getPool(call.Pool).Sale
+			evidence.Closed = append(evidence.Closed, summarizer.summary.Options.makeInterval(call.Start, call.End))
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 	}
 	for idCalls := range groupByID(calls) {
@@ -53,7 +67,7 @@ func (summarizer *Summarizer) reportViolation(promise Promise, format string, ar
 type decision struct {
 	// claim is the first call of the request that decided the id.
 	claim *Call
-	// The decision lies in [start, end]. If no answer revealed it, end is never.
+	// The decision lies in [start, end]. If no response revealed it, end is never.
 	start, end time.Duration
 }
 
@@ -71,7 +85,7 @@ func (summarizer *Summarizer) checkID(calls []Call) {
 			candidates = append(candidates, claim)
 		}
 	}
-	if outcome == ResultUnanswered && len(candidates) > 0 {
+	if outcome == ResultNoResponse && len(candidates) > 0 {
 		summarizer.summary.Verdict.UndecidedIDCount++
 	}
 	if outcome == ResultCancelled {
@@ -80,7 +94,7 @@ func (summarizer *Summarizer) checkID(calls []Call) {
 		}
 		return
 	}
-	if outcome != ResultUnanswered && len(candidates) == 0 {
+	if outcome != ResultNoResponse && len(candidates) == 0 {
 		summarizer.reportViolation(OneOutcome, "id=%d has outcome=%v, but no request can have decided it", calls[0].ID, outcome)
 	}
 	if len(candidates) > 1 {
@@ -97,14 +111,14 @@ func mayTakeEffect(retries []Call) bool {
 		!slices.ContainsFunc(retries, func(call Call) bool { return call.isRefusal() })
 }
 
-// checkOutcome returns the id's outcome and the time at which an answer first revealed it.
+// checkOutcome returns the id's outcome and the time at which a response first revealed it.
 func (summarizer *Summarizer) checkOutcome(calls []Call) (outcome Result, decidedBy time.Duration) {
 	decidedBy = never
 	for index := range calls {
 		call := &calls[index]
 		switch revealed := call.getOutcome(); {
-		case revealed == ResultUnanswered:
-		case outcome != ResultUnanswered && revealed != outcome:
+		case revealed == ResultNoResponse:
+		case outcome != ResultNoResponse && revealed != outcome:
 			summarizer.reportViolation(OneOutcome, "%v reveals outcome=%v, another call outcome=%v", call, revealed, outcome)
 		default:
 			outcome, decidedBy = revealed, min(decidedBy, call.End)
@@ -117,7 +131,7 @@ func (summarizer *Summarizer) checkOutcome(calls []Call) (outcome Result, decide
 // that is known to have decided the id, or nil.
 func (summarizer *Summarizer) checkRequests(calls []Call) (winner *Call) {
 	for retries := range groupByRequest(calls) {
-		first := findFirstAnswer(retries)
+		first := findFirstResponse(retries)
 		summarizer.checkRetries(calls, retries, first)
 		summarizer.addPoolAbsences(retries)
 		switch {
@@ -131,7 +145,7 @@ func (summarizer *Summarizer) checkRequests(calls []Call) (winner *Call) {
 	return winner
 }
 
-// checkRetries compares the answers to one request with first, its first saved answer or nil.
+// checkRetries compares the responses to one request with first, its first saved response or nil.
 func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call) {
 	var bodyHash uint32
 	for index := range retries {
@@ -142,9 +156,10 @@ func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call)
 		case first == nil:
 		case call.isRefusal():
 			summarizer.reportViolation(OneOutcome, "%v contradicts %v", call, first)
-		case !call.hasSavedAnswer():
-		case call.Released != first.Released || call.Remaining != first.Remaining || bodyHash != 0 && call.BodyHash != 0 && call.BodyHash != bodyHash:
-			summarizer.reportViolation(OneOutcome, "%v has another body than an earlier answer to the request", call)
+		case !call.hasSavedResponse():
+		case call.Operation == OperationExtend && call.Result != first.Result,
+			call.Released != first.Released || call.Remaining != first.Remaining || bodyHash != 0 && call.BodyHash != 0 && call.BodyHash != bodyHash:
+			summarizer.reportViolation(OneOutcome, "%v has another body than an earlier response to the request", call)
 		case call.Start > first.End && !call.Replayed && call.Operation != OperationAdjust && first.hasEffect():
 			summarizer.reportViolation(NothingLost, "%v was executed again after %v", call, first)
 		default:
@@ -153,6 +168,7 @@ func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call)
 	}
 }
 
+<<<<<<< HEAD
 // addPoolAbsences records the times at which a claim's pool was reported as absent. A replay repeats what an earlier
 // attempt found. So can a raise without being marked, because its origin saves the refusal before its home does.
 func (summarizer *Summarizer) addPoolAbsences(retries []Call) {
@@ -168,8 +184,13 @@ func (summarizer *Summarizer) addPoolAbsences(retries []Call) {
 }
 
 // hasEffect reports whether a saved answer changed the state of its id.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// hasEffect reports whether a saved answer changed the state of its id.
+=======
+// hasEffect reports whether a saved response changed the state of its id.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (call *Call) hasEffect() bool {
-	return call.Result != ResultCancelled && (call.isClaim() || call.Released > 0)
+	return call.Result != ResultCancelled && (call.isClaim() || call.Operation == OperationExtend || call.Released > 0)
 }
 
 // getDecisionStart returns the earliest time at which the response to call, one of retries, can have been decided.
@@ -186,12 +207,46 @@ func hasConflictingCall(idCalls []Call, call *Call, firstStart time.Duration) bo
 	return slices.ContainsFunc(idCalls, func(other Call) bool {
 		isRelated := other.Operation == OperationAdjust ||
 			call.isClaim() && (other.isClaim() || other.Operation == OperationCancel && call.Operation == OperationAdjust) ||
+<<<<<<< HEAD
 			call.Operation == OperationRelease && other.Operation == OperationRelease && other.ReleaseID == call.ReleaseID
 		return isRelated && other.Start <= call.End && (!other.isRejected() || other.End >= firstStart) && compareRequests(&other, call) != 0
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+			call.Operation == OperationRelease && other.Operation == OperationRelease && other.ReleaseID == call.ReleaseID
+		return isRelated && mayConflict(&other, call)
+=======
+			(call.Operation == OperationRelease || call.Operation == OperationExtend) && other.Operation == call.Operation && other.ReleaseID == call.ReleaseID
+		return isRelated && mayConflict(&other, call)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	})
 }
 
+<<<<<<< HEAD
 // addAbsences records the not-found answers that only the absence of claim's pool can explain.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func hasConflictingRaise(idCalls []Call, call *Call) bool {
+	return slices.ContainsFunc(idCalls, func(other Call) bool {
+		return other.Operation == OperationAdjust && other.Quantity > 0 && mayConflict(&other, call)
+	})
+}
+
+func mayConflict(other, call *Call) bool {
+	return other.Start <= call.End && (!other.isRejected() || other.End >= call.Start) && compareRequests(other, call) != 0
+}
+
+// addAbsences records the not-found answers that only the absence of claim's pool can explain.
+=======
+func hasConflictingRaise(idCalls []Call, call *Call) bool {
+	return slices.ContainsFunc(idCalls, func(other Call) bool {
+		return other.Operation == OperationAdjust && other.Quantity > 0 && mayConflict(&other, call)
+	})
+}
+
+func mayConflict(other, call *Call) bool {
+	return other.Start <= call.End && (!other.isRejected() || other.End >= call.Start) && compareRequests(other, call) != 0
+}
+
+// addAbsences records the not-found responses that only the absence of claim's pool can explain.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (summarizer *Summarizer) addAbsences(calls []Call, claim *Call, outcome Result, decidedBy time.Duration) {
 	for _, call := range calls {
 		mustExist := claim.Operation == OperationGrant && (outcome == ResultOK || call.Operation == OperationRead)
@@ -217,6 +272,9 @@ func (summarizer *Summarizer) addDecision(calls []Call, decided decision, outcom
 		return
 	}
 	isCertain := decided.end != never
+	if isCertain && claim.Operation == OperationGrant {
+		pool.Sale.Open = append(pool.Sale.Open, options.makeInterval(decided.start, decided.end))
+	}
 	switch {
 	case outcome == ResultSoldOut && claim.Operation == OperationAdjust && claim.Quantity > 0 && isCertain:
 		summarizer.reportViolation(NoUnexpectedStatus, "%v raises the limit and has outcome=sold_out", claim)

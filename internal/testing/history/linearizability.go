@@ -42,7 +42,7 @@ func CheckLinearizable(calls []Call, options Options, timeout time.Duration) por
 		Step: func(state, input, _ any) (bool, any) {
 			call := input.(Call)
 			next, expected := state.(model).apply(limits, call)
-			return isAnswerAllowed(&call, &expected), next
+			return isResponseAllowed(&call, &expected), next
 		},
 	}
 	if isPartitioned {
@@ -67,17 +67,17 @@ func findLimits(calls []Call) map[uint32]int64 {
 }
 
 // appendOperations converts the calls of one id. To keep the search small, the undecided retries of
-// a request become one operation, or widen the request's first saved answer.
+// a request become one operation, or widen the request's first saved response.
 func appendOperations(operations []porcupine.Operation, idCalls []Call, options Options) []porcupine.Operation {
 	add := func(call Call, start, end time.Duration) {
 		operations = append(operations, porcupine.Operation{Input: call, Call: int64(start), Return: int64(end)})
 	}
 	for retries := range groupByRequest(idCalls) {
-		answer := findFirstAnswer(retries)
-		needsUndecided := answer == nil && retries[0].Operation != OperationRead
+		response := findFirstResponse(retries)
+		needsUndecided := response == nil && retries[0].Operation != OperationRead
 		for index, call := range retries {
 			switch {
-			case &retries[index] == answer:
+			case &retries[index] == response:
 				add(call, retries[0].Start, call.End)
 			case call.Result == ResultPoolNotFound:
 			case call.Result.IsFinal():
@@ -90,7 +90,7 @@ func appendOperations(operations []porcupine.Operation, idCalls []Call, options 
 		// Only another request with the same id can tell the two steps of a raise apart.
 		if first := retries[0]; first.Operation == OperationAdjust && first.Quantity > 0 &&
 			slices.ContainsFunc(idCalls, func(call Call) bool { return call.Result == ResultIDConflict }) {
-			first.Operation, first.Result = operationReserve, ResultUnanswered
+			first.Operation, first.Result = operationReserve, ResultNoResponse
 			add(first, first.Start, never)
 			for _, call := range retries {
 				if call.isRejected() {
@@ -99,21 +99,27 @@ func appendOperations(operations []porcupine.Operation, idCalls []Call, options 
 				}
 			}
 		}
-		if first := retries[0]; first.TTL > 0 {
-			add(Call{ID: first.ID, Operation: operationExpire}, first.Start+first.TTL-options.EarlyExpiry, never)
+		if first := retries[0]; first.isClaim() && first.TTL > 0 {
+			add(Call{ID: first.ID, Operation: operationExpire}, findExpiry(idCalls, decision{&first, first.Start, never}, &options).earliest, never)
 		}
 	}
 	return operations
 }
 
-// isAnswerAllowed compares an answer with the model's. Where a confirm, release or cancel finds no
+// isResponseAllowed compares a response with the model's. Where a confirm, release or cancel finds no
 // units, the interface leaves the choice of status open.
-func isAnswerAllowed(actual, expected *Call) bool {
+func isResponseAllowed(actual, expected *Call) bool {
 	switch {
 	case !actual.Result.IsFinal():
 		return true
 	case actual.isClaim():
 		return actual.Result == expected.Result
+	case actual.IsItem && (expected.State == StateReleased || expected.Result == ResultReleased):
+		return actual.Result != ResultGrantNotFound && actual.Remaining == 0 // The other items decide the cart's state.
+	case actual.Operation == OperationExtend:
+		return actual.Result == expected.Result
+	case actual.Operation == OperationCancel:
+		return (actual.Result == ResultConfirmed) == (expected.Result == ResultConfirmed)
 	case actual.Operation == OperationRead:
 		return actual.Result == expected.Result && actual.Outcome == expected.Outcome && actual.State == expected.State && actual.Remaining == expected.Remaining
 	case actual.Operation == OperationConfirm && expected.Result == ResultReleased:

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"maps"
+	"time"
 )
 
 // Internal steps of the model.
@@ -21,6 +22,7 @@ const maxLimit = 1<<53 - 1
 // Porcupine requires: apply copies what it changes.
 type model struct {
 	// used holds, per pool, the allocated units minus the limit adjustments.
+<<<<<<< HEAD
 	used     map[uint32]int64
 	ids      map[uint64]modelID
 	releases map[releaseKey]modelRelease
@@ -28,6 +30,16 @@ type model struct {
 	refusals map[Call]Result
 	// closedIDs holds the ids for which a confirm, a release or a cancel has found no grant.
 	closedIDs map[uint64]bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	used     map[uint32]int64
+	ids      map[uint64]modelID
+	releases map[releaseKey]modelRelease
+=======
+	used       map[uint32]int64
+	ids        map[uint64]modelID
+	releases   map[releaseKey]modelRelease
+	extensions map[releaseKey]modelExtension
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 type modelID struct {
@@ -52,9 +64,20 @@ type releaseKey struct {
 
 type modelRelease struct{ quantity, released, remaining int64 }
 
+type modelExtension struct {
+	ttl    time.Duration
+	result Result
+}
+
 func (state model) isEqual(other model) bool {
+<<<<<<< HEAD
 	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases) &&
 		maps.Equal(state.refusals, other.refusals) && maps.Equal(state.closedIDs, other.closedIDs)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases)
+=======
+	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases) && maps.Equal(state.extensions, other.extensions)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 func copyWithEntry[K comparable, V any](original map[K]V, key K, value V) map[K]V {
@@ -64,8 +87,9 @@ func copyWithEntry[K comparable, V any](original map[K]V, key K, value V) map[K]
 	return copied
 }
 
-// apply executes a request on pools with the given limits, and returns the call with its answer.
+// apply executes a request on pools with the given limits, and returns the call with its response.
 func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
+<<<<<<< HEAD
 	key := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID}
 	call := key
 	if refusal, found := state.refusals[key]; found {
@@ -82,6 +106,11 @@ func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
 }
 
 func (state model) applyUnrefused(limits map[uint32]int64, call Call) (model, Call) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	call := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID, Result: ResultOK}
+=======
+	call := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID, IfHeld: request.IfHeld, Result: ResultOK}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	id, found := state.ids[call.ID]
 	switch {
 	case call.isClaim():
@@ -99,7 +128,12 @@ func (state model) applyUnrefused(limits map[uint32]int64, call Call) (model, Ca
 		call.Result = ResultGrantNotFound
 	case call.Operation == OperationRead:
 		call.Outcome, call.State, call.Remaining = id.outcome, id.state, id.remaining
+	case call.Operation == OperationExtend:
+		return state.applyExtension(call)
+	case call.IfHeld && id.state == StateConfirmed:
+		call.Result = ResultConfirmed
 	case call.Operation == OperationCancel:
+		call.State = id.state
 		state = state.returnUnits(call.ID, id.remaining, StateReleased)
 	case id.outcome != ResultOK:
 		call.Result = id.outcome
@@ -180,6 +214,20 @@ func (state model) applyRelease(call Call) (model, Call) {
 		state.releases = copyWithEntry(state.releases, key, release)
 	}
 	call.Released, call.Remaining, call.Replayed = release.released, release.remaining, found
+	return state, call
+}
+
+func (state model) applyExtension(call Call) (model, Call) {
+	key, id := releaseKey{call.ID, call.ReleaseID}, state.ids[call.ID]
+	extension, found := state.extensions[key]
+	if !found {
+		results := [...]Result{StateNone: id.outcome, StateHeld: ResultOK, StateConfirmed: ResultConfirmed, StateReleased: ResultReleased, StateExpired: ResultExpired}
+		extension = modelExtension{call.TTL, results[id.state]}
+		state.extensions = copyWithEntry(state.extensions, key, extension)
+	}
+	if call.Result, call.Replayed = extension.result, found; extension.ttl != call.TTL {
+		call.Result = ResultIDConflict
+	}
 	return state, call
 }
 

@@ -33,6 +33,7 @@ func (summary *Summary) Check(audits []Audit) *Verdict {
 		checker.checkExistence()
 		checker.checkOversell()
 		checker.checkRefusals()
+		checker.checkSale()
 		for _, audit := range auditsByPool[index] {
 			checker.checkAudit(audit)
 		}
@@ -59,7 +60,7 @@ func (checker *poolChecker) checkLifecycle() {
 	for index := range checker.pool.Lifecycle {
 		call := &checker.pool.Lifecycle[index]
 		switch {
-		case call.Result.IsFinal() && call.Result != ResultOK:
+		case call.isSaleCall(), call.Result.IsFinal() && call.Result != ResultOK:
 		case call.Operation == OperationDelete:
 			checker.deleteSentAt = min(checker.deleteSentAt, checker.options.roundDown(call.Start))
 			checker.isForced = checker.isForced || call.Force
@@ -83,7 +84,7 @@ func (checker *poolChecker) checkLifecycle() {
 	}
 }
 
-// checkExistence checks the answers that say whether the pool exists.
+// checkExistence checks the responses that say whether the pool exists.
 func (checker *poolChecker) checkExistence() {
 	for _, call := range slices.Concat(checker.pool.Absences, checker.pool.Lifecycle) {
 		start, end := checker.options.roundDown(call.Start), checker.options.roundUp(call.End)
@@ -93,7 +94,7 @@ func (checker *poolChecker) checkExistence() {
 			call.Result == ResultPoolNotFound && !mayBeDeleted && start >= checker.createdBy:
 			checker.reportViolation(NothingLost, "%v after its acknowledgement", &call)
 		case call.Result == ResultPoolDeleted && !mayBeDeleted,
-			call.Result == ResultPoolExists && checker.createdBy != lastTick && call.Quantity == checker.maxLimit:
+			call.Result == ResultPoolExists && checker.createdBy != lastTick && call.Quantity == checker.maxLimit && !checker.mayHaveOtherOpening(&call):
 			checker.reportViolation(NoUnexpectedStatus, "%v", &call)
 		case call.Operation == OperationCreate && call.Result == ResultOK && start >= checker.deletedBy:
 			checker.reportViolation(NothingLost, "%v after the pool was deleted", &call)
@@ -126,7 +127,7 @@ func (checker *poolChecker) checkRefusals() {
 	minFree := minimumScanner{unread: subtractSeries(checker.pool.MinAdjusted, checker.pool.MaxAllocated), value: checker.minLimit}
 	var refusedUnits int64
 	for _, refusal := range checker.pool.Refusals {
-		// A deletion burns the whole limit, which makes any refusal true.
+		// A deletion decreases the limit to 0, which makes any refusal true.
 		if free := minFree.findMinimum(refusal.Start, refusal.End); free >= refusal.Quantity && refusal.End <= checker.deleteSentAt {
 			refusedUnits = max(refusedUnits, free)
 			checker.reportViolation(NoFalseSoldOut, "quantity=%d was refused while unallocated>=%d throughout [%v, %v)",

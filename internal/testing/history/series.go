@@ -70,7 +70,7 @@ func subtractSeries(minuend, subtrahend Series) Series {
 	return difference
 }
 
-// minimumScanner answers range-minimum queries on a compact Series, in ascending order of their end.
+// minimumScanner evaluates range-minimum queries on a compact Series, in ascending order of their end.
 type minimumScanner struct {
 	unread Series
 	value  int64

@@ -25,12 +25,13 @@ type PoolSummary struct {
 	// The true sum of limit adjustments lies between these two at every instant.
 	MinAdjusted, MaxAdjusted Series
 	Refusals                 []Refusal
-	// Lifecycle holds the create and delete calls.
+	// Lifecycle holds the create, delete, open and close calls.
 	Lifecycle []Call
-	// Absences holds the not-found answers that are wrong while the pool exists.
+	// Absences holds the not-found responses that are wrong while the pool exists.
 	Absences []Call
 	// LastGrant is the granted request that was first sent last, if any.
 	LastGrant *Call
+	Sale      SaleEvidence
 }
 
 // Refusal claims that fewer than Quantity units were unallocated at some instant in [Start, End).
@@ -63,6 +64,7 @@ func (summary *Summary) Merge(other *Summary) error {
 		pool.Refusals = append(pool.Refusals, added.Refusals...)
 		pool.Lifecycle = append(pool.Lifecycle, added.Lifecycle...)
 		pool.Absences = append(pool.Absences, added.Absences...)
+		pool.Sale.merge(added.Sale)
 		if added.LastGrant != nil {
 			pool.noteGrant(added.LastGrant)
 		}
@@ -77,6 +79,7 @@ func (summary *Summary) Coarsen(poolIndex uint32, resolution time.Duration) {
 	pool, tickCount := summary.getPool(poolIndex), max(Tick(resolution/summary.Options.Resolution), 1)
 	pool.MinAllocated.roundSteps(tickCount, -1)
 	pool.MaxAllocated.roundSteps(tickCount, 1)
+	pool.Sale.compact(tickCount)
 }
 
 func (pool *PoolSummary) noteGrant(call *Call) {
@@ -93,6 +96,7 @@ func (pool *PoolSummary) compact() {
 	for _, series := range []*Series{&pool.MinAllocated, &pool.MaxAllocated, &pool.MinAdjusted, &pool.MaxAdjusted} {
 		series.compact()
 	}
+	pool.Sale.compact(1)
 	slices.SortFunc(pool.Refusals, func(a, b Refusal) int {
 		return cmp.Or(cmp.Compare(a.End, b.End), cmp.Compare(b.Start, a.Start), cmp.Compare(a.Quantity, b.Quantity))
 	})

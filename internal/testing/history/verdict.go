@@ -17,11 +17,12 @@ const (
 	NoLeak             Promise = "no leaked unit"
 	ReleaseOnce        Promise = "releases return units once"
 	NoFalseSoldOut     Promise = "no false sold_out"
+	SoldOnlyWhileOpen  Promise = "on sale exactly while open"
 	NoUnexpectedStatus Promise = "no unexpected status"
 )
 
 // Promises lists every check in report order.
-var Promises = []Promise{NoOversell, OneOutcome, NothingLost, NoLeak, ReleaseOnce, NoFalseSoldOut, NoUnexpectedStatus}
+var Promises = []Promise{NoOversell, OneOutcome, NothingLost, NoLeak, ReleaseOnce, NoFalseSoldOut, SoldOnlyWhileOpen, NoUnexpectedStatus}
 
 const maxExamplesPerPromise = 5
 
@@ -29,7 +30,7 @@ const maxExamplesPerPromise = 5
 type Verdict struct {
 	CallCount int64 `json:"calls"`
 	IDCount   int64 `json:"ids"`
-	// UndecidedIDCount counts ids whose outcome no answer revealed. They weaken the checks.
+	// UndecidedIDCount counts ids whose outcome no response revealed. They weaken the checks.
 	UndecidedIDCount int64 `json:"undecided_ids"`
 	// RefusedUnits sums, over pools, the most units that were free throughout a false sold_out.
 	RefusedUnits int64 `json:"refused_units"`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/testing/history"
+	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
 const (
@@ -56,7 +57,9 @@ func (driver *clientDriver) send(ctx context.Context, try try, call *history.Cal
 	switch call.Operation {
 	case history.OperationGrant:
 		status = http.StatusCreated
-		grant, err = connected.Grant(ctx, client.GrantRequest{ID: id, Pool: driver.target.FormatPoolName(call.Pool), Quantity: call.Quantity, TTL: call.TTL})
+		grant, err = connected.Grant(ctx, driver.makeGrantRequest(id, try.attempt))
+	case history.OperationExtend:
+		grant, err = connected.Extend(ctx, client.ExtendRequest{GrantID: id, ID: extensionID, TTL: call.TTL})
 	case history.OperationRelease:
 		release, err = connected.Release(ctx, client.ReleaseRequest{GrantID: id})
 		grant.Remaining, grant.Replayed = release.Remaining, release.Replayed
@@ -65,15 +68,27 @@ func (driver *clientDriver) send(ctx context.Context, try try, call *history.Cal
 	default:
 		grant, err = connected.GetGrant(ctx, id)
 	}
-	answer := document{
+	decoded := document{
 		ID: grant.ID, Pool: grant.Pool, Quantity: grant.Quantity, Outcome: string(grant.Outcome), State: string(grant.State),
-		Released: release.Released, Remaining: grant.Remaining,
+		Released: release.Released, Remaining: grant.Remaining, Items: grant.Items,
 	}
 	call.Replayed = grant.Replayed
 	if problem, found := errors.AsType[*client.Error](err); found {
-		status, answer.Code, answer.Reason, call.Replayed = problem.Status, problem.Code, problem.Reason, problem.Replayed
+		status, decoded.Pool, decoded.Code, decoded.Reason, call.Replayed = problem.Status, problem.Pool, problem.Code, problem.Reason, problem.Replayed
 	} else if err != nil {
-		return reasonNoAnswer
+		return reasonNoResponse
 	}
-	return answer.fillCall(call, driver.target, id, status)
+	return decoded.fillCall(call, try.attempt, driver.target, id, status)
+}
+
+func (driver *clientDriver) makeGrantRequest(id string, attempt *workload.Attempt) client.GrantRequest {
+	request := client.GrantRequest{ID: id, TTL: attempt.TTL}
+	if !attempt.IsCart() {
+		request.Pool, request.Quantity = driver.target.FormatPoolName(attempt.Pool), attempt.Quantity
+		return request
+	}
+	for pool := range attempt.RangePools {
+		request.Items = append(request.Items, client.Item{Pool: driver.target.FormatPoolName(pool), Quantity: attempt.Quantity})
+	}
+	return request
 }

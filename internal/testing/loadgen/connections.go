@@ -19,7 +19,7 @@ const (
 	// These two keep a backlog of requests from turning into a storm of dials.
 	maxDialsPerNode = 32
 	redialInterval  = 20 * time.Millisecond
-	// exchangeTimeout exceeds the time within which a running node answers every request.
+	// exchangeTimeout exceeds the time within which a running node responds to every request.
 	exchangeTimeout = 10 * time.Second
 )
 
@@ -32,8 +32,8 @@ type connectionPool struct {
 	target  *Target
 	address string
 	budget  *atomic.Int64
-	// answeredAt is the time of the node's last response, or nil.
-	answeredAt atomic.Pointer[time.Time]
+	// respondedAt is the time of the node's last response, or nil.
+	respondedAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	idle  []*connection
@@ -59,14 +59,14 @@ func (pool *connectionPool) exchange(ctx context.Context, request *fasthttp.Requ
 	err = pool.exchangeOn(conn, request, response)
 	pool.release(conn, err == nil && !response.ConnectionClose())
 	if err == nil {
-		pool.answeredAt.Store(new(time.Now()))
+		pool.respondedAt.Store(new(time.Now()))
 	}
 	return err
 }
 
-func (pool *connectionPool) hasAnsweredWithin(duration time.Duration) bool {
-	answeredAt := pool.answeredAt.Load()
-	return answeredAt != nil && time.Since(*answeredAt) < duration
+func (pool *connectionPool) hasRespondedWithin(duration time.Duration) bool {
+	respondedAt := pool.respondedAt.Load()
+	return respondedAt != nil && time.Since(*respondedAt) < duration
 }
 
 func (pool *connectionPool) exchangeOn(conn *connection, request *fasthttp.Request, response *fasthttp.Response) error {

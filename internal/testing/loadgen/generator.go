@@ -42,7 +42,7 @@ type Config struct {
 type Generator struct {
 	config Config
 	driver driver
-	// ctx ends when the traffic stops. Requests without an answer by then are unanswered.
+	// ctx ends when the traffic stops. Requests that are pending then count as having no response.
 	ctx         context.Context
 	cancel      context.CancelFunc
 	start       time.Time
@@ -54,6 +54,8 @@ type Generator struct {
 	buckets [bucketCount]struct {
 		sync.Mutex
 		calls []history.Call
+		// cartCalls is by attempt index.
+		cartCalls map[int][]history.Call
 	}
 
 	mutex        sync.Mutex
@@ -62,15 +64,15 @@ type Generator struct {
 	// backlogs holds, per site, the requests that wait for a connection. They need no goroutine
 	// and no timer, so that an outage does not overload the generator.
 	backlogs [][]*request
-	// pendingCount is the number of requests that are scheduled or wait for their answer.
+	// pendingCount is the number of requests that are scheduled or wait for their response.
 	pendingCount int
-	// hasFollowUp is indexed like Plan.Attempts.
-	hasFollowUp []bool
+	// These are indexed like Plan.Attempts.
+	hasFollowUp, wasClosed []bool
 }
 
 // NewGenerator opens the connections for a run. The end of ctx stops the run and closes them.
 func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
-	generator := &Generator{config: config, hasFollowUp: make([]bool, len(config.Plan.Attempts))}
+	generator := &Generator{config: config, hasFollowUp: make([]bool, len(config.Plan.Attempts)), wasClosed: make([]bool, len(config.Plan.Attempts))}
 	generator.ids = make([]atomic.Pointer[string], len(config.Plan.Attempts))
 	retryRate := max(minRetryRate, retryRateFactor*float64(len(config.Plan.Attempts))/float64(config.Workload.Duration))
 	generator.retryBudget = rate.NewLimiter(rate.Limit(retryRate), int(retryRate))
@@ -85,6 +87,7 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 		}
 	}
 	for index := range generator.buckets {
+		generator.buckets[index].cartCalls = map[int][]history.Call{}
 		generator.buckets[index].calls = make([]history.Call, 0, len(config.Plan.Attempts)*5/2/bucketCount)
 	}
 	generator.ctx, generator.cancel = context.WithCancel(ctx)
@@ -119,7 +122,7 @@ func (generator *Generator) SetStart(start time.Time) {
 func (generator *Generator) GetElapsed() time.Duration { return time.Since(generator.start) }
 
 // SendTraffic sends every attempt on schedule, whatever the cluster does. It returns once all are
-// answered, or at stopAt.
+// complete, or at stopAt.
 func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 	attempts := generator.config.Plan.Attempts
 	// Spare threads only spin for work, which takes cores from a cluster on the same machine.
@@ -130,7 +133,7 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 	for nextIndex, isIdle := 0, false; !isIdle; {
 		now := generator.GetElapsed()
 		if now >= stopAt || generator.ctx.Err() != nil {
-			// The remaining requests finish at once, as unanswered.
+			// The remaining requests finish at once, without a response.
 			generator.cancel()
 			now, attempts = deadline.Never-1, attempts[:nextIndex]
 		}
@@ -196,13 +199,22 @@ func (generator *Generator) recordCall(attemptIndex int, call *history.Call) {
 	bucket := &generator.buckets[attemptIndex%bucketCount]
 	bucket.Lock()
 	defer bucket.Unlock()
-	bucket.calls = append(bucket.calls, *call)
+	if generator.config.Plan.Attempts[attemptIndex].IsCart() {
+		bucket.cartCalls[attemptIndex] = append(bucket.cartCalls[attemptIndex], *call)
+	} else {
+		bucket.calls = append(bucket.calls, *call)
+	}
 }
 
 // ListCalls returns the history, in groups that share no id. No call may be in progress.
 func (generator *Generator) ListCalls() (groups [][]history.Call) {
 	for index := range generator.buckets {
-		groups = append(groups, generator.buckets[index].calls)
+		bucket := &generator.buckets[index]
+		for attemptIndex, calls := range bucket.cartCalls {
+			bucket.calls = appendCartHistory(bucket.calls, &generator.config.Plan.Attempts[attemptIndex], calls)
+		}
+		clear(bucket.cartCalls)
+		groups = append(groups, bucket.calls)
 	}
 	return groups
 }

@@ -96,8 +96,8 @@ func TestPausedNodeDoesNotHoldAttempts(t *testing.T) {
 	site := &mockSite{}
 	generator := startGenerator(t, 200, 0.3, site.handleRequest, delayGrants(site, func() { <-t.Context().Done() }))
 	waits := &generator.SendTraffic(5 * time.Second).Ordinary
-	if longest := waits.GetPercentile(100); longest < 50*time.Millisecond || longest == Unanswered {
-		t.Errorf("longest wait=%v, expected an answer after one try timeout", longest)
+	if longest := waits.GetPercentile(100); longest < 50*time.Millisecond || longest == InfiniteWait {
+		t.Errorf("longest wait=%v, expected a response after one try timeout", longest)
 	}
 }
 
@@ -110,9 +110,17 @@ func TestBusyNodeGetsNoSecondTries(t *testing.T) {
 			time.Sleep(2 * tryTimeout)
 		}
 	}))
+<<<<<<< HEAD
 	generator.config.TryTimeout = tryTimeout
 	generator.SendTraffic(100 * tryTimeout)
 	// The node falls silent after the last attempt, so the last slow tries are repeated.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	generator.SendTraffic(5 * time.Second)
+	// The node falls silent after the last attempt, so the last slow tries are repeated.
+=======
+	generator.SendTraffic(5 * time.Second)
+	// The node stops responding after the last attempt, so the last slow tries are repeated.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	if attemptCount := int64(len(generator.config.Plan.Attempts)); tryCount.Load()-attemptCount > attemptCount/12 {
 		t.Errorf("tries=%d for attempts=%d, of which a tenth were slow", tryCount.Load(), attemptCount)
 	}
@@ -136,15 +144,15 @@ func TestPartsByShardCoverEachAttemptOnce(t *testing.T) {
 	}
 }
 
-func TestSlowAnswersCount(t *testing.T) {
+func TestSlowResponsesCount(t *testing.T) {
 	generator := startGenerator(t, 100, 0.2, delayGrants(&mockSite{}, func() { time.Sleep(400 * time.Millisecond) }))
 	waits := &generator.SendTraffic(5 * time.Second).Ordinary
 	if waits.UnansweredCount > 0 || waits.GetPercentile(1) < 390*time.Millisecond {
-		t.Errorf("unanswered=%d shortest wait=%v, expected 0 and 400ms", waits.UnansweredCount, waits.GetPercentile(1))
+		t.Errorf("noResponseCount=%d shortest wait=%v, expected 0 and 400ms", waits.UnansweredCount, waits.GetPercentile(1))
 	}
 }
 
-func TestUnansweredAttemptsWaitForeverAndBackOff(t *testing.T) {
+func TestAttemptsWithoutResponseWaitForeverAndBackOff(t *testing.T) {
 	var tryCount atomic.Int64
 	generator := startGenerator(t, 100, 0.2, func(exchange *fasthttp.RequestCtx) {
 		if exchange.IsPost() {
@@ -154,15 +162,15 @@ func TestUnansweredAttemptsWaitForeverAndBackOff(t *testing.T) {
 	})
 	measurements := generator.SendTraffic(time.Second)
 	attemptCount := int64(len(generator.config.Plan.Attempts))
-	if waits := &measurements.Ordinary; waits.UnansweredCount != attemptCount || waits.GetPercentile(50) != Unanswered {
-		t.Errorf("unanswered=%d, expected %d", waits.UnansweredCount, attemptCount)
+	if waits := &measurements.Ordinary; waits.UnansweredCount != attemptCount || waits.GetPercentile(50) != InfiniteWait {
+		t.Errorf("noResponseCount=%d, expected %d", waits.UnansweredCount, attemptCount)
 	}
 	if tryCount.Load() > 7*attemptCount || measurements.Seconds[0].Failures["overloaded"] < attemptCount {
 		t.Errorf("tries=%d failures=%v for attempts=%d", tryCount.Load(), measurements.Seconds[0].Failures, attemptCount)
 	}
 }
 
-func TestReadBackFindsLostAnswers(t *testing.T) {
+func TestReadBackFindsLostResponses(t *testing.T) {
 	for _, isForgetful := range []bool{false, true} {
 		generator := startGenerator(t, 200, 0.1, (&mockSite{isForgetful: isForgetful}).handleRequest)
 		generator.SendTraffic(5 * time.Second)
@@ -179,15 +187,15 @@ func TestReadBackFindsLostAnswers(t *testing.T) {
 	}
 }
 
-func TestPercentilesCountUnansweredRequests(t *testing.T) {
-	var waits, unanswered Histogram
+func TestPercentilesCountRequestsWithoutResponse(t *testing.T) {
+	var waits, infinite Histogram
 	for index := range 98 {
 		waits.Record(time.Duration(index+1) * time.Microsecond)
 	}
-	unanswered.Record(Unanswered)
-	unanswered.Record(Unanswered)
-	waits.Merge(&unanswered)
-	for percent, expected := range map[float64]time.Duration{50: 50 * time.Microsecond, 98: 98 * time.Microsecond, 99: Unanswered} {
+	infinite.Record(InfiniteWait)
+	infinite.Record(InfiniteWait)
+	waits.Merge(&infinite)
+	for percent, expected := range map[float64]time.Duration{50: 50 * time.Microsecond, 98: 98 * time.Microsecond, 99: InfiniteWait} {
 		if actual := waits.GetPercentile(percent); actual != expected {
 			t.Errorf("p%v=%v, expected %v", percent, actual, expected)
 		}

@@ -7,40 +7,40 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
-// Unanswered is the wait of a request that got no final answer.
-const Unanswered = time.Duration(math.MaxInt64)
+// InfiniteWait is the wait of a request that got no final response.
+const InfiniteWait = time.Duration(math.MaxInt64)
 
 // longestWait is the top of a Histogram's range.
 const longestWait = 48 * time.Hour
 
 // Histogram holds waits to within 1%. Its zero value is empty.
 type Histogram struct {
-	Answered        *answeredWaits
+	Answered        *finiteWaits
 	UnansweredCount int64
 }
 
-// answeredWaits counts microseconds.
-type answeredWaits struct{ counts *hdrhistogram.Histogram }
+// finiteWaits counts microseconds.
+type finiteWaits struct{ counts *hdrhistogram.Histogram }
 
-func (waits *answeredWaits) GobEncode() ([]byte, error) {
+func (waits *finiteWaits) GobEncode() ([]byte, error) {
 	return waits.counts.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
 }
 
-func (waits *answeredWaits) GobDecode(data []byte) (err error) {
+func (waits *finiteWaits) GobDecode(data []byte) (err error) {
 	waits.counts, err = hdrhistogram.Decode(data)
 	return err
 }
 
 func (histogram *Histogram) getCounts() *hdrhistogram.Histogram {
 	if histogram.Answered == nil {
-		histogram.Answered = &answeredWaits{hdrhistogram.New(1, longestWait.Microseconds(), 2)}
+		histogram.Answered = &finiteWaits{hdrhistogram.New(1, longestWait.Microseconds(), 2)}
 	}
 	return histogram.Answered.counts
 }
 
-// Record adds one wait, which may be Unanswered.
+// Record adds one wait, which may be InfiniteWait.
 func (histogram *Histogram) Record(wait time.Duration) {
-	if wait == Unanswered {
+	if wait == InfiniteWait {
 		histogram.UnansweredCount++
 		return
 	}
@@ -55,7 +55,7 @@ func (histogram *Histogram) Merge(other *Histogram) {
 	}
 }
 
-// GetCount returns the number of waits, unanswered ones included.
+// GetCount returns the number of waits, infinite ones included.
 func (histogram *Histogram) GetCount() int64 {
 	if histogram.Answered == nil {
 		return histogram.UnansweredCount
@@ -63,15 +63,15 @@ func (histogram *Histogram) GetCount() int64 {
 	return histogram.UnansweredCount + histogram.Answered.counts.TotalCount()
 }
 
-// GetPercentile returns the wait that percent of all requests did not exceed. It may be Unanswered.
+// GetPercentile returns the wait that percent of all requests did not exceed. It may be InfiniteWait.
 func (histogram *Histogram) GetPercentile(percent float64) time.Duration {
-	answeredCount := histogram.GetCount() - histogram.UnansweredCount
+	responseCount := histogram.GetCount() - histogram.UnansweredCount
 	rank := int64(math.Ceil(percent * float64(histogram.GetCount()) / 100))
 	switch {
-	case rank > answeredCount:
-		return Unanswered
+	case rank > responseCount:
+		return InfiniteWait
 	case rank == 0:
 		return 0
 	}
-	return time.Duration(histogram.Answered.counts.ValueAtPercentile(100*float64(rank)/float64(answeredCount))) * time.Microsecond
+	return time.Duration(histogram.Answered.counts.ValueAtPercentile(100*float64(rank)/float64(responseCount))) * time.Microsecond
 }

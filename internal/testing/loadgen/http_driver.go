@@ -17,6 +17,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/testing/history"
 	"github.com/escrowd/escrowd/internal/testing/workload"
 )
@@ -27,10 +28,10 @@ const (
 	maxPreopened  = 128
 )
 
-// Reasons for a try without a final answer. A 503 can give others.
+// Reasons for a try without a final response. A 503 can give others.
 const (
 	reasonRightsUnreachable = "rights_unreachable"
-	reasonNoAnswer          = "no_answer"
+	reasonNoResponse        = "no_answer"
 	reasonNoID              = "no_id"
 	// reasonNotSent means that no node of the site could take the request.
 	reasonNotSent = "not_sent"
@@ -88,7 +89,7 @@ func (driver *httpDriver) exchange(ctx context.Context, try try, request *fastht
 	pools := driver.pools[try.site]
 	for offset := range pools {
 		pool := pools[(try.nodeIndex+offset)%len(pools)]
-		if pool == try.silentNode && len(pools) > 1 {
+		if pool == try.unresponsiveNode && len(pools) > 1 {
 			continue
 		}
 		if try.awaitedNode != nil {
@@ -107,7 +108,7 @@ func classifyExchange(response *fasthttp.Response, err error) (reason string) {
 	case errors.Is(err, errNoConnection):
 		return reasonNotSent
 	case err != nil || response.StatusCode() == http.StatusRequestTimeout:
-		return reasonNoAnswer
+		return reasonNoResponse
 	}
 	return ""
 }
@@ -148,6 +149,9 @@ func (driver *httpDriver) send(ctx context.Context, try try, call *history.Call)
 	case history.OperationRelease:
 		request.Header.SetRequestURI("/v1/grants/" + url.PathEscape(id) + "/releases")
 		request.SetBodyString("{}")
+	case history.OperationExtend:
+		request.Header.SetRequestURI("/v1/grants/" + url.PathEscape(id) + "/extensions")
+		request.SetBody(append(appendExtensionMembers([]byte("{"), try.attempt), '}'))
 	case history.OperationConfirm:
 		request.Header.SetRequestURI("/v1/grants/" + url.PathEscape(id) + "/confirm")
 	default:
@@ -158,30 +162,42 @@ func (driver *httpDriver) send(ctx context.Context, try try, call *history.Call)
 		return reason
 	}
 	call.Replayed = len(response.Header.Peek("Idempotent-Replayed")) > 0
-	return driver.decodeAnswer(call, id, response.StatusCode(), response.Body())
+	return driver.decodeResponse(call, try.attempt, id, response.StatusCode(), response.Body())
 }
 
 func (driver *httpDriver) appendGrantMembers(output []byte, id string, attempt *workload.Attempt) []byte {
 	output = append(append(output, `"id":"`...), id...)
-	output = append(append(output, `","pool":"`...), driver.target.FormatPoolName(attempt.Pool)...)
-	output = strconv.AppendInt(append(output, `","quantity":`...), attempt.Quantity, 10)
+	prefix, suffix := `",`, ""
+	if attempt.IsCart() {
+		prefix, suffix = `","items":[{`, "}]"
+	}
+	for pool := range attempt.RangePools {
+		output = append(append(append(output, prefix...), `"pool":"`...), driver.target.FormatPoolName(pool)...)
+		output, prefix = strconv.AppendInt(append(output, `","quantity":`...), attempt.Quantity, 10), "},{"
+	}
+	output = append(output, suffix...)
 	if attempt.TTL > 0 {
 		output = strconv.AppendInt(append(output, `,"ttl_ms":`...), attempt.TTL.Milliseconds(), 10)
 	}
 	return output
 }
 
-// document holds the members of every answer that the generator reads.
+func appendExtensionMembers(output []byte, attempt *workload.Attempt) []byte {
+	return strconv.AppendInt(append(output, `"id":"`+extensionID+`","ttl_ms":`...), attempt.TTL.Milliseconds(), 10)
+}
+
+// document holds the members of every response that the generator reads.
 type document struct {
-	ID        string `json:"id"`
-	Pool      string `json:"pool"`
-	Quantity  int64  `json:"quantity"`
-	Outcome   string `json:"outcome"`
-	State     string `json:"state"`
-	Released  int64  `json:"released"`
-	Remaining int64  `json:"remaining"`
-	Code      string `json:"code"`
-	Reason    string `json:"reason"`
+	ID        string        `json:"id"`
+	Pool      string        `json:"pool"`
+	Quantity  int64         `json:"quantity"`
+	Items     []client.Item `json:"items"`
+	Outcome   string        `json:"outcome"`
+	State     string        `json:"state"`
+	Released  int64         `json:"released"`
+	Remaining int64         `json:"remaining"`
+	Code      string        `json:"code"`
+	Reason    string        `json:"reason"`
 }
 
 var (
@@ -189,39 +205,46 @@ var (
 	states   = map[string]history.State{"held": history.StateHeld, "confirmed": history.StateConfirmed, "released": history.StateReleased, "expired": history.StateExpired}
 )
 
-func (driver *httpDriver) decodeAnswer(call *history.Call, id string, status int, body []byte) (reason string) {
-	answer := document{Released: -1} // Marks the member as absent.
-	if err := json.Unmarshal(body, &answer); err != nil {
+func (driver *httpDriver) decodeResponse(call *history.Call, attempt *workload.Attempt, id string, status int, body []byte) (reason string) {
+	decoded := document{Released: -1} // Marks the member as absent.
+	if err := json.Unmarshal(body, &decoded); err != nil {
 		call.Result, call.Status = history.ResultUnexpected, uint16(status)
 		return ""
 	}
 	// A batch item has no trailing newline. The low bit keeps the hash from meaning "unknown".
 	call.BodyHash = uint32(xxhash.Sum64(bytes.TrimSpace(body))) | 1
-	return answer.fillCall(call, driver.target, id, status)
+	return decoded.fillCall(call, attempt, driver.target, id, status)
 }
 
-// fillCall sets the answer fields of call. It returns "" if the answer is final, or else the reason.
-func (answer *document) fillCall(call *history.Call, target *Target, id string, status int) (reason string) {
+// fillCall sets the response fields of call. It returns "" if the response is final, or else the reason.
+func (decoded *document) fillCall(call *history.Call, attempt *workload.Attempt, target *Target, id string, status int) (reason string) {
+	if attempt.IsCart() {
+		decoded.reduceCart(call, attempt, target)
+	}
 	successStatus := http.StatusOK
 	if call.Operation == history.OperationGrant {
 		successStatus = http.StatusCreated
 	}
-	describesGrant := answer.ID == id && answer.Pool == target.FormatPoolName(call.Pool) && answer.Outcome == "granted"
+	describesGrant := decoded.ID == id && decoded.Pool == target.FormatPoolName(call.Pool) && decoded.Outcome == "granted"
 	call.Result, call.Status = history.ResultUnexpected, uint16(status)
 	switch {
-	case status == http.StatusServiceUnavailable && answer.Code == "unavailable":
+	case status == http.StatusServiceUnavailable && decoded.Code == "unavailable":
 		call.Result = history.ResultUnavailable
-		return cmp.Or(answer.Reason, answer.Code)
+		return cmp.Or(decoded.Reason, decoded.Code)
 	case status == http.StatusConflict || status == http.StatusNotFound || status == http.StatusUnprocessableEntity:
-		if result := history.ParseProblemCode(answer.Code); result.IsFinal() {
+		if result := history.ParseProblemCode(decoded.Code); result.IsFinal() {
 			call.Result = result
 		}
+	case status == http.StatusLocked && decoded.Code == "pool_closed":
+		call.Result = history.ResultPoolClosed
 	case status != successStatus:
-	case call.Operation == history.OperationRelease && answer.Released >= 0:
-		call.Result, call.Released, call.Remaining = history.ResultOK, answer.Released, answer.Remaining
-	case call.Operation == history.OperationRead && answer.ID == id && answer.Outcome != "":
-		call.Result, call.Outcome, call.State, call.Remaining = history.ResultOK, outcomes[answer.Outcome], states[answer.State], answer.Remaining
-	case describesGrant && (call.Operation == history.OperationConfirm || answer.Quantity == call.Quantity):
+	case call.Operation == history.OperationCancel && decoded.ID == id:
+		call.Result = history.ResultOK
+	case call.Operation == history.OperationRelease && decoded.Released >= 0:
+		call.Result, call.Released, call.Remaining = history.ResultOK, decoded.Released, decoded.Remaining
+	case call.Operation == history.OperationRead && decoded.ID == id && decoded.Outcome != "":
+		call.Result, call.Outcome, call.State, call.Remaining = history.ResultOK, outcomes[decoded.Outcome], states[decoded.State], decoded.Remaining
+	case describesGrant && (call.Operation == history.OperationConfirm || call.Operation == history.OperationExtend || decoded.Quantity == call.Quantity):
 		call.Result = history.ResultOK
 	}
 	return ""

@@ -18,6 +18,7 @@ const (
 	ClassLateRefusals // The refusals from lateRefusalDelay after the sell-out.
 	ClassOpenReleases
 	ClassSoldOutReleases
+	ClassExtensions
 	ClassConfirms
 	ClassBareAttempts
 	ClassBareFollowUps
@@ -50,20 +51,20 @@ type StreamMeasurements struct {
 // SiteMeasurements describes one site's part of Measurements.Ordinary.
 type SiteMeasurements struct {
 	Waits Histogram
-	// UnavailableCount is the number of those attempts that got a 503, or no final answer.
+	// UnavailableCount is the number of those attempts that got a 503, or no final response.
 	UnavailableCount int64
 	// ClientCount is 0 for the HTTP driver.
 	ClientCount int
 }
 
 // SecondMeasurements describes one second. Waits belong to the second of their arrival, counts to
-// the second of the answer.
+// the second of the response.
 type SecondMeasurements struct {
 	Ordinary, Hot, Refusals               Histogram
 	AnswerCount, GrantCount, RefusalCount int64
 	// RequestCount is the number of requests that were scheduled in this second.
 	RequestCount int64
-	// Failures counts the tries without a final answer, by reason.
+	// Failures counts the tries without a final response, by reason.
 	Failures map[string]int64
 }
 
@@ -71,7 +72,7 @@ type SecondMeasurements struct {
 type PoolMeasurements struct {
 	// Sold is defined like workload.IdealPool.Sold.
 	Sold int64
-	// WaitingUnits is the sum, and SmallestWaiting the least, of the unanswered attempts' quantities.
+	// WaitingUnits is the sum, and SmallestWaiting the least, of the quantities of the attempts without a response.
 	WaitingUnits, SmallestWaiting int64
 }
 
@@ -99,33 +100,40 @@ func (pool *PoolMeasurements) addWaiting(units, smallest int64) {
 	pool.SmallestWaiting = min(cmp.Or(pool.SmallestWaiting, smallest), cmp.Or(smallest, pool.SmallestWaiting))
 }
 
-// addRequest records a finished request. The result of answer is not final if it went unanswered.
-func (measurements *Measurements) addRequest(request *request, answer *history.Call, ideal *workload.IdealPool) {
-	attempt, wait := request.attempt, Unanswered
+// isRefusalOrFinal includes pool_closed, after which an attempt is abandoned.
+func isRefusalOrFinal(call *history.Call) bool {
+	return call.Result.IsFinal() || call.Result == history.ResultPoolClosed
+}
+
+// addRequest records a finished request. The result of response is not final if no final response arrived.
+func (measurements *Measurements) addRequest(request *request, response *history.Call, ideal *workload.IdealPool) {
+	attempt, wait := request.attempt, InfiniteWait
 	measurements.getSecond(request.scheduledAt).RequestCount++
-	if answer.Result.IsFinal() {
-		wait = answer.End - request.scheduledAt
-		measurements.getSecond(answer.End).AnswerCount++
+	if isRefusalOrFinal(response) {
+		wait = response.End - request.scheduledAt
+		measurements.getSecond(response.End).AnswerCount++
 	}
 	waits := &getElement(&measurements.Streams, int(attempt.Stream)).Waits
 	if request.isDuplicate {
 		waits[ClassDuplicates].Record(wait)
 		return
 	}
-	measurements.addSales(request, answer)
+	measurements.addSales(request, response)
 	switch {
 	case request.operation == history.OperationRead:
 	case attempt.HasBareID && request.operation == history.OperationGrant:
 		waits[ClassBareAttempts].Record(wait)
 	case attempt.HasBareID:
 		waits[ClassBareFollowUps].Record(wait)
+	case request.operation == history.OperationExtend:
+		waits[ClassExtensions].Record(wait)
 	case request.operation == history.OperationConfirm:
 		waits[ClassConfirms].Record(wait)
 	case request.operation == history.OperationRelease && request.scheduledAt < ideal.SoldOutAt:
 		waits[ClassOpenReleases].Record(wait)
 	case request.operation == history.OperationRelease:
 		waits[ClassSoldOutReleases].Record(wait)
-	case answer.Result == history.ResultOK || wait == Unanswered && attempt.HasSeats:
+	case response.Result == history.ResultOK || wait == InfiniteWait && attempt.HasSeats:
 		waits[ClassGrants].Record(wait)
 	default:
 		waits[ClassRefusals].Record(wait)
@@ -150,30 +158,32 @@ func (measurements *Measurements) addAttemptWithSeats(request *request, wait tim
 	second.Ordinary.Record(wait)
 	site := getElement(&measurements.Sites, int(request.site))
 	site.Waits.Record(wait)
-	if request.wasUnavailable || wait == Unanswered {
+	if request.wasUnavailable || wait == InfiniteWait {
 		site.UnavailableCount++
 	}
 }
 
-func (measurements *Measurements) addSales(request *request, answer *history.Call) {
-	attempt := request.attempt
-	pool := getElement(&measurements.Pools, int(attempt.Pool))
-	switch {
-	case request.operation == history.OperationConfirm && answer.Result == history.ResultOK:
-		pool.Sold += attempt.Quantity
-	case request.operation == history.OperationRelease && attempt.TTL == 0:
-		pool.Sold -= answer.Released
-	case request.operation != history.OperationGrant:
-	case answer.Result == history.ResultOK:
-		measurements.getSecond(answer.End).GrantCount++
-		measurements.Streams[attempt.Stream].GrantedUnits += attempt.Quantity
-		if attempt.TTL == 0 {
+func (measurements *Measurements) addSales(request *request, response *history.Call) {
+	attempt, isGrant := request.attempt, request.operation == history.OperationGrant
+	if isGrant && response.Result == history.ResultOK {
+		measurements.getSecond(response.End).GrantCount++
+	} else if isGrant && isRefusalOrFinal(response) {
+		measurements.getSecond(response.End).RefusalCount++
+	}
+	for index := range attempt.RangePools {
+		switch pool := getElement(&measurements.Pools, int(index)); {
+		case request.operation == history.OperationConfirm && response.Result == history.ResultOK:
 			pool.Sold += attempt.Quantity
+		case request.operation == history.OperationRelease && attempt.TTL == 0:
+			pool.Sold -= response.Released
+		case isGrant && response.Result == history.ResultOK:
+			measurements.Streams[attempt.Stream].GrantedUnits += attempt.Quantity
+			if attempt.TTL == 0 {
+				pool.Sold += attempt.Quantity
+			}
+		case isGrant && !isRefusalOrFinal(response):
+			pool.addWaiting(attempt.Quantity, attempt.Quantity)
 		}
-	case answer.Result.IsFinal():
-		measurements.getSecond(answer.End).RefusalCount++
-	default:
-		pool.addWaiting(attempt.Quantity, attempt.Quantity)
 	}
 }
 

@@ -94,7 +94,7 @@ func (process *proxyProcess) openStreams(ctx context.Context, config Config, sit
 		return fmt.Errorf("connect a proxy to site=%s: POST /v1/ids failed with reason=%s", site.Name, reason)
 	}
 	readUnusedIDs(site, config.IDKind, func(id string) {
-		process.http.send(ctx, try{id: id}, &history.Call{Operation: history.OperationRead})
+		process.http.send(ctx, try{attempt: &workload.Attempt{}, id: id}, &history.Call{Operation: history.OperationRead})
 	})
 	return nil
 }

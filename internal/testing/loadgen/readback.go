@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	readBackBatchSize   = 1000
-	readBackConcurrency = 16
-	readBackBackoff     = 250 * time.Millisecond
+	readBackBatchSize    = 1000
+	maxReplaysPerAttempt = 3
+	readBackConcurrency  = 16
+	readBackBackoff      = 250 * time.Millisecond
 )
 
 type replay struct {
@@ -27,8 +28,8 @@ type replay struct {
 	operation    history.Operation
 }
 
-// ReadBack sends every grant, release and confirm of the run again, and adds the answers to the
-// history. That shows whether each acknowledged answer survived, and decides the unanswered ones. It
+// ReadBack sends every grant, extension, release and confirm of the run again, and adds the responses to the
+// history. That shows whether each acknowledged response survived, and decides the requests without one. It
 // fails if a batch stays undecided for timeout.
 func (generator *Generator) ReadBack(ctx context.Context, timeout time.Duration) error {
 	// The traffic's connections closed with its context.
@@ -43,11 +44,18 @@ func (generator *Generator) ReadBack(ctx context.Context, timeout time.Duration)
 	}
 	for index := 0; index < len(generator.config.Plan.Attempts) && ctx.Err() == nil; index++ {
 		attempt, target := &generator.config.Plan.Attempts[index], generator.selectReplayTarget(index)
-		batches[target] = append(batches[target], replay{index, history.OperationGrant})
+		operation := history.OperationGrant
+		if generator.wasClosed[index] {
+			operation = history.OperationCancel // A repeat would now be a sale that the workload does not contain.
+		}
+		batches[target] = append(batches[target], replay{index, operation})
+		if generator.hasFollowUp[index] && attempt.HasExtension {
+			batches[target] = append(batches[target], replay{index, history.OperationExtend})
+		}
 		if generator.hasFollowUp[index] && attempt.FollowUp != workload.FollowUpAbandon {
 			batches[target] = append(batches[target], replay{index, followUpOperations[attempt.FollowUp]})
 		}
-		if len(batches[target]) >= readBackBatchSize-1 {
+		if len(batches[target]) > readBackBatchSize-maxReplaysPerAttempt {
 			flushBatch(target)
 		}
 	}
@@ -97,6 +105,9 @@ func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver,
 	for _, item := range batch {
 		attempt := &attempts[item.attemptIndex]
 		body = append(append(append(body, `{"op":"`...), item.operation.String()...), `",`...)
+		if item.operation == history.OperationExtend {
+			body = append(appendExtensionMembers(body, attempt), ',')
+		}
 		if item.operation == history.OperationGrant {
 			body = append(driver.appendGrantMembers(body, generator.getID(item.attemptIndex), attempt), "},"...)
 		} else {
@@ -113,14 +124,14 @@ func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver,
 	start := generator.GetElapsed()
 	err := driver.exchange(ctx, try{site: target.site, nodeIndex: target.nodeIndex}, &request, &response)
 	end := generator.GetElapsed()
-	var answer struct {
+	var decoded struct {
 		Results []struct {
 			Status   int            `json:"status"`
 			Replayed bool           `json:"replayed"`
 			Body     jsontext.Value `json:"body"`
 		} `json:"results"`
 	}
-	if err == nil && (json.Unmarshal(response.Body(), &answer) != nil || len(answer.Results) != len(batch)) {
+	if err == nil && (json.Unmarshal(response.Body(), &decoded) != nil || len(decoded.Results) != len(batch)) {
 		err = fmt.Errorf("the batch got status=%d body=%.200q", response.StatusCode(), response.Body())
 	}
 	if err != nil {
@@ -131,9 +142,9 @@ func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver,
 		call := makeCall(attempt, item.operation)
 		call.Start, call.End = start, end
 		if err == nil {
-			result := &answer.Results[index]
+			result := &decoded.Results[index]
 			call.Replayed = result.Replayed
-			if itemReason := driver.decodeAnswer(&call, generator.getID(item.attemptIndex), result.Status, result.Body); itemReason != "" {
+			if itemReason := driver.decodeResponse(&call, attempt, generator.getID(item.attemptIndex), result.Status, result.Body); itemReason != "" {
 				undecided, reason = append(undecided, item), itemReason
 			}
 		}

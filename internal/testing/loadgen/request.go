@@ -17,6 +17,8 @@ const (
 	minBackoff          = 50 * time.Millisecond
 	maxBackoff          = time.Second
 	maxTryTimeout       = 2 * time.Second
+	// extensionID is that of a hold's only extension.
+	extensionID = "1"
 	// ExpiryDelay is the time within which the units of an expired hold must be on sale again.
 	ExpiryDelay = 2 * time.Second
 )
@@ -25,7 +27,7 @@ const (
 type driver interface {
 	// obtainID returns a new adaptive id.
 	obtainID(ctx context.Context, try try) (id, reason string)
-	// send sends one try and fills in the call's answer.
+	// send sends one try and fills in the call's response.
 	send(ctx context.Context, try try, call *history.Call) (reason string)
 }
 
@@ -37,11 +39,11 @@ type try struct {
 	nodeIndex int
 	// awaitedNode, unless it is nil, receives the node that the HTTP driver sends to.
 	awaitedNode *atomic.Pointer[connectionPool]
-	// silentNode, unless it is nil, has left an earlier try unanswered, and is not sent this one.
-	silentNode *connectionPool
+	// unresponsiveNode, unless it is nil, has not responded to an earlier try, and is not sent this one.
+	unresponsiveNode *connectionPool
 }
 
-// request is one operation of an attempt, from its schedule to its final answer.
+// request is one operation of an attempt, from its schedule to its final response.
 type request struct {
 	attempt      *workload.Attempt
 	attemptIndex int
@@ -55,9 +57,9 @@ type request struct {
 	timer                    *time.Timer
 	firstNodeIndex, tryCount int
 	// unsentCount is the number of tries that found no connection. They do not lengthen the timeout.
-	unsentCount int
-	isDone      atomic.Bool
-	silentNode  atomic.Pointer[connectionPool]
+	unsentCount      int
+	isDone           atomic.Bool
+	unresponsiveNode atomic.Pointer[connectionPool]
 	// awaitedNode has the latest try, and is nil once that try has ended.
 	awaitedNode atomic.Pointer[connectionPool]
 	// These two are guarded by Generator.mutex.
@@ -66,8 +68,11 @@ type request struct {
 
 func makeCall(attempt *workload.Attempt, operation history.Operation) history.Call {
 	call := history.Call{ID: attempt.Sequence, Operation: operation, Pool: attempt.Pool}
-	if operation == history.OperationGrant {
+	switch operation {
+	case history.OperationGrant:
 		call.Quantity, call.TTL = attempt.Quantity, attempt.TTL
+	case history.OperationExtend:
+		call.TTL = attempt.TTL
 	}
 	return call
 }
@@ -77,7 +82,7 @@ func doubleUpTo(base time.Duration, doublingCount int, limit time.Duration) time
 }
 
 // runTry sends the request to the next node of its site. A try that outlasts its timeout is not
-// abandoned: the next one starts beside it, and the first final answer counts.
+// abandoned: the next one starts beside it, and the first final response counts.
 func (generator *Generator) runTry(request *request) {
 	call := makeCall(request.attempt, request.operation)
 	tryIndex, isNeeded := generator.beginTry(request)
@@ -88,7 +93,7 @@ func (generator *Generator) runTry(request *request) {
 	var reason string
 	startedAt := generator.GetElapsed()
 	if generator.ctx.Err() == nil {
-		next := try{request.attempt, "", request.site, request.firstNodeIndex + tryIndex, &request.awaitedNode, request.silentNode.Load()}
+		next := try{request.attempt, "", request.site, request.firstNodeIndex + tryIndex, &request.awaitedNode, request.unresponsiveNode.Load()}
 		if reason = generator.ensureID(request.attemptIndex, next); reason == "" {
 			next.id = generator.getID(request.attemptIndex)
 			call.Start = generator.GetElapsed()
@@ -114,7 +119,7 @@ func (generator *Generator) runTry(request *request) {
 	if needsQueue {
 		request.wasQueued = true
 		generator.backlogs[request.site] = append(generator.backlogs[request.site], request)
-	} else if isStopped || reason != reasonNotSent && reason != reasonNoAnswer {
+	} else if isStopped || reason != reasonNotSent && reason != reasonNoResponse {
 		// One request takes over the connection, and one more probes for further room.
 		generator.resumeBacklog(request.site, 2)
 	}
@@ -163,14 +168,14 @@ func (generator *Generator) beginTry(request *request) (tryIndex int, isNeeded b
 	if request.isDone.Load() {
 		return 0, false
 	}
-	// A node that answers other requests is busy, not down. More tries would multiply its site's load
+	// A node that responds to other requests is busy, not down. More tries would multiply its site's load
 	// and keep it overloaded.
 	timeout := generator.config.TryTimeout
-	if node := request.awaitedNode.Load(); node != nil && node.hasAnsweredWithin(timeout/2) {
+	if node := request.awaitedNode.Load(); node != nil && node.hasRespondedWithin(timeout/2) {
 		generator.scheduleTry(request, timeout/2)
 		return 0, false
 	} else if node != nil {
-		request.silentNode.Store(node)
+		request.unresponsiveNode.Store(node)
 	}
 	generator.tries.Add(1)
 	tryIndex = request.tryCount
@@ -193,7 +198,7 @@ func (generator *Generator) endTry(request *request, tryIndex int, reason string
 	if isLatest {
 		request.awaitedNode.Store(nil)
 	} else {
-		request.silentNode.Store(nil) // Its try has ended, and it may be the only node that is up.
+		request.unresponsiveNode.Store(nil) // Its try has ended, and it may be the only node that is up.
 	}
 	switch {
 	case request.isDone.Load():
@@ -204,7 +209,7 @@ func (generator *Generator) endTry(request *request, tryIndex int, reason string
 		return false, false
 	case reason == reasonNotSent:
 		needsQueue = true
-	case reason == reasonNoAnswer && tryIndex < immediateRetryCount:
+	case reason == reasonNoResponse && tryIndex < immediateRetryCount:
 		generator.scheduleTry(request, 0)
 		return false, false
 	default:
@@ -236,20 +241,24 @@ var followUpOperations = [...]history.Operation{
 }
 
 // finishRequest measures a request and schedules its follow-up. The caller holds generator.mutex.
-func (generator *Generator) finishRequest(finished *request, answer *history.Call) {
+func (generator *Generator) finishRequest(finished *request, response *history.Call) {
 	attempt := finished.attempt
-	generator.measurements.addRequest(finished, answer, &generator.config.Plan.Pools[attempt.Pool])
+	generator.measurements.addRequest(finished, response, &generator.config.Plan.Pools[attempt.Pool])
 	generator.pendingCount--
-	if finished.operation != history.OperationGrant || finished.isDuplicate || answer.Result != history.ResultOK || attempt.FollowUp == workload.FollowUpNone {
+	if response.Result == history.ResultPoolClosed && !finished.isDuplicate {
+		generator.wasClosed[finished.attemptIndex] = true
+	}
+	isGranted := finished.operation == history.OperationGrant && !finished.isDuplicate && response.Result == history.ResultOK
+	if !isGranted && finished.operation != history.OperationExtend || !response.Result.IsFinal() || attempt.FollowUp == workload.FollowUpNone {
 		return
 	}
-	delay := attempt.FollowUpDelay
-	if attempt.FollowUp == workload.FollowUpAbandon {
+	operation, delay := followUpOperations[attempt.FollowUp], attempt.FollowUpDelay-attempt.GetExtensionDelay()
+	switch {
+	case isGranted && attempt.HasExtension:
+		operation, delay = history.OperationExtend, attempt.GetExtensionDelay()
+	case attempt.FollowUp == workload.FollowUpAbandon:
 		delay = attempt.TTL + ExpiryDelay
 	}
 	generator.hasFollowUp[finished.attemptIndex] = true
-	generator.scheduleRequest(&request{
-		attempt: attempt, attemptIndex: finished.attemptIndex, site: attempt.Site,
-		operation: followUpOperations[attempt.FollowUp], scheduledAt: answer.End + delay,
-	})
+	generator.scheduleRequest(&request{attempt: attempt, attemptIndex: finished.attemptIndex, site: attempt.Site, operation: operation, scheduledAt: response.End + delay})
 }

@@ -45,13 +45,13 @@ func (fixture *retryFixture) measureWait() time.Duration {
 	return fixture.generator.SendTraffic(5 * time.Second).Ordinary.GetPercentile(100)
 }
 
-func TestRetrySkipsSilentNode(t *testing.T) {
+func TestRetrySkipsUnresponsiveNode(t *testing.T) {
 	fixture := newRetryFixture(t, func(fixture *retryFixture, _ *fasthttp.RequestCtx) {
 		fixture.denyConnections(1, 300*time.Millisecond)
 		<-t.Context().Done()
 	})
-	if wait := fixture.measureWait(); wait == Unanswered || fixture.tryCount.Load() != 1 {
-		t.Errorf("wait=%v and tryCount=%d at the silent node, expected an answer and 1", wait, fixture.tryCount.Load())
+	if wait := fixture.measureWait(); wait == InfiniteWait || fixture.tryCount.Load() != 1 {
+		t.Errorf("wait=%v and tryCount=%d at the unresponsive node, expected a response and 1", wait, fixture.tryCount.Load())
 	}
 }
 
@@ -66,12 +66,12 @@ func TestUnsentTriesDoNotLengthenTimeout(t *testing.T) {
 	}
 }
 
-func TestSilentNodeIsRetriedAfterItAnswers(t *testing.T) {
+func TestUnresponsiveNodeIsRetriedAfterItResponds(t *testing.T) {
 	fixture := newRetryFixture(t, func(_ *retryFixture, exchange *fasthttp.RequestCtx) {
 		time.Sleep(300 * time.Millisecond)
 		exchange.Error(`{"code":"unavailable","reason":"timeout"}`, http.StatusServiceUnavailable)
 	})
-	if fixture.measureWait() == Unanswered {
-		t.Errorf("no answer after tryCount=%d at the only node that is up", fixture.tryCount.Load())
+	if fixture.measureWait() == InfiniteWait {
+		t.Errorf("no response after tryCount=%d at the only node that is up", fixture.tryCount.Load())
 	}
 }

@@ -103,7 +103,7 @@ func TestRaiseTakesEffectOnceWhileItsRejectionRacesRetries(t *testing.T) {
 		scenario.Schedule(drawUniform(random, 0, duration), func() { scenario.Crash(scenario.drawSiteNode(scenario.drawSite())) })
 		scenario.RunFor(duration)
 		scenario.Heal()
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		scenario.RunFor(time.Second)
 		acknowledged := map[string]int64{}
 		for _, call := range selectCalls(calls, protocol.CodeOK) {
@@ -201,7 +201,7 @@ func TestDecreaseIsNoMatchForRelease(t *testing.T) {
 	scenario.expectCode(protocol.CodeOK, siteIndex, makeGrant(id, 10))
 	scenario.expectCode(protocol.CodeSoldOut, siteIndex, makeGrant(scenario.MakeHomedID(member), 1))
 	leader := scenario.GetLeader(member)
-	scenario.WaitForAnswers(scenario.Submit(leader, makeRelease(id, "refund", 4), nil),
+	scenario.WaitForResponses(scenario.Submit(leader, makeRelease(id, "refund", 4), nil),
 		scenario.Submit(leader, makeAdjustment(scenario.MakeHomedID(member), -4), nil))
 	matchedCount := scenario.GetStatus(leader).Counters.MatchedReleases
 	scenario.require(matchedCount == 0, "matchedCount=%d, expected 0", matchedCount)

@@ -18,6 +18,17 @@ func (scenario *scenario) readGrant(id string) protocol.Grant {
 }
 
 func TestConfirmRacesExpiry(t *testing.T) {
+	raceExpiry(t, 0, func(id string) protocol.Request {
+		return protocol.Request{Operation: protocol.OperationConfirm, ID: id}
+	})
+}
+
+func TestExtensionRacesExpiry(t *testing.T) {
+	raceExpiry(t, 4, func(id string) protocol.Request { return makeExtension(id, "e", 10*time.Second) })
+}
+
+// raceExpiry sends a request as a hold of 4 units expires. heldUnits is what stays held if the request wins.
+func raceExpiry(t *testing.T, heldUnits int64, makeRequest func(id string) protocol.Request) {
 	t.Parallel()
 	const ttl, maxCrashDelay = time.Second, 2 * time.Millisecond
 	type result struct {
@@ -29,24 +40,24 @@ func TestConfirmRacesExpiry(t *testing.T) {
 		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 4)
 		id, random, hasFailover := scenario.MakeID(0), scenario.GetRandom(), seed%2 == 1
 		hold := scenario.expectCode(protocol.CodeOK, 0, makeHold(id, 4, ttl))
-		// The refusal leaves a lease, so the expiry has to wait for a publication.
+		// The refusal leaves a lease, so the expiry has to wait for a lease invalidation.
 		scenario.expectCode(protocol.CodeSoldOut, 1, makeGrant(scenario.MakeID(1), 1))
 		expiresAt := time.Duration(hold.Response.Grant.ExpiresAtMillis)*time.Millisecond - wallEpoch
-		// The confirms sweep from 6 ms before the expiry to 2 ms after it.
+		// The requests sweep from 6 ms before the expiry to 2 ms after it.
 		scenario.RunFor(expiresAt - scenario.GetTime() - 6*time.Millisecond + 8*time.Millisecond*time.Duration(seed/2)/11)
 		if hasFailover {
 			scenario.Schedule(drawUniform(random, 0, maxCrashDelay), func() { scenario.Crash(scenario.GetLeader(scenario.getHome(id))) })
 		}
-		confirm := protocol.Request{Operation: protocol.OperationConfirm, ID: id}
-		code := scenario.Execute(0, confirm).Response.Code
+		request := makeRequest(id)
+		code := scenario.Execute(0, request).Response.Code
 		resultCounts[result{hasFailover, code}]++
 
 		scenario.RunFor(maxCrashDelay)
 		scenario.Heal()
 		scenario.RunFor(2 * ttl)
-		scenario.expectCode(code, 1, confirm)
+		scenario.expectCode(code, 1, request)
 		if code == protocol.CodeOK {
-			scenario.expectUnits(4, 0)
+			scenario.expectUnits(4, heldUnits)
 		} else {
 			scenario.expectUnits(0, 0)
 		}
@@ -90,7 +101,7 @@ func TestTwoReleasesReturnUnitsOnce(t *testing.T) {
 	scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), 4))
 	scenario.expectCode(protocol.CodeSoldOut, 2, makeGrant(scenario.MakeID(2), 1))
 	first, second := scenario.SubmitUntilFinal(0, makeRelease(id, "a", 0), nil), scenario.SubmitUntilFinal(0, makeRelease(id, "b", 0), nil)
-	scenario.WaitForAnswers(first, second)
+	scenario.WaitForResponses(first, second)
 	released := first.Response.Released + second.Response.Released
 	scenario.require(released == 6, "released=%d, expected 6", released)
 	scenario.expectCode(protocol.CodeReleaseExceedsGrant, 1, makeRelease(id, "c", 6))
@@ -103,7 +114,7 @@ func TestCancelOvertakesGrant(t *testing.T) {
 	id := scenario.MakeID(0)
 	grant := scenario.SubmitUntilFinal(1, makeHold(id, 2, time.Minute), nil)
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCancel, ID: id})
-	scenario.WaitForAnswers(grant)
+	scenario.WaitForResponses(grant)
 	scenario.require(grant.Response.Code == protocol.CodeCancelled, "%v, expected cancelled", grant)
 	scenario.expectUnits(0, 0)
 	scenario.finish()
@@ -121,7 +132,7 @@ func TestRaiseReopensEverySite(t *testing.T) {
 	for siteIndex := range 3 {
 		grants = append(grants, scenario.SubmitUntilFinal(siteIndex, makeGrant(scenario.MakeID(siteIndex), 1), nil))
 	}
-	scenario.WaitForAnswers(grants...)
+	scenario.WaitForResponses(grants...)
 	for siteIndex, grant := range grants {
 		scenario.require(grant.Response.Code == protocol.CodeOK && grant.GetWait() < 2*scenario.config.MaxRoundTrip, "%v, expected a grant at once", grant)
 		scenario.expectCode(protocol.CodeSoldOut, siteIndex, refused[siteIndex])
@@ -129,7 +140,7 @@ func TestRaiseReopensEverySite(t *testing.T) {
 	scenario.finish()
 }
 
-func TestLoweringDuringSplitRetiresOnlyUnsoldRights(t *testing.T) {
+func TestLimitDecreaseDuringSplitRetiresOnlyUnsoldRights(t *testing.T) {
 	scenario := newCheckout(t, 90)
 	scenario.Partition(scenario.ListSiteNodes(0))
 	scenario.expectCode(protocol.CodeOK, 0, makeAdjustment(scenario.MakeID(0), -20))

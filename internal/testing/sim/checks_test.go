@@ -82,7 +82,7 @@ func TestGroupCheckReportsSecondLeadershipOfTerm(t *testing.T) {
 	scenario.Crash(0)
 	scenario.WipeDisk(0)
 	scenario.Start(0)
-	scenario.bootstrapCluster()
+	scenario.CreateShards()
 	scenario.RunFor(progressDelay)
 	scenario.expectViolation("second group: it leads in term")
 }
@@ -103,11 +103,11 @@ func TestGroupCheckReportsDeletedVoter(t *testing.T) {
 
 func TestWaitQuantileIsNeverVacuous(t *testing.T) {
 	t.Parallel()
-	answered := &Call{Response: protocol.Response{Code: protocol.CodeOK}, End: time.Second}
-	if wait := getWaitQuantile([]*Call{answered}, 0.99); wait != time.Second {
+	completed := &Call{Response: protocol.Response{Code: protocol.CodeOK}, End: time.Second}
+	if wait := getWaitQuantile([]*Call{completed}, 0.99); wait != time.Second {
 		t.Errorf("wait=%v for one call, expected 1s", wait)
 	}
-	for _, calls := range [][]*Call{nil, {answered, {Start: time.Second}}} {
+	for _, calls := range [][]*Call{nil, {completed, {Start: time.Second}}} {
 		func() {
 			defer func() {
 				if recover() == nil {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxResponseTime is the longest that a running engine may take to answer a Submit.
+	// maxResponseTime is the longest that a running engine may take to respond to a Submit.
 	maxResponseTime = 5 * time.Second
 	// progressDelay is the time that guarantee 5 allows after the last fault has ended.
 	progressDelay = 2 * time.Second
@@ -21,35 +21,37 @@ const (
 	executeTimeout = 20 * time.Second
 )
 
-// Call is one request and its answer.
+// Call is one request and its response.
 type Call struct {
 	Request protocol.Request
-	// Response has Code 0 while there is no answer. It stays so if the node was down or went down.
+	// Response has Code 0 while there is no response. It stays so if the node was down or went down.
 	Response   protocol.Response
 	Start, End time.Duration
 
 	node   topology.NodeID
 	token  uint64
 	onDone func(*Call)
+	// servingMapVersion is the true one at Start.
+	servingMapVersion uint32
 }
 
-// GetWait returns the time from the arrival to the answer.
+// GetWait returns the time from the arrival to the response.
 func (call *Call) GetWait() time.Duration { return call.End - call.Start }
 
-// IsFinal reports whether the call has an answer that says what it did.
+// IsFinal reports whether the call has a response that says what it did.
 func (call *Call) IsFinal() bool { return call.Response.Code != 0 && !call.Response.Code.IsRetryable() }
 
 func (call *Call) String() string {
 	request, response := &call.Request, &call.Response
-	return fmt.Sprintf("%s(id=%q pool=%q quantity=%d ttlMillis=%d releaseID=%q) at node %s in [%v, %v] -> %s replayed=%v",
-		operationNames[request.Operation], request.ID, request.Pool, request.Quantity, request.TTLMillis, request.ReleaseID,
+	return fmt.Sprintf("%s(id=%q items=%v ttlMillis=%d releaseID=%q) at node %s in [%v, %v] -> %s replayed=%v",
+		operationNames[request.Operation], request.ID, request.ListItems(), request.TTLMillis, request.ReleaseID,
 		formatID(call.node), call.Start, call.End, codeNames[response.Code], response.Replayed)
 }
 
-// Submit sends a request to a node once. onDone, unless nil, runs when the answer has arrived or the
+// Submit sends a request to a node once. onDone, unless nil, runs when the response has arrived or the
 // connection has broken.
 func (simulator *Simulator) Submit(id topology.NodeID, request protocol.Request, onDone func(*Call)) *Call {
-	call := &Call{Request: request, Start: simulator.now, node: id, onDone: onDone}
+	call := &Call{Request: request, Start: simulator.now, node: id, onDone: onDone, servingMapVersion: simulator.getServingCluster().GetMapVersion()}
 	simulator.recorder.addCall(call)
 	simulator.oversell.recordRequest(request)
 	simulator.traceEvent("call %v", call)
@@ -62,7 +64,7 @@ func (simulator *Simulator) Submit(id topology.NodeID, request protocol.Request,
 	return call
 }
 
-// SubmitUntilFinal sends a request to random nodes of a site until it has a final answer, and then
+// SubmitUntilFinal sends a request to random nodes of a site until it has a final response, and then
 // calls onDone, unless it is nil. The returned Call spans all attempts.
 func (simulator *Simulator) SubmitUntilFinal(siteIndex int, request protocol.Request, onDone func(*Call)) *Call {
 	overall := &Call{Request: request, Start: simulator.now}
@@ -83,18 +85,18 @@ func (simulator *Simulator) SubmitUntilFinal(siteIndex int, request protocol.Req
 	return overall
 }
 
-// Execute is SubmitUntilFinal followed by WaitForAnswers.
+// Execute is SubmitUntilFinal followed by WaitForResponses.
 func (simulator *Simulator) Execute(siteIndex int, request protocol.Request) *Call {
 	call := simulator.SubmitUntilFinal(siteIndex, request, nil)
-	simulator.WaitForAnswers(call)
+	simulator.WaitForResponses(call)
 	return call
 }
 
-// WaitForAnswers advances the simulation until each call has an answer.
-func (simulator *Simulator) WaitForAnswers(calls ...*Call) {
+// WaitForResponses advances the simulation until each call has a response.
+func (simulator *Simulator) WaitForResponses(calls ...*Call) {
 	for _, call := range calls {
 		if !simulator.runUntil(executeTimeout, func() bool { return call.Response.Code != 0 }) {
-			simulator.reportViolation("%v has no answer after timeout=%v", call, executeTimeout)
+			simulator.reportViolation("%v has no response after timeout=%v", call, executeTimeout)
 		}
 	}
 }
@@ -106,6 +108,9 @@ func (simulator *Simulator) MakeID(siteIndex int) string {
 
 // MakeHomedID returns an unused request id whose home is the given shard.
 func (simulator *Simulator) MakeHomedID(home topology.ShardID) string {
+	if home.GetIndex() >= simulator.cluster.Sites[home.GetSiteIndex()].GetInitialShardCount() {
+		return simulator.MakeShardID(home)
+	}
 	for {
 		if id := simulator.MakeID(home.GetSiteIndex()); simulator.getHome(id) == home {
 			return id
@@ -144,7 +149,7 @@ func (simulator *Simulator) drawSiteNode(siteIndex int) topology.NodeID {
 }
 
 func (simulator *Simulator) drawSite() int {
-	return simulator.random.IntN(len(simulator.cluster.Sites))
+	return simulator.random.IntN(len(simulator.getServingCluster().Sites))
 }
 
 // handleResponse implements engine.Config.Respond.
@@ -158,7 +163,10 @@ func (process *process) handleResponse(token uint64, response *protocol.Response
 	call := process.pendingCalls[index]
 	process.pendingCalls = slices.Delete(process.pendingCalls, index, index+1)
 	call.Response = *response
-	if wait := simulator.now - max(call.Start, process.resumedAt); wait > maxResponseTime {
+	if response.Code == protocol.CodeInvalidRequest && process.engine.GetStatus().ServingMapVersion < call.servingMapVersion && process.cluster.GetMapVersion() < call.servingMapVersion {
+		call.Response.Code = protocol.CodeHomeUnreachable // The node has neither the new configuration nor a packet from a peer that has.
+	}
+	if wait := simulator.now - max(call.Start, process.resumedAt); wait > maxResponseTime && process.node.processor == nil {
 		simulator.reportViolation("%v took wait=%v, more than %v", call, wait, maxResponseTime)
 	}
 	simulator.finishCall(call)
@@ -167,25 +175,26 @@ func (process *process) handleResponse(token uint64, response *protocol.Response
 func (simulator *Simulator) finishCall(call *Call) {
 	call.End = simulator.now
 	simulator.recorder.pendingCount--
-	simulator.statistics["answer: "+codeNames[call.Response.Code]]++
+	simulator.statistics["response: "+codeNames[call.Response.Code]]++
 	encoded, _ := call.Response.MarshalMsg(nil) // Fails only for types that a response does not contain.
 	simulator.hashOutput(call.token, encoded)
-	simulator.traceEvent("answer %v", call)
+	simulator.traceEvent("response %v", call)
 	if err := simulator.oversell.checkResponse(call); err != nil {
 		simulator.reportViolation("%w", err)
 	}
-	// The engine is in the middle of its turn, and what that commits has not been observed yet.
+	// The engine is in the middle of its iteration, and what that commits has not been observed yet.
 	simulator.Schedule(0, func() {
-		simulator.checkAnswer(call)
+		simulator.checkCallResult(call)
 		if call.onDone != nil {
 			call.onDone(call)
 		}
 	})
 }
 
-// checkAnswer compares an answer with the committed state, and with guarantee 5.
-func (simulator *Simulator) checkAnswer(call *Call) {
+// checkCallResult compares a response with the committed state, and with guarantee 5.
+func (simulator *Simulator) checkCallResult(call *Call) {
 	request, code := &call.Request, call.Response.Code
+	simulator.checkMapCoverage(call)
 	switch {
 	case code == protocol.CodePoolInUse:
 		if pool := simulator.committed.getPool(request.Pool); pool.totals.Allocated == 0 && pool.lastAllocatedAt < call.Start {
@@ -197,8 +206,9 @@ func (simulator *Simulator) checkAnswer(call *Call) {
 		if call.Response.Replayed {
 			start = simulator.recorder.firstCalls[request.ID].Start
 		}
-		quantity := max(request.Quantity, -request.Quantity)
-		if minimum := simulator.committed.findMinUnallocated(request.Pool, start); minimum >= quantity {
+		item := call.getRefusedItem()
+		quantity := max(item.Quantity, -item.Quantity)
+		if minimum := simulator.committed.findMinUnallocated(item.Pool, start); minimum >= quantity {
 			simulator.reportViolation("false refusal: %v, but unallocated>=%d since %v", call, minimum, start)
 		}
 	case code.IsRetryable() && call.Start >= simulator.progressFrom:

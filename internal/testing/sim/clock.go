@@ -42,7 +42,7 @@ func (simulator *Simulator) SetClockDrift(id topology.NodeID, drift float64) {
 	clock := &node.clock
 	clock.baseTime, clock.baseReading, clock.drift = simulator.now, clock.readMonotonic(simulator.now), drift
 	if node.process != nil {
-		node.process.requestTurn()
+		node.process.requestIteration()
 	}
 }
 

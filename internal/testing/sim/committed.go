@@ -100,7 +100,7 @@ func (state *committedState) findMinUnallocated(name string, start time.Duration
 func (simulator *Simulator) hasDeletionDuring(call *Call) bool {
 	request := &call.Request
 	pools := simulator.recorder.poolsByID[request.ID]
-	if isClaim(request) {
+	if isClaim(request) && request.Cart == nil {
 		pools = []string{request.Pool}
 	}
 	return slices.ContainsFunc(pools, func(pool string) bool {
@@ -113,10 +113,17 @@ func (simulator *Simulator) hasDeletionDuring(call *Call) bool {
 	})
 }
 
-// sumHandoffUnits returns the units of a pool's unanswered handoffs. Their targets may have freed
+// sumHandoffUnits returns the units of a pool's pending handoffs. Their targets may have freed
 // them, while their homes still count them as held.
-func (state *committedState) sumHandoffUnits(pool string) (units int64) {
-	for _, committed := range state.shards {
+func (simulator *Simulator) sumHandoffUnits(pool string) (units int64) {
+	for _, committed := range simulator.committed.shards {
+		for id, release := range committed.ledger.GetCartReleases() {
+			for _, handoff := range release.Handoffs {
+				if simulator.recorder.carts[id].Items[handoff.ItemIndex].Pool == pool {
+					units += handoff.Units
+				}
+			}
+		}
 		for _, handoff := range committed.ledger.GetLoadedHandoffs() {
 			if handoff.Row.Pool == pool {
 				units += handoff.Row.Units
@@ -155,24 +162,24 @@ type committedRows struct {
 
 func (rows committedRows) GetRows() *rowtable.Table { return rows.table }
 
-// observeHost runs after every turn of a node. It checks what the node has applied and now leads.
-func (simulator *Simulator) observeHost(node topology.NodeID, host *shard.Host) {
-	host.RangeAppliedIndexes(func(id topology.ShardID, appliedIndex uint64) {
+// observeReplicas runs after every loop iteration of a node. It checks what the node has applied and now leads.
+func (simulator *Simulator) observeReplicas(node topology.NodeID, replicas *shard.ReplicaManager) {
+	replicas.RangeAppliedIndexes(func(id topology.ShardID, appliedIndex uint64) {
 		if committed := simulator.committed.getShard(id); appliedIndex > committed.appliedIndex || committed.isLost {
-			if err := simulator.updateShard(id, appliedIndex, host); err != nil {
+			if err := simulator.updateShard(id, appliedIndex, replicas); err != nil {
 				simulator.reportViolation("shard %s at appliedIndex=%d on node %s: %w", formatID(id), appliedIndex, formatID(node), err)
 			}
 		}
 	})
-	for _, leadership := range host.GetLeaderships() {
-		if err := simulator.updateLeader(node, host, leadership); err != nil {
+	for _, leadership := range replicas.GetLeaderships() {
+		if err := simulator.updateLeader(node, replicas, leadership); err != nil {
 			simulator.reportViolation("node %s leads shard %s in term=%d, but %w", formatID(node), formatID(leadership.GetShard()), leadership.GetTerm(), err)
 		}
 	}
 }
 
 // updateLeader checks Raft's election safety and leader completeness, which the restart rule keeps.
-func (simulator *Simulator) updateLeader(node topology.NodeID, host *shard.Host, leadership *shard.Leadership) error {
+func (simulator *Simulator) updateLeader(node topology.NodeID, replicas *shard.ReplicaManager, leadership *shard.Leadership) error {
 	id, term := leadership.GetShard(), leadership.GetTerm()
 	switch committed := simulator.committed.getShard(id); {
 	case committed.isLost:
@@ -181,15 +188,15 @@ func (simulator *Simulator) updateLeader(node topology.NodeID, host *shard.Host,
 	case term > committed.term:
 		committed.leader, committed.term = node, term
 		simulator.traceEvent("leader shard %s node %s term=%d", formatID(id), formatID(node), term)
-		if appliedIndex, _ := host.RangeCommittedRows(id, func(string, []byte) {}); appliedIndex < committed.appliedIndex {
+		if appliedIndex, _ := replicas.RangeCommittedRows(id, func(string, []byte) {}); appliedIndex < committed.appliedIndex {
 			return fmt.Errorf("it has appliedIndex=%d and an earlier term had %d", appliedIndex, committed.appliedIndex)
 		}
 	}
 	return nil
 }
 
-func (simulator *Simulator) updateShard(id topology.ShardID, appliedIndex uint64, host *shard.Host) error {
-	loaded, err := ledger.Load(committedRows{table: host.CloneCommittedRows(id)})
+func (simulator *Simulator) updateShard(id topology.ShardID, appliedIndex uint64, replicas *shard.ReplicaManager) error {
+	loaded, err := ledger.Load(committedRows{table: replicas.CloneCommittedRows(id)})
 	if err != nil {
 		return err
 	}
@@ -223,6 +230,9 @@ func checkMonotonic(previous, current *ledger.Pool) error {
 	if current == nil || (previous.IsDeleted() && !current.IsDeleted()) {
 		return fmt.Errorf("row=%+v has disappeared or lost its tombstone", *previous.GetRow())
 	}
+	if current.IsDeleted() {
+		return nil
+	}
 	for _, link := range previous.GetLinks() {
 		before, after := link.GetRow(), current.GetTotals(link.Peer)
 		if int64(after.Sent-before.Sent) < 0 || int64(after.Received-before.Received) < 0 {
@@ -238,12 +248,15 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 	if pool.totals.Allocated > 0 {
 		pool.lastAllocatedAt = simulator.now
 	}
+	if current.IsDeleted() { // The tombstone has no counters, so the totals keep the shard's last ones.
+		if !previous.IsDeleted() {
+			pool.deletedAt[id] = simulator.now
+		}
+		return nil
+	}
 	if previous != nil {
 		previousCounters := previous.GetCounters(true)
 		pool.totals.addCounters(&previousCounters, -1)
-	}
-	if current.IsDeleted() && !previous.IsDeleted() {
-		pool.deletedAt[id] = simulator.now
 	}
 	pool.totals.addCounters(&counters, 1)
 	totals := pool.totals
@@ -255,8 +268,8 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 		simulator.traceEvent("commit shard %s pool=%q totals=%+v", formatID(id), current.Name, totals)
 	}
 	for _, link := range counters.Links {
-		sent := simulator.committed.getShard(link.Peer).ledger.GetPool(current.Name).GetTotals(id).Sent
-		if int64(link.Received-sent) > 0 {
+		peer := simulator.committed.getShard(link.Peer).ledger.GetPool(current.Name)
+		if sent := peer.GetTotals(id).Sent; int64(link.Received-sent) > 0 && !peer.IsDeleted() {
 			return fmt.Errorf("conservation: received=%d from shard %s, which has committed only sent=%d", link.Received, formatID(link.Peer), sent)
 		}
 	}
@@ -267,10 +280,10 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 	case counters.Free < 0 || counters.Held < 0 || (current.GetCount() < 0 && !mayOverdraw):
 		return fmt.Errorf("conservation: counters=%+v are out of range", counters)
 	case current.GetRow().Limit > 0 && id != simulator.cluster.GetOrigin(current.Name):
-		return fmt.Errorf("conservation: limit=%d was minted outside the origin", current.GetRow().Limit)
+		return fmt.Errorf("conservation: limit=%d was increased outside the origin", current.GetRow().Limit)
 	case totals.Allocated > totals.Limit || totals.Free+totals.InFlight+totals.Allocated != totals.Limit:
 		return fmt.Errorf("conservation: totals=%+v do not balance", totals)
-	case totals.Held > totals.Allocated && totals.Held > totals.Allocated+simulator.committed.sumHandoffUnits(current.Name):
+	case len(pool.deletedAt) == 0 && totals.Held > totals.Allocated && totals.Held > totals.Allocated+simulator.sumHandoffUnits(current.Name):
 		return fmt.Errorf("conservation: totals=%+v have more units held than allocated or in handoffs", totals)
 	}
 	return nil

@@ -46,7 +46,7 @@ func TestRightsFollowConcentratedIDs(t *testing.T) {
 		} {
 			t.Run(sale.name+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				wait := getWaitQuantile(measureOnSale(t, 0, sale, population.makeIDs).withSeats, 0.95)
+				wait := getWaitQuantile(measureOnSale(t, 0, sale, population.makeIDs).withUnits, 0.95)
 				if t.Logf("p95=%v", wait); wait > maxWait {
 					t.Errorf("expected at most %v", maxWait)
 				}

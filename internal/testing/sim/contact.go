@@ -160,7 +160,8 @@ func (tracked *contact) dropSeparatedPeers() {
 func (process *process) isFaultFree() bool {
 	node := process.node
 	return !process.isStopped && !process.isPaused && !node.isDiskHung && !node.isCorrupted && node.diskFaults == (disk.Faults{}) &&
-		node.stalls == (stallCycle{}) && node.networkDelay == 0 && node.diskLatency == process.simulator.config.DiskLatency
+		node.stalls == (stallCycle{}) && node.networkDelay == 0 && node.diskLatency == process.simulator.config.DiskLatency &&
+		process.cluster.GetMapVersion() == process.simulator.cluster.GetMapVersion()
 }
 
 // isReachableFrom reports whether the node can respond to peer, and no fault covers their link in either direction.

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/replication/shard"
 )
 
 func makeDeletion(isForced bool) protocol.Request {
@@ -65,5 +67,62 @@ func TestForcedDeletionNamesCutOffSiteAndFinishesByItself(t *testing.T) {
 		scenario.expectCode(protocol.CodePoolNotFound, home.GetSiteIndex(), makeGrant(scenario.MakeHomedID(home), 1))
 	}
 	scenario.expectCode(protocol.CodePoolNotFound, 0, makeDeletion(true))
+	scenario.finish()
+}
+
+func (scenario *scenario) countRecords() (recordCount int64) {
+	for _, node := range scenario.nodes {
+		recordCount += node.process.engine.GetReplicaManager().MeasureStorage().RecordCount
+	}
+	return recordCount
+}
+
+func TestDeletionFreesOnlyItsOwnRecords(t *testing.T) {
+	t.Parallel()
+	const keptPool, laggingNode = "kept", 2
+	scenario := newScenario(t, Config{ShardCounts: []int{3}, Tuning: shard.Tuning{LogCacheBytes: 512, ChunkBytes: 512}}, 1000)
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: keptPool, Quantity: 1000})
+	var keptIDs, deletedIDs []string
+	grantKept := func(id string) {
+		request := makeGrant(id, 2)
+		request.Pool, keptIDs = keptPool, append(keptIDs, id)
+		scenario.expectCode(protocol.CodeOK, 0, request)
+	}
+	for index := range 300 {
+		if index == 150 {
+			scenario.Crash(laggingNode)
+		}
+		if id := scenario.MakeID(0); index%100 < 10 {
+			grantKept(id)
+		} else {
+			deletedIDs = append(deletedIDs, id)
+			scenario.expectCode(protocol.CodeOK, 0, makeHold(id, 2, 24*time.Hour))
+			scenario.expectCode(protocol.CodeOK, 0, makeRelease(id, "part", 1))
+		}
+	}
+	scenario.expectCode(protocol.CodeOK, 0, makeDeletion(true))
+
+	// The ids are unused at once, before any replica has compacted.
+	scenario.expectCode(protocol.CodeGrantNotFound, 0, makeRelease(deletedIDs[0], "part", 1))
+	scenario.expectCode(protocol.CodePoolNotFound, 0, makeHold(deletedIDs[0], 2, 24*time.Hour))
+	grantKept(deletedIDs[0])
+	release := scenario.expectCode(protocol.CodeOK, 0, makeRelease(deletedIDs[0], "part", 1))
+	scenario.require(!release.Response.Replayed, "%v, expected a new release", release)
+
+	scenario.waitForCompaction()
+	scenario.Heal()
+	scenario.RunFor(2 * progressDelay)
+	scenario.waitForCompaction()
+	expected := int64(3 * (len(keptIDs) + 2))
+	scenario.require(scenario.countRecords() == expected, "recordCount=%d, expected %d", scenario.countRecords(), expected)
+	for _, id := range scenario.GetCluster().ListShards() {
+		scenario.nodes[laggingNode].process.engine.GetReplicaManager().RangeCommittedRows(id, func(key string, value []byte) {
+			scenario.require(key == "p"+showPool || !strings.Contains(key+string(value), showPool), "row key=%q remains beside the tombstone", key)
+		})
+	}
+	for _, node := range scenario.GetCluster().ListNodes() {
+		scenario.Crash(node)
+	}
+	scenario.Heal()
 	scenario.finish()
 }

@@ -38,16 +38,16 @@ func TestRevertedMoveSellsNothing(t *testing.T) {
 		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true}, 90_000)
 		scenario.RunFor(3 * time.Second)
 		var moveBacks []func()
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			moveBacks = append(moveBacks, scenario.MoveToNewMachine(id))
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.grantAtShard(0, 5)
 		scenario.RunFor(witnessDelay)
 		for _, moveBack := range moveBacks {
 			moveBack()
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		calls := scenario.runArrivals(2*time.Millisecond, time.Second, func() *Call { return scenario.Submit(0, makeGrant(scenario.MakeHomedID(0), 1), nil) })
 		grantCount := len(selectCalls(calls, protocol.CodeOK))
 		scenario.require(grantCount == 0, "the old disks acknowledged grantCount=%d", grantCount)
@@ -103,18 +103,18 @@ func TestTwoEmptyVotersDoNotElectALaggingOne(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 900)
 	scenario.RunFor(3 * time.Second)
-	heal := scenario.Partition(founders)
+	heal := scenario.Partition(initialVoters)
 	scenario.Crash(2)
 	grant := scenario.grantAtShard(0, 20)
-	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, founders[:2])
+	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, initialVoters[:2])
 	scenario.WipeDisk(0)
 	scenario.WipeDisk(1)
 	heal()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.RunFor(10 * time.Second)
 	scenario.expectStoppedShard(0, "voters=[s0-0 s0-1] have empty disks")
 	restoreLatest()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.expectReplay(grant)
 }
 
@@ -138,15 +138,15 @@ func TestSiteRestoredAfterWitnessReplacementSellsNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 9000)
 			scenario.RunFor(3 * time.Second)
-			restoreOld := scenario.BackUpDisks(founders)
+			restoreOld := scenario.BackUpDisks(initialVoters)
 			grant := scenario.grantAtShard(0, 20)
 			scenario.RunFor(witnessDelay)
-			restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, founders)
+			restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 			for _, witness := range scenario.ListSiteNodes(1) {
 				replaceNode(scenario, witness)
 			}
 			restoreOld()
-			scenario.startNodes(founders)
+			scenario.startNodes(initialVoters)
 			scenario.RunFor(10 * time.Second)
 			if name != "empty directory" {
 				scenario.expectStoppedShard(0, "halted")
@@ -158,9 +158,9 @@ func TestSiteRestoredAfterWitnessReplacementSellsNothing(t *testing.T) {
 			scenario.expectStoppedShard(0, "have no record")
 
 			restoreLatest()
-			scenario.startNodes(founders)
+			scenario.startNodes(initialVoters)
 			scenario.RunFor(time.Second)
-			for _, id := range founders[:2] {
+			for _, id := range initialVoters[:2] {
 				err := scenario.Vouch(id, 0)
 				scenario.require(err == nil, "the vouch for the latest disks failed: %v", err)
 			}
@@ -240,8 +240,16 @@ func TestIdleShardResumesAfterAllLatestDirectoriesReturn(t *testing.T) {
 		for _, restore := range restoreLatest {
 			restore()
 		}
+<<<<<<< HEAD
 		scenario.startNodes(nodes)
 		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetHost().IsHalted(3) })
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		scenario.startNodes(scenario.ListSiteNodes(0))
+		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetHost().IsHalted(3) })
+=======
+		scenario.startNodes(scenario.ListSiteNodes(0))
+		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetReplicaManager().IsHalted(3) })
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		restoreReplaced()
 		scenario.Start(4)
 		for range 2 {
@@ -300,12 +308,12 @@ func TestRepeatedBootstrapCreatesNoShardOfAWipedSite(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
 	scenario.RunFor(witnessDelay)
-	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, founders)
-	for _, id := range founders {
+	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+	for _, id := range initialVoters {
 		scenario.WipeDisk(id)
 	}
-	heal := scenario.Partition(founders)
-	scenario.startNodes(founders)
+	heal := scenario.Partition(initialVoters)
+	scenario.startNodes(initialVoters)
 	for _, expectedProblem := range []string{"start nodes=[s1-0 s1-1 s1-2]", "halted"} {
 		for range 30 {
 			scenario.Bootstrap(0)

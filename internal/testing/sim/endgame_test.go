@@ -9,10 +9,10 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// endgame describes the sale of one pool's last seats under even demand at five sites.
+// endgame describes the sale of one pool's last units under even demand at five sites.
 type endgame struct {
-	shardsPerSite, seatCount, attemptsPerSecond int
-	// isScattered sells and releases every seat first, which leaves the units in every site.
+	shardsPerSite, unitCount, attemptsPerSecond int
+	// isScattered sells and releases every unit first, which leaves the units in every site.
 	isScattered bool
 }
 
@@ -24,7 +24,7 @@ const meanEndgameQuantity = 2.8
 // enough for a comparison, because the p99 varies tenfold between seeds.
 func BenchmarkEndgame(b *testing.B) {
 	for _, sale := range []endgame{{40, 600, 200, true}, {3, 600, 200, true}, {10, 3000, 2000, false}, {10, 200, 50, false}} {
-		b.Run(fmt.Sprintf("shards=%d,seats=%d", sale.shardsPerSite, sale.seatCount), func(b *testing.B) {
+		b.Run(fmt.Sprintf("shards=%d,units=%d", sale.shardsPerSite, sale.unitCount), func(b *testing.B) {
 			var waits []time.Duration
 			for index := range max(1, *seedCount) {
 				waits = append(waits, getWaitQuantile(runEndgame(b, *firstSeed+index, sale), 0.99).Truncate(time.Millisecond))
@@ -54,13 +54,13 @@ func runEndgame(tb testing.TB, seed uint64, sale endgame) []*Call {
 	tb.Helper()
 	scenario := &scenario{t: tb, Simulator: New(Config{Seed: seed, ShardCounts: slices.Repeat([]int{sale.shardsPerSite}, soldOutSiteCount)})}
 	scenario.WaitUntilReady()
-	scenario.Execute(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: int64(sale.seatCount)})
+	scenario.Execute(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: int64(sale.unitCount)})
 	scenario.randomizeTimerPhases()
 	scenario.RunFor(2 * time.Second)
 	if sale.isScattered {
-		scenario.scatterUnits(sale.seatCount)
+		scenario.scatterUnits(sale.unitCount)
 	}
-	sellOutSeconds := float64(sale.seatCount) / meanEndgameQuantity / float64(sale.attemptsPerSecond)
+	sellOutSeconds := float64(sale.unitCount) / meanEndgameQuantity / float64(sale.attemptsPerSecond)
 	duration := time.Duration(sellOutSeconds*float64(time.Second)) + time.Second
 	calls := scenario.runArrivals(time.Second/time.Duration(sale.attemptsPerSecond), duration, func() *Call {
 		siteIndex := scenario.drawSite()
@@ -77,12 +77,12 @@ func (simulator *Simulator) scatterUnits(unitCount int) {
 		grants = append(grants, simulator.SubmitUntilFinal(siteIndex, makeGrant(simulator.MakeID(siteIndex), 1), nil))
 		simulator.RunFor(time.Millisecond)
 	}
-	simulator.WaitForAnswers(grants...)
-	simulator.RunFor(4 * time.Second) // The leases lapse, so that the releases stay in their sites.
+	simulator.WaitForResponses(grants...)
+	simulator.RunFor(4 * time.Second) // The leases expire, so that the releases stay in their sites.
 	for _, grant := range grants {
 		releases = append(releases, simulator.SubmitUntilFinal(grant.node.GetSiteIndex(), makeRelease(grant.Request.ID, "", 0), nil))
 	}
-	simulator.WaitForAnswers(releases...)
+	simulator.WaitForResponses(releases...)
 	simulator.RunFor(time.Second)
 }
 
@@ -90,6 +90,6 @@ func (simulator *Simulator) scatterUnits(unitCount int) {
 func (simulator *Simulator) randomizeTimerPhases() {
 	for _, id := range simulator.GetCluster().ListNodes() {
 		simulator.nodes[id].clock.baseReading += drawUniform(simulator.GetRandom(), 0, time.Second)
-		simulator.nodes[id].process.requestTurn()
+		simulator.nodes[id].process.requestIteration()
 	}
 }

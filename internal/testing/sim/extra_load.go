@@ -27,13 +27,14 @@ func (workload *workload) scheduleArrivals(meanInterval, endAt time.Duration, ac
 }
 
 // startRush buys out the hot pool and keeps one site asking for it, while grants anywhere are
-// released. Only such a rate of refusals makes releases look for buyers at other shards.
+// released. Only such a rate of refusals makes releases look for grant requests at other shards.
 func (workload *workload) startRush() {
 	simulator, random, pool := workload.simulator, workload.random, workload.pools[0]
 	workload.sendClaim(protocol.OperationGrant, pool, max(1, simulator.GetTotals(pool).GetUnallocated()))
 	siteIndex, endAt := workload.drawSite(), min(workload.endAt, simulator.now+drawUniform(random, 2*time.Second, 5*time.Second))
 	workload.scheduleArrivals(drawLogUniform(random, 2*time.Millisecond, 10*time.Millisecond), endAt, func() {
 		request := protocol.Request{Operation: protocol.OperationGrant, ID: simulator.MakeID(siteIndex), Pool: pool, Quantity: drawUniform[int64](random, 1, 3)}
+		workload.addItems(&request)
 		workload.sendRequest(siteIndex, request, workload.recordOutcome)
 		if drawBool(random, 0.1) {
 			runChoice(random, []choice{{2, workload.sendPartialRelease}, {2, workload.sendWholeRelease}, {1, workload.sendCancel}})
@@ -58,6 +59,7 @@ func (workload *workload) startResale() {
 		if drawBool(random, holdProbability) {
 			request.TTLMillis = drawLogUniform[int64](random, 100, maxTTLMillis)
 		}
+		workload.addItems(&request)
 		workload.sendRequest(siteIndex, request, workload.recordOutcome)
 		if drawBool(random, 0.15) {
 			runChoice(random, operations)

@@ -45,8 +45,8 @@ func TestStoppedLeaderIsReplaced(t *testing.T) {
 
 func TestPoolSellsOutDuringLongPause(t *testing.T) {
 	t.Parallel()
-	const seatCount = 1000
-	scenario := newScenario(t, Config{ShardCounts: []int{4, 4, 4}}, seatCount)
+	const unitCount = 1000
+	scenario := newScenario(t, Config{ShardCounts: []int{4, 4, 4}}, unitCount)
 	origin := scenario.GetCluster().GetOrigin(showPool)
 	paused, pausedAt := scenario.GetLeader(origin), scenario.GetTime()
 	scenario.Pause(paused)
@@ -60,13 +60,13 @@ func TestPoolSellsOutDuringLongPause(t *testing.T) {
 		entry := drawElement(scenario.GetRandom(), entries)
 		return scenario.Submit(entry, makeGrant(scenario.MakeID(entry.GetSiteIndex()), 2), nil)
 	})
-	scenario.expectUnits(seatCount, 0)
+	scenario.expectUnits(unitCount, 0)
 	for _, call := range calls {
-		scenario.require(call.IsFinal() && call.GetWait() < time.Second, "%v, expected a final answer within 1s", call)
+		scenario.require(call.IsFinal() && call.GetWait() < time.Second, "%v, expected a final response within 1s", call)
 	}
 	scenario.RunFor(pausedAt + time.Minute - scenario.GetTime())
 	scenario.Resume(paused)
-	scenario.WaitForAnswers(staleCalls...)
+	scenario.WaitForResponses(staleCalls...)
 	scenario.require(len(selectCalls(staleCalls, protocol.CodeSoldOut)) == len(staleCalls), "staleCalls=%v, expected sold_out", staleCalls)
 	scenario.finish()
 }
@@ -77,7 +77,7 @@ func TestStandInMovesRightsForBrokerWithoutQuorum(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{shardCount, shardCount}}, 200)
 	siteIndex := 1 - scenario.GetCluster().GetOrigin(showPool).GetSiteIndex()
 	broker := scenario.GetCluster().GetBroker(showPool, siteIndex)
-	for _, replica := range scenario.GetCluster().GetFoundingReplicas(broker)[:2] {
+	for _, replica := range scenario.GetCluster().GetInitialReplicas(broker)[:2] {
 		scenario.Crash(replica)
 	}
 	reachableUnits := 200 - scenario.GetFreeUnits(broker, showPool)
@@ -139,7 +139,7 @@ func TestShardThatLostEveryCopyHalts(t *testing.T) {
 			scenario.waitForQuiescence()
 
 			scenario.DeclareLost(lost)
-			replicas := scenario.GetCluster().GetFoundingReplicas(lost)
+			replicas := scenario.GetCluster().GetInitialReplicas(lost)
 			for _, replica := range replicas {
 				scenario.WipeDisk(replica)
 			}

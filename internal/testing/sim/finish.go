@@ -27,8 +27,8 @@ func (simulator *Simulator) Finish() error {
 		simulator.Heal()
 	}
 	for _, check := range []func(){
-		simulator.waitForProgress, simulator.decideRequests, simulator.waitForQuiescence, simulator.gatherPools,
-		simulator.readGrants, simulator.waitForRepair, simulator.waitForQuiescence, simulator.auditPools,
+		simulator.waitForProgress, simulator.waitForGrowth, simulator.decideRequests, simulator.reopenPools, simulator.waitForQuiescence, simulator.gatherPools,
+		simulator.readGrants, simulator.waitForRepair, simulator.waitForCompaction, simulator.waitForQuiescence, simulator.auditPools, simulator.auditFeeds,
 		simulator.compareReplicas, simulator.checkSettledRows, simulator.WaitUntilReady, simulator.CheckHistory,
 	} {
 		if simulator.err == nil {
@@ -44,11 +44,11 @@ func (simulator *Simulator) waitForProgress() {
 	simulator.WaitUntil("every Submit has its Respond", 2*maxResponseTime, func() bool { return simulator.recorder.pendingCount == 0 })
 }
 
-// decideRequests repeats each request that has no final answer, which makes the history exact.
+// decideRequests repeats each request that has no final response, which makes the history exact.
 func (simulator *Simulator) decideRequests() {
 	isDecided := map[protocol.Request]bool{}
 	for _, call := range simulator.recorder.calls {
-		isDecided[call.Request] = isDecided[call.Request] || call.IsFinal()
+		isDecided[call.Request] = isDecided[call.Request] || call.IsFinal() || call.Request.Operation == protocol.OperationReadEvents
 	}
 	var retries []*Call
 	for _, call := range simulator.recorder.calls {
@@ -57,7 +57,7 @@ func (simulator *Simulator) decideRequests() {
 			retries = append(retries, simulator.SubmitUntilFinal(simulator.drawSite(), request, nil))
 		}
 	}
-	simulator.WaitForAnswers(retries...)
+	simulator.WaitForResponses(retries...)
 }
 
 // waitForQuiescence checks that an idle cluster stops writing, and sends only Raft heartbeats.
@@ -108,7 +108,7 @@ func (simulator *Simulator) readGrants() {
 			reads = append(reads, simulator.SubmitUntilFinal(simulator.getHome(id).GetSiteIndex(), read, nil))
 		}
 	}
-	simulator.WaitForAnswers(reads...)
+	simulator.WaitForResponses(reads...)
 }
 
 // auditPools reads every pool from every shard as a client would, and compares the counters with the
@@ -127,7 +127,7 @@ func (simulator *Simulator) auditPools() {
 		var totals PoolTotals
 		var listedUnits int64
 		for _, read := range reads {
-			if simulator.WaitForAnswers(read.counters, read.grants); simulator.err != nil {
+			if simulator.WaitForResponses(read.counters, read.grants); simulator.err != nil {
 				return
 			}
 			for _, counters := range read.counters.Response.Report.Pools {
@@ -182,7 +182,7 @@ func (simulator *Simulator) compareReplicas() {
 		var expectedRows string
 		for _, voter := range simulator.listHealthyVoters(id) {
 			var rows []byte
-			simulator.nodes[voter].process.engine.GetHost().RangeCommittedRows(id, func(key string, value []byte) {
+			simulator.nodes[voter].process.engine.GetReplicaManager().RangeCommittedRows(id, func(key string, value []byte) {
 				rows = fmt.Appendf(rows, "%q=%x ", key, value)
 			})
 			if expectedRows = cmp.Or(expectedRows, string(rows)); string(rows) != expectedRows {
@@ -198,6 +198,9 @@ func (simulator *Simulator) checkSettledRows() {
 		committed := simulator.committed.getShard(id).ledger
 		if handoffs := committed.GetLoadedHandoffs(); len(handoffs) > 0 {
 			simulator.reportViolation("idle shard %s has handoffs=%+v", formatID(id), handoffs)
+		}
+		if releases := committed.GetCartReleases(); len(releases) > 0 {
+			simulator.reportViolation("idle shard %s has cartReleases=%+v", formatID(id), releases)
 		}
 		for pool := range committed.RangePools("") {
 			hasUnsettledLink := slices.ContainsFunc(pool.GetLinks(), func(link *ledger.Link) bool { return !link.IsSettled() })

@@ -16,14 +16,14 @@ const conflictText = "halted: another history of this shard has decided requests
 // confirms the copies while site 2 is cut off. That is the one loss that the fault model permits.
 func (scenario *scenario) startFork(writeLostEntries func()) (heal, restoreLatest func()) {
 	scenario.RunFor(3 * time.Second)
-	restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(scenario.ListSiteNodes(1))
+	restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(scenario.ListSiteNodes(1))
 	writeLostEntries()
 	scenario.RunFor(witnessDelay)
-	restoreLatest = scenario.stopAndBackUp((*Simulator).Crash, founders)
+	restoreLatest = scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	heal()
 	heal = scenario.Partition(scenario.ListSiteNodes(2))
 	restoreOld()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.WaitUntil("the fork has a leader", 3*time.Second, func() bool { return scenario.hasLeadership(0) })
 	return heal, restoreLatest
 }
@@ -38,8 +38,8 @@ func TestForkHaltsHoweverLongItHasGrown(t *testing.T) {
 				scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true}, 9000)
 				heal, _ := scenario.startFork(func() {
 					if hasRestarted {
-						scenario.stopAndBackUp((*Simulator).Kill, founders)
-						scenario.startNodes(founders)
+						scenario.stopAndBackUp((*Simulator).Kill, initialVoters)
+						scenario.startNodes(initialVoters)
 					}
 					scenario.grantAtShard(0, lostGrantCount)
 				})
@@ -49,8 +49,8 @@ func TestForkHaltsHoweverLongItHasGrown(t *testing.T) {
 				scenario.expectStoppedShard(0, "halted")
 
 				scenario.Partition(scenario.ListSiteNodes(2))
-				scenario.stopAndBackUp((*Simulator).Crash, founders)
-				scenario.startNodes(founders)
+				scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+				scenario.startNodes(initialVoters)
 				scenario.RunFor(3 * time.Second)
 				scenario.expectStoppedShard(0, "halted")
 				if forkGrantCount > lostGrantCount {
@@ -107,18 +107,18 @@ func TestLatestDisksServeAfterAForkThatDecidedNothing(t *testing.T) {
 		scenario.RunFor(witnessDelay)
 		forkIndex := scenario.GetStatus(0).Replicas[0].AppliedIndex
 		scenario.require(forkIndex > 2*latestIndex, "forkIndex=%d, expected it to pass latestIndex=%d by far", forkIndex, latestIndex)
-		restoreFork := scenario.BackUpDisks(founders)
+		restoreFork := scenario.BackUpDisks(initialVoters)
 		restoreLatest()
 		heal()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.RunFor(2 * witnessDelay)
 		scenario.expectReplay(grant)
 
 		// The witnesses of site 1 have left the fork, although its index is higher.
 		scenario.Partition(scenario.ListSiteNodes(2))
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 		restoreFork()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.expectStoppedShard(0, conflictText)
 	})
 }

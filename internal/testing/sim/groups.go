@@ -47,7 +47,7 @@ type replicaRecord struct {
 func (simulator *Simulator) getGroup(id topology.ShardID) *raftGroup {
 	if simulator.groups[id] == nil {
 		group := &raftGroup{joinIndexes: map[topology.NodeID]uint64{}, rowHashes: map[uint64]uint64{}, leaderships: map[uint64]leadershipKey{}}
-		group.setStatus(shard.ReplicaStatus{Voters: simulator.cluster.GetFoundingReplicas(id)})
+		group.setStatus(shard.ReplicaStatus{Voters: simulator.cluster.GetInitialReplicas(id)})
 		simulator.groups[id] = group
 	}
 	return simulator.groups[id]
@@ -64,22 +64,22 @@ func (group *raftGroup) setStatus(status shard.ReplicaStatus) {
 	}
 }
 
-// checkGroups runs after every turn of a node. It checks that each of the node's replicas belongs to its
+// checkGroups runs after every loop iteration of a node. It checks that each of the node's replicas belongs to its
 // shard's one group, and that no voter has deleted its data.
-func (node *node) checkGroups(host *shard.Host) {
+func (node *node) checkGroups(replicas *shard.ReplicaManager) {
 	simulator := node.simulator
 	reportError := func(id topology.ShardID, err error) {
 		if err != nil && !simulator.committed.getShard(id).isLost {
 			simulator.reportViolation("shard %s on node %s: %w", formatID(id), formatID(node.id), err)
 		}
 	}
-	for _, leadership := range host.GetLeaderships() {
+	for _, leadership := range replicas.GetLeaderships() {
 		reportError(leadership.GetShard(), node.checkLeadership(leadership))
 	}
 	replicaCount := 0
-	host.RangeAppliedIndexes(func(id topology.ShardID, appliedIndex uint64) {
+	replicas.RangeAppliedIndexes(func(id topology.ShardID, appliedIndex uint64) {
 		replicaCount++
-		reportError(id, node.observeReplica(host, id, appliedIndex))
+		reportError(id, node.observeReplica(replicas, id, appliedIndex))
 	})
 	if replicaCount == len(node.replicas) {
 		return
@@ -100,7 +100,7 @@ func (node *node) checkLeadership(leadership *shard.Leadership) error {
 	return nil
 }
 
-func (node *node) observeReplica(host *shard.Host, id topology.ShardID, appliedIndex uint64) error {
+func (node *node) observeReplica(replicas *shard.ReplicaManager, id topology.ShardID, appliedIndex uint64) error {
 	record, group := getOrAddEntry(node.replicas, id), node.simulator.getGroup(id)
 	if record.recoveredStartCount != node.startCount && len(node.process.diskJobs) == 0 {
 		if status, _ := node.findReplica(id); status.Role != shard.RoleRecovering {
@@ -123,7 +123,7 @@ func (node *node) observeReplica(host *shard.Host, id topology.ShardID, appliedI
 			return fmt.Errorf("voters=%v are on hostCount=%d hosts", formatIDs(status.Voters), hostCount)
 		}
 	}
-	rowHash := hashRows(host, id)
+	rowHash := hashRows(replicas, id)
 	if expected, found := group.rowHashes[appliedIndex]; found && rowHash != expected {
 		return fmt.Errorf("second group: it has rowHash=%x at appliedIndex=%d, where another replica had %x", rowHash, appliedIndex, expected)
 	}
@@ -131,9 +131,9 @@ func (node *node) observeReplica(host *shard.Host, id topology.ShardID, appliedI
 	return nil
 }
 
-func hashRows(host *shard.Host, id topology.ShardID) uint64 {
+func hashRows(replicas *shard.ReplicaManager, id topology.ShardID) uint64 {
 	digest := xxhash.New()
-	host.RangeCommittedRows(id, func(key string, value []byte) {
+	replicas.RangeCommittedRows(id, func(key string, value []byte) {
 		_, _ = digest.WriteString(key) // It never fails.
 		_, _ = digest.Write(value)
 	})

@@ -10,41 +10,41 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// resale is a pool whose units are granted at home and requested in buyerSite. Neither site has the origin.
+// resale is a pool whose units are granted at home and requested in requestSite. Neither site has the origin.
 type resale struct {
 	*scenario
-	home      topology.ShardID
-	buyerSite int
-	buyers    []*Call
-	isStopped bool
+	home        topology.ShardID
+	requestSite int
+	requests    []*Call
+	isStopped   bool
 }
 
 func newResale(t *testing.T, limit int64) *resale {
 	scenario := newCheckout(t, limit)
 	originSite := scenario.GetCluster().GetOrigin(showPool).GetSiteIndex()
-	return &resale{scenario: scenario, home: topology.MakeShardID((originSite+1)%3, 0), buyerSite: (originSite + 2) % 3}
+	return &resale{scenario: scenario, home: topology.MakeShardID((originSite+1)%3, 0), requestSite: (originSite + 2) % 3}
 }
 
-// startBuyers requests one unit per interval until stopBuyers.
-func (resale *resale) startBuyers(interval time.Duration) {
+// startRequests requests one unit per interval until stopRequests.
+func (resale *resale) startRequests(interval time.Duration) {
 	if !resale.isStopped {
-		resale.buyers = append(resale.buyers, resale.SubmitUntilFinal(resale.buyerSite, makeGrant(resale.MakeID(resale.buyerSite), 1), nil))
-		resale.Schedule(interval, func() { resale.startBuyers(interval) })
+		resale.requests = append(resale.requests, resale.SubmitUntilFinal(resale.requestSite, makeGrant(resale.MakeID(resale.requestSite), 1), nil))
+		resale.Schedule(interval, func() { resale.startRequests(interval) })
 	}
 }
 
-// stopBuyers returns the requests that were granted.
-func (resale *resale) stopBuyers() []*Call {
+// stopRequests returns the requests that were granted.
+func (resale *resale) stopRequests() []*Call {
 	resale.isStopped = true
-	resale.WaitForAnswers(resale.buyers...)
-	return selectCalls(resale.buyers, protocol.CodeOK)
+	resale.WaitForResponses(resale.requests...)
+	return selectCalls(resale.requests, protocol.CodeOK)
 }
 
 func (resale *resale) hasHandoff() bool {
 	return len(resale.committed.getShard(resale.home).ledger.GetLoadedHandoffs()) > 0
 }
 
-// waitForHandoff returns the target of the first handoff to buyerSite that home commits or, if isApplied is
+// waitForHandoff returns the target of the first handoff to requestSite that home commits or, if isApplied is
 // set, of the one that takes effect. Home has not yet ended it.
 func (resale *resale) waitForHandoff(isApplied bool) (target topology.ShardID) {
 	resale.t.Helper()
@@ -52,7 +52,7 @@ func (resale *resale) waitForHandoff(isApplied bool) (target topology.ShardID) {
 		for _, handoff := range resale.committed.getShard(resale.home).ledger.GetLoadedHandoffs() {
 			target = topology.ShardID(handoff.Row.Target)
 			account := resale.committed.getShard(target).ledger.GetPool(showPool)
-			if target.GetSiteIndex() == resale.buyerSite && (!isApplied || account != nil && account.GetRow().Lender != 0) {
+			if target.GetSiteIndex() == resale.requestSite && (!isApplied || account != nil && account.GetRow().Lender != 0) {
 				return true
 			}
 		}
@@ -71,7 +71,7 @@ func (scenario *scenario) releaseAll(grants []*Call) {
 		id := grant.Request.ID
 		releases = append(releases, scenario.SubmitUntilFinal(scenario.getHome(id).GetSiteIndex(), makeRelease(id, "", 0), nil))
 	}
-	scenario.WaitForAnswers(releases...)
+	scenario.WaitForResponses(releases...)
 	for _, release := range releases {
 		scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
 	}
@@ -82,14 +82,14 @@ func (scenario *scenario) grantAll(home topology.ShardID, grantCount int) (grant
 	for range grantCount {
 		grants = append(grants, scenario.SubmitUntilFinal(home.GetSiteIndex(), makeGrant(scenario.MakeHomedID(home), 1), nil))
 	}
-	scenario.WaitForAnswers(grants...)
+	scenario.WaitForResponses(grants...)
 	return grants
 }
 
 func TestHandoffTakesEffectOnceDespiteFault(t *testing.T) {
 	t.Parallel()
 	for faultName, injectFault := range map[string]func(resale *resale, target topology.ShardID){
-		"cut":          func(resale *resale, _ topology.ShardID) { resale.Partition(resale.ListSiteNodes(resale.buyerSite)) },
+		"cut":          func(resale *resale, _ topology.ShardID) { resale.Partition(resale.ListSiteNodes(resale.requestSite)) },
 		"home crash":   func(resale *resale, _ topology.ShardID) { resale.Crash(resale.GetLeader(resale.home)) },
 		"target crash": func(resale *resale, target topology.ShardID) { resale.Crash(resale.GetLeader(target)) },
 	} {
@@ -98,7 +98,7 @@ func TestHandoffTakesEffectOnceDespiteFault(t *testing.T) {
 				resale := newResale(t, 1)
 				id, homeSite := resale.MakeHomedID(resale.home), resale.home.GetSiteIndex()
 				resale.expectCode(protocol.CodeOK, homeSite, makeHold(id, 1, 2*time.Second))
-				resale.startBuyers(5 * time.Millisecond)
+				resale.startRequests(5 * time.Millisecond)
 				expectedState := protocol.StateExpired
 				if !test.isExpiry {
 					expectedState = protocol.StateReleased
@@ -110,10 +110,10 @@ func TestHandoffTakesEffectOnceDespiteFault(t *testing.T) {
 				confirm := resale.SubmitUntilFinal(homeSite, protocol.Request{Operation: protocol.OperationConfirm, ID: id}, nil)
 				resale.RunFor(2 * time.Second)
 				resale.Heal()
-				resale.WaitForAnswers(confirm)
+				resale.WaitForResponses(confirm)
 				resale.RunFor(progressDelay)
 
-				grants, grant := resale.stopBuyers(), resale.readGrant(id)
+				grants, grant := resale.stopRequests(), resale.readGrant(id)
 				resale.require(confirm.Response.Code != protocol.CodeOK, "%v, expected a refusal", confirm)
 				resale.require(grant.State == expectedState, "grant=%+v, expected state=%d", grant, expectedState)
 				resale.require(len(grants) == 1 && !resale.hasHandoff(), "grants=%v, expected one and no handoff", grants)
@@ -125,16 +125,16 @@ func TestHandoffTakesEffectOnceDespiteFault(t *testing.T) {
 }
 
 func TestMassReleaseAtShardsWithMoreGrantsThanCount(t *testing.T) {
-	const seatCount = 60
-	resale := newResale(t, seatCount)
-	grants := resale.grantAll(resale.home, seatCount)
-	resale.startBuyers(2 * time.Millisecond)
+	const unitCount = 60
+	resale := newResale(t, unitCount)
+	grants := resale.grantAll(resale.home, unitCount)
+	resale.startRequests(2 * time.Millisecond)
 	resale.RunFor(time.Second)
 	resale.releaseAll(grants)
 	resale.RunFor(time.Second)
-	grants = resale.stopBuyers()
+	grants = resale.stopRequests()
 	retained := resale.committed.getShard(resale.GetCluster().GetBroker(showPool, resale.home.GetSiteIndex())).ledger.GetPool(showPool).GetCount()
-	resale.require(len(grants) == seatCount && retained > seatCount/2, "grantCount=%d, and the home's broker has count=%d", len(grants), retained)
+	resale.require(len(grants) == unitCount && retained > unitCount/2, "grantCount=%d, and the home's broker has count=%d", len(grants), retained)
 	resale.releaseAll(grants)
 	resale.expectUnits(0, 0)
 	resale.finish()
@@ -142,11 +142,33 @@ func TestMassReleaseAtShardsWithMoreGrantsThanCount(t *testing.T) {
 
 func TestRetriesOfLockedIDDoNotBlockShard(t *testing.T) {
 	const retryCount, otherPool = 5000, "other"
+<<<<<<< HEAD
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{5}}, 1)
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: otherPool, Quantity: 3000})
 	id := scenario.stopBrokerDuringHandoff(scenario.GetCluster().GetOrigin(showPool)).Request.ID
 	home := scenario.getHome(id)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	resale := newResale(t, 1)
+	id, homeSite := resale.grantAll(resale.home, 1)[0].Request.ID, resale.home.GetSiteIndex()
+	resale.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: otherPool, Quantity: 3000})
+	resale.startBuyers(5 * time.Millisecond)
+	resale.RunFor(time.Second)
+	resale.SubmitUntilFinal(homeSite, makeRelease(id, "", 0), nil)
+	resale.waitForHandoff(false)
+	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+	resale.isStopped = true
+=======
+	resale := newResale(t, 1)
+	id, homeSite := resale.grantAll(resale.home, 1)[0].Request.ID, resale.home.GetSiteIndex()
+	resale.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: otherPool, Quantity: 3000})
+	resale.startRequests(5 * time.Millisecond)
+	resale.RunFor(time.Second)
+	resale.SubmitUntilFinal(homeSite, makeRelease(id, "", 0), nil)
+	resale.waitForHandoff(false)
+	resale.Partition(resale.ListSiteNodes(resale.requestSite))
+	resale.isStopped = true
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	hold := makeHold(scenario.MakeHomedID(home), 1, 500*time.Millisecond)
 	hold.Pool = otherPool
@@ -155,10 +177,22 @@ func TestRetriesOfLockedIDDoNotBlockShard(t *testing.T) {
 	for range retryCount {
 		retries = append(retries, scenario.Submit(scenario.GetLeader(home), makeRelease(id, "", 0), nil))
 	}
+<<<<<<< HEAD
 	scenario.RunFor(2500 * time.Millisecond)
 	scenario.require(scenario.GetTotals(otherPool).Held == 0, "the hold in pool=%q has not expired", otherPool)
 	// The router's own timeout would answer too, but would leave the calls queued at the shard.
 	scenario.WaitForAnswers(retries...)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	resale.RunFor(2500 * time.Millisecond)
+	resale.require(resale.GetTotals(otherPool).Held == 0, "the hold in pool=%q has not expired", otherPool)
+	// The router's own timeout would answer too, but would leave the calls queued at the shard.
+	resale.WaitForAnswers(retries...)
+=======
+	resale.RunFor(2500 * time.Millisecond)
+	resale.require(resale.GetTotals(otherPool).Held == 0, "the hold in pool=%q has not expired", otherPool)
+	// The router's own timeout would respond too, but would leave the calls queued at the shard.
+	resale.WaitForResponses(retries...)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for _, retry := range retries {
 		code := retry.Response.Code
 		scenario.require(code == protocol.CodeRightsUnreachable || code == protocol.CodeOverloaded, "%v, expected the shard's own 503", retry)
@@ -170,10 +204,10 @@ func TestConcurrentHugeRaisesDoNotOverflowFloor(t *testing.T) {
 	const raiseCount, delta = 1100, protocol.MaxUnits - 10
 	scenario := newCheckout(t, 1)
 	origin := scenario.GetCluster().GetOrigin(showPool)
-	buyerSite := (origin.GetSiteIndex() + 1) % 3
+	requestSite := (origin.GetSiteIndex() + 1) % 3
 	scenario.grantAll(origin, 1)
-	buyerShard := scenario.GetCluster().GetBroker(showPool, buyerSite)
-	scenario.expectCode(protocol.CodeSoldOut, buyerSite, makeGrant(scenario.MakeHomedID(buyerShard), 1))
+	requestShard := scenario.GetCluster().GetBroker(showPool, requestSite)
+	scenario.expectCode(protocol.CodeSoldOut, requestSite, makeGrant(scenario.MakeHomedID(requestShard), 1))
 	var raises []*Call
 	for range raiseCount {
 		raises = append(raises, scenario.SubmitUntilFinal(origin.GetSiteIndex(), makeAdjustment(scenario.MakeHomedID(origin), delta), nil))
@@ -181,16 +215,16 @@ func TestConcurrentHugeRaisesDoNotOverflowFloor(t *testing.T) {
 	scenario.WaitUntil("a raise has succeeded", time.Second, func() bool {
 		return slices.ContainsFunc(raises, func(raise *Call) bool { return raise.Response.Code == protocol.CodeOK })
 	})
-	scenario.expectCode(protocol.CodeOK, buyerSite, makeGrant(scenario.MakeHomedID(buyerShard), 1))
-	scenario.WaitForAnswers(raises...)
+	scenario.expectCode(protocol.CodeOK, requestSite, makeGrant(scenario.MakeHomedID(requestShard), 1))
+	scenario.WaitForResponses(raises...)
 	refusedCount := len(selectCalls(raises, protocol.CodeLimitTooLarge))
 	scenario.require(refusedCount == raiseCount-1, "refusedCount=%d, expected %d", refusedCount, raiseCount-1)
 }
 
-func TestReleasesAndBuyersOfOneTurnAreMatched(t *testing.T) {
-	const seatCount = 4000
-	resale := newResale(t, seatCount)
-	grants := resale.grantAll(resale.home, seatCount)
+func TestReleasesAndRequestsOfOneIterationAreMatched(t *testing.T) {
+	const unitCount = 4000
+	resale := newResale(t, unitCount)
+	grants := resale.grantAll(resale.home, unitCount)
 	resale.expectCode(protocol.CodeSoldOut, resale.home.GetSiteIndex(), makeGrant(resale.MakeHomedID(resale.home), 1))
 	leader := resale.GetLeader(resale.home)
 	var calls []*Call
@@ -198,10 +232,10 @@ func TestReleasesAndBuyersOfOneTurnAreMatched(t *testing.T) {
 		calls = append(calls, resale.Submit(leader, makeRelease(grant.Request.ID, "", 0), nil),
 			resale.Submit(leader, makeGrant(resale.MakeHomedID(resale.home), 1), nil))
 	}
-	resale.WaitForAnswers(calls...)
+	resale.WaitForResponses(calls...)
 	matchedCount := resale.GetStatus(leader).Counters.MatchedReleases
-	resale.require(matchedCount == seatCount, "matchedCount=%d, expected %d", matchedCount, seatCount)
-	resale.expectUnits(seatCount, 0)
+	resale.require(matchedCount == unitCount, "matchedCount=%d, expected %d", matchedCount, unitCount)
+	resale.expectUnits(unitCount, 0)
 }
 
 // newStoppedOrigin sells out a pool with unitsPerSite holds of ttl at a member of the origin, which has their count, and

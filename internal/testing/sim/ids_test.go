@@ -39,7 +39,7 @@ func TestNodeSelectsOwnShardForSpreadPool(t *testing.T) {
 	scenario.finish()
 }
 
-func TestNodeWithoutRightsFollowsPoolOrderAndForwardedWidth(t *testing.T) {
+func TestNodeWithoutRightsSelectsBrokerUnlessPoolIsBusy(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{6}}, 100)
 	scenario.RunFor(5 * time.Second)
@@ -54,8 +54,9 @@ func TestNodeWithoutRightsFollowsPoolOrderAndForwardedWidth(t *testing.T) {
 		scenario.Submit(node, makeGrant(scenario.MakeShardID(broker), 1), nil)
 	}
 	scenario.RunFor(time.Second)
-	requireShards(scenario.GetCluster().ListShards()...)
-	scenario.RunFor(5 * time.Second)
+	ownShard := scenario.GetCluster().GetPoolShard(showPool, 0, 3)
+	requireShards(ownShard)
+	scenario.submitOnce(node, makeGrant(scenario.MakeShardID(ownShard), 1))
 	requireShards(broker)
 	scenario.finish()
 }
@@ -70,7 +71,7 @@ func TestLeadersNameOnlyTheStalledFollowerWithinMilliseconds(t *testing.T) {
 			scenario.Submit(home.GetPreferredNode(), makeGrant(scenario.MakeShardID(home), 1), nil)
 			scenario.RunFor(time.Millisecond)
 			for _, id := range scenario.ListSiteNodes(0) {
-				reported = append(reported, scenario.nodes[id].process.engine.GetHost().ListStalledFollowers()...)
+				reported = append(reported, scenario.nodes[id].process.engine.GetReplicaManager().ListStalledFollowers()...)
 			}
 		}
 		return slices.Compact(slices.Sorted(slices.Values(reported)))

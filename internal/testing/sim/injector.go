@@ -93,7 +93,7 @@ func (injector *faultInjector) scheduleStart(id topology.NodeID) {
 
 // drawNode favours the nodes that lead a pool's broker.
 func (injector *faultInjector) drawNode() topology.NodeID {
-	simulator, siteIndex := injector.simulator, injector.simulator.drawSite()
+	simulator, siteIndex := injector.simulator, injector.random.IntN(len(injector.simulator.cluster.Sites))
 	if pools := simulator.listLivePools(); len(pools) > 0 && drawBool(injector.random, 0.3) {
 		return simulator.GetLeader(simulator.cluster.GetBroker(drawElement(injector.random, pools), siteIndex))
 	}

@@ -14,13 +14,17 @@ const maxLayoutDelay = 500 * time.Millisecond
 func buildCluster(config Config) *topology.Cluster {
 	cluster := &topology.Cluster{ID: "simulated", ReplicaCount: config.ReplicaCount}
 	for siteIndex, shardCount := range config.ShardCounts {
-		site := topology.Site{Name: fmt.Sprintf("s%d", siteIndex), ShardCount: shardCount, BrokerCount: min(config.BrokerCount, shardCount)}
-		for range shardCount {
-			config.appendNode(&site)
-		}
-		cluster.Sites = append(cluster.Sites, site)
+		cluster.Sites = append(cluster.Sites, config.buildSite(siteIndex, shardCount))
 	}
 	return cluster
+}
+
+func (config *Config) buildSite(siteIndex, shardCount int) topology.Site {
+	site := topology.Site{Name: fmt.Sprintf("s%d", siteIndex), ShardCount: shardCount, BrokerCount: min(config.BrokerCount, shardCount)}
+	for range shardCount {
+		config.appendNode(&site)
+	}
+	return site
 }
 
 func (config *Config) appendNode(site *topology.Site) {
@@ -58,8 +62,13 @@ func (simulator *Simulator) AddSpare(siteIndex int) {
 	id := topology.MakeNodeID(siteIndex, len(simulator.cluster.Sites[siteIndex].Nodes))
 	simulator.recordFault("add spare", id)
 	simulator.editSite(siteIndex, simulator.config.appendNode)
+<<<<<<< HEAD
 	simulator.addNode(id)
 	simulator.nodes[id].isAdded = true
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	simulator.addNode(id)
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Drain makes a node give up its replicas.
@@ -84,18 +93,33 @@ func (simulator *Simulator) Remove(id topology.NodeID) {
 	})
 }
 
-// editSite replaces the layout. Each running node adopts it after a delay of its own.
 func (simulator *Simulator) editSite(siteIndex int, edit func(*topology.Site)) {
+	simulator.editCluster(func(cluster *topology.Cluster) { edit(&cluster.Sites[siteIndex]) })
+}
+
+// editCluster replaces the layout, and starts its new nodes. Each running node adopts it after a delay of its own.
+func (simulator *Simulator) editCluster(edit func(*topology.Cluster)) {
 	edited := *simulator.cluster
 	edited.Sites = slices.Clone(edited.Sites)
-	edited.Sites[siteIndex].Nodes = slices.Clone(edited.Sites[siteIndex].Nodes)
-	edit(&edited.Sites[siteIndex])
+	for siteIndex := range edited.Sites {
+		edited.Sites[siteIndex].Nodes = slices.Clone(edited.Sites[siteIndex].Nodes)
+	}
+	edit(&edited)
 	for _, id := range simulator.cluster.ListNodes() {
 		if process := simulator.nodes[id].process; process != nil {
 			simulator.Schedule(drawUniform(simulator.random, 0, maxLayoutDelay), process.reloadCluster)
 		}
 	}
 	simulator.cluster = &edited
+	simulator.addMissingNodes()
+}
+
+func (simulator *Simulator) addMissingNodes() {
+	for _, id := range simulator.cluster.ListNodes() {
+		if simulator.nodes[id] == nil {
+			simulator.addNode(id)
+		}
+	}
 }
 
 func formatID[ID topology.NodeID | topology.ShardID](id ID) string {

@@ -24,7 +24,7 @@ func TestMassExpiryOnSlowDisksCommits(t *testing.T) {
 				calls = append(calls, scenario.Submit(scenario.GetLeader(home), makeHold(id, 1, 10*time.Second), nil))
 			}
 		}
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 	}
 	scenario.expectUnits(holdCount, holdCount)
 	for _, node := range scenario.ListSiteNodes(0) {
@@ -39,27 +39,65 @@ func TestMassExpiryOnSlowDisksCommits(t *testing.T) {
 	scenario.expectUnits(0, 0)
 }
 
+<<<<<<< HEAD
 // blockedPool is one site of two nodes. The holds of showPool at buyerShard are overdue, but the pool's origin has
 // their count and is down, so their expiries wait until heal is called.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// blockedPool is two sites of one node each, with a cut between them. The holds of showPool at buyerShard are
+// overdue, but took units that were released beyond the cut, so their expiries wait until heal is called.
+=======
+// blockedPool is two sites of one node each, with a cut between them. The holds of showPool at requestShard are
+// overdue, but took units that were released beyond the cut, so their expiries wait until heal is called.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 type blockedPool struct {
 	*scenario
-	buyerShard topology.ShardID
-	holds      []*Call
-	heal       func()
+	requestShard topology.ShardID
+	holds        []*Call
+	heal         func()
 }
 
 func newBlockedPool(t *testing.T, holdCount int) *blockedPool {
 	scenario := newScenario(t, Config{ShardCounts: []int{2}, ReplicaCount: 1}, int64(holdCount))
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: healthyPool, Quantity: 30000})
+<<<<<<< HEAD
 	originNode := scenario.GetCluster().GetOrigin(showPool).GetPreferredNode()
 	blocked := &blockedPool{scenario: scenario, buyerShard: scenario.GetCluster().GetPoolShard(showPool, 0, 1), heal: func() { scenario.Start(originNode) }}
 	for range holdCount {
 		blocked.holds = append(blocked.holds, scenario.submitAtHome(makeHold(scenario.MakeHomedID(blocked.buyerShard), 1, 15*time.Second), nil))
 		scenario.RunFor(time.Millisecond)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	origin := scenario.GetCluster().GetOrigin(showPool)
+	buyerSite := 1 - origin.GetSiteIndex()
+	blocked := &blockedPool{scenario: scenario, buyerShard: topology.MakeShardID(buyerSite, 0)}
+	submitHolds := func(groupCount int) {
+		for range groupCount {
+			for range 12 {
+				blocked.holds = append(blocked.holds, scenario.Submit(scenario.GetLeader(blocked.buyerShard), makeHold(scenario.MakeID(buyerSite), 1, 15*time.Second), nil))
+			}
+			scenario.RunFor(10 * time.Millisecond)
+		}
+=======
+	origin := scenario.GetCluster().GetOrigin(showPool)
+	requestSite := 1 - origin.GetSiteIndex()
+	blocked := &blockedPool{scenario: scenario, requestShard: topology.MakeShardID(requestSite, 0)}
+	submitHolds := func(groupCount int) {
+		for range groupCount {
+			for range 12 {
+				blocked.holds = append(blocked.holds, scenario.Submit(scenario.GetLeader(blocked.requestShard), makeHold(scenario.MakeID(requestSite), 1, 15*time.Second), nil))
+			}
+			scenario.RunFor(10 * time.Millisecond)
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(blocked.buyerShard), 1))
 	scenario.RunFor(time.Second)
+<<<<<<< HEAD
 	scenario.Kill(originNode)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	blocked.holds, blocked.heal = selectCalls(blocked.holds, protocol.CodeOK), scenario.Partition(scenario.ListSiteNodes(buyerSite))
+=======
+	blocked.holds, blocked.heal = selectCalls(blocked.holds, protocol.CodeOK), scenario.Partition(scenario.ListSiteNodes(requestSite))
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	scenario.RunFor(20 * time.Second)
 	scenario.expectUnits(int64(holdCount), int64(holdCount))
 	return blocked
@@ -68,7 +106,7 @@ func newBlockedPool(t *testing.T, holdCount int) *blockedPool {
 // requireHealthyPool checks that a hold in another pool is granted at its first attempt, and expires on time.
 func (blocked *blockedPool) requireHealthyPool() {
 	blocked.t.Helper()
-	node, hold := blocked.GetLeader(blocked.buyerShard), makeHold(blocked.MakeHomedID(blocked.buyerShard), 1, time.Second)
+	node, hold := blocked.GetLeader(blocked.requestShard), makeHold(blocked.MakeHomedID(blocked.requestShard), 1, time.Second)
 	hold.Pool = healthyPool
 	process := blocked.nodes[node].process
 	pendingCount, limit := len(process.pendingCalls), process.engine.GetAdmissionLimit()
@@ -135,7 +173,7 @@ func TestManyBlockedPoolsLeaveExpirySlots(t *testing.T) {
 func TestBlockedCallsDoNotShedOtherPools(t *testing.T) {
 	blocked := newBlockedPool(t, 700)
 	for _, hold := range blocked.holds {
-		blocked.Submit(blocked.GetLeader(blocked.buyerShard), protocol.Request{Operation: protocol.OperationConfirm, ID: hold.Request.ID}, nil)
+		blocked.Submit(blocked.GetLeader(blocked.requestShard), protocol.Request{Operation: protocol.OperationConfirm, ID: hold.Request.ID}, nil)
 		blocked.RunFor(5 * time.Millisecond)
 	}
 	blocked.requireHealthyPool()

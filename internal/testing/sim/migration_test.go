@@ -10,8 +10,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// founders are the founding voters of shard 0.
-var founders = []topology.NodeID{0, 1, 2}
+// initialVoters are the first voters of shard 0.
+var initialVoters = []topology.NodeID{0, 1, 2}
 
 // runWithAndWithoutReboots runs test with process kills, which keep the watermarks, and with power losses.
 func runWithAndWithoutReboots(t *testing.T, name string, test func(t *testing.T, stopNode func(*Simulator, topology.NodeID))) {
@@ -23,16 +23,16 @@ func runWithAndWithoutReboots(t *testing.T, name string, test func(t *testing.T,
 	}
 }
 
-// replaceFounders drains the founders, and waits until those that run hold no replica.
-func (scenario *scenario) replaceFounders() {
-	for !scenario.canDrain(founders...) {
+// replaceInitialVoters drains the initial voters, and waits until those that run hold no replica.
+func (scenario *scenario) replaceInitialVoters() {
+	for !scenario.canDrain(initialVoters...) {
 		scenario.AddSpare(0)
 	}
-	for _, id := range founders {
+	for _, id := range initialVoters {
 		scenario.Drain(id)
 	}
 	scenario.pollUntil("the drains have finished", time.Minute, func() bool {
-		return !slices.ContainsFunc(founders, func(id topology.NodeID) bool {
+		return !slices.ContainsFunc(initialVoters, func(id topology.NodeID) bool {
 			return !scenario.hasFinishedDrain(id) || scenario.nodes[id].process != nil && len(scenario.GetStatus(id).Replicas) > 0
 		})
 	})
@@ -43,7 +43,7 @@ func (scenario *scenario) requestAtEveryShard(entry topology.NodeID) (calls []*C
 	for _, home := range scenario.listSiteShards(0) {
 		calls = append(calls, scenario.Submit(entry, makeGrant(scenario.MakeHomedID(home), 1), nil))
 	}
-	scenario.WaitForAnswers(calls...)
+	scenario.WaitForResponses(calls...)
 	return calls
 }
 
@@ -56,10 +56,10 @@ func (scenario *scenario) expectAtEveryShard(expected protocol.Code, entries ...
 	}
 }
 
-func TestFormerFoundersSellNoUnitTwice(t *testing.T) {
+func TestFormerInitialVotersSellNoUnitTwice(t *testing.T) {
 	t.Parallel()
 	const limit = 600
-	// A stale founder is down during the migration, and keeps its disk.
+	// A stale initial voter is down during the migration, and keeps its disk.
 	const stale, wiped, restored = "stale", "wiped", "restored"
 	for _, shardCounts := range [][]int{{3}, {6}, {3, 3, 3}} {
 		for _, disks := range [][]string{{stale, wiped, wiped}, {wiped, wiped, wiped}, {restored, restored, restored}, {stale, restored, wiped}} {
@@ -67,14 +67,14 @@ func TestFormerFoundersSellNoUnitTwice(t *testing.T) {
 				scenario := newScenario(t, Config{ShardCounts: shardCounts}, limit)
 				scenario.waitForQuiescence()
 				var restores []func()
-				for _, id := range founders {
+				for _, id := range initialVoters {
 					if restores = append(restores, scenario.BackUpDisk(id)); disks[id] == stale {
 						stopNode(scenario.Simulator, id)
 					}
 				}
-				scenario.replaceFounders()
+				scenario.replaceInitialVoters()
 				scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), limit))
-				for _, id := range founders {
+				for _, id := range initialVoters {
 					switch stopNode(scenario.Simulator, id); disks[id] {
 					case wiped:
 						scenario.WipeDisk(id)
@@ -84,27 +84,27 @@ func TestFormerFoundersSellNoUnitTwice(t *testing.T) {
 				}
 				scenario.Heal()
 				scenario.RunFor(20 * time.Second)
-				scenario.expectAtEveryShard(protocol.CodeSoldOut, founders...)
+				scenario.expectAtEveryShard(protocol.CodeSoldOut, initialVoters...)
 				scenario.finish()
 			})
 		}
 	}
 }
 
-func TestWipedFormerFoundersDoNotDisturbSales(t *testing.T) {
+func TestWipedFormerInitialVotersDoNotDisturbSales(t *testing.T) {
 	t.Parallel()
 	for _, shardCounts := range [][]int{{3}, {3, 3, 3}} {
 		runWithAndWithoutReboots(t, fmt.Sprint(shardCounts), func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
 			scenario := newScenario(t, Config{ShardCounts: shardCounts}, 100_000)
-			scenario.replaceFounders()
-			for index, id := range founders {
+			scenario.replaceInitialVoters()
+			for index, id := range initialVoters {
 				stopNode(scenario.Simulator, id)
 				scenario.WipeDisk(id)
 				scenario.Schedule(time.Duration(index)*3*time.Second, func() { scenario.Start(id) })
 			}
-			// At first the founders hear only each other.
-			scenario.Schedule(12*time.Second, scenario.Partition(founders))
-			spares := scenario.ListSiteNodes(0)[len(founders):]
+			// At first the initial voters hear only each other.
+			scenario.Schedule(12*time.Second, scenario.Partition(initialVoters))
+			spares := scenario.ListSiteNodes(0)[len(initialVoters):]
 			for _, call := range scenario.runArrivals(50*time.Millisecond, 40*time.Second, func() *Call {
 				return scenario.Submit(drawElement(scenario.GetRandom(), spares), makeGrant(scenario.MakeID(0), 1), nil)
 			}) {
@@ -128,7 +128,7 @@ func TestDrainSurvivesLeaderFailureAtEveryStep(t *testing.T) {
 
 func TestDrainSurvivesHostFailureAtEveryStep(t *testing.T) {
 	t.Parallel()
-	for _, failed := range founders {
+	for _, failed := range initialVoters {
 		runAtEveryDrainStep(t, Config{ShardCounts: []int{6}, HostCount: 3}, func(scenario *scenario) {
 			for _, id := range scenario.ListHostNodes(failed) {
 				scenario.Crash(id)

@@ -18,7 +18,7 @@ type onSale struct {
 	rates, laterRates []float64
 	duration          time.Duration
 	// The limits apply to the p99 of attempts before the sell-out, of refusals from 1 s after it, and of releases.
-	maxSeatWait, maxRefusalWait, maxReleaseWait time.Duration
+	maxGrantWait, maxRefusalWait, maxReleaseWait time.Duration
 }
 
 // idSource returns the function that makes the ids of a scenario's attempts.
@@ -29,7 +29,7 @@ func makeHashedIDs(scenario *scenario) func(siteIndex int) string { return scena
 const (
 	localWait  = 10 * time.Millisecond
 	remoteWait = 200 * time.Millisecond
-	// releaseWait allows a search for a buyer and an inter-site round trip, and movedReleaseWait a
+	// releaseWait allows a search for a grant request and an inter-site round trip, and movedReleaseWait a
 	// search at the site that the demand has left.
 	releaseWait      = 350 * time.Millisecond
 	movedReleaseWait = time.Second
@@ -60,18 +60,18 @@ func TestOnSaleWaits(t *testing.T) {
 			// The p99 of a few releases is their maximum, so a small pool takes many seeds.
 			for seed := (*firstSeed - 1) * 1000; len(total.releases) < minReleaseCount; seed++ {
 				result := measureOnSale(t, seed, sale, makeHashedIDs)
-				total = onSaleResult{append(total.withSeats, result.withSeats...), append(total.refusals, result.refusals...), append(total.releases, result.releases...)}
+				total = onSaleResult{append(total.withUnits, result.withUnits...), append(total.refusals, result.refusals...), append(total.releases, result.releases...)}
 			}
-			seatP99, refusalP99, releaseP99 := getWaitQuantile(total.withSeats, 0.99), getWaitQuantile(total.refusals, 0.99), getWaitQuantile(total.releases, 0.99)
-			t.Logf("p99: withSeats=%v refusals=%v releases=%v", seatP99.Round(100*time.Microsecond), refusalP99.Round(100*time.Microsecond), releaseP99.Round(time.Millisecond))
-			if seatP99 > sale.maxSeatWait || refusalP99 > sale.maxRefusalWait || releaseP99 > sale.maxReleaseWait {
-				t.Errorf("expected at most withSeats=%v refusals=%v releases=%v", sale.maxSeatWait, sale.maxRefusalWait, sale.maxReleaseWait)
+			grantP99, refusalP99, releaseP99 := getWaitQuantile(total.withUnits, 0.99), getWaitQuantile(total.refusals, 0.99), getWaitQuantile(total.releases, 0.99)
+			t.Logf("p99: withUnits=%v refusals=%v releases=%v", grantP99.Round(100*time.Microsecond), refusalP99.Round(100*time.Microsecond), releaseP99.Round(time.Millisecond))
+			if grantP99 > sale.maxGrantWait || refusalP99 > sale.maxRefusalWait || releaseP99 > sale.maxReleaseWait {
+				t.Errorf("expected at most withUnits=%v refusals=%v releases=%v", sale.maxGrantWait, sale.maxRefusalWait, sale.maxReleaseWait)
 			}
 		})
 	}
 }
 
-type onSaleResult struct{ withSeats, refusals, releases []*Call }
+type onSaleResult struct{ withUnits, refusals, releases []*Call }
 
 func measureOnSale(t *testing.T, seed uint64, sale onSale, ids idSource) onSaleResult {
 	config := Config{Seed: seed, ShardCounts: slices.Repeat([]int{sale.shardsPerSite}, len(sale.rates)), DiskLatency: 400 * time.Microsecond}
@@ -84,7 +84,7 @@ func measureOnSale(t *testing.T, seed uint64, sale onSale, ids idSource) onSaleR
 	refusals := selectCalls(attempts, protocol.CodeSoldOut)
 	scenario.require(len(refusals) > 0, "the show did not sell out")
 	soldOutAt := refusals[0].Start
-	withSeats := slices.DeleteFunc(slices.Clone(attempts), func(call *Call) bool { return call.Start >= soldOutAt })
+	withUnits := slices.DeleteFunc(slices.Clone(attempts), func(call *Call) bool { return call.Start >= soldOutAt })
 	refusals = slices.DeleteFunc(refusals, func(call *Call) bool { return call.Start < soldOutAt+time.Second })
 	after := scenario.GetStatistics()
 	countEvents := func(name string) uint64 { return after["event: "+name] - before["event: "+name] }
@@ -93,7 +93,7 @@ func measureOnSale(t *testing.T, seed uint64, sale onSale, ids idSource) onSaleR
 		seed, len(releases), countEvents("handed-off release"), countEvents("invalidating release"), messagesPerAttempt)
 	scenario.require(messagesPerAttempt <= maxMessagesPerAttempt, "expected at most maxMessagesPerAttempt=%v", maxMessagesPerAttempt)
 	scenario.finish()
-	return onSaleResult{withSeats, refusals, releases}
+	return onSaleResult{withUnits, refusals, releases}
 }
 
 // runOnSale sends Poisson attempts in mixed quantities, and releases a tenth of the grants.
@@ -127,7 +127,7 @@ func (scenario *scenario) runOnSale(sale onSale, makeID func(siteIndex int) stri
 			scenario.RunFor(drawExponential(random, time.Duration(float64(time.Second)/totalRate)))
 		}
 	}
-	scenario.WaitForAnswers(slices.Concat(attempts, releases)...)
+	scenario.WaitForResponses(slices.Concat(attempts, releases)...)
 	return attempts, releases
 }
 
@@ -154,23 +154,23 @@ func TestDrainedSitesTakeBackTheirShare(t *testing.T) {
 	scenario.finish()
 }
 
-// After a failover, a publication cannot finish until the old term's leases have expired. Starting
-// one earlier would keep every buyer who could fit waiting until then.
-func TestFailoverDoesNotLetAPublicationStallRefusals(t *testing.T) {
+// After a failover, a lease invalidation cannot finish until the old term's leases have expired. Starting
+// one earlier would keep every request that could fit waiting until then.
+func TestFailoverDoesNotLetAnInvalidationStallRefusals(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {
 		for failedIndex := range 3 {
 			scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3}}, 3)
 			grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 3))
 			failed, gateway := topology.MakeNodeID(0, failedIndex), topology.MakeNodeID(0, (failedIndex+1)%3)
 			scenario.Schedule(time.Second, func() { scenario.Crash(failed) })
-			// Too few buyers for a search, and none that matches.
+			// Too few grant requests for a search, and none that matches.
 			scenario.Schedule(1450*time.Millisecond, func() { scenario.Submit(gateway, makeRelease(grant.Request.ID, "", 0), nil) })
 			electedAt := scenario.GetTime() + 1450*time.Millisecond
-			buyers := scenario.runArrivals(40*time.Millisecond, 4*time.Second, func() *Call {
+			requests := scenario.runArrivals(40*time.Millisecond, 4*time.Second, func() *Call {
 				return scenario.Submit(gateway, makeGrant(scenario.MakeID(0), 2), nil)
 			})
-			buyers = slices.DeleteFunc(buyers, func(call *Call) bool { return call.Start < electedAt })
-			scenario.require(getWaitQuantile(buyers, 1) <= 300*time.Millisecond, "failedIndex=%d: a buyer waited %v", failedIndex, getWaitQuantile(buyers, 1))
+			requests = slices.DeleteFunc(requests, func(call *Call) bool { return call.Start < electedAt })
+			scenario.require(getWaitQuantile(requests, 1) <= 300*time.Millisecond, "failedIndex=%d: a grant request waited %v", failedIndex, getWaitQuantile(requests, 1))
 			scenario.expectUnits(2, 0)
 			scenario.finish()
 		}

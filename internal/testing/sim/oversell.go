@@ -10,7 +10,7 @@ import (
 const maxTrackedLimit = 1 << 62
 
 // oversellChecker reads only requests and responses, so no state of any node can mislead it. It checks each
-// response on arrival. The history checker has tighter bounds, but runs only at the end of a complete run.
+// response on arrival. The history checker has tighter bounds and includes carts, but runs only at the end of a run.
 type oversellChecker struct {
 	pools  map[string]*poolBounds
 	grants map[string]*grantBounds
@@ -70,7 +70,7 @@ func (checker *oversellChecker) checkResponse(call *Call) error {
 	request := &call.Request
 	poolName, quantity := request.Pool, request.Quantity
 	switch {
-	case call.Response.Code != protocol.CodeOK:
+	case call.Response.Code != protocol.CodeOK || request.Cart != nil || call.Response.Grant.Cart != nil:
 		return nil
 	case request.Operation == protocol.OperationConfirm:
 		poolName, quantity = call.Response.Grant.Pool, call.Response.Grant.Quantity

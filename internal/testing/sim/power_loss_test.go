@@ -47,7 +47,7 @@ func TestRebootedSiteServesOnceItsWitnessesHaveTheirDisksBack(t *testing.T) {
 	scenario.RunFor(witnessDelay)
 	witnesses := scenario.ListSiteNodes(1)
 	restoreWitnesses := scenario.stopAndBackUp((*Simulator).Kill, witnesses)
-	for index, id := range founders {
+	for index, id := range initialVoters {
 		scenario.Crash(id)
 		scenario.WipeDisk(witnesses[index])
 	}

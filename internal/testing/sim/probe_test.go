@@ -8,8 +8,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// Nodes that are short of CPU look silent, so probing them heavily would keep them that way.
-func TestSilentShardsGetFewProbes(t *testing.T) {
+// Nodes that are short of CPU look unresponsive, so probing them heavily would keep them that way.
+func TestUnresponsiveShardsGetFewProbes(t *testing.T) {
 	t.Parallel()
 	const shardCount, maxPacketsPerShard = 20, 10
 	scenario := newScenario(t, Config{ShardCounts: []int{3, shardCount}}, 100_000)
@@ -28,8 +28,8 @@ func TestSilentShardsGetFewProbes(t *testing.T) {
 	}
 	packetCount := countPackets() - idleCount
 	t.Logf("packetCount=%d", packetCount)
-	scenario.require(packetCount <= shardCount*maxPacketsPerShard, "packetCount=%d for %d silent shards", packetCount, shardCount)
-	scenario.WaitForAnswers(calls...)
+	scenario.require(packetCount <= shardCount*maxPacketsPerShard, "packetCount=%d for %d unresponsive shards", packetCount, shardCount)
+	scenario.WaitForResponses(calls...)
 	scenario.require(len(selectCalls(calls, protocol.CodeHomeUnreachable)) == shardCount, "calls=%v, expected home_unreachable", calls)
 	scenario.finish()
 }
@@ -53,8 +53,8 @@ func TestRestartedNodeFindsAMovedShardOfItsOwnSite(t *testing.T) {
 				}
 			}
 			call := scenario.Submit(caller, protocol.Request{Operation: protocol.OperationGetGrant, ID: scenario.MakeHomedID(moved)}, nil)
-			scenario.WaitForAnswers(call)
-			scenario.require(call.IsFinal(), "nodeCount=%d: %v, expected a final answer", nodeCount, call)
+			scenario.WaitForResponses(call)
+			scenario.require(call.IsFinal(), "nodeCount=%d: %v, expected a final response", nodeCount, call)
 		}
 		scenario.finish()
 	}

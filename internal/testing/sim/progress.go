@@ -20,7 +20,7 @@ const (
 )
 
 // Heal ends every fault and starts every node. From progressDelay later, it is a violation if a call
-// gets a retryable answer (guarantee 5), so no fault may follow.
+// gets a retryable response (guarantee 5), so no fault may follow.
 func (simulator *Simulator) Heal() {
 	simulator.healRunningNodes()
 	simulator.progressFrom = simulator.now + progressDelay
@@ -228,7 +228,7 @@ func (simulator *Simulator) requestReachableUnits() {
 		call := simulator.Submit(simulator.GetLeader(home), request, nil)
 		simulator.runUntil(maxResponseTime, func() bool { return call.End != 0 })
 		simulator.statistics["check: progress during an outage"]++
-		if call.Response.Code != protocol.CodeOK && simulator.countFatalErrors() == failureCount {
+		if code := call.Response.Code; code != protocol.CodeOK && code != protocol.CodePoolClosed && simulator.countFatalErrors() == failureCount {
 			simulator.reportViolation("no progress during an outage: %v, although shards=%v hold the units", call, formatIDs(serving))
 		}
 	}
@@ -248,5 +248,5 @@ func (simulator *Simulator) isRegistered(id topology.ShardID) bool {
 func (simulator *Simulator) hasLeadership(id topology.ShardID) bool {
 	process := simulator.nodes[simulator.GetLeader(id)].process
 	return process != nil &&
-		slices.ContainsFunc(process.engine.GetHost().GetLeaderships(), func(led *shard.Leadership) bool { return led.GetShard() == id })
+		slices.ContainsFunc(process.engine.GetReplicaManager().GetLeaderships(), func(led *shard.Leadership) bool { return led.GetShard() == id })
 }

@@ -8,21 +8,21 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-func TestEndgameSellsEveryScatteredSeat(t *testing.T) {
+func TestEndgameSellsEveryScatteredUnit(t *testing.T) {
 	t.Parallel()
-	const seatCount, seatsPerShard = 600, 3
+	const unitCount, unitsPerShard = 600, 3
 	scenario := newScenario(t, Config{ShardCounts: slices.Repeat([]int{40}, 5)}, 60_000)
 	scenario.waitForQuiescence()
 	// Every shard has a part of the pool, and a decrease takes its home shard's units.
 	var decreases []*Call
 	for _, shard := range scenario.GetCluster().ListShards() {
-		decrease := makeAdjustment(scenario.MakeHomedID(shard), seatsPerShard-scenario.GetFreeUnits(shard, showPool))
+		decrease := makeAdjustment(scenario.MakeHomedID(shard), unitsPerShard-scenario.GetFreeUnits(shard, showPool))
 		decreases = append(decreases, scenario.SubmitUntilFinal(shard.GetSiteIndex(), decrease, nil))
 	}
-	scenario.WaitForAnswers(decreases...)
+	scenario.WaitForResponses(decreases...)
 	for _, shard := range scenario.GetCluster().ListShards() {
 		free := scenario.GetFreeUnits(shard, showPool)
-		scenario.require(free == seatsPerShard, "shard %s has free=%d, expected %d", formatID(shard), free, seatsPerShard)
+		scenario.require(free == unitsPerShard, "shard %s has free=%d, expected %d", formatID(shard), free, unitsPerShard)
 	}
 
 	const messageCounter = "event: rebalance message"
@@ -33,9 +33,9 @@ func TestEndgameSellsEveryScatteredSeat(t *testing.T) {
 		siteIndex := scenario.drawSite()
 		return scenario.SubmitUntilFinal(siteIndex, makeGrant(scenario.MakeID(siteIndex), drawUniform[int64](scenario.GetRandom(), 1, 6)), nil)
 	})
-	scenario.expectUnits(seatCount, 0)
-	t.Logf("callCount=%d messagesPerSeat=%.1f p50=%v max=%v", len(calls),
-		float64(scenario.GetStatistics()[messageCounter]-messagesBefore)/seatCount, getWaitQuantile(calls, 0.5), getWaitQuantile(calls, 1))
+	scenario.expectUnits(unitCount, 0)
+	t.Logf("callCount=%d messagesPerUnit=%.1f p50=%v max=%v", len(calls),
+		float64(scenario.GetStatistics()[messageCounter]-messagesBefore)/unitCount, getWaitQuantile(calls, 0.5), getWaitQuantile(calls, 1))
 	scenario.finish()
 }
 
@@ -47,7 +47,7 @@ func TestTwoRequestsForFourShareSixUnits(t *testing.T) {
 			scenario.Submit(scenario.drawSiteNode(0), makeGrant(scenario.MakeID(0), 4), nil),
 			scenario.Submit(scenario.drawSiteNode(1), makeGrant(scenario.MakeID(1), 4), nil),
 		}
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		scenario.require(len(selectCalls(calls, protocol.CodeOK)) == 1 && len(selectCalls(calls, protocol.CodeSoldOut)) == 1 &&
 			getWaitQuantile(calls, 1) < time.Second, "calls=%v, expected one grant and one refusal within 1s", calls)
 		scenario.finish()
@@ -56,13 +56,13 @@ func TestTwoRequestsForFourShareSixUnits(t *testing.T) {
 
 func TestSteadyReleasesDoNotStarveRefusals(t *testing.T) {
 	t.Parallel()
-	const seatCount, releaseInterval = 200, 20 * time.Millisecond
-	scenario := newScenario(t, Config{ShardCounts: []int{4, 4, 4}}, seatCount)
+	const unitCount, releaseInterval = 200, 20 * time.Millisecond
+	scenario := newScenario(t, Config{ShardCounts: []int{4, 4, 4}}, unitCount)
 	var grants, releases []*Call
-	for range seatCount {
+	for range unitCount {
 		grants = append(grants, scenario.SubmitUntilFinal(0, makeGrant(scenario.MakeID(0), 1), nil))
 	}
-	scenario.WaitForAnswers(grants...)
+	scenario.WaitForResponses(grants...)
 	scenario.Heal()
 	scenario.RunFor(progressDelay)
 
@@ -71,12 +71,12 @@ func TestSteadyReleasesDoNotStarveRefusals(t *testing.T) {
 			releases = append(releases, scenario.SubmitUntilFinal(0, makeRelease(grant.Request.ID, "", 0), nil))
 		})
 	}
-	buyers := scenario.runArrivals(time.Millisecond, seatCount*releaseInterval+time.Second, func() *Call {
+	requests := scenario.runArrivals(time.Millisecond, unitCount*releaseInterval+time.Second, func() *Call {
 		return scenario.SubmitUntilFinal(1, makeGrant(scenario.MakeID(1), 1), nil)
 	})
-	scenario.WaitForAnswers(releases...)
-	scenario.expectUnits(seatCount, 0)
-	refusals := selectCalls(buyers, protocol.CodeSoldOut)
+	scenario.WaitForResponses(releases...)
+	scenario.expectUnits(unitCount, 0)
+	refusals := selectCalls(requests, protocol.CodeSoldOut)
 	t.Logf("refusals: p50=%v p99=%v max=%v; releases: p50=%v max=%v", getWaitQuantile(refusals, 0.5), getWaitQuantile(refusals, 0.99),
 		getWaitQuantile(refusals, 1), getWaitQuantile(releases, 0.5), getWaitQuantile(releases, 1))
 	refusalP90 := getWaitQuantile(refusals, 0.9)

@@ -22,17 +22,19 @@ const (
 var operationNames = map[protocol.Operation]string{
 	protocol.OperationGrant: "grant", protocol.OperationGetGrant: "read", protocol.OperationConfirm: "confirm",
 	protocol.OperationRelease: "release", protocol.OperationCancel: "cancel", protocol.OperationAdjust: "adjust",
-	protocol.OperationCreatePool: "create", protocol.OperationDeletePool: "delete",
-	protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
+	protocol.OperationCreatePool: "create", protocol.OperationDeletePool: "delete", protocol.OperationOpenPool: "open", protocol.OperationClosePool: "close",
+	protocol.OperationExtend: "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
+	protocol.OperationReadEvents: "read_events", protocol.OperationVerifyRaise: "verify_raise",
 }
 
 // codeNames uses the problem codes of the HTTP API, which history.ParseProblemCode reads.
 var codeNames = map[protocol.Code]string{
 	0: "unanswered", protocol.CodeOK: "ok", protocol.CodeSoldOut: "sold_out", protocol.CodeCancelled: "cancelled",
 	protocol.CodeExpired: "expired", protocol.CodeReleased: "released", protocol.CodeIDConflict: "id_conflict",
-	protocol.CodeReleaseExceedsGrant: "release_exceeds_grant", protocol.CodeLimitTooLarge: "limit_too_large",
+	protocol.CodeConfirmed: "confirmed", protocol.CodeReleaseExceedsGrant: "release_exceeds_grant", protocol.CodeLimitTooLarge: "limit_too_large",
 	protocol.CodeGrantNotFound: "grant_not_found", protocol.CodePoolNotFound: "pool_not_found",
 	protocol.CodePoolExists: "pool_exists", protocol.CodePoolDeleted: "pool_deleted", protocol.CodePoolInUse: "pool_in_use",
+	protocol.CodePoolClosed: "pool_closed", protocol.CodeTooManySaleCalls: "invalid_request",
 	protocol.CodeInvalidRequest: "invalid_request", protocol.CodeRightsUnreachable: "rights_unreachable",
 	protocol.CodeHomeUnreachable: "home_unreachable", protocol.CodeOverloaded: "overloaded", protocol.CodeTimeout: "timeout",
 }
@@ -41,7 +43,9 @@ var historyOperations = map[protocol.Operation]history.Operation{
 	protocol.OperationGrant: history.OperationGrant, protocol.OperationGetGrant: history.OperationRead,
 	protocol.OperationConfirm: history.OperationConfirm, protocol.OperationRelease: history.OperationRelease,
 	protocol.OperationCancel: history.OperationCancel, protocol.OperationAdjust: history.OperationAdjust,
+	protocol.OperationExtend:     history.OperationExtend,
 	protocol.OperationCreatePool: history.OperationCreate, protocol.OperationDeletePool: history.OperationDelete,
+	protocol.OperationOpenPool: history.OperationOpen, protocol.OperationClosePool: history.OperationClose,
 }
 
 var historyOutcomes = map[protocol.Outcome]history.Result{
@@ -60,6 +64,7 @@ type recorder struct {
 	firstCalls map[string]*Call
 	// poolsByID holds the pools that grants and adjustments with each id have named.
 	poolsByID        map[string][]string
+	carts            map[string]*protocol.Cart
 	pendingCount     int
 	generatedIDCount int
 	audits           []history.Audit
@@ -68,7 +73,7 @@ type recorder struct {
 }
 
 func newRecorder() recorder {
-	return recorder{firstCalls: map[string]*Call{}, poolsByID: map[string][]string{}, numbers: map[string]uint32{"": 0}}
+	return recorder{firstCalls: map[string]*Call{}, poolsByID: map[string][]string{}, carts: map[string]*protocol.Cart{}, numbers: map[string]uint32{"": 0}}
 }
 
 func (recorder *recorder) addCall(call *Call) {
@@ -78,8 +83,14 @@ func (recorder *recorder) addCall(call *Call) {
 	if recorder.firstCalls[call.Request.ID] == nil {
 		recorder.firstCalls[call.Request.ID] = call
 	}
-	if request := &call.Request; isClaim(request) && !slices.Contains(recorder.poolsByID[request.ID], request.Pool) {
-		recorder.poolsByID[request.ID] = append(recorder.poolsByID[request.ID], request.Pool)
+	request := &call.Request
+	for _, item := range request.ListItems() {
+		if isClaim(request) && !slices.Contains(recorder.poolsByID[request.ID], item.Pool) {
+			recorder.poolsByID[request.ID] = append(recorder.poolsByID[request.ID], item.Pool)
+		}
+	}
+	if request.Cart != nil {
+		recorder.carts[request.ID] = request.Cart
 	}
 }
 
@@ -98,11 +109,16 @@ func (simulator *Simulator) convertCall(call *Call) history.Call {
 		Operation: historyOperations[request.Operation], Start: call.Start, End: call.End,
 		ID: uint64(recorder.getNumber(request.ID)), Pool: recorder.getNumber(request.Pool), ReleaseID: recorder.getNumber(request.ReleaseID),
 		Quantity: request.Quantity, TTL: time.Duration(request.TTLMillis) * time.Millisecond, Force: request.Query != nil && request.Query.Force,
-		Replayed: response.Replayed,
+		IfHeld: request.IfHeld, Replayed: response.Replayed,
+	}
+	if query := request.Query; query != nil && query.OpensAtMillis != 0 {
+		converted.OpensAt = time.Duration(query.OpensAtMillis)*time.Millisecond - wallEpoch
+	} else if request.Operation.IsSaleCall() {
+		converted.ReleaseID = recorder.getNumber(query.SaleCallID)
 	}
 	switch {
 	case response.Code == 0:
-	case response.Code.IsRetryable():
+	case response.Code.IsRetryable() || simulator.isUseOfForgottenID(call):
 		converted.Result = history.ResultUnavailable
 	case response.Code == protocol.CodePoolNotFound && request.ID != "" && simulator.hasDeletionDuring(call):
 		// Outcomes last as long as their pool, so an earlier copy of the call may have taken effect.
@@ -117,7 +133,7 @@ func (simulator *Simulator) convertCall(call *Call) history.Call {
 	default:
 		converted.Result = history.ResultOK
 	}
-	response.Replayed, response.Width = false, 0
+	response.Replayed, response.Routing, response.GrantState = false, protocol.Routing{}, 0
 	encoded, _ := response.MarshalMsg(nil) // Fails only for types that a response does not contain.
 	converted.BodyHash = crc32.ChecksumIEEE(encoded)
 	return converted
@@ -128,15 +144,19 @@ func (simulator *Simulator) CheckHistory() {
 	if simulator.err != nil {
 		return
 	}
-	var calls []history.Call
+	calls := simulator.appendCartHistory(nil)
 	for _, call := range simulator.recorder.calls {
-		if _, isChecked := historyOperations[call.Request.Operation]; isChecked {
-			calls = append(calls, simulator.convertCall(call))
+		if _, isChecked := historyOperations[call.Request.Operation]; isChecked && simulator.recorder.carts[call.Request.ID] == nil {
+			if id := call.Request.ID; len(simulator.recorder.poolsByID[id]) > 1 && simulator.mayHaveForgotten(id, simulator.now) {
+				calls = simulator.appendReusedIDCall(calls, call)
+			} else {
+				calls = append(calls, simulator.convertCall(call))
+			}
 			simulator.traceEvent("history id=%d pool=%d %v", calls[len(calls)-1].ID, calls[len(calls)-1].Pool, call)
 		}
 	}
 	// A hold may be granted on the slowest wall clock and expire on the fastest.
-	options := history.Options{EarlyExpiry: 2*simulator.maxWallOffset + time.Millisecond}
+	options := history.Options{EarlyExpiry: 2*simulator.maxWallOffset + time.Millisecond, OpeningError: simulator.maxWallOffset}
 	if err := history.Check(calls, simulator.recorder.audits, options).GetError(); err != nil {
 		simulator.reportViolation("%w", err)
 	} else if len(calls) <= maxLinearizedCalls {

@@ -19,7 +19,7 @@ func TestTwoIntactVotersServeAfterProcessCrashes(t *testing.T) {
 			scenario.Kill(restarted)
 		},
 		"kill of the site": func(scenario *scenario, _, _ topology.NodeID) {
-			for _, id := range founders {
+			for _, id := range initialVoters {
 				scenario.Kill(id)
 			}
 		},
@@ -79,7 +79,7 @@ func TestBrokerThatCannotCommitStepsDown(t *testing.T) {
 		scenario := newScenario(t, Config{ShardCounts: []int{shardCount}, ReplicaCount: replicaCount}, limit)
 		scenario.waitForQuiescence()
 		broker := scenario.GetCluster().GetBroker(showPool, 0)
-		for _, id := range scenario.GetCluster().GetFoundingReplicas(broker)[replicaCount/2:] {
+		for _, id := range scenario.GetCluster().GetInitialReplicas(broker)[replicaCount/2:] {
 			scenario.HangDisk(id)
 		}
 		scenario.checkProgressDuringOutage()
@@ -117,18 +117,18 @@ func TestRestoredSiteSellsNothing(t *testing.T) {
 func checkRestoredSite(t *testing.T, config Config, stopNode func(*Simulator, topology.NodeID)) {
 	scenario := newScenario(t, config, 900)
 	scenario.waitForQuiescence()
-	restoreOld := scenario.stopAndBackUp(stopNode, founders)
-	scenario.startNodes(founders)
+	restoreOld := scenario.stopAndBackUp(stopNode, initialVoters)
+	scenario.startNodes(initialVoters)
 	scenario.expectAtEveryShard(protocol.CodeOK, 0)
 	scenario.RunFor(witnessDelay)
-	restoreLatest := scenario.stopAndBackUp(stopNode, founders)
+	restoreLatest := scenario.stopAndBackUp(stopNode, initialVoters)
 	restoreOld()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.RunFor(20 * time.Second)
 	for _, call := range scenario.requestAtEveryShard(0) {
 		scenario.require(!call.IsFinal(), "%v, expected a retryable response", call)
 	}
-	for _, id := range founders {
+	for _, id := range initialVoters {
 		replicas := scenario.GetStatus(id).Replicas
 		isRunning := func(replica protocol.ReplicaStatus) bool { return !replica.IsHalted }
 		scenario.require(len(replicas) > 0 && !slices.ContainsFunc(replicas, isRunning), "replicas=%+v, expected all to be halted", replicas)
@@ -163,10 +163,10 @@ func TestSiteServesAgainAfterStartingOnEmptyDisks(t *testing.T) {
 		runWithAndWithoutReboots(t, fmt.Sprint("starts=", startCount), func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
 			scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 1000)
 			scenario.waitForQuiescence()
-			restore := scenario.stopAndBackUp(stopNode, founders)
+			restore := scenario.stopAndBackUp(stopNode, initialVoters)
 			scenario.startOnEmptyDisks(startCount)
 			restore()
-			scenario.startNodes(founders)
+			scenario.startNodes(initialVoters)
 			scenario.RunFor(progressDelay)
 			scenario.Kill(0) // The other site must also follow the next change of leader.
 			scenario.RunFor(progressDelay)
@@ -181,11 +181,11 @@ func TestShardsOnEmptyDisksHaltNoIntactShard(t *testing.T) {
 	runWithAndWithoutReboots(t, "six shards", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
 		scenario := newScenario(t, Config{ShardCounts: []int{6, 3}}, 100_000)
 		scenario.waitForQuiescence()
-		restoreFounders := scenario.stopAndBackUp(stopNode, founders)
-		restoreOthers := scenario.stopAndBackUp(stopNode, scenario.ListSiteNodes(0)[len(founders):])
+		restoreInitialVoters := scenario.stopAndBackUp(stopNode, initialVoters)
+		restoreOthers := scenario.stopAndBackUp(stopNode, scenario.ListSiteNodes(0)[len(initialVoters):])
 		scenario.startOnEmptyDisks(1)
-		restoreFounders()
-		scenario.startNodes(founders)
+		restoreInitialVoters()
+		scenario.startNodes(initialVoters)
 		scenario.RunFor(5 * time.Second)
 		// As the broker of a new pool, shard 0 sends a transfer to every shard of its site.
 		creation := protocol.Request{Operation: protocol.OperationCreatePool, Pool: "other", Quantity: 100_000}
@@ -203,7 +203,7 @@ func TestShardsOnEmptyDisksHaltNoIntactShard(t *testing.T) {
 func TestVouchFailsOrEndsTheStall(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1000)
-	for _, id := range founders {
+	for _, id := range initialVoters {
 		scenario.Crash(id)
 	}
 	scenario.Start(0)
@@ -250,7 +250,7 @@ func TestLossOfAnUncommittedEntryCausesNoStall(t *testing.T) {
 		scenario.submitWrite(0)
 		scenario.RunFor(50 * time.Millisecond)
 		restore()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.WaitForCommits("all voters run, and only one disk has lost writes", 0)
 		scenario.finish()
 	})

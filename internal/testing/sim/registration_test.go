@@ -9,8 +9,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// With no watermark and no witness record left, a repeated bootstrap creates the shards again, and only the pins stop them.
-func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
+// With no watermark and no witness record left, a repeated bootstrap creates the shards again, and only the recorded incarnations stop them.
+func TestRecordedIncarnationsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
 	grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 100))
@@ -27,7 +27,7 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 		scenario.Start(witness)
 		scenario.RunFor(3 * time.Second)
 	}
-	scenario.bootstrapCluster()
+	scenario.CreateShards()
 	for range 4 { // Each start raises the term that the other site's routes remember.
 		for _, node := range nodes {
 			scenario.Kill(node)
@@ -38,8 +38,14 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 		scenario.RunFor(2 * time.Second)
 	}
 	problem := scenario.GetStatus(nodes[0]).Replicas[0].Problem
+<<<<<<< HEAD
 	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a pin", problem)
 	scenario.require(len(scenario.haltRecords) > 0, "no node logged the halt")
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a pin", problem)
+=======
+	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a recorded incarnation", problem)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	for _, restore := range restores {
 		restore()
@@ -52,16 +58,22 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 	scenario.require(retry.Response.Code == protocol.CodeOK && retry.Response.Replayed, "%v, expected a replay", retry)
 }
 
-func TestPinOfARecreatedClusterDoesNotHaltTheOriginalForGood(t *testing.T) {
+func TestIncarnationOfARecreatedClusterDoesNotHaltTheOriginalForGood(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
 	grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 1))
 	leader := scenario.GetLeader(0)
-	contraryPin := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, PinnedIncarnation: 2}
-	scenario.network.sendPacket(topology.MakeNodeID(1, 0), leader, &protocol.Packet{Envelopes: []protocol.Envelope{contraryPin}})
+	conflictingReport := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, RecordedIncarnation: 2}
+	scenario.network.sendPacket(topology.MakeNodeID(1, 0), leader, &protocol.Packet{Envelopes: []protocol.Envelope{conflictingReport}})
 	scenario.RunFor(time.Second)
+<<<<<<< HEAD
 	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the pin did not halt the shard")
 	scenario.require(len(scenario.haltRecords) == 1, "haltRecords=%q, expected one", scenario.haltRecords)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the pin did not halt the shard")
+=======
+	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the recorded incarnation did not halt the shard")
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	scenario.Kill(leader)
 	scenario.Start(leader)
 	scenario.expectCode(protocol.CodeOK, 0, grant.Request)

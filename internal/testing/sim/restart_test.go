@@ -13,13 +13,13 @@ func makeThreeSiteConfig(seed uint64, roundTrip time.Duration) Config {
 	return Config{Seed: seed, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip + 1}
 }
 
-// A restart changes a shard's leader twice, and the leases of each old term block publications.
+// A restart changes a shard's leader twice, and the leases of each old term block lease invalidations.
 func TestRepeatedRestartsDoNotStallASoldOutPool(t *testing.T) {
 	t.Parallel()
 	const (
 		restartInterval = 2200 * time.Millisecond
 		restartCount    = 8
-		maxBuyerWait    = 1500 * time.Millisecond
+		maxGrantWait    = 1500 * time.Millisecond
 		maxReleaseP99   = 2 * time.Second
 	)
 	for seed := range uint64(3) {
@@ -34,10 +34,10 @@ func TestRepeatedRestartsDoNotStallASoldOutPool(t *testing.T) {
 				})
 			}
 			attempts, releases := scenario.runResales(25*time.Millisecond, (restartCount+3)*restartInterval)
-			buyerWait, releaseP99 := getWaitQuantile(attempts, 1), getWaitQuantile(releases, 0.99)
+			grantWait, releaseP99 := getWaitQuantile(attempts, 1), getWaitQuantile(releases, 0.99)
 			scenario.require(len(selectCalls(attempts, protocol.CodeSoldOut)) > 0, "the pool did not sell out")
-			scenario.require(buyerWait <= maxBuyerWait && releaseP99 <= maxReleaseP99,
-				"buyerWait=%v releaseP99=%v, expected at most %v and %v", buyerWait, releaseP99, maxBuyerWait, maxReleaseP99)
+			scenario.require(grantWait <= maxGrantWait && releaseP99 <= maxReleaseP99,
+				"grantWait=%v releaseP99=%v, expected at most %v and %v", grantWait, releaseP99, maxGrantWait, maxReleaseP99)
 			scenario.finish()
 		})
 	}
@@ -61,7 +61,7 @@ func (scenario *scenario) runResales(meanInterval, duration time.Duration) (atte
 		})
 	})
 	scenario.RunFor(maxReleaseDelay)
-	scenario.WaitForAnswers(releases...)
+	scenario.WaitForResponses(releases...)
 	return attempts, releases
 }
 
@@ -90,11 +90,11 @@ func TestFailoverBelowABusyBrokerBlocksNoRelease(t *testing.T) {
 		scenario.require(release.Response.Code == protocol.CodeOK && release.GetWait() <= maxReleaseWait, "%v, expected success within %v", release, maxReleaseWait)
 	}
 	scenario.Resume(deposed)
-	buyer := scenario.Submit(deposed, makeGrant(scenario.MakeHomedID(failed), 1), nil)
+	grantCall := scenario.Submit(deposed, makeGrant(scenario.MakeHomedID(failed), 1), nil)
 	scenario.RunFor(100 * time.Millisecond)
 	heal()
-	scenario.WaitForAnswers(buyer)
-	scenario.require(buyer.Response.Code != protocol.CodeSoldOut, "%v, expected no refusal", buyer)
+	scenario.WaitForResponses(grantCall)
+	scenario.require(grantCall.Response.Code != protocol.CodeSoldOut, "%v, expected no refusal", grantCall)
 	scenario.finish()
 }
 
@@ -108,36 +108,36 @@ func newSoldOutSites(t *testing.T, seed uint64) (scenario *scenario, grantID str
 	return scenario, grantID, brokers
 }
 
-// releaseAmongBuyers releases a grant after delay, while sites 0 and 1 have too few buyers for a handoff.
-func (scenario *scenario) releaseAmongBuyers(grantID string, delay time.Duration) (releaseWait, buyerWait time.Duration) {
+// releaseAmongRequests releases a grant after delay, while sites 0 and 1 have too few grant requests for a handoff.
+func (scenario *scenario) releaseAmongRequests(grantID string, delay time.Duration) (releaseWait, grantWait time.Duration) {
 	var release *Call
 	scenario.Schedule(delay, func() { release = scenario.SubmitUntilFinal(2, makeRelease(grantID, "", 0), nil) })
-	buyers := scenario.runArrivals(50*time.Millisecond, delay+15*time.Second, func() *Call {
+	requests := scenario.runArrivals(50*time.Millisecond, delay+15*time.Second, func() *Call {
 		siteIndex := scenario.GetRandom().IntN(2)
 		return scenario.SubmitUntilFinal(siteIndex, makeGrant(scenario.MakeID(siteIndex), 2), nil)
 	})
-	scenario.WaitForAnswers(release)
-	return release.GetWait(), getWaitQuantile(buyers, 1)
+	scenario.WaitForResponses(release)
+	return release.GetWait(), getWaitQuantile(requests, 1)
 }
 
 func TestReleasePassesBetweenABrokersFailoverAndItsReturn(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {
 		scenario, grantID, brokers := newSoldOutSites(t, seed)
 		scenario.Schedule(3*time.Second, func() { scenario.StopGracefully(brokers[1], func() { scenario.Start(brokers[1]) }) })
-		releaseWait, _ := scenario.releaseAmongBuyers(grantID, 3*time.Second)
+		releaseWait, _ := scenario.releaseAmongRequests(grantID, 3*time.Second)
 		scenario.require(releaseWait <= 2*time.Second, "releaseWait=%v, expected at most 2s", releaseWait)
 		scenario.require(scenario.GetLeader(scenario.GetCluster().GetBroker(showPool, 1)) == brokers[1], "the shard did not return")
 		scenario.finish()
 	})
 }
 
-func TestOverlappingBrokerFailuresDoNotBlockBuyers(t *testing.T) {
+func TestOverlappingBrokerFailuresDoNotBlockRequests(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {
 		scenario, grantID, brokers := newSoldOutSites(t, seed)
 		scenario.Schedule(3*time.Second, func() { scenario.StopGracefully(brokers[0], func() {}) })
 		scenario.Schedule(4250*time.Millisecond, func() { scenario.StopGracefully(brokers[1], func() {}) })
-		_, buyerWait := scenario.releaseAmongBuyers(grantID, 3*time.Second)
-		scenario.require(buyerWait <= 700*time.Millisecond, "buyerWait=%v, expected at most 700ms", buyerWait)
+		_, grantWait := scenario.releaseAmongRequests(grantID, 3*time.Second)
+		scenario.require(grantWait <= 700*time.Millisecond, "grantWait=%v, expected at most 700ms", grantWait)
 		scenario.finish()
 	})
 }
@@ -153,7 +153,7 @@ func TestQueuedReleaseOutlastsTwoConsecutiveBrokerFailures(t *testing.T) {
 				releases = append(releases, scenario.Submit(scenario.GetLeader(scenario.getHome(grantID)), makeRelease(grantID, fmt.Sprint(index%3), 1), nil))
 			}
 		})
-		scenario.releaseAmongBuyers(grantID, 3*time.Second)
+		scenario.releaseAmongRequests(grantID, 3*time.Second)
 		scenario.require(len(selectCalls(releases, protocol.CodeOK)) == len(releases), "releases=%v, expected ok for each", releases)
 		scenario.finish()
 	})

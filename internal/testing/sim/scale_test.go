@@ -25,6 +25,24 @@ func TestMessagesPerResponseDoNotGrowWithTheCluster(t *testing.T) {
 	}
 }
 
+// With hashed ids, most requests need a transfer from one of the few brokers, whose queues then last about a second.
+func TestSaturatedBrokersCauseFewRepeats(t *testing.T) {
+	t.Parallel()
+	const maxRatio, minSaturatedWait = 2.2, 500 * time.Millisecond
+	loaded := loadWorkload(t, "tiers-200")
+	loaded.Pools, loaded.Streams = loaded.Pools[1:2], loaded.Streams[1:2]
+	loaded.Cluster.SiteCount, loaded.Streams[0].SiteWeights, loaded.Streams[0].Pools.First = 2, []float64{2, 1}, 0
+	dividePools(loaded, 4)
+	options := replayOptions{shardsPerSite: 20, brokerCount: 2, hostCount: 4, duration: 6 * time.Second, hasHashedIDs: true}
+	healthy := replayWorkload(t, loaded, options)
+	options.coreCount = 0.07
+	saturated := replayWorkload(t, loaded, options)
+	t.Logf("healthy: %v\nsaturated: %v", healthy, saturated)
+	if saturated.messages > maxRatio*healthy.messages || getWaitQuantile(saturated.calls["stream0"], 0.9) < minSaturatedWait {
+		t.Errorf("expected at most maxRatio=%v times the messages, at a p90 of at least %v", maxRatio, minSaturatedWait)
+	}
+}
+
 func TestManySellOutsKeepTheirWaits(t *testing.T) {
 	t.Parallel()
 	const maxMessages = 2.5

@@ -91,7 +91,7 @@ func (scenario *scenario) expectViolation(text string) {
 	scenario.err = nil
 }
 
-// expectCode retries a request at a site until its answer is final, and compares that.
+// expectCode retries a request at a site until its response is final, and compares that.
 func (scenario *scenario) expectCode(expected protocol.Code, siteIndex int, request protocol.Request) *Call {
 	scenario.t.Helper()
 	call := scenario.Execute(siteIndex, request)
@@ -99,10 +99,10 @@ func (scenario *scenario) expectCode(expected protocol.Code, siteIndex int, requ
 	return call
 }
 
-// submitOnce sends a request to one node without retries, and waits for the answer.
+// submitOnce sends a request to one node without retries, and waits for the response.
 func (scenario *scenario) submitOnce(node topology.NodeID, request protocol.Request) *Call {
 	call := scenario.Submit(node, request, nil)
-	scenario.WaitForAnswers(call)
+	scenario.WaitForResponses(call)
 	return call
 }
 
@@ -112,13 +112,13 @@ func (scenario *scenario) expectUnits(allocated, held int64) {
 	scenario.require(totals.Allocated == allocated && totals.Held == held, "totals=%+v, expected allocated=%d held=%d", totals, allocated, held)
 }
 
-// runArrivals calls send at Poisson times for duration, and waits for the answers to its calls.
+// runArrivals calls send at Poisson times for duration, and waits for the responses to its calls.
 func (scenario *scenario) runArrivals(meanInterval, duration time.Duration, send func() *Call) (calls []*Call) {
 	for end := scenario.GetTime() + duration; scenario.GetTime() < end && scenario.GetError() == nil; {
 		calls = append(calls, send())
 		scenario.RunFor(drawExponential(scenario.GetRandom(), meanInterval))
 	}
-	scenario.WaitForAnswers(calls...)
+	scenario.WaitForResponses(calls...)
 	scenario.require(len(calls) > 0, "no call arrived in duration=%v", duration)
 	return calls
 }
@@ -136,8 +136,8 @@ func selectCalls(calls []*Call, code protocol.Code) []*Call {
 
 // getWaitQuantile panics unless there are calls and each has a response, so that no bound holds vacuously.
 func getWaitQuantile(calls []*Call, quantile float64) time.Duration {
-	if unansweredCount := len(selectCalls(calls, 0)); len(calls) == 0 || unansweredCount > 0 {
-		panic(fmt.Sprintf("quantile=%v is undefined for callCount=%d with unansweredCount=%d", quantile, len(calls), unansweredCount))
+	if noResponseCount := len(selectCalls(calls, 0)); len(calls) == 0 || noResponseCount > 0 {
+		panic(fmt.Sprintf("quantile=%v is undefined for callCount=%d with noResponseCount=%d", quantile, len(calls), noResponseCount))
 	}
 	var waits []time.Duration
 	for _, call := range calls {

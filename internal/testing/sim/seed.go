@@ -22,10 +22,19 @@ type runPlan struct {
 	healthyDuration time.Duration
 	// hasOutage ends the faults with some nodes down, instead of a workload on a healthy cluster.
 	hasOutage bool
+<<<<<<< HEAD
 	// permitsHalts is set if the faults can remove committed state from all voters of a shard.
 	permitsHalts bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// hasSales opens and closes pools. Other runs keep every pool at its limit throughout.
+	hasSales bool
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	// maxLimits holds the magnitudes from which each pool's limit is drawn.
 	maxLimits []int64
+	// cartProbability is the part of the grant requests that have a list of items.
+	cartProbability float64
+	extraPoolCount  int
 
 	drawFaults       func(*faultInjector) []choice
 	startExtraFaults func(*faultInjector)
@@ -38,6 +47,7 @@ type runPlan struct {
 func (variant Variant) RunSeed(seed uint64, trace io.Writer) *Simulator {
 	random := rand.New(rand.NewPCG(seed, 2))
 	plan := drawPlan(random, drawConfig(seed))
+	plan.hasSales = seed/uint64(len(Variants))%4 == 3
 	variant.adjustPlan(random, &plan)
 	config := plan.config
 	config.Trace = trace
@@ -59,6 +69,7 @@ func drawPlan(random *rand.Rand, config Config) runPlan {
 		healthyDuration:  1500 * time.Millisecond,
 		hasOutage:        drawBool(random, 0.25),
 		maxLimits:        []int64{3, 12, 12, 60, 60, 400, 5000, protocol.MaxUnits},
+		cartProbability:  drawElement(random, []float64{0, 0, 0.3}),
 		drawFaults:       (*faultInjector).drawGeneralFaults,
 		startExtraFaults: func(*faultInjector) {},
 		runOutage:        (*faultInjector).checkOutage,
@@ -80,6 +91,7 @@ func (simulator *Simulator) runRandomized(plan *runPlan) {
 		workloadDuration = plan.faultDuration
 	}
 	startWorkload(simulator, plan, simulator.now+workloadDuration)
+	simulator.followFeeds(simulator.now + workloadDuration)
 	injector := startFaultInjector(simulator, plan)
 	simulator.RunFor(plan.faultDuration)
 	if plan.hasOutage {
@@ -106,6 +118,7 @@ func drawConfig(seed uint64) Config {
 			CheckpointBytes: drawLogUniform(random, 64<<10, 2<<20), LogCacheBytes: drawLogUniform(random, 512, 32<<10),
 			ChunkBytes: drawLogUniform(random, 512, 32<<10), ReplacementTimeout: drawLogUniform(random, 500*time.Millisecond, 3*time.Second),
 		}
+		config.Tuning.RecordSegmentBytes = int64(config.Tuning.LogCacheBytes)
 	}
 	for range drawElement(random, []int{1, 2, 2, 3, 3, 4, 5}) {
 		config.ShardCounts = append(config.ShardCounts, drawLogUniform(random, config.ReplicaCount, 7))

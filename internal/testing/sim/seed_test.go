@@ -46,17 +46,15 @@ func openTrace(t *testing.T) io.Writer {
 
 // getVariant returns the variant that -variant names, or else the one that seed selects.
 func getVariant(seed uint64) Variant {
-	if index := findForcedVariant(); index >= 0 {
-		return Variants[index]
+	for _, variant := range append(slices.Clip(Variants), mixedVariant) {
+		if variant.Name == *variantName {
+			return variant
+		}
 	}
 	return SelectVariant(seed)
 }
 
-func findForcedVariant() (index int) {
-	return slices.IndexFunc(Variants, func(variant Variant) bool { return variant.Name == *variantName })
-}
-
-// runWithWatchdog names the seed of a run in which a node never returns from a turn.
+// runWithWatchdog names the seed of a run in which a node never returns from an iteration.
 func runWithWatchdog(seed uint64, trace io.Writer) *Simulator {
 	watchdog := time.AfterFunc(*seedTimeout, func() {
 		debug.SetTraceback("all")
@@ -91,7 +89,7 @@ func runOnAllCores(caseCount uint64, runCase func(index uint64) (counts Statisti
 }
 
 func TestSeeds(t *testing.T) {
-	if *variantName != "" && findForcedVariant() < 0 {
+	if *variantName != "" && getVariant(*firstSeed).Name != *variantName {
 		t.Fatalf("variant=%q is not listed in variant.go", *variantName)
 	}
 	trace, count := openTrace(t), *seedCount
@@ -111,6 +109,15 @@ func TestSeeds(t *testing.T) {
 		t.Log("replay one with: go test ./internal/testing/sim -run TestSeeds -seed SEED -variant VARIANT -trace-file FILE")
 	} else {
 		t.Logf("totals:\n%v", statistics)
+	}
+}
+
+func TestCartsOnClosedAndDeletedPoolsDuringGrowth(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/8; seed++ {
+		if err := mixedVariant.RunSeed(seed, nil).GetError(); err != nil {
+			t.Errorf("%v (variant=%s)", err, mixedVariant.Name)
+		}
 	}
 }
 

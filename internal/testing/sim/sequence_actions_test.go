@@ -34,7 +34,7 @@ func setValue[Value comparable](target *Value, value Value) (hasChanged bool) {
 func keepState(*sequenceState) bool { return true }
 
 func listNodeActions() (actions []sequenceAction) {
-	for _, id := range founders {
+	for _, id := range initialVoters {
 		markDown := func(state *sequenceState) bool { return setValue(&state.isDown[id], true) }
 		markRunning := func(state *sequenceState) bool { state.isDown[id] = false; return true }
 		nodeActions := []sequenceAction{
@@ -118,13 +118,13 @@ func listMembershipActions() []sequenceAction {
 			state.hasNewConfig = true
 			return setValue(&state.isDrained, [3]bool{true, true, true})
 		}, func(run *sequenceRun) {
-			run.drainWithSpares(founders...)
+			run.drainWithSpares(initialVoters...)
 			run.extendStep(4 * time.Second)
 		}},
 		{"undrain", func(state *sequenceState) bool {
 			return !state.hasRemovedNodes && setValue(&state.isDrained, [3]bool{})
 		}, func(run *sequenceRun) {
-			for _, id := range founders {
+			for _, id := range initialVoters {
 				run.Undrain(id)
 			}
 		}},
@@ -132,7 +132,7 @@ func listMembershipActions() []sequenceAction {
 			state.hasNewConfig = true
 			return state.isDrained != [3]bool{} && setValue(&state.hasRemovedNodes, true)
 		}, func(run *sequenceRun) {
-			for _, id := range founders {
+			for _, id := range initialVoters {
 				if run.hasFinishedDrain(id) {
 					run.Remove(id)
 				}
@@ -149,11 +149,11 @@ func listDisasters() []sequenceAction {
 	disasters := []sequenceAction{
 		{"RESTORE-SITE", keepState, func(run *sequenceRun) { run.replaceDisks(run.ListSiteNodes(0), run.Kill, run.backup) }},
 		{"REBOOT-AND-RESTORE-SITE", keepState, func(run *sequenceRun) { run.replaceDisks(run.ListSiteNodes(0), run.Crash, run.backup) }},
-		{"REBOOT-AND-RESTORE-TWO", keepState, func(run *sequenceRun) { run.replaceDisks(founders[:2], run.Crash, run.backup) }},
-		{"REBOOT-AND-RESTORE-THREE", keepState, func(run *sequenceRun) { run.replaceDisks(founders, run.Crash, run.backup) }},
+		{"REBOOT-AND-RESTORE-TWO", keepState, func(run *sequenceRun) { run.replaceDisks(initialVoters[:2], run.Crash, run.backup) }},
+		{"REBOOT-AND-RESTORE-THREE", keepState, func(run *sequenceRun) { run.replaceDisks(initialVoters, run.Crash, run.backup) }},
 		{"WIPE-SITE", keepState, func(run *sequenceRun) { run.replaceDisks(run.ListSiteNodes(0), run.Kill, nil) }},
 		{"REBOOT-AND-WIPE-SITE", keepState, func(run *sequenceRun) { run.replaceDisks(run.ListSiteNodes(0), run.Crash, nil) }},
-		{"REBOOT-AND-WIPE-TWO", keepState, func(run *sequenceRun) { run.replaceDisks(founders[:2], run.Crash, nil) }},
+		{"REBOOT-AND-WIPE-TWO", keepState, func(run *sequenceRun) { run.replaceDisks(initialVoters[:2], run.Crash, nil) }},
 		{"REBOOT-AND-WIPE-CLUSTER", func(state *sequenceState) bool { return state.hasRemoteSite }, func(run *sequenceRun) {
 			run.replaceDisks(run.cluster.ListNodes(), run.Crash, nil)
 		}},

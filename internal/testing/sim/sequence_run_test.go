@@ -93,7 +93,7 @@ func (run *sequenceRun) runGrantStep(isShort bool) {
 	run.RunFor(delayBefore)
 	run.applyToSite(0, func(id topology.NodeID) {
 		if process := run.nodes[id].process; process != nil {
-			for _, leadership := range process.engine.GetHost().GetLeaderships() {
+			for _, leadership := range process.engine.GetReplicaManager().GetLeaderships() {
 				if home := leadership.GetShard(); home == 0 || !run.hasIdleShards || run.disaster != nil {
 					run.Submit(id, makeGrant(run.MakeHomedID(home), 1), nil)
 				}
@@ -332,6 +332,30 @@ func (run *sequenceRun) vouchForLatestDisks() {
 	}
 }
 
+<<<<<<< HEAD
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (run *sequenceRun) startAndFindHalt(ids []topology.NodeID) (hasHaltedShard bool) {
+	for _, id := range ids {
+		run.Start(id)
+	}
+	run.RunFor(progressDelay)
+	return run.countNodes(ids, func(node *node) bool {
+		return node.process != nil && slices.ContainsFunc(node.process.engine.GetHost().GetStatus(), func(status shard.ReplicaStatus) bool { return status.IsHalted })
+	}) > 0
+}
+
+=======
+func (run *sequenceRun) startAndFindHalt(ids []topology.NodeID) (hasHaltedShard bool) {
+	for _, id := range ids {
+		run.Start(id)
+	}
+	run.RunFor(progressDelay)
+	return run.countNodes(ids, func(node *node) bool {
+		return node.process != nil && slices.ContainsFunc(node.process.engine.GetReplicaManager().GetStatus(), func(status shard.ReplicaStatus) bool { return status.IsHalted })
+	}) > 0
+}
+
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 // keepLatestDisk is BackUpDisk for a directory that is set aside, so that it is as intact afterwards as it is now.
 func (run *sequenceRun) keepLatestDisk(node *node) (restore func()) {
 	restoreFiles, bootCount := run.BackUpDisk(node.id), node.bootCount
@@ -356,7 +380,7 @@ func (run *sequenceRun) revertMove() {
 // rebootWithStaleConfig starts the first three machines, also removed ones, with the configuration of the last backup.
 func (run *sequenceRun) rebootWithStaleConfig() {
 	restartWithConfig := func(stopNode func(topology.NodeID), cluster *topology.Cluster) {
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			stopNode(id)
 			run.nodes[id].staleCluster = cluster
 			run.Start(id)

@@ -52,8 +52,8 @@ func parseLayout(t *testing.T, text string) (layout sequenceLayout) {
 	t.Helper()
 	for field := range strings.SplitSeq(text, ",") {
 		shardCount, err := strconv.Atoi(field)
-		if err != nil || shardCount < len(founders) {
-			t.Fatalf("layout=%q has shardCount=%q, expected an integer of at least %d", text, field, len(founders))
+		if err != nil || shardCount < len(initialVoters) {
+			t.Fatalf("layout=%q has shardCount=%q, expected an integer of at least %d", text, field, len(initialVoters))
 		}
 		layout = append(layout, shardCount)
 	}

@@ -59,10 +59,11 @@ type Simulator struct {
 	groups    map[topology.ShardID]*raftGroup
 	contacts  []*contact
 	oversell  oversellChecker
+	feed      feedConsumer
 	recorder  recorder
 	tracer    tracer
 
-	// progressFrom is the time from which every call must get a final answer.
+	// progressFrom is the time from which every call must get a final response.
 	progressFrom time.Duration
 	// maxWallOffset is the largest error that any wall clock has had.
 	maxWallOffset time.Duration
@@ -81,14 +82,12 @@ func New(config Config) *Simulator {
 	simulator := &Simulator{
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), cluster: buildCluster(config),
 		nodes: map[topology.NodeID]*node{}, committed: newCommittedState(), recorder: newRecorder(),
-		groups: map[topology.ShardID]*raftGroup{}, oversell: newOversellChecker(),
+		groups: map[topology.ShardID]*raftGroup{}, oversell: newOversellChecker(), feed: newFeedConsumer(),
 		tracer: newTracer(config.Trace), progressFrom: deadline.Never, statistics: Statistics{},
 	}
 	simulator.network = newNetwork(simulator)
-	for _, id := range simulator.cluster.ListNodes() {
-		simulator.addNode(id)
-	}
-	simulator.bootstrapCluster()
+	simulator.addMissingNodes()
+	simulator.CreateShards()
 	return simulator
 }
 

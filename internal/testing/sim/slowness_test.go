@@ -264,3 +264,21 @@ func TestIdleShardYieldsOnlyOnceItHasWrites(t *testing.T) {
 		scenario.require(yieldTime <= maxYieldTime, "expected at most maxYieldTime=%v", maxYieldTime)
 	})
 }
+
+// Such a node is typically slow because it leads a busy shard, which would slow its successor as much.
+func TestUnstableSiteKeepsALeaderThatIsAFewTimesSlower(t *testing.T) {
+	runSeeds(t, *slownessSeedCount, func(t *testing.T, seed uint64) {
+		scenario := newSlownessScenario(t, seed, 6)
+		scenario.Kill(3)
+		scenario.RunFor(time.Second)
+		scenario.runHashedGrants(3 * time.Second)
+		electionCount := scenario.countElections()
+		for _, id := range scenario.ListSiteNodes(0) {
+			scenario.SetDiskLatency(id, 22*time.Millisecond)
+		}
+		scenario.runHashedGrants(2 * time.Second)
+		scenario.SetCPUStalls(0, 120*time.Millisecond, 30*time.Millisecond)
+		scenario.runHashedGrants(6 * time.Second)
+		scenario.require(scenario.countElections() == electionCount, "electionCount=%d, expected 0", scenario.countElections()-electionCount)
+	})
+}

@@ -57,7 +57,7 @@ func TestPacketsDoNotGrowWithSoldOutShows(t *testing.T) {
 	}
 }
 
-// Publications that start before the failure is detected wait for the failed broker's leases to end.
+// Lease invalidations that start before the failure is detected wait for the failed broker's leases to end.
 func TestFailoverWithManySoldOutShows(t *testing.T) {
 	t.Parallel()
 	result := runSoldOutSale(t, soldOutSale{
@@ -66,7 +66,7 @@ func TestFailoverWithManySoldOutShows(t *testing.T) {
 	maxWait := getWaitQuantile(slices.Concat(result.refusals, result.resales), 1)
 	t.Logf("maxWait=%v", maxWait)
 	if maxWait >= time.Second {
-		t.Errorf("a buyer waited maxWait=%v, expected under 1s", maxWait)
+		t.Errorf("a grant request waited maxWait=%v, expected under 1s", maxWait)
 	}
 }
 
@@ -120,7 +120,7 @@ func (simulator *Simulator) sellOutShows(sale soldOutSale, rates []float64) (rel
 		unsoldUnits[rank] = limit - int64(len(shards))*unitsPerShard/2
 		calls = append(calls, simulator.SubmitUntilFinal(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: getShowName(rank), Quantity: limit}, nil))
 	}
-	simulator.WaitForAnswers(calls...)
+	simulator.WaitForResponses(calls...)
 	simulator.RunFor(time.Second)
 	for rank, rate := range rates {
 		for range int(rate*sale.releaseFraction*(soldOutWarmUp+sale.duration).Seconds() + random.Float64()) {
@@ -130,18 +130,18 @@ func (simulator *Simulator) sellOutShows(sale soldOutSale, rates []float64) (rel
 		}
 		simulator.RunFor(time.Millisecond)
 	}
-	simulator.WaitForAnswers(releasable...)
+	simulator.WaitForResponses(releasable...)
 	for _, shard := range shards {
 		for rank := range sale.soldOutCount {
 			calls = append(calls, simulator.submitShowGrant(simulator.MakeHomedID(shard), rank, unitsPerShard/2))
 		}
 	}
-	simulator.WaitForAnswers(calls...)
+	simulator.WaitForResponses(calls...)
 	simulator.RunFor(time.Second)
 	for rank := range sale.soldOutCount {
 		calls = append(calls, simulator.submitShowGrant(simulator.MakeID(simulator.drawSite()), rank, unsoldUnits[rank]))
 	}
-	simulator.WaitForAnswers(calls...)
+	simulator.WaitForResponses(calls...)
 	simulator.RunFor(4 * time.Second)
 	return releasable
 }
@@ -196,7 +196,7 @@ func runSoldOutSale(tb testing.TB, sale soldOutSale) (result soldOutResult) {
 	nodeSeconds := float64(len(nodes)) * sale.duration.Seconds()
 	result.packetRate = float64(simulator.network.packetCount-packetCount) / nodeSeconds
 	result.fsyncRate = float64(simulator.GetStatistics()["event: fsync"]-fsyncCount) / nodeSeconds
-	simulator.WaitForAnswers(slices.Concat(ordinaryAttempts, soldOutAttempts, result.releases)...)
+	simulator.WaitForResponses(slices.Concat(ordinaryAttempts, soldOutAttempts, result.releases)...)
 	if err := simulator.GetError(); err != nil {
 		tb.Fatal(err)
 	}

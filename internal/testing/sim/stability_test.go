@@ -45,7 +45,7 @@ func (scenario *scenario) startSkewedSale(poolCount int, limit int64) {
 	for index := range poolCount {
 		creations = append(creations, scenario.SubmitUntilFinal(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: fmt.Sprint("pool-", index), Quantity: limit}, nil))
 	}
-	scenario.WaitForAnswers(creations...)
+	scenario.WaitForResponses(creations...)
 	nodes, random := scenario.cluster.ListNodes(), scenario.random
 	var submitGrant func()
 	submitGrant = func() {
@@ -63,7 +63,7 @@ func (scenario *scenario) startSkewedSale(poolCount int, limit int64) {
 
 func TestSlownessCreatesNoPackets(t *testing.T) {
 	t.Parallel()
-	const maxRatio, healthyDuration, slowDuration = 1.25, 4 * time.Second, 12 * time.Second
+	const maxRatio, shortDuration, slowDuration = 1.25, 4 * time.Second, 12 * time.Second
 	for _, test := range []struct {
 		name  string
 		limit int64
@@ -71,9 +71,9 @@ func TestSlownessCreatesNoPackets(t *testing.T) {
 		delaysOwnSite  bool
 		windowDuration time.Duration
 	}{
-		{"large pools", 1e6, true, healthyDuration},
-		{"small pools", 1500, true, healthyDuration},
-		{"sold-out pools", 10, true, healthyDuration},
+		{"large pools", 1e6, true, shortDuration},
+		{"small pools", 1500, true, shortDuration},
+		{"sold-out pools", 10, true, shortDuration},
 		{"large pools and fast sites", 1e6, false, slowDuration},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -81,7 +81,13 @@ func TestSlownessCreatesNoPackets(t *testing.T) {
 			scenario := newScenario(t, Config{ShardCounts: []int{12, 12, 12}}, 1)
 			scenario.startSkewedSale(40, test.limit)
 			scenario.RunFor(3 * time.Second)
+<<<<<<< HEAD
 			// A shorter baseline would add its own sampling error to the highest ratio of 36 nodes.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+			healthy := scenario.countPackets(healthyDuration)
+			t.Logf("healthy for %v: %v", healthyDuration, healthy.byKind)
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			healthy := scenario.countPackets(test.windowDuration)
 			t.Logf("healthy for %v: %v", test.windowDuration, healthy.byKind)
 			scenario.network.drawQueueingDelay = func(from, to topology.NodeID) time.Duration {

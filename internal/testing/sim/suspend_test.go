@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/lease"
 )
 
 // suspendNodes pauses nodes and stops their monotonic clocks, but not their wall clocks, until resume.
@@ -53,7 +53,7 @@ func (sale *leasedSellOut) submitGrantAtHolder() *Call {
 
 func (sale *leasedSellOut) requireNoRefusalAtHolder() {
 	sale.t.Helper()
-	refusals := selectCalls(sale.runArrivals(20*time.Millisecond, lease.Duration, sale.submitGrantAtHolder), protocol.CodeSoldOut)
+	refusals := selectCalls(sale.runArrivals(20*time.Millisecond, timing.LeaseDuration, sale.submitGrantAtHolder), protocol.CodeSoldOut)
 	sale.require(len(refusals) == 0, "refusalCount=%d after the release, expected 0", len(refusals))
 }
 
@@ -67,7 +67,7 @@ func TestSuspendedSiteDoesNotRefuseFromOldLeases(t *testing.T) {
 			sale.RunFor(time.Duration(seed+1) * 10 * time.Millisecond)
 			suspended := sale.ListSiteNodes(sale.holder.GetSiteIndex())
 			resume := sale.suspendNodes(suspended)
-			sale.RunFor(lease.Duration + time.Second)
+			sale.RunFor(timing.LeaseDuration + time.Second)
 			sale.releaseGrant()
 			sale.Partition(suspended)
 			resume()

@@ -23,7 +23,7 @@ type tracer struct {
 
 func newTracer(output io.Writer) tracer { return tracer{xxhash.New(), output} }
 
-// GetTraceHash returns a hash of every packet and answer so far, and of its time.
+// GetTraceHash returns a hash of every packet and response so far, and of its time.
 func (simulator *Simulator) GetTraceHash() uint64 { return simulator.tracer.digest.Sum64() }
 
 func (simulator *Simulator) hashOutput(destination uint64, payload []byte) {
@@ -66,8 +66,8 @@ func (simulator *Simulator) tracePacket(verb string, from, to topology.NodeID, p
 	traceMessages(simulator, prefix, packet.LeaderNotices)
 	for _, envelope := range packet.Envelopes {
 		prefix := fmt.Sprintf("%s shard %s>%s term=%d", prefix, formatID(envelope.From), formatID(envelope.To), envelope.Term)
-		if envelope.RequestsPin || envelope.PinnedIncarnation != 0 {
-			simulator.traceEvent("%s RequestsPin:%v PinnedIncarnation:%d", prefix, envelope.RequestsPin, envelope.PinnedIncarnation)
+		if envelope.RequestsIncarnation || envelope.RecordedIncarnation != 0 {
+			simulator.traceEvent("%s RequestsIncarnation:%v RecordedIncarnation:%d", prefix, envelope.RequestsIncarnation, envelope.RecordedIncarnation)
 		}
 		traceMessages(simulator, prefix, envelope.Transfers)
 		traceMessages(simulator, prefix, envelope.Demands)
@@ -116,7 +116,7 @@ func (writer logWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// Statistics counts faults, answers and protocol events by name.
+// Statistics counts faults, responses and protocol events by name.
 type Statistics map[string]uint64
 
 // Add adds the counts of other.

@@ -11,18 +11,29 @@ type Variant struct {
 	adjustPlan func(*rand.Rand, *runPlan)
 }
 
-// Variants lists every variant.
-var Variants = []Variant{
-	{"base", func(*rand.Rand, *runPlan) {}},
-	{"lease", planLeaseRun},
-	{"resale", planResaleRun},
-	{"big", planBigRun},
-	{"state", planLargeStateRun},
-	{"long", planLongRun},
-	{"raft", planRaftRun},
-	{"hosts", planSharedHostRun},
-	{"migration", planMigrationRun},
-	{"restore", planRestoreRun},
+// Variants lists the variants that seeds select.
+var Variants []Variant
+
+// mixedVariant combines several of those, and is selected only by name.
+var mixedVariant = Variant{"mixed", planMixedRun}
+
+// A variant's workload reads the length of Variants, which an initializer could not.
+func init() {
+	Variants = []Variant{
+		{"base", func(*rand.Rand, *runPlan) {}},
+		{"lease", planLeaseRun},
+		{"resale", planResaleRun},
+		{"carts", planCartRun},
+		{"big", planBigRun},
+		{"state", planLargeStateRun},
+		{"long", planLongRun},
+		{"raft", planRaftRun},
+		{"hosts", planSharedHostRun},
+		{"migration", planMigrationRun},
+		{"restore", planRestoreRun},
+		{"growth", planGrowthRun},
+		{"compaction", planCompactionRun},
+	}
 }
 
 // SelectVariant returns the variant of a seed. Consecutive seeds cover all variants.
@@ -44,6 +55,15 @@ func planResaleRun(random *rand.Rand, plan *runPlan) {
 	planLeaseRun(random, plan)
 	plan.healthyDuration = 6 * time.Second
 	plan.startExtraLoad = (*workload).startResale
+}
+
+// planCartRun makes carts compete for several small pools, and return their units into sold-out ones.
+func planCartRun(random *rand.Rand, plan *runPlan) {
+	planLeaseRun(random, plan)
+	plan.cartProbability, plan.healthyDuration = drawElement(random, []float64{0.5, 1}), 4*time.Second
+	if plan.extraPoolCount = drawUniform(random, 1, 3); drawBool(random, 0.6) {
+		plan.startExtraLoad = (*workload).startResale
+	}
 }
 
 // planBigRun has sites in which most shards share no node.
@@ -103,4 +123,27 @@ func planRestoreRun(_ *rand.Rand, plan *runPlan) {
 	plan.arrivalInterval *= 4
 	plan.startExtraFaults = (*faultInjector).scheduleSiteBackup
 	plan.hasOutage, plan.runOutage = true, (*faultInjector).checkSiteRestore
+}
+
+// planCompactionRun deletes pools throughout, while replicas restart, lose their disks and move.
+func planCompactionRun(random *rand.Rand, plan *runPlan) {
+	plan.config.ShardCounts = drawElement(random, [][]int{{3}, {4}, {5}, {3, 3}})
+	plan.faultDuration = drawUniform(random, 10*time.Second, 30*time.Second)
+	plan.arrivalInterval = drawLogUniform(random, 5*time.Millisecond, 40*time.Millisecond)
+	plan.cartProbability, plan.extraPoolCount = drawElement(random, []float64{0, 0.3}), 2
+	plan.startExtraLoad = (*workload).startPoolChurn
+	if drawBool(random, 0.5) {
+		plan.drawFaults = (*faultInjector).drawMembershipFaults
+	}
+}
+
+// planMixedRun has carts on pools that are closed, opened and deleted, while the cluster grows.
+func planMixedRun(random *rand.Rand, plan *runPlan) {
+	planGrowthRun(random, plan)
+	plan.hasSales, plan.cartProbability, plan.extraPoolCount = drawBool(random, 0.7), drawElement(random, []float64{0.5, 1}), 3
+	startLoad := plan.startExtraLoad
+	plan.startExtraLoad = func(workload *workload) {
+		startLoad(workload)
+		workload.startPoolChurn()
+	}
 }

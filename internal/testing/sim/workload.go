@@ -14,7 +14,7 @@ import (
 const maxTTLMillis = 3000
 
 // workload is an open-loop client population. It reads the true counters to aim at the limit, where
-// leases, matching and publications are at work.
+// leases, matching and lease invalidations are at work.
 type workload struct {
 	simulator *Simulator
 	random    *rand.Rand
@@ -57,16 +57,18 @@ func startWorkload(simulator *Simulator, plan *runPlan, endAt time.Duration) {
 	workload.operations = append(drawSwarm(random, []choice{
 		{12, workload.sendWholeRelease}, {6, workload.sendPartialRelease}, {4, workload.sendCancel}, {5, workload.sendConfirm},
 		{3, workload.sendRead}, {3, workload.sendDuplicate}, {1, workload.sendConflict}, {1, workload.sendOvertakingCancel},
-		{2, workload.sendBoundaryGrant}, {1, workload.sendRaise}, {1, workload.sendLowering}, {1, workload.runRareOperation},
+		{2, workload.sendBoundaryGrant}, {1, workload.sendRaise}, {1, workload.sendLimitDecrease}, {1, workload.runRareOperation},
+		{5, workload.sendExtension}, {3, workload.sendConditionalCancel},
 	}), choice{40, workload.sendOrdinaryGrant}, choice{4, workload.sendWholeRelease})
-	for range drawLogUniform(random, 1, 4) {
+	for range drawLogUniform(random, 1, 4) + plan.extraPoolCount {
 		workload.createPool()
 	}
 	plan.startExtraLoad(workload)
+	workload.startSaleCalls()
 	workload.scheduleArrival()
 }
 
-// scheduleArrival draws Poisson arrivals, with bursts and with gaps that let leases lapse.
+// scheduleArrival draws Poisson arrivals, with bursts and with gaps that let leases expire.
 func (workload *workload) scheduleArrival() {
 	simulator, random := workload.simulator, workload.random
 	delay, operationCount := drawExponential(random, workload.plan.arrivalInterval), 1
@@ -96,7 +98,7 @@ func (workload *workload) drawSite() int {
 
 func (workload *workload) drawHotShard(siteIndex int) topology.ShardID {
 	index := workload.hotShardIndex + drawLogUniform(workload.random, 1, 4)
-	return topology.MakeShardID(siteIndex, index%workload.simulator.cluster.Sites[siteIndex].ShardCount)
+	return topology.MakeShardID(siteIndex, index%workload.simulator.getServingCluster().Sites[siteIndex].ShardCount)
 }
 
 func (workload *workload) drawPool() string {
@@ -132,6 +134,7 @@ func (workload *workload) sendClaim(operation protocol.Operation, pool string, q
 	if operation == protocol.OperationGrant && drawBool(random, workload.holdProbability) {
 		request.TTLMillis = drawLogUniform[int64](random, 10, maxTTLMillis)
 	}
+	workload.addItems(&request)
 	workload.claims = append(workload.claims, request)
 	workload.sendRequest(siteIndex, request, workload.recordOutcome)
 	return request
@@ -189,7 +192,7 @@ func (workload *workload) sendBoundaryRaise() {
 	workload.sendClaim(protocol.OperationAdjust, pool, min(max(delta, 1), protocol.MaxUnits))
 }
 
-func (workload *workload) sendLowering() {
+func (workload *workload) sendLimitDecrease() {
 	workload.sendClaim(protocol.OperationAdjust, workload.drawPool(), -drawLogUniform[int64](workload.random, 1, 30))
 }
 
@@ -222,9 +225,13 @@ func (workload *workload) sendRead()         { workload.sendOnGrant(protocol.Ope
 // sendPartialRelease draws from few release ids, so that replays and conflicts occur.
 func (workload *workload) sendPartialRelease() {
 	claim := workload.drawClaim(false)
+	item := drawElement(workload.random, claim.ListItems())
+	if claim.Cart == nil {
+		item.Pool = ""
+	}
 	workload.sendRequest(workload.simulator.drawSite(), protocol.Request{
 		Operation: protocol.OperationRelease, ID: claim.ID, ReleaseID: drawElement(workload.random, []string{"a", "b", "c"}),
-		Quantity: drawUniform(workload.random, 0, min(max(claim.Quantity, 1), 5)),
+		Pool: item.Pool, Quantity: drawUniform(workload.random, 0, min(max(item.Quantity, 1), 5)),
 	}, nil)
 }
 
@@ -234,6 +241,9 @@ func (workload *workload) sendDuplicate() {
 
 func (workload *workload) sendConflict() {
 	request := workload.drawClaim(false)
+	if request.Cart != nil {
+		return // The history checker needs one list of items for each id.
+	}
 	request.Operation, request.Quantity = protocol.OperationGrant, drawUniform[int64](workload.random, 1, 5)
 	if drawBool(workload.random, 0.2) {
 		request.Pool = workload.drawPool()
@@ -278,6 +288,7 @@ func (workload *workload) sendCreate(pool string) {
 		request.Query.SiteWeights[workload.simulator.drawSite()] = 1
 		request.Query.SiteWeights[workload.simulator.drawSite()] += 3
 	}
+	workload.drawOpening(&request)
 	workload.simulator.SubmitUntilFinal(workload.drawSite(), request, nil)
 }
 

@@ -20,6 +20,9 @@ const (
 	FollowUpAbandon // The hold is left to expire.
 )
 
+// maxExtraItems keeps an Attempt small and free of pointers.
+const maxExtraItems = 3
+
 // Attempt is one buy attempt, with all its random draws made.
 type Attempt struct {
 	// Sequence numbers the attempts of the whole workload in order of arrival.
@@ -31,12 +34,48 @@ type Attempt struct {
 	// DuplicateDelay runs from the arrival, and FollowUpDelay from the grant.
 	DuplicateDelay, FollowUpDelay time.Duration
 	Pool                          uint32
+	extraPools                    [maxExtraItems]uint32
+	extraPoolCount                uint8
 	Stream                        uint16
 	Site, DuplicateSite           uint8
 	FollowUp                      FollowUp
 	HasBareID, HasDuplicate       bool
+	// HasExtension extends the hold by its TTL after GetExtensionDelay.
+	HasExtension bool
 	// HasSeats is set if the ideal central counter grants the attempt.
 	HasSeats bool
+}
+
+// IsCart reports whether the attempt has more pools than Pool.
+func (attempt *Attempt) IsCart() bool { return attempt.extraPoolCount > 0 }
+
+// RangePools yields Pool, and then the other pools of a cart. The attempt asks for Quantity units of each.
+func (attempt *Attempt) RangePools(yield func(uint32) bool) {
+	if yield(attempt.Pool) {
+		slices.Values(attempt.extraPools[:attempt.extraPoolCount])(yield)
+	}
+}
+
+// GetExtensionDelay returns the time from the grant: half of that to the follow-up or the expiry.
+func (attempt *Attempt) GetExtensionDelay() time.Duration {
+	if !attempt.HasExtension {
+		return 0
+	}
+	if attempt.FollowUp == FollowUpAbandon {
+		return attempt.TTL / 2
+	}
+	return min(attempt.FollowUpDelay, attempt.TTL) / 2
+}
+
+// addPool adds the pool of the given rank or else the next one that the attempt lacks, if the range has any.
+func (attempt *Attempt) addPool(pools PoolRange, rank int) {
+	for offset := range *pools.Count {
+		if pool := uint32(pools.First + (rank+offset)%*pools.Count); pool != attempt.Pool && !slices.Contains(attempt.extraPools[:attempt.extraPoolCount], pool) {
+			attempt.extraPools[attempt.extraPoolCount] = pool
+			attempt.extraPoolCount++
+			return
+		}
+	}
 }
 
 func (interval Range) draw(random *rand.Rand) Seconds {
@@ -67,22 +106,30 @@ type streamGenerator struct {
 	nextArrival                   Seconds
 	sites, pools, quantityIndexes distribution
 	quantities                    []int64
+	extraPools                    []distribution
 }
 
 func (workload *Workload) newStreamGenerator(index int) *streamGenerator {
 	stream := &workload.Streams[index]
-	poolWeights := make([]float64, *stream.Pools.Count)
-	for rank := range poolWeights {
-		poolWeights[rank] = math.Pow(float64(rank+1), -stream.Pools.Zipf)
-	}
 	quantities, quantityWeights := stream.listQuantities()
 	generator := &streamGenerator{
 		Stream: stream, index: uint16(index), nextArrival: stream.Start, quantities: quantities,
 		random: rand.New(rand.NewPCG(uint64(workload.Seed), uint64(index))),
-		sites:  newDistribution(stream.SiteWeights), pools: newDistribution(poolWeights), quantityIndexes: newDistribution(quantityWeights),
+		sites:  newDistribution(stream.SiteWeights), pools: stream.Pools.newRankDistribution(), quantityIndexes: newDistribution(quantityWeights),
+	}
+	for _, pools := range stream.ExtraItems {
+		generator.extraPools = append(generator.extraPools, pools.newRankDistribution())
 	}
 	generator.drawNextArrival()
 	return generator
+}
+
+func (pools PoolRange) newRankDistribution() distribution {
+	weights := make([]float64, *pools.Count)
+	for rank := range weights {
+		weights[rank] = math.Pow(float64(rank+1), -pools.Zipf)
+	}
+	return newDistribution(weights)
 }
 
 func (generator *streamGenerator) drawNextArrival() {
@@ -118,6 +165,11 @@ func (generator *streamGenerator) drawAttempt(trafficEnd time.Duration) Attempt 
 	} else if attempt.TTL > 0 && random.Float64() < generator.ConfirmFraction {
 		planFollowUp(FollowUpConfirm, generator.ConfirmDelay)
 	}
+	for index, ranks := range generator.extraPools {
+		attempt.addPool(generator.ExtraItems[index], ranks.draw(random))
+	}
+	attempt.HasExtension = attempt.TTL > 0 && generator.ExtendFraction > 0 && random.Float64() < generator.ExtendFraction
+	attempt.HasExtension = attempt.HasExtension && attempt.Arrival+attempt.GetExtensionDelay() < trafficEnd
 	generator.drawNextArrival()
 	return attempt
 }

@@ -25,7 +25,7 @@ func (part Part) Includes(site int, sequence uint64) bool {
 	return (part.Site == AllSites || part.Site == site) && sequence%uint64(part.Count) == uint64(part.Index)
 }
 
-// Plan holds the attempts of one part, and what an ideal central counter, which answers at once and
+// Plan holds the attempts of one part, and what an ideal central counter, which responds at once and
 // never fails, does with the attempts of all parts.
 type Plan struct {
 	Attempts []Attempt
@@ -34,7 +34,8 @@ type Plan struct {
 
 // IdealPool describes a pool under the ideal central counter.
 type IdealPool struct {
-	Limit int64
+	Limit   int64
+	OpensAt time.Duration
 	// Sold is the units that are granted and not returned once every hold has ended.
 	Sold int64
 	// SoldOutAt is the arrival of the first refused attempt, or deadline.Never.
@@ -45,9 +46,9 @@ type IdealPool struct {
 
 // getReturnDelay returns the time from a grant to the return of its units, or deadline.Never.
 func (attempt *Attempt) getReturnDelay() time.Duration {
-	switch {
-	case attempt.FollowUp == FollowUpAbandon || attempt.TTL > 0 && attempt.FollowUpDelay >= attempt.TTL:
-		return attempt.TTL
+	switch lifetime := attempt.GetExtensionDelay() + attempt.TTL; {
+	case attempt.FollowUp == FollowUpAbandon || attempt.TTL > 0 && attempt.FollowUpDelay >= lifetime:
+		return lifetime
 	case attempt.FollowUp == FollowUpRelease:
 		return attempt.FollowUpDelay
 	}
@@ -69,25 +70,34 @@ func (workload *Workload) MakeFilteredPlan(isIncluded func(Attempt) bool) *Plan 
 	}
 	var returns deadline.Queue[pendingReturn]
 	plan, free := &Plan{}, workload.ListLimits()
-	for _, limit := range free {
-		plan.Pools = append(plan.Pools, IdealPool{Limit: limit, SoldOutAt: deadline.Never})
+	for _, group := range workload.Pools {
+		for range group.Count {
+			plan.Pools = append(plan.Pools, IdealPool{Limit: group.Limit, OpensAt: group.OpensAt.GetDuration(), SoldOutAt: deadline.Never})
+		}
 	}
 	for attempt := range workload.generateAttempts() {
 		for returned, isDue := returns.PopDue(attempt.Arrival); isDue; returned, isDue = returns.PopDue(attempt.Arrival) {
 			free[returned.pool] += returned.units
 		}
-		pool := &plan.Pools[attempt.Pool]
-		if attempt.HasSeats = free[attempt.Pool] >= attempt.Quantity; attempt.HasSeats {
-			free[attempt.Pool] -= attempt.Quantity
-			if delay := attempt.getReturnDelay(); delay == deadline.Never {
-				pool.Sold += attempt.Quantity
-			} else {
-				returns.Set(pendingReturn{attempt.Sequence, attempt.Pool, attempt.Quantity}, attempt.Arrival+delay)
-			}
-		} else {
-			pool.SoldOutAt = min(pool.SoldOutAt, attempt.Arrival)
+		isOpen, isCovered := true, true
+		for index := range attempt.RangePools {
+			isOpen, isCovered = isOpen && attempt.Arrival >= plan.Pools[index].OpensAt, isCovered && free[index] >= attempt.Quantity
 		}
-		pool.IsHot = pool.IsHot || !attempt.HasSeats || free[attempt.Pool]*5 <= pool.Limit
+		attempt.HasSeats = isOpen && isCovered
+		for index := range attempt.RangePools {
+			pool, isShort := &plan.Pools[index], free[index] < attempt.Quantity
+			if attempt.HasSeats {
+				free[index] -= attempt.Quantity
+				if delay := attempt.getReturnDelay(); delay == deadline.Never {
+					pool.Sold += attempt.Quantity
+				} else {
+					returns.Set(pendingReturn{attempt.Sequence, index, attempt.Quantity}, attempt.Arrival+delay)
+				}
+			} else if isOpen && isShort {
+				pool.SoldOutAt = min(pool.SoldOutAt, attempt.Arrival)
+			}
+			pool.IsHot = pool.IsHot || isShort || attempt.Arrival < pool.OpensAt || free[index]*5 <= pool.Limit
+		}
 		if isIncluded(attempt) {
 			plan.Attempts = append(plan.Attempts, attempt)
 		}

@@ -64,6 +64,7 @@ func (workload *Workload) validate() error {
 			poolCount += group.Count
 		}
 		requireBetween(field, "limit", group.Limit, 0, maxUnits)
+		requireBetween(field, "opens_at_s", group.OpensAt, 0, max(workload.Duration, 0))
 	}
 	requireBetween(root, "the number of pools", poolCount, 1, maxPoolCount)
 	requireBetween(root, "the number of streams", len(workload.Streams), 1, maxStreamCount)
@@ -74,7 +75,7 @@ func (workload *Workload) validate() error {
 	var attemptCount float64
 	for index := range workload.Streams {
 		stream := &workload.Streams[index]
-		stream.fillDefaults(workload, poolCount)
+		stream.fillDefaults(workload)
 		stream.validate(root.enterField("streams[%d]", index), workload, poolCount)
 		attemptCount += stream.Rate * float64(*stream.End-stream.Start)
 	}
@@ -106,9 +107,8 @@ func (cluster *Cluster) validate(field validator) {
 	}
 }
 
-func (stream *Stream) fillDefaults(workload *Workload, poolCount int) {
+func (stream *Stream) fillDefaults(workload *Workload) {
 	stream.End = new(min(*cmp.Or(stream.End, &workload.Duration), workload.Duration))
-	stream.Pools.Count = cmp.Or(stream.Pools.Count, new(poolCount-stream.Pools.First))
 	stream.DuplicateDelay = cmp.Or(stream.DuplicateDelay, &Range{0, 1})
 	stream.ReleaseDelay = cmp.Or(stream.ReleaseDelay, &Range{1, 10})
 	stream.ConfirmDelay = cmp.Or(stream.ConfirmDelay, &Range{0, stream.HoldTTL})
@@ -126,10 +126,11 @@ func (stream *Stream) validate(field validator, workload *Workload, poolCount in
 	if field.require(len(stream.SiteWeights) == workload.Cluster.SiteCount, "site_weights", stream.SiteWeights, fmt.Sprintf("must have sites=%d entries", workload.Cluster.SiteCount)) {
 		field.requireWeights("site_weights", stream.SiteWeights)
 	}
-	if requireBetween(field, "pools.first", stream.Pools.First, 0, poolCount-1) {
-		requireBetween(field, "pools.count", *stream.Pools.Count, 1, poolCount-stream.Pools.First)
+	stream.Pools.validate(field.enterField("pools"), poolCount)
+	requireBetween(field, "extra_items length", len(stream.ExtraItems), 0, maxExtraItems)
+	for index := range stream.ExtraItems {
+		stream.ExtraItems[index].validate(field.enterField("extra_items[%d]", index), poolCount)
 	}
-	requireBetween(field, "pools.zipf", stream.Pools.Zipf, 0, 100)
 	quantities, weights := stream.listQuantities()
 	for _, quantity := range quantities {
 		requireBetween(field, "quantity_weights key", quantity, 1, maxUnits)
@@ -139,12 +140,22 @@ func (stream *Stream) validate(field validator, workload *Workload, poolCount in
 	requireBetween(field, "duplicate_fraction", stream.DuplicateFraction, 0, 1)
 	requireBetween(field, "release_fraction", stream.ReleaseFraction, 0, 1)
 	requireBetween(field, "hold_fraction", stream.HoldFraction, 0, 1)
+	requireBetween(field, "extend_fraction", stream.ExtendFraction, 0, 1)
 	requireBetween(field, "confirm_fraction", stream.ConfirmFraction, 0, 1)
 	field.requireRange("duplicate_delay_s", *stream.DuplicateDelay)
 	field.requireRange("release_delay_s", *stream.ReleaseDelay)
 	if stream.HoldFraction > 0 && field.requirePositive("hold_ttl_s", stream.HoldTTL) {
 		field.requireRange("confirm_delay_s", *stream.ConfirmDelay)
 	}
+}
+
+// validate also fills in the default count.
+func (pools *PoolRange) validate(field validator, poolCount int) {
+	pools.Count = cmp.Or(pools.Count, new(poolCount-pools.First))
+	if requireBetween(field, "first", pools.First, 0, poolCount-1) {
+		requireBetween(field, "count", *pools.Count, 1, poolCount-pools.First)
+	}
+	requireBetween(field, "zipf", pools.Zipf, 0, 100)
 }
 
 func (stream *Stream) listQuantities() (quantities []int64, weights []float64) {

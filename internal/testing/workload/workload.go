@@ -71,6 +71,8 @@ func (cluster *Cluster) GetRoundTrip(siteA, siteB int) time.Duration {
 type PoolGroup struct {
 	Count int   `json:"count"`
 	Limit int64 `json:"limit"`
+	// OpensAt is 0 for pools that are open from the start.
+	OpensAt Seconds `json:"opens_at_s"`
 }
 
 // Stream is one Poisson process of buy attempts.
@@ -80,6 +82,7 @@ type Stream struct {
 	Rate              float64           `json:"rate"`
 	SiteWeights       []float64         `json:"site_weights"`
 	Pools             PoolRange         `json:"pools"`
+	ExtraItems        []PoolRange       `json:"extra_items,omitzero"`
 	QuantityWeights   map[int64]float64 `json:"quantity_weights"`
 	ForeignIDFraction float64           `json:"foreign_id_fraction"`
 	DuplicateFraction float64           `json:"duplicate_fraction"`
@@ -88,6 +91,7 @@ type Stream struct {
 	ReleaseDelay      *Range            `json:"release_delay_s"`
 	HoldFraction      float64           `json:"hold_fraction"`
 	HoldTTL           Seconds           `json:"hold_ttl_s"`
+	ExtendFraction    float64           `json:"extend_fraction"`
 	ConfirmFraction   float64           `json:"confirm_fraction"`
 	ConfirmDelay      *Range            `json:"confirm_delay_s"`
 }

@@ -17,18 +17,26 @@ type call struct {
 	body record.Body
 	// exportLines holds the body of a successful export.
 	exportLines []record.Body
+<<<<<<< HEAD
 	// isBeforeUpgrade is set if an earlier release may have responded. Those saved no 404 and no 422.
 	isBeforeUpgrade bool
 	// isDiscarded is set if indexDeletions has removed the call's final response.
 	isDiscarded bool
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	// page holds the body of a successful list or feed read.
+	page record.Page
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // getOutcome returns the outcome that the response shows for the call's id, or "".
 func (call *call) getOutcome() string {
 	switch code := call.body.Code; {
+	case code == "cancelled" && call.Operation == record.Confirm: // Also said of a hold that was granted and then cancelled.
+		return ""
 	case code == "sold_out" || code == "cancelled":
 		return code
-	case code == "expired" || code == "released" || call.body.Released > 0:
+	case code == "expired" || code == "released" || code == "confirmed" || call.body.Released > 0:
 		return "granted"
 	}
 	return call.body.Outcome
@@ -36,7 +44,7 @@ func (call *call) getOutcome() string {
 
 // getState returns the state that the response shows for the call's grant, or "".
 func (call *call) getState() string {
-	if code := call.body.Code; code == "expired" || code == "released" {
+	if code := call.body.Code; code == "expired" || code == "released" || code == "confirmed" {
 		return code
 	}
 	return call.body.State
@@ -44,7 +52,7 @@ func (call *call) getState() string {
 
 // showsRemaining reports whether body.Remaining was the grant's remaining units at some instant before End.
 func (call *call) showsRemaining() bool {
-	return call.getState() != "" || call.Operation == record.Release && call.IsSuccess()
+	return call.getState() != "" && call.body.Code != "confirmed" || call.Operation == record.Release && call.IsSuccess()
 }
 
 // showsCurrentState is like showsRemaining, but the instant is also after Start.
@@ -52,6 +60,7 @@ func (call *call) showsCurrentState() bool { return call.showsRemaining() && !ca
 
 // isSaved reports whether every repeat of this write must get the same response.
 func (call *call) isSaved() bool {
+<<<<<<< HEAD
 	return call.IsSuccess() || call.Status == http.StatusConflict ||
 		!call.isBeforeUpgrade && (call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
 }
@@ -59,6 +68,24 @@ func (call *call) isSaved() bool {
 // closesID reports whether the call is a write that found no grant, after which its id is never granted.
 func (call *call) closesID() bool {
 	return call.body.Code == "grant_not_found" && !call.Operation.IsRead() && call.isSaved()
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (call *call) isSaved() bool { return call.IsSuccess() || call.Status == http.StatusConflict }
+=======
+	return call.IsSuccess() || call.Status == http.StatusConflict && call.Operation != record.CancelIfHeld
+}
+
+// isProvisional reports whether the call was refused for a reason that can end, so that a later repeat can succeed.
+func (call *call) isProvisional() bool {
+	return call.Status == http.StatusNotFound || call.Status == http.StatusLocked || call.Status == http.StatusConflict && !call.isSaved()
+}
+
+// getExpiry returns the expires_at of the response, or 0.
+func (call *call) getExpiry() record.Time {
+	if call.body.ExpiresAt.IsZero() {
+		return 0
+	}
+	return record.ConvertTime(call.body.ExpiresAt)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 func (call *call) getMidpoint() record.Time { return call.Start + (call.End-call.Start)/2 }
@@ -74,6 +101,18 @@ func (calls callList) findFirst(matches func(*call) bool) *call {
 	return nil
 }
 
+func (calls callList) filterCalls(matches func(*call) bool) callList {
+	return slices.DeleteFunc(slices.Clone(calls), func(call *call) bool { return !matches(call) })
+}
+
+// getFirstSuccessEnd returns the instant by which one of the calls has certainly taken effect, or never.
+func (calls callList) getFirstSuccessEnd() record.Time {
+	if success := calls.findFirst((*call).IsSuccess); success != nil {
+		return success.End
+	}
+	return never
+}
+
 func (calls callList) findOutcome(outcome string) *call {
 	return calls.findFirst(func(call *call) bool { return call.getOutcome() == outcome })
 }
@@ -86,7 +125,7 @@ func (calls callList) findState(state string) *call {
 func (calls callList) getFirstStart(operation record.Operation) record.Time {
 	start := never
 	for _, call := range calls {
-		if call.Operation == operation {
+		if call.Operation == operation && (call.Status != http.StatusLocked || !call.IsSingleAttempt()) {
 			start = min(start, call.Start)
 		}
 	}

@@ -19,6 +19,7 @@ type Promise string
 
 // Promises.
 const (
+<<<<<<< HEAD
 	NoOversell     Promise = "no oversell"
 	Durability     Promise = "acknowledged means saved"
 	OneOutcome     Promise = "one id, one outcome"
@@ -29,6 +30,34 @@ const (
 	Deletion       Promise = "a pool is deleted only as requested"
 	Reports        Promise = "audits and exports agree"
 	KnownResponses Promise = "responses are documented"
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	NoOversell     Promise = "no oversell"
+	Durability     Promise = "acknowledged means saved"
+	OneOutcome     Promise = "one id, one outcome"
+	Lifecycle      Promise = "a grant changes only as requested"
+	TrueSoldOut    Promise = "sold_out is true"
+	Progress       Promise = "progress"
+	Expiry         Promise = "holds expire on time"
+	Reports        Promise = "audits and exports agree"
+	KnownResponses Promise = "responses are documented"
+=======
+	NoOversell        Promise = "no oversell"
+	Durability        Promise = "acknowledged means saved"
+	OneOutcome        Promise = "one id, one outcome"
+	Lifecycle         Promise = "a grant changes only as requested"
+	TrueSoldOut       Promise = "sold_out is true"
+	Progress          Promise = "progress"
+	Expiry            Promise = "holds expire on time"
+	Reports           Promise = "audits and exports agree"
+	KnownResponses    Promise = "responses are documented"
+	AtomicCarts       Promise = "a cart is all or nothing"
+	Extensions        Promise = "an extension keeps its hold"
+	ConditionalCancel Promise = "a conditional cancel takes only holds"
+	ReplayState       Promise = "a replay carries the current state"
+	SaleWindow        Promise = "a pool sells only while open"
+	Deletion          Promise = "a deleted pool is gone"
+	Feed              Promise = "the feed has every change once"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // Options holds the limits of a check.
@@ -44,8 +73,18 @@ type Options struct {
 
 // Report is the result of a check.
 type Report struct {
+<<<<<<< HEAD
 	Violations                                                        map[Promise][]string
 	CallCount, UndecidedCount, GrantedCount, SoldOutCount, StallCount int
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	Violations                                            map[Promise][]string
+	CallCount, UndecidedCount, GrantedCount, SoldOutCount int
+=======
+	Violations                                            map[Promise][]string
+	CallCount, UndecidedCount, GrantedCount, SoldOutCount int
+	// Coverage counts the cases that the checks have seen, by name.
+	Coverage map[string]int
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	// LongestWait and LongestExpiryDelay count only the time in which the cluster had to be available.
 	LongestWait, LongestExpiryDelay time.Duration
 	// SlowestRecovery is zero if the record has no Recovery event.
@@ -57,33 +96,57 @@ type checker struct {
 	options Options
 	report  Report
 	events  map[record.EventKind][]record.Event
-	calls   []*call
+	calls   callList
 	// writes holds the attempts of each distinct write.
 	writes map[record.Request]callList
-	grants map[string]*grantHistory
-	pools  map[string]*poolHistory
+	// grants holds one history for each pool of an id.
+	grants map[string][]*grantHistory
+	// grantItems holds the items of one request for each id. All requests for an id must name the same pools.
+	grantItems map[string]record.Items
+	pools      map[string]*poolHistory
 }
 
 // VerifyRecord runs every check. The record must hold all calls that were ever made on its pools.
 func VerifyRecord(input record.Record, options Options) Report {
-	checker := &checker{options: options, report: Report{Violations: map[Promise][]string{}, CallCount: len(input.Calls)}}
+	checker := &checker{options: options, report: Report{Violations: map[Promise][]string{}, Coverage: map[string]int{}, CallCount: len(input.Calls)}}
 	checker.indexRecord(input)
 	for _, attempts := range checker.writes {
 		checker.checkReplays(attempts)
 	}
-	for _, grant := range checker.grants {
-		checker.checkOutcome(grant)
-		checker.checkDurability(grant)
-		checker.checkLifecycle(grant)
-		checker.checkExpiry(grant)
+	for _, items := range checker.grants {
+		checker.checkCart(items)
+		for _, grant := range items {
+			checker.checkOutcome(grant)
+			checker.checkDurability(grant)
+			checker.checkLifecycle(grant)
+			checker.checkExpiry(grant)
+			checker.checkExtensions(grant)
+			checker.checkConditionalCancels(grant)
+			checker.checkReplayStates(grant)
+		}
 	}
 	for _, pool := range checker.pools {
 		checker.checkOversell(pool)
 		checker.checkSoldOut(pool)
+<<<<<<< HEAD
 		checker.checkDeletions(pool)
 		checker.checkAudits(pool)
 		checker.checkExports(pool)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		checker.checkAudits(pool)
+		checker.checkExports(pool)
+=======
+		checker.checkSaleWindow(pool)
+		if pool.isLive() {
+			checker.checkAudits(pool)
+			checker.checkExports(pool)
+		}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
+	checker.checkDeletions()
+	checker.checkLists()
+	checker.checkFeeds()
+	checker.countCoverage()
 	checker.checkProgress()
 	checker.checkTimeLimit()
 	checker.report.StallCount = len(checker.events[record.Stall])
@@ -107,6 +170,10 @@ func (report Report) String() string {
 		report.LongestWait.Round(time.Millisecond), report.LongestExpiryDelay.Round(time.Millisecond), report.StallCount)
 	if report.SlowestRecovery.Kind != "" {
 		text.WriteString(" " + describeRecovery(report.SlowestRecovery))
+	}
+	text.WriteString("\n  covered:")
+	for _, name := range slices.Sorted(maps.Keys(report.Coverage)) {
+		fmt.Fprintf(&text, " %s=%d", name, report.Coverage[name])
 	}
 	for _, promise := range slices.Sorted(maps.Keys(report.Violations)) {
 		violations := slices.Sorted(slices.Values(report.Violations[promise]))

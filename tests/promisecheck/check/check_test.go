@@ -84,8 +84,9 @@ func makeCorrectFixture() fixture {
 	calls.addCall("decrease", 41, record.Request{Operation: record.Adjust, ID: "d", Pool: "p", Quantity: -1}, 201, `{}`)
 	calls.addCall("audit", 51, record.Request{Operation: record.Audit, Pool: "p"}, 200,
 		`{"held":0,"allocated":4,"free":5,"limit":9,"complete":true,"balanced":true}`)
-	calls.addCall("status", 52, record.Request{Operation: record.GetPool, Pool: "p"}, 200, `{"allocated":4,"available":5,"limit":9,"complete":true}`)
+	calls.addCall("status", 52, record.Request{Operation: record.GetPool, Pool: "p"}, 200, `{"open":true,"allocated":4,"available":5,"limit":9,"complete":true}`)
 	calls.addCall("export", 53, record.Request{Operation: record.Export, Pool: "p"}, 200, saleBody+"\n"+expiredBody)
+	calls.addFeed("feed", 52, basicEvents...)
 	return calls
 }
 
@@ -133,11 +134,7 @@ func TestEachPlantedDefectIsReported(t *testing.T) {
 	confirmedBody := formatGrant("hold", 3, `,"state":"confirmed","remaining":3`)
 	confirm := makeRequest(record.Confirm, "hold")
 	releaseFive := record.Request{Operation: record.Release, GrantID: "sale", ID: "other", Quantity: 5}
-	for _, test := range []struct {
-		promise Promise
-		message string
-		mutate  mutation
-	}{
+	requireViolations(t, makeCorrectFixture, []plantedDefect{
 		{NoOversell, "allocated>=11 and limit<=10", insertSale(7, 2)},
 		{NoOversell, "allocated>=10 and limit<=9", insertSale(60, 6)},
 		{NoOversell, "lacks the creation", deleteCalls("create")},
@@ -191,9 +188,23 @@ func TestEachPlantedDefectIsReported(t *testing.T) {
 		{Reports, "no operation=audit", moveCall("audit", 45)},
 		{KnownResponses, "unexpected status", insertCall(60, makeGrant("extra", 1, 0), 500, `{}`)},
 		{KnownResponses, "malformed", replaceInBody("decrease", "}", "")},
-	} {
+	})
+}
+
+type plantedDefect struct {
+	promise Promise
+	message string
+	mutate  mutation
+}
+
+func requireViolations(t *testing.T, makeFixture func() fixture, defects []plantedDefect) {
+	t.Helper()
+	if report := makeFixture().verifyRecord(testOptions); len(report.Violations) > 0 {
+		t.Fatalf("expected no violation without a defect, got %v", report)
+	}
+	for _, test := range defects {
 		t.Run(test.message, func(t *testing.T) {
-			calls := makeCorrectFixture()
+			calls := makeFixture()
 			test.mutate(calls)
 			if report := calls.verifyRecord(testOptions); !strings.Contains(strings.Join(report.Violations[test.promise], "\n"), test.message) {
 				t.Fatalf("expected a violation of promise=%q, got %v", test.promise, report)

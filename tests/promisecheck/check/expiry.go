@@ -20,14 +20,14 @@ func (checker *checker) checkExpiry(grant *grantHistory) {
 		if grant.expiresAt != never || expired != nil || grant.calls.findState("held") != nil {
 			checker.addViolation(Expiry, "id=%s is a hold without ttl_ms", grant.id)
 		}
-	case grant.expiresAt < grant.calls.getFirstStart(record.Grant).Add(ttl-timestampTolerance),
-		grant.expiresAt > grant.firstGranted.End.Add(ttl+timestampTolerance):
-		checker.addViolation(Expiry, "expires_at=%v does not match ttl=%v: %v", grant.expiresAt, ttl, grant.firstGranted)
+	case grant.initialExpiresAt < grant.calls.getFirstStart(record.Grant).Add(ttl-timestampTolerance),
+		grant.initialExpiresAt > grant.firstGranted.End.Add(ttl+timestampTolerance):
+		checker.addViolation(Expiry, "expires_at=%v does not match ttl=%v: %v", grant.initialExpiresAt, ttl, grant.firstGranted)
 	case expired != nil && confirmed != nil:
 		checker.addViolation(Expiry, "both confirmed and expired: %v and %v", confirmed, expired)
 	case expired != nil && expired.End < grant.expiresAt:
 		checker.addViolation(Expiry, "expired before expires_at=%v: %v", grant.expiresAt, expired)
-	case confirmed != nil && grant.calls.getFirstStart(record.Confirm) > grant.expiresAt.Add(timestampTolerance):
+	case confirmed != nil && grant.calls.getFirstStart(record.Confirm) > grant.expiresAt.Add(timestampTolerance) && !checker.hasUndecidedExtension(grant):
 		checker.addViolation(Expiry, "confirmed after expires_at=%v: %v", grant.expiresAt, confirmed)
 	}
 	for _, call := range grant.calls {

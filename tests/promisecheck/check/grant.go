@@ -7,17 +7,19 @@ import (
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
 
-// grantHistory is what the record says about one grant id.
+// grantHistory is what the record says about one grant id in one pool. A cart has a history for each item.
 type grantHistory struct {
-	id    string
-	calls callList
+	id, pool string
+	calls    callList
 	// request is the grant request that was granted, or else the largest that may have been, or else zero.
 	request record.Request
+	// quantity is the part of request that is in pool.
+	quantity int64
 	// firstGranted is the first response that shows the id as granted, or nil.
 	firstGranted *call
-	// expiresAt is the hold's expiry time, a lower bound if no response shows it, or never.
-	expiresAt record.Time
-	releases  []release
+	// These are the hold's expiry times without and with its extensions, lower bounds if no response shows them, or never.
+	initialExpiresAt, expiresAt record.Time
+	releases                    []release
 	// remaining bounds the units that the id holds.
 	remaining bounds
 }
@@ -28,40 +30,55 @@ type release struct {
 	quantity   int64
 }
 
-func (checker *checker) buildGrantHistory(id string, calls callList) *grantHistory {
-	grant := &grantHistory{id: id, calls: calls, firstGranted: calls.findOutcome("granted"), expiresAt: never}
+func (checker *checker) buildGrantHistory(id, pool string, calls callList) *grantHistory {
+	grant := &grantHistory{id: id, pool: pool, calls: calls, firstGranted: calls.findOutcome("granted"), initialExpiresAt: never}
 	described := calls.findFirst(func(call *call) bool { return call.body.Outcome == "granted" })
 	for _, call := range calls {
 		if call.Operation != record.Grant || checker.writes[call.Request].isRejected() {
 			continue
 		}
-		matches := described == nil || described.body.Quantity == call.Quantity && described.body.Pool == call.Pool
-		if matches && call.Quantity > grant.request.Quantity {
-			grant.request = call.Request
+		quantity := call.GetItems().FindItem(pool).Quantity
+		matches := described == nil || described.body.Quantity == quantity && described.body.Pool == pool
+		if matches && quantity > grant.quantity {
+			grant.request, grant.quantity = call.Request, quantity
 		}
 	}
-	if hold := calls.findFirst(func(call *call) bool { return !call.body.ExpiresAt.IsZero() }); hold != nil {
-		grant.expiresAt = record.ConvertTime(hold.body.ExpiresAt)
-	} else if grant.getTTL() > 0 {
-		grant.expiresAt = calls.getFirstStart(record.Grant).Add(grant.getTTL() - timestampTolerance)
+	firstExtension := calls.getFirstStart(record.Extend)
+	showsInitialExpiry := func(call *call) bool {
+		return call.getExpiry() != 0 && (call.Operation == record.Grant || call.End < firstExtension)
 	}
-	grant.releases = checker.listReleases(grant)
+	if hold := calls.findFirst(showsInitialExpiry); hold != nil {
+		grant.initialExpiresAt = hold.getExpiry()
+	} else if start := calls.getFirstStart(record.Grant); grant.getTTL() > 0 && start != never {
+		grant.initialExpiresAt = start.Add(grant.getTTL() - timestampTolerance)
+	}
+	grant.expiresAt = grant.initialExpiresAt
+	for _, call := range calls {
+		grant.expiresAt = max(grant.expiresAt, call.getExpiry())
+	}
+	grant.releases = grant.listReleases()
 	grant.remaining = bounds{grant.computeLowerBound(), grant.computeUpperBound()}
 	return grant
 }
 
-func (grant *grantHistory) getTTL() time.Duration {
-	return time.Duration(grant.request.TTLMillis) * time.Millisecond
+func (grant *grantHistory) getTTL() time.Duration { return grant.request.GetTTL() }
+
+// isCartRelease reports whether the call releases all items of a cart. Its response does not give their quantities.
+func (grant *grantHistory) isCartRelease(call *call) bool {
+	return call.Operation == record.Release && call.Pool == "" && !grant.request.Items.IsEmpty()
 }
 
-func (checker *checker) listReleases(grant *grantHistory) []release {
+func (grant *grantHistory) listReleases() []release {
 	var releases []release
 	for _, first := range grant.calls {
-		attempts := checker.writes[first.Request]
-		if first.Operation != record.Release || first != attempts[0] || attempts.isRejected() {
+		if first.Operation != record.Release || grant.isCartRelease(first) {
 			continue
 		}
-		next := release{attempts.getFirstStart(record.Release), never, cmp.Or(first.Quantity, grant.request.Quantity)}
+		attempts := grant.calls.filterCalls(func(call *call) bool { return call.Request == first.Request })
+		if first != attempts[0] || attempts.isRejected() {
+			continue
+		}
+		next := release{attempts.getFirstStart(record.Release), never, cmp.Or(first.Quantity, grant.quantity)}
 		if success := attempts.findFirst((*call).IsSuccess); success != nil {
 			next.end, next.quantity = success.End, success.body.Released
 		}
@@ -84,7 +101,7 @@ func (grant *grantHistory) computeLowerBound() series {
 		if instant < start || instant >= end {
 			return 0
 		}
-		remaining := grant.request.Quantity
+		remaining := grant.quantity
 		for _, release := range grant.releases {
 			if release.start <= instant {
 				remaining -= release.quantity
@@ -94,11 +111,11 @@ func (grant *grantHistory) computeLowerBound() series {
 	})
 }
 
-// getEarliestEnd returns the first instant at which a cancel or the expiry can have freed all units.
+// getEarliestEnd returns the first instant at which a cancel, the release of a cart or the expiry can have freed all units.
 func (grant *grantHistory) getEarliestEnd() record.Time {
-	end := grant.calls.getFirstStart(record.Cancel)
-	if grant.calls.findState("confirmed") == nil {
-		return min(end, grant.expiresAt)
+	end := min(grant.calls.getFirstStart(record.Cancel), grant.calls.filterCalls(grant.isCartRelease).getFirstStart(record.Release))
+	if isUnconfirmedHold(grant) {
+		return min(end, grant.expiresAt, grant.calls.getFirstStart(record.CancelIfHeld))
 	}
 	return end
 }
@@ -117,7 +134,7 @@ func (grant *grantHistory) computeUpperBound() series {
 		}
 	}
 	return sampleSeries(instants, func(instant record.Time) int64 {
-		remaining := grant.request.Quantity
+		remaining := grant.quantity
 		for _, release := range grant.releases {
 			if release.end <= instant {
 				remaining -= release.quantity

@@ -12,7 +12,8 @@ import (
 func (checker *checker) indexRecord(input record.Record) {
 	checker.events = map[record.EventKind][]record.Event{}
 	checker.writes = map[record.Request]callList{}
-	checker.grants = map[string]*grantHistory{}
+	checker.grants = map[string][]*grantHistory{}
+	checker.grantItems = map[string]record.Items{}
 	checker.pools = map[string]*poolHistory{}
 	for _, event := range input.Events {
 		checker.events[event.Kind] = append(checker.events[event.Kind], event)
@@ -24,7 +25,16 @@ func (checker *checker) indexRecord(input record.Record) {
 		parsed.isBeforeUpgrade = slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return parsed.Start < event.End })
 		checker.calls = append(append(checker.calls, parsed), convertExportToReads(parsed)...)
 		if parsed.Operation == record.CreatePool && parsed.IsSuccess() {
+<<<<<<< HEAD
 			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity, deletionStart: never, deletionEnd: never}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity}
+=======
+			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity, opensAt: parsed.OpensAt, deletionStart: never, deletionEnd: never}
+		}
+		if parsed.Operation == record.Grant {
+			checker.grantItems[parsed.GrantID] = parsed.GetItems()
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 		if !parsed.IsDecided() {
 			checker.report.UndecidedCount++
@@ -33,38 +43,63 @@ func (checker *checker) indexRecord(input record.Record) {
 	slices.SortStableFunc(checker.calls, func(left, right *call) int { return cmp.Compare(left.End, right.End) })
 	checker.indexDeletions()
 
+	checker.indexDeletions()
+
 	grantCalls := map[string]callList{}
 	for _, call := range checker.calls {
+		call = discardResponseAfter(call, checker.getLastDeletionStart(call))
 		if call.GrantID != "" {
 			grantCalls[call.GrantID] = append(grantCalls[call.GrantID], call)
 		}
 		if !call.Operation.IsRead() && call.Operation != record.CreatePool && call.Operation != record.DeletePool {
 			checker.writes[call.Request] = append(checker.writes[call.Request], call)
 		}
-		if pool := checker.pools[call.Pool]; pool != nil && call.Operation.IsRead() && call.IsSuccess() {
-			pool.reads = append(pool.reads, call)
-		} else if pool == nil && call.Pool != "" && call.IsSuccess() {
+		if call.Operation == record.ListPools || call.Pool == "" || !call.IsSuccess() {
+			continue
+		}
+		if pool := checker.pools[call.Pool]; pool == nil {
 			checker.addViolation(NoOversell, "the record lacks the creation of pool=%s: %v", call.Pool, call)
+		} else if call.Operation.IsRead() {
+			pool.reads = append(pool.reads, call)
 		}
 	}
 	for request, attempts := range checker.writes {
-		if pool := checker.pools[request.Pool]; pool != nil {
-			pool.writes = append(pool.writes, attempts)
+		for _, item := range request.GetItems() {
+			if pool := checker.pools[item.Pool]; pool != nil {
+				pool.writes = append(pool.writes, attempts)
+			}
 		}
 	}
 	for id, calls := range grantCalls {
-		grant := checker.buildGrantHistory(id, calls)
-		checker.grants[id] = grant
-		if pool := checker.pools[grant.request.Pool]; pool != nil {
-			pool.grants = append(pool.grants, grant)
-		}
-		if grant.firstGranted != nil {
-			checker.report.GrantedCount++
-		}
+		checker.indexGrant(id, calls)
 	}
 	for _, pool := range checker.pools {
 		pool.computeBounds()
 	}
+}
+
+func (checker *checker) indexGrant(id string, calls callList) {
+	if calls.findOutcome("granted") != nil {
+		checker.report.GrantedCount++
+	}
+	for _, pool := range checker.listPools(calls[0]) {
+		grant := checker.buildGrantHistory(id, pool.name, projectCalls(calls, pool))
+		checker.grants[id], pool.grants = append(checker.grants[id], grant), append(pool.grants, grant)
+	}
+	if checker.grants[id] == nil {
+		checker.grants[id] = []*grantHistory{checker.buildGrantHistory(id, "", calls)}
+	}
+}
+
+// listPools returns the pools of the call's grant id, or else the pool that it names.
+func (checker *checker) listPools(call *call) []*poolHistory {
+	var pools []*poolHistory
+	for _, item := range cmp.Or(checker.grantItems[call.GrantID], call.GetItems()) {
+		if pool := checker.pools[item.Pool]; pool != nil && call.Operation != record.ListPools {
+			pools = append(pools, pool)
+		}
+	}
+	return pools
 }
 
 // convertExportToReads turns each line of an export into a read of its grant, so the checks of reads apply to it.

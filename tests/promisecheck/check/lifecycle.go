@@ -9,8 +9,14 @@ func (checker *checker) checkDurability(grant *grantHistory) {
 	for _, call := range grant.calls {
 		switch {
 		case decided == nil || call.Start <= decided.End:
+<<<<<<< HEAD
 		case call.closesID() && call.IsReplayed && decided.getOutcome() == "cancelled":
 		case call.body.Code == "grant_not_found":
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		case call.body.Code == "grant_not_found":
+=======
+		case call.body.Code == "grant_not_found" || call.body.Code == "pool_closed":
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			checker.addViolation(Durability, "an outcome is lost: %v, then %v", decided, call)
 		case !call.showsCurrentState():
 		case call.body.Remaining > grant.remaining.upper.getValue(call.Start):
@@ -24,12 +30,12 @@ func (checker *checker) checkDurability(grant *grantHistory) {
 // checkLifecycle checks that each write has its documented effect, and that nothing else changes a grant.
 func (checker *checker) checkLifecycle(grant *grantHistory) {
 	if grant.remaining.upper.getValue(never) < 0 {
-		checker.addViolation(Lifecycle, "the releases of id=%s exceed quantity=%d", grant.id, grant.request.Quantity)
+		checker.addViolation(Lifecycle, "the releases of id=%s exceed quantity=%d", grant.id, grant.quantity)
 	}
 	for _, call := range grant.calls {
 		body, minimum := call.body, grant.remaining.lower.getValue(call.End)
 		isRelease := call.Operation == record.Release && call.IsSuccess()
-		mustBeEmpty := call.Operation == record.Cancel || isRelease && call.Quantity == 0 ||
+		mustBeEmpty := call.Operation == record.Cancel || call.Operation == record.CancelIfHeld || isRelease && call.Quantity == 0 ||
 			body.State == "released" || body.State == "expired" || body.State == "none"
 		switch {
 		case call.showsRemaining() && body.Remaining < minimum:
@@ -40,7 +46,9 @@ func (checker *checker) checkLifecycle(grant *grantHistory) {
 			checker.addViolation(Lifecycle, "expected released=%d: %v", call.Quantity, call)
 		case body.Code == "release_exceeds_grant" && call.Quantity <= minimum:
 			checker.addViolation(Lifecycle, "a release was refused with remaining>=%d: %v", minimum, call)
-		case body.State == "confirmed" && grant.getTTL() > 0 && grant.calls.getFirstStart(record.Confirm) > call.End:
+		case body.Code == "cancelled" && min(grant.calls.getFirstStart(record.Cancel), grant.calls.getFirstStart(record.CancelIfHeld)) > call.End:
+			checker.addViolation(Lifecycle, "an id is cancelled without a request: %v", call)
+		case call.getState() == "confirmed" && grant.getTTL() > 0 && grant.calls.getFirstStart(record.Confirm) > call.End:
 			checker.addViolation(Lifecycle, "a hold is confirmed without a request: %v", call)
 		}
 	}

@@ -11,8 +11,11 @@ import (
 type poolHistory struct {
 	name         string
 	initialLimit int64
-	grants       []*grantHistory
-	// writes holds the attempts of each grant request and adjustment.
+	opensAt      record.Time
+	// The deletion takes effect between these instants, which may be never.
+	deletionStart, deletionEnd record.Time
+	grants                     []*grantHistory
+	// writes holds the attempts of each write that names the pool.
 	writes []callList
 	// reads holds the successful audits, exports and status reads.
 	reads            callList
@@ -71,11 +74,11 @@ func (checker *checker) checkSoldOut(pool *poolHistory) {
 	minUnallocated := subtractSeries(pool.limit.lower, pool.allocated.upper)
 	for _, attempts := range pool.writes {
 		refusal := attempts.findOutcome("sold_out")
-		if refusal == nil {
+		if refusal == nil || !refusal.isRefusedBy(pool.name) {
 			continue
 		}
 		checker.report.SoldOutCount++
-		requested := refusal.Quantity
+		requested := refusal.GetItems().FindItem(pool.name).Quantity
 		if refusal.Operation == record.Adjust {
 			requested = -requested
 		}

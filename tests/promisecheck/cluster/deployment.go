@@ -16,6 +16,8 @@ import (
 type Site struct {
 	Name                   string
 	ShardCount, SpareCount int
+	// BrokerCount of the first site applies to every initial site. 0 selects the default.
+	BrokerCount int
 }
 
 // Deployment is a secured cluster from "escrowd init", with one "escrowd serve" process for each node.
@@ -47,12 +49,11 @@ func CreateDeployment(ctx context.Context, binary, directory string, sites []Sit
 
 func (deployment *Deployment) writeFiles(sites []Site) error {
 	arguments := []string{"init", "--dir", deployment.directory, "--base-port", deployment.ports.basePort}
+	if brokerCount := sites[0].BrokerCount; brokerCount > 0 {
+		arguments = append(arguments, "--brokers", fmt.Sprint(brokerCount))
+	}
 	for _, site := range sites {
-		var hosts []string
-		for range site.ShardCount {
-			hosts = append(hosts, deployment.allocateHost())
-		}
-		arguments = append(arguments, site.Name+"="+strings.Join(hosts, ","))
+		arguments = append(arguments, deployment.allocateSite(site))
 	}
 	if _, err := runCommand(deployment.ctx, deployment.binary, arguments...); err != nil {
 		return err
@@ -71,6 +72,19 @@ func (deployment *Deployment) writeFiles(sites []Site) error {
 func (deployment *Deployment) allocateHost() string {
 	deployment.hostCount++
 	return fmt.Sprintf("127.0.1.%d", deployment.hostCount)
+}
+
+func (deployment *Deployment) allocateHosts(hostCount int) []string {
+	var hosts []string
+	for range hostCount {
+		hosts = append(hosts, deployment.allocateHost())
+	}
+	return hosts
+}
+
+// allocateSite returns the argument SITE=HOST,... for a new site.
+func (deployment *Deployment) allocateSite(site Site) string {
+	return site.Name + "=" + strings.Join(deployment.allocateHosts(site.ShardCount), ",")
 }
 
 func (deployment *Deployment) readNodes() error {
@@ -128,6 +142,17 @@ func (deployment *Deployment) AddNode(site string) error {
 	return deployment.EditConfig("node", "add", site, deployment.allocateHost(), "--base-port", deployment.ports.basePort)
 }
 
+// AddShards appends nodes with one new shard each to a site, and does not start them.
+func (deployment *Deployment) AddShards(site string, shardCount int) error {
+	arguments := []string{"node", "add", "--shard", "--base-port", deployment.ports.basePort, site}
+	return deployment.EditConfig(append(arguments, deployment.allocateHosts(shardCount)...)...)
+}
+
+// AddSite appends a site, and does not start its nodes.
+func (deployment *Deployment) AddSite(site Site) error {
+	return deployment.EditConfig("site", "add", deployment.allocateSite(site), "--base-port", deployment.ports.basePort)
+}
+
 // MarkRemoved sets a node's key "removed" in the configuration file, which "node remove" refuses for a voter.
 func (deployment *Deployment) MarkRemoved(name string) error {
 	path, nameLine := deployment.getPath("cluster.toml"), fmt.Sprintf("name = '%s'\n", name)
@@ -160,10 +185,25 @@ func (deployment *Deployment) ListNodes() []Node { return deployment.nodes }
 
 // StartNode implements Cluster.
 func (deployment *Deployment) StartNode(node Node) error {
+	return deployment.startWithConfig(node, "cluster.toml")
+}
+
+// BackUpConfig saves the configuration file for StartWithOldConfig.
+func (deployment *Deployment) BackUpConfig() error {
+	content, err := os.ReadFile(deployment.getPath("cluster.toml"))
+	return errors.Join(err, os.WriteFile(deployment.getPath("old.toml"), content, 0o600))
+}
+
+// StartWithOldConfig starts a node with the file that BackUpConfig has saved.
+func (deployment *Deployment) StartWithOldConfig(node Node) error {
+	return deployment.startWithConfig(node, "old.toml")
+}
+
+func (deployment *Deployment) startWithConfig(node Node, configName string) error {
 	if deployment.processes[node.Name] != nil {
 		return fmt.Errorf("node=%s is already running", node.Name)
 	}
-	arguments := []string{"serve", "--config", deployment.getPath("cluster.toml"), "--node", node.Name, "--data-dir", node.DataDirectory}
+	arguments := []string{"serve", "--config", deployment.getPath(configName), "--node", node.Name, "--data-dir", node.DataDirectory}
 	watermarkDirectory := deployment.getPath("watermarks", node.Name)
 	if err := errors.Join(os.MkdirAll(watermarkDirectory, 0o700), os.MkdirAll(node.DataDirectory, 0o700)); err != nil {
 		return err

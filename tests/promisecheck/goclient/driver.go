@@ -61,14 +61,20 @@ func (driver *Driver) Close() {
 
 var senders = map[record.Operation]func(context.Context, *client.Client, record.Request) record.Response{
 	record.Grant: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
-		ttl := time.Duration(request.TTLMillis) * time.Millisecond
-		grant, err := escrow.Grant(ctx, client.GrantRequest{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTL: ttl})
+		var items []client.Item
+		for _, item := range traffic.ShuffleItems(request) {
+			items = append(items, client.Item(item))
+		}
+		grant, err := escrow.Grant(ctx, client.GrantRequest{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, Items: items, TTL: request.GetTTL()})
 		grant.State, grant.Remaining = "", 0 // The HTTP response has neither.
+		for index := range grant.Items {
+			grant.Items[index].Remaining = 0
+		}
 		return encodeResponse(http.StatusCreated, convertGrant(grant), grant.Replayed, err)
 	},
 	record.Release: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
 		release, err := escrow.Release(ctx,
-			client.ReleaseRequest{GrantID: request.GrantID, ID: request.ID, Quantity: request.Quantity, All: request.Quantity == 0})
+			client.ReleaseRequest{GrantID: request.GrantID, ID: request.ID, Pool: request.Pool, Quantity: request.Quantity, All: request.Quantity == 0})
 		return encodeResponse(http.StatusOK, record.Body{Released: release.Released, Remaining: release.Remaining}, release.Replayed, err)
 	},
 	record.Confirm: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
@@ -77,25 +83,37 @@ var senders = map[record.Operation]func(context.Context, *client.Client, record.
 	record.Cancel: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
 		return encodeGrant(escrow.Cancel(ctx, request.GrantID))
 	},
+	record.CancelIfHeld: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
+		return encodeGrant(escrow.CancelIfHeld(ctx, request.GrantID))
+	},
+	record.Extend: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
+		return encodeGrant(escrow.Extend(ctx, client.ExtendRequest{GrantID: request.GrantID, ID: request.ID, TTL: request.GetTTL()}))
+	},
 	record.GetGrant: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
 		return encodeGrant(escrow.GetGrant(ctx, request.GrantID))
 	},
 }
 
 func convertGrant(grant client.Grant) record.Body {
+	var items record.Items
+	for index, item := range grant.Items[:min(len(grant.Items), len(items))] {
+		items[index] = record.Item(item)
+	}
 	return record.Body{
 		ID: grant.ID, Pool: grant.Pool, Quantity: grant.Quantity, Outcome: string(grant.Outcome),
-		State: string(grant.State), Remaining: grant.Remaining, ExpiresAt: grant.ExpiresAt,
+		State: string(grant.State), Remaining: grant.Remaining, ExpiresAt: grant.ExpiresAt, Items: items,
 	}
 }
 
 func encodeGrant(grant client.Grant, err error) record.Response {
-	return encodeResponse(http.StatusOK, convertGrant(grant), grant.Replayed, err)
+	response := encodeResponse(http.StatusOK, convertGrant(grant), grant.Replayed, err)
+	response.GrantState = string(grant.CurrentState)
+	return response
 }
 
 func encodeResponse(status int, body record.Body, isReplayed bool, err error) record.Response {
 	if problem, isProblem := errors.AsType[*client.Error](err); isProblem {
-		status, body, isReplayed = problem.Status, record.Body{Code: problem.Code, Reason: problem.Reason}, problem.Replayed
+		status, body, isReplayed = problem.Status, record.Body{Code: problem.Code, Reason: problem.Reason, Pool: problem.Pool}, problem.Replayed
 	} else if err != nil {
 		return record.Response{Error: err.Error()}
 	}

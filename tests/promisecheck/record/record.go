@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,7 @@ type Operation string
 
 // Operations.
 const (
+<<<<<<< HEAD
 	CreatePool Operation = "create_pool"
 	DeletePool Operation = "delete_pool"
 	Adjust     Operation = "adjust"
@@ -24,25 +26,72 @@ const (
 	GetPool    Operation = "get_pool"
 	Audit      Operation = "audit"
 	Export     Operation = "export"
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	CreatePool Operation = "create_pool"
+	Adjust     Operation = "adjust"
+	Grant      Operation = "grant"
+	Confirm    Operation = "confirm"
+	Release    Operation = "release"
+	Cancel     Operation = "cancel"
+	GetGrant   Operation = "get_grant"
+	GetPool    Operation = "get_pool"
+	Audit      Operation = "audit"
+	Export     Operation = "export"
+=======
+	CreatePool   Operation = "create_pool"
+	Adjust       Operation = "adjust"
+	Grant        Operation = "grant"
+	Confirm      Operation = "confirm"
+	Release      Operation = "release"
+	Cancel       Operation = "cancel"
+	GetGrant     Operation = "get_grant"
+	GetPool      Operation = "get_pool"
+	Audit        Operation = "audit"
+	Export       Operation = "export"
+	Extend       Operation = "extend"
+	CancelIfHeld Operation = "cancel_if_held"
+	OpenPool     Operation = "open"
+	ClosePool    Operation = "close"
+	DeletePool   Operation = "delete_pool"
+	ListPools    Operation = "list_pools"
+	ReadFeed     Operation = "read_feed"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // IsRead reports whether the operation changes nothing.
 func (operation Operation) IsRead() bool {
-	return operation == GetGrant || operation == GetPool || operation == Audit || operation == Export
+	return slices.Contains([]Operation{GetGrant, GetPool, Audit, Export, ListPools, ReadFeed}, operation)
 }
 
 // Request holds the parameters of a call. Equal requests are repeats of each other.
 type Request struct {
 	Operation Operation `json:"operation"`
 	GrantID   string    `json:"grant_id,omitempty"`
-	// ID is the id of a release or an adjustment.
-	ID   string `json:"id,omitempty"`
+	// ID is the id of a release, extension, adjustment, open or close, or the name of a feed's consumer.
+	ID string `json:"id,omitempty"`
+	// Pool is also the prefix of ListPools.
 	Pool string `json:"pool,omitempty"`
-	// Quantity is also the limit of CreatePool and the delta of Adjust. A release with 0 releases everything.
+	// Quantity is also the limit of CreatePool, the delta of Adjust and the size of a page. A release with 0 releases everything.
 	Quantity  int64 `json:"quantity,omitempty"`
 	TTLMillis int64 `json:"ttl_ms,omitempty"`
+<<<<<<< HEAD
 	// IsForced is the parameter force of DeletePool.
 	IsForced bool `json:"force,omitempty"`
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	Items     Items `json:"items,omitzero"`
+	OpensAt   Time  `json:"opens_at,omitempty"`
+	IsForced  bool  `json:"force,omitempty"`
+	// StateFilter restricts an Export.
+	StateFilter string `json:"state,omitempty"`
+	Site        string `json:"site,omitempty"`
+	Cursor      string `json:"cursor,omitempty"`
+}
+
+// GetTTL returns TTLMillis as a duration.
+func (request Request) GetTTL() time.Duration {
+	return time.Duration(request.TTLMillis) * time.Millisecond
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Response is the result of a call. Status is 0, and Error is set, if no complete response arrived.
@@ -50,6 +99,8 @@ type Response struct {
 	Status     int    `json:"status,omitempty"`
 	Body       string `json:"body,omitempty"`
 	IsReplayed bool   `json:"replayed,omitempty"`
+	// GrantState is the header Escrowd-Grant-State.
+	GrantState string `json:"grant_state,omitempty"`
 	// IsReencoded is set if the driver rebuilt Body, whose bytes are then not the server's.
 	IsReencoded bool   `json:"reencoded,omitempty"`
 	Error       string `json:"error,omitempty"`
@@ -83,6 +134,9 @@ type Body struct {
 	InFlight  int64     `json:"in_flight,omitzero"`
 	Complete  bool      `json:"complete,omitzero"`
 	Balanced  bool      `json:"balanced,omitzero"`
+	Items     Items     `json:"items,omitzero"`
+	Name      string    `json:"name,omitzero"`
+	Open      bool      `json:"open,omitzero"`
 }
 
 // ParseBody decodes a response body, or one line of an export. Equal members give results that are ==.
@@ -103,6 +157,11 @@ type Call struct {
 	End    Time   `json:"end"`
 	// RetryLoopStart is when the client began to repeat the request until it is decided, or 0 for a single attempt.
 	RetryLoopStart Time `json:"retry_loop_start,omitempty"`
+}
+
+// IsSingleAttempt reports whether the call reached at most one node, once. The Go client and the proxy retry by themselves.
+func (call Call) IsSingleAttempt() bool {
+	return call.Driver == "http" || call.Driver == "batch" || call.Driver == "stream"
 }
 
 func (call Call) String() string {

@@ -36,6 +36,7 @@ func startRestoredFormerVoters(run *run) {
 
 // sellOutAndStartFormerVoters begins without load, whose transfers could expose a second group before it sells.
 func (run *run) sellOutAndStartFormerVoters() {
+	run.hasDisaster = true
 	run.buyUnits("fra-3", "show", 20, 30)
 	run.startStoppedNodes()
 	run.attemptGrants(initialVoters, "show", 1, 5*time.Second)
@@ -43,6 +44,7 @@ func (run *run) sellOutAndStartFormerVoters() {
 }
 
 func startWipedFormerVoters(run *run) {
+	run.hasDisaster = true
 	run.startLoad()
 	run.editNodes("drain", initialVoters...)
 	run.waitUntilDrained(initialVoters...)
@@ -130,7 +132,16 @@ func startSiteWithoutDisks(run *run, interruptNodes func(...string)) {
 
 // startWithoutDisks starts and interrupts stopped nodes on empty directories, and then puts their own back.
 func (run *run) startWithoutDisks(names []string, startCount int, interruptNodes func(...string)) {
+<<<<<<< HEAD
 	run.applyToNodes("unmount the disk of", cluster.UnmountDisk, stopped, names)
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	run.backUpDisks(names...)
+	run.wipeDisks(names...)
+=======
+	run.hasDisaster = true
+	run.backUpDisks(names...)
+	run.wipeDisks(names...)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for range startCount {
 		run.startNodes(names...)
 		run.waitUntilListening(names...)
@@ -142,6 +153,7 @@ func (run *run) startWithoutDisks(names []string, startCount int, interruptNodes
 
 // expectDetectedLoss expects that fra sells nothing, says why, and refuses a vouch.
 func (run *run) expectDetectedLoss() {
+	run.hasDisaster = true
 	run.expectVouchFailure("fra-0", exitCodeDegraded)
 	if grantedCount := run.attemptGrants(initialVoters, probePool, 1, 2*time.Second); grantedCount > 0 {
 		run.requireSuccess(fmt.Errorf("a site that has lost data made granted_count=%d grants", grantedCount))

@@ -129,8 +129,11 @@ func upgradeWithMovedReplicas(run *run) {
 	run.expectProgress()
 	run.upgradeRunningNodes()
 	run.expectProgress()
+	run.stopLoad()
+	run.startLoad() // This load also has the calls that the old binary lacks.
 	run.editNodes("undrain", "fra-0")
 	run.waitUntilVoter("fra-0")
+	run.sleepFor(saleCycleDuration)
 }
 
 func upgradeWithDeadVoter(run *run) {

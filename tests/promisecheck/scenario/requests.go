@@ -2,9 +2,14 @@ package scenario
 
 import (
 	"context"
+<<<<<<< HEAD
 	"fmt"
 	"maps"
 	"slices"
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	"fmt"
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +23,8 @@ import (
 const (
 	probePool      = "probe"
 	probePoolLimit = 1_000_000_000
+	// saleCycleDuration is enough for the load to open, close and delete a pool.
+	saleCycleDuration = 5 * time.Second
 )
 
 func (run *run) createPool(pool string, limit int64) {
@@ -31,16 +38,15 @@ func (run *run) makeGrant(homeSite, pool string, quantity int64) record.Request 
 // buyUnits makes grantCount grants through a node, which must all succeed.
 func (run *run) buyUnits(nodeName, pool string, grantCount int, quantity int64) {
 	run.logAction("buy %d x %d of %s through %s", grantCount, quantity, pool, nodeName)
-	route := traffic.Route{Endpoint: run.listEndpoints(nodeName)[0]}
 	for range grantCount {
-		ctx, cancel := context.WithTimeout(run.ctx, run.getRequestTimeout())
-		response, err := run.client.SendUntilDecided(ctx, route, run.makeGrant(route.Endpoint.Site, pool, quantity))
-		cancel()
-		if err == nil && !response.IsSuccess() {
-			err = fmt.Errorf("expected a grant, got %s", response.Body)
-		}
-		run.requireSuccess(err)
+		run.sendRequest(nodeName, run.makeGrant(run.getNode(nodeName).Site, pool, quantity))
 	}
+}
+
+// sendRequest sends a request that must succeed, beginning at a node.
+func (run *run) sendRequest(nodeName string, request record.Request) {
+	route := traffic.Route{Endpoint: run.listEndpoints(nodeName)[0]}
+	run.requireSuccess(run.client.RequireSuccess(run.ctx, route, request, run.getRequestTimeout()))
 }
 
 // attemptGrants sends single attempts with new ids through each node for the duration, and counts those granted.
@@ -90,7 +96,7 @@ func (run *run) expectProgressFor(minDuration time.Duration) {
 		for index, home := range run.cluster.ListNodes() {
 			for range probesPerPair {
 				group.Go(func() error {
-					route := traffic.Route{Endpoint: endpoint, DriverIndex: index % probeDriverCount, IsPinned: true}
+					route := traffic.Route{Endpoint: endpoint, DriverIndex: index % probeDriverCount, HasFixedEndpoint: true}
 					_, err := run.client.SendUntilDecided(ctx, route, run.makeGrant(home.Site, probePool, 1))
 					return err
 				})

@@ -20,7 +20,9 @@ import (
 // Options configures the run of a scenario.
 type Options struct {
 	Binary, OldBinary string
-	Seed              uint64
+	// NextBinary is used only by RollingUpgrade.
+	NextBinary string
+	Seed       uint64
 	// RoundCount is the length of the random scenarios.
 	RoundCount      int
 	OrdersPerSecond int
@@ -29,16 +31,18 @@ type Options struct {
 
 // run is one execution of a scenario. As in a test, a step that fails ends the script's goroutine.
 type run struct {
-	ctx      context.Context
-	options  Options
-	recorder record.Recorder
-	cluster  cluster.Cluster
+	ctx       context.Context
+	options   Options
+	directory string
+	recorder  record.Recorder
+	cluster   cluster.Cluster
 	// One of dev and deployment is set, and equals cluster.
 	dev           *cluster.Dev
 	deployment    *cluster.Deployment
 	proxies       *cluster.Proxies
 	sites         []cluster.Site
 	isOnOldBinary bool
+<<<<<<< HEAD
 	nodeStates    map[string]nodeState
 	isSlow        map[string]bool
 	statusDriver  *traffic.HTTPDriver
@@ -46,15 +50,38 @@ type run struct {
 	load          *traffic.Load
 	lastAction    string
 	err           error
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	nodeStates    map[string]nodeState
+	statusDriver  *traffic.HTTPDriver
+	client        *traffic.Client
+	load          *traffic.Load
+	lastAction    string
+	err           error
+=======
+	// hasDisaster is set once the script has lost or restored several disks of a shard, which may halt it.
+	hasDisaster  bool
+	nodeStates   map[string]nodeState
+	statusDriver *traffic.HTTPDriver
+	client       *traffic.Client
+	load         *traffic.Load
+	lastAction   string
+	err          error
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Execute runs the scenario in an empty directory, and leaves record.jsonl and the cluster's files there.
 // The error describes a step that failed; the report is valid also then.
 func (scenario Scenario) Execute(ctx context.Context, directory string, options Options) (check.Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
+<<<<<<< HEAD
 	run := &run{ctx: ctx, options: options, nodeStates: map[string]nodeState{}, isSlow: map[string]bool{}}
 	stallErr := make(chan error, 1)
 	go func() { stallErr <- run.recordStalls(directory) }()
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	run := &run{ctx: ctx, options: options, nodeStates: map[string]nodeState{}}
+=======
+	run := &run{ctx: ctx, options: options, directory: directory, nodeStates: map[string]nodeState{}}
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	var script sync.WaitGroup
 	script.Go(func() {
 		run.startCluster(scenario, filepath.Join(directory, "cluster"))
@@ -63,6 +90,9 @@ func (scenario Scenario) Execute(ctx context.Context, directory string, options 
 		run.stopLoad()
 		run.logAction("read back")
 		run.requireSuccess(run.client.ReadBack(ctx, run.recorder.GetRecord().Calls, run.getRequestTimeout()))
+		if !run.hasDisaster {
+			run.requireSuccess(checkForHalts(filepath.Join(directory, "cluster", "logs")))
+		}
 	})
 	script.Wait()
 	cancel()
@@ -100,6 +130,7 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	}
 	run.statusDriver = traffic.NewHTTPDriver(credentials)
 	run.waitUntilReady()
+<<<<<<< HEAD
 	endpoints := run.listEndpoints(run.listNodes(running)...)
 	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
 	run.requireSuccess(err)
@@ -109,9 +140,23 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
 		run.startProxies(filepath.Dir(directory), endpoints, credentials)
 	}
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+	endpoints := run.listEndpoints(run.listNodes(running)...)
+	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
+	run.requireSuccess(err)
+	if scenario.IsUpgrade { // The old binary has no stream.
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver)
+	} else {
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
+		run.startProxies(filepath.Dir(directory), endpoints, credentials)
+	}
+=======
+	run.connectClient(credentials)
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	run.createPool(probePool, probePoolLimit)
 }
 
+<<<<<<< HEAD
 // writeOnlyDriver leaves reads to the other drivers. The Go client reads an id with a slash through a query parameter,
 // which the first release ignores.
 type writeOnlyDriver struct{ traffic.Driver }
@@ -121,6 +166,23 @@ func (driver writeOnlyDriver) SupportsOperation(operation record.Operation) bool
 }
 
 func (run *run) releaseResources() {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+func (run *run) releaseResources() {
+=======
+func (run *run) connectClient(credentials traffic.Credentials) {
+	endpoints := run.listEndpoints(run.listNodes(running)...)
+	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
+	run.requireSuccess(err)
+	if run.isOnOldBinary { // The old binary has no stream.
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver)
+	} else {
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
+		run.startProxies(run.directory, endpoints, credentials)
+	}
+}
+
+func (run *run) closeClient() {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	run.stopLoad()
 	if run.client != nil {
 		run.client.Close()
@@ -128,6 +190,11 @@ func (run *run) releaseResources() {
 	if run.proxies != nil {
 		run.err = errors.Join(run.err, run.proxies.Close())
 	}
+	run.client, run.proxies = nil, nil
+}
+
+func (run *run) releaseResources() {
+	run.closeClient()
 	if run.cluster != nil {
 		run.err = errors.Join(run.err, run.cluster.Close())
 	}
@@ -145,6 +212,7 @@ func (run *run) startLoad() {
 	var err error
 	run.load, err = run.client.StartLoad(run.ctx, traffic.Workload{
 		PoolPrefix: "load", OrdersPerSecond: run.options.OrdersPerSecond, Seed: run.options.Seed, Timeout: run.getRequestTimeout(),
+		IsBasic: run.isOnOldBinary,
 	})
 	run.requireSuccess(err)
 	run.sleepFor(time.Second)

@@ -20,6 +20,7 @@ type Scenario struct {
 var (
 	twoSites       = []cluster.Site{{Name: "fra", ShardCount: 3}, {Name: "iad", ShardCount: 3}}
 	twoSitesSpares = []cluster.Site{{Name: "fra", ShardCount: 3, SpareCount: 3}, {Name: "iad", ShardCount: 3}}
+	fewBrokers     = []cluster.Site{{Name: "fra", ShardCount: 5, BrokerCount: 2}, {Name: "iad", ShardCount: 4}}
 	sixNodes       = []cluster.Site{{Name: "fra", ShardCount: 6}}
 
 	// initialVoters hold the first replicas of shard fra/0. Except in sixNodes, they hold all shards of fra.
@@ -31,6 +32,7 @@ var Catalog = []Scenario{
 	{Name: "random-operations", IsShort: true, sites: twoSitesSpares, script: applyRandomActions},
 	{Name: "random-single-site", sites: []cluster.Site{{Name: "fra", ShardCount: 4, SpareCount: 1}}, script: applyRandomActions},
 	{Name: "random-cuts", script: applyRandomActions},
+	{Name: "random-few-brokers", sites: fewBrokers, script: applyRandomActions},
 	{Name: "kills-and-pauses", IsShort: true, script: killAndPauseNodes},
 	{Name: "slow-nodes", IsShort: true, script: slowDownNodes},
 	{Name: "long-pause", script: pauseNodeForOneMinute},
@@ -42,6 +44,13 @@ var Catalog = []Scenario{
 	{Name: "random-cuts-one-broker", brokerCount: 1, script: applyRandomActions},
 	{Name: "single-disks", IsShort: true, sites: twoSites, script: replaceSingleDisks},
 	{Name: "restarts", IsShort: true, sites: twoSites, script: restartAndRebootNodes},
+	{Name: "sale-during-cut", script: openAndCloseDuringCut},
+	{Name: "competing-carts", IsShort: true, script: raceCartsForLastUnits},
+	{Name: "overload", script: overloadShard},
+	{Name: "compaction", sites: twoSites, script: compactDeletedPools},
+	{Name: "added-shards", sites: twoSites, script: addShards},
+	{Name: "added-site", sites: twoSites, script: addSite},
+	{Name: "outdated-configuration", sites: twoSites, script: restartWithOldConfig},
 	{Name: "credentials", sites: twoSites, script: renewCertificates},
 	{Name: "membership", IsShort: true, sites: twoSites, script: changeMembership},
 	{Name: "restarts-after-drain", IsShort: true, sites: twoSitesSpares, script: restartTwiceAfterDrain},

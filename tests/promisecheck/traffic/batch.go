@@ -29,13 +29,14 @@ type batchItem struct {
 }
 
 type itemResult struct {
-	Status   int
-	Replayed bool
-	Body     json.RawMessage
+	Status     int
+	Replayed   bool
+	GrantState string `json:"grant_state"`
+	Body       json.RawMessage
 }
 
 func (result itemResult) getResponse() record.Response {
-	return record.Response{Status: result.Status, Body: string(result.Body), IsReplayed: result.Replayed}
+	return record.Response{Status: result.Status, Body: string(result.Body), IsReplayed: result.Replayed, GrantState: result.GrantState}
 }
 
 // NewBatchDriver returns a driver with its own connections.
@@ -50,12 +51,15 @@ func (*BatchDriver) GetName() string { return "batch" }
 func (*BatchDriver) SupportsOperation(operation record.Operation) bool { return isItem(operation) }
 
 func isItem(operation record.Operation) bool {
-	return slices.Contains([]record.Operation{record.Grant, record.Confirm, record.Release, record.Cancel}, operation)
+	return slices.Contains([]record.Operation{record.Grant, record.Confirm, record.Release, record.Cancel, record.Extend, record.CancelIfHeld}, operation)
 }
 
 func encodeItem(request record.Request) requestBody {
 	_, _, body := encodeRequest(request)
 	body.Operation = request.Operation
+	if request.Operation == record.CancelIfHeld {
+		body.Operation = record.Cancel
+	}
 	if request.Operation != record.Grant {
 		body.GrantID = request.GrantID
 	}

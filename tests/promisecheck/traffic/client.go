@@ -39,8 +39,8 @@ type Route struct {
 	Endpoint Endpoint
 	// DriverIndex counts, cyclically, the drivers that support the operation.
 	DriverIndex int
-	// IsPinned sends the retries to Endpoint too.
-	IsPinned bool
+	// HasFixedEndpoint sends the retries to Endpoint too.
+	HasFixedEndpoint bool
 }
 
 // NewClient returns a client that owns an HTTP driver, a batch driver and extraDrivers.
@@ -91,7 +91,7 @@ func (client *Client) SendOnce(ctx context.Context, route Route, request record.
 func (client *Client) SendUntilDecided(ctx context.Context, route Route, request record.Request) (record.Response, error) {
 	start := record.GetTime()
 	endpoints := client.siteEndpoints[route.Endpoint.Site]
-	if route.IsPinned {
+	if route.HasFixedEndpoint {
 		endpoints = []Endpoint{route.Endpoint}
 	}
 	decided := make(chan record.Response, 1)

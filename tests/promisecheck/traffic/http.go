@@ -4,11 +4,19 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
+<<<<<<< HEAD
 	"strconv"
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	"reflect"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"strings"
+	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
@@ -58,6 +66,9 @@ type requestBody struct {
 	TTLMillis int64            `json:"ttl_ms,omitempty"`
 	Limit     int64            `json:"limit,omitempty"`
 	Delta     int64            `json:"delta,omitempty"`
+	Items     []record.Item    `json:"items,omitempty"`
+	IfState   string           `json:"if_state,omitempty"`
+	OpensAt   time.Time        `json:"opens_at,omitzero"`
 	Requests  []requestBody    `json:"requests,omitempty"`
 }
 
@@ -66,18 +77,39 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 	grantPath := "/v1/grants/" + url.PathEscape(request.GrantID)
 	switch request.Operation {
 	case record.CreatePool:
+<<<<<<< HEAD
 		return http.MethodPut, poolPath, &requestBody{Limit: request.Quantity}
 	case record.DeletePool:
 		return http.MethodDelete, poolPath + "?force=" + strconv.FormatBool(request.IsForced), nil
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+		return http.MethodPut, poolPath, &requestBody{Limit: request.Quantity}
+=======
+		body = &requestBody{Limit: request.Quantity}
+		if request.OpensAt != 0 {
+			body.OpensAt = time.Unix(0, int64(request.OpensAt))
+		}
+		return http.MethodPut, poolPath, body
+	case record.OpenPool, record.ClosePool:
+		return http.MethodPost, poolPath + "/" + string(request.Operation), &requestBody{ID: request.ID}
+	case record.DeletePool:
+		if request.IsForced {
+			poolPath += "?force=true"
+		}
+		return http.MethodDelete, poolPath, nil
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	case record.Adjust:
 		return http.MethodPost, poolPath + "/adjustments", &requestBody{ID: request.ID, Delta: request.Quantity}
 	case record.Grant:
 		return http.MethodPost, "/v1/grants",
-			&requestBody{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis}
+			&requestBody{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Items: ShuffleItems(request)}
+	case record.Extend:
+		return http.MethodPost, grantPath + "/extensions", &requestBody{ID: request.ID, TTLMillis: request.TTLMillis}
+	case record.CancelIfHeld:
+		return http.MethodPost, grantPath + "/cancel", &requestBody{IfState: "held"}
 	case record.Confirm:
 		return http.MethodPost, grantPath + "/confirm", &requestBody{}
 	case record.Release:
-		return http.MethodPost, grantPath + "/releases", &requestBody{ID: request.ID, Quantity: request.Quantity}
+		return http.MethodPost, grantPath + "/releases", &requestBody{ID: request.ID, Pool: request.Pool, Quantity: request.Quantity}
 	case record.Cancel:
 		return http.MethodPost, grantPath + "/cancel", &requestBody{}
 	case record.GetGrant:
@@ -87,9 +119,35 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 	case record.Audit:
 		return http.MethodGet, poolPath + "/audit", nil
 	case record.Export:
-		return http.MethodGet, poolPath + "/grants", nil
+		return http.MethodGet, poolPath + "/grants" + encodeQuery(map[string]string{"state": request.StateFilter}), nil
+	case record.ListPools:
+		return http.MethodGet, "/v1/pools" + encodeQuery(map[string]string{
+			"prefix": request.Pool, "cursor": request.Cursor, "limit": fmt.Sprint(request.Quantity),
+		}), nil
+	case record.ReadFeed:
+		return http.MethodGet, "/v1/events" + encodeQuery(map[string]string{
+			"site": request.Site, "cursor": request.Cursor, "limit": fmt.Sprint(request.Quantity), "wait_ms": fmt.Sprint(feedWaitTime.Milliseconds()),
+		}), nil
 	}
 	panic("unknown operation=" + request.Operation)
+}
+
+// encodeQuery omits empty parameters.
+func encodeQuery(parameters map[string]string) string {
+	query := url.Values{}
+	for name, value := range parameters {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return strings.TrimSuffix("?"+query.Encode(), "?")
+}
+
+// ShuffleItems returns a cart's items in a new order for each attempt, which must make no difference.
+func ShuffleItems(request record.Request) []record.Item {
+	items := request.Items.ListItems()
+	rand.Shuffle(len(items), reflect.Swapper(items))
+	return items
 }
 
 func (driver *HTTPDriver) sendHTTP(ctx context.Context, method, address string, body *requestBody) record.Response {
@@ -118,5 +176,6 @@ func (driver *HTTPDriver) sendHTTP(ctx context.Context, method, address string, 
 		// A body inside a batch result has no final newline.
 		Body:       strings.TrimSuffix(string(content), "\n"),
 		IsReplayed: response.Header.Get("Idempotent-Replayed") == "true",
+		GrantState: response.Header.Get("Escrowd-Grant-State"),
 	}
 }

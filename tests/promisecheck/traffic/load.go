@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
@@ -17,19 +18,24 @@ const ampleLimit = 1_000_000_000
 
 // Workload configures a Load. Loads with the same PoolPrefix share their pools.
 type Workload struct {
-	PoolPrefix      string
+	PoolPrefix string
+	// OrdersPerSecond is the rate of basic orders, and also that of checkouts.
 	OrdersPerSecond int
 	Seed            uint64
 	// Timeout limits the wait for a pool's creation, and for the open orders at the end.
 	Timeout time.Duration
+	// IsBasic omits checkouts, sales and feeds, which earlier releases lack.
+	IsBasic bool
 }
 
 // Load starts orders at a fixed rate, however slow the responses are. To bound the retries in an outage,
 // it skips the orders of a pool that has OrdersPerSecond open ones.
 type Load struct {
-	client       *Client
-	workload     Workload
-	stopArrivals chan struct{}
+	client   *Client
+	workload Workload
+	// arrivals ends when no further order may start.
+	arrivals     context.Context
+	stopArrivals context.CancelFunc
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
 	// openRequests has a channel as the key for each undecided request, which is closed when the request ends.
@@ -38,54 +44,97 @@ type Load struct {
 
 // CreatePool creates a pool, unless it exists with that limit.
 func (client *Client) CreatePool(ctx context.Context, pool string, limit int64, timeout time.Duration) error {
+	return client.RequireSuccess(ctx, client.GetRoute(0), record.Request{Operation: record.CreatePool, Pool: pool, Quantity: limit}, timeout)
+}
+
+// SendWithTimeout is SendUntilDecided with a timeout.
+func (client *Client) SendWithTimeout(ctx context.Context, route Route, request record.Request, timeout time.Duration) (record.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := client.SendUntilDecided(ctx, client.GetRoute(0), record.Request{Operation: record.CreatePool, Pool: pool, Quantity: limit})
+	return client.SendUntilDecided(ctx, route, request)
+}
+
+// RequireSuccess repeats a request until it is decided, and returns an error unless it succeeds within timeout.
+func (client *Client) RequireSuccess(ctx context.Context, route Route, request record.Request, timeout time.Duration) error {
+	response, err := client.SendWithTimeout(ctx, route, request, timeout)
 	if err == nil && !response.IsSuccess() {
-		return fmt.Errorf("create pool=%s: %s", pool, response.Body)
+		return fmt.Errorf("operation=%s on pool=%s: expected a success, got %s", request.Operation, request.Pool, response.Body)
 	}
 	return err
 }
 
 // StartLoad creates the workload's pools, and sends orders until Stop is called.
 func (client *Client) StartLoad(ctx context.Context, workload Workload) (*Load, error) {
-	var pools []loadPool
-	for _, limit := range poolLimits {
-		name := fmt.Sprintf("%s-%d", workload.PoolPrefix, limit)
-		if err := client.CreatePool(ctx, name, limit, workload.Timeout); err != nil {
-			return nil, err
-		}
-		pools = append(pools, loadPool{name, limit == ampleLimit, make(chan struct{}, workload.OrdersPerSecond)})
+	load := &Load{client: client, workload: workload}
+	pools, err := load.createPools(ctx)
+	if err != nil {
+		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	load := &Load{client: client, workload: workload, stopArrivals: make(chan struct{}), cancel: cancel}
-	load.goroutines.Go(func() { load.generateOrders(ctx, pools) })
+	ctx, load.cancel = context.WithCancel(ctx)
+	load.arrivals, load.stopArrivals = context.WithCancel(ctx)
+	load.goroutines.Go(func() {
+		load.generateOrders(ctx, pools[:len(poolLimits)], workload.Seed, func(order *order) { order.runScript(orderScripts) })
+	})
+	if workload.IsBasic {
+		return load, nil
+	}
+	load.goroutines.Go(func() {
+		load.generateOrders(ctx, pools, ^workload.Seed, func(order *order) { order.runCheckout(pools) })
+	})
+	for _, pool := range pools[len(poolLimits):] {
+		load.goroutines.Go(func() { load.runSales(ctx, pool, rand.New(rand.NewPCG(uint64(pool.limit), workload.Seed))) })
+	}
+	for site := range client.siteEndpoints {
+		load.goroutines.Go(func() { client.followFeed(load.arrivals, site, rand.New(rand.NewPCG(0, workload.Seed))) })
+	}
 	return load, nil
 }
 
+// loadPool is a permanent pool, or the current pool of a sequence of sales.
 type loadPool struct {
-	name      string
-	isAmple   bool
-	semaphore chan struct{}
+	name  atomic.Value
+	limit int64
 }
 
-func (load *Load) generateOrders(ctx context.Context, pools []loadPool) {
-	start, interval := time.Now(), time.Second/time.Duration(load.workload.OrdersPerSecond)
-	for index := uint64(0); ; index++ {
-		select {
-		case <-time.After(time.Until(start.Add(time.Duration(index) * interval))):
-		case <-load.stopArrivals:
-			return
+func (pool *loadPool) getName() string { return pool.name.Load().(string) }
+
+func (pool *loadPool) isScarce() bool { return pool.limit != ampleLimit }
+
+// createPools returns the permanent pools, followed by those of the sales.
+func (load *Load) createPools(ctx context.Context) ([]*loadPool, error) {
+	var creations []record.Request
+	for _, limit := range poolLimits {
+		creations = append(creations, record.Request{Operation: record.CreatePool, Pool: fmt.Sprintf("%s-%d", load.workload.PoolPrefix, limit), Quantity: limit})
+	}
+	if !load.workload.IsBasic {
+		for _, limit := range saleLimits {
+			creations = append(creations, load.makeSale(limit))
 		}
-		random := rand.New(rand.NewPCG(load.workload.Seed, index))
-		pool := pools[random.IntN(len(pools))]
-		select {
-		case pool.semaphore <- struct{}{}:
+	}
+	var pools []*loadPool
+	for _, creation := range creations {
+		if err := load.client.RequireSuccess(ctx, load.client.GetRoute(0), creation, load.workload.Timeout); err != nil {
+			return nil, err
+		}
+		pool := &loadPool{limit: creation.Quantity}
+		pool.name.Store(creation.Pool)
+		pools = append(pools, pool)
+	}
+	return pools, nil
+}
+
+func (load *Load) generateOrders(ctx context.Context, pools []*loadPool, seed uint64, runOrder func(*order)) {
+	openCounts := make([]atomic.Int64, len(pools))
+	start, interval := time.Now(), time.Second/time.Duration(load.workload.OrdersPerSecond)
+	for index := uint64(0); Sleep(load.arrivals, time.Until(start.Add(time.Duration(index)*interval))) == nil; index++ {
+		random := rand.New(rand.NewPCG(seed, index))
+		poolIndex := random.IntN(len(pools))
+		if openCount := &openCounts[poolIndex]; openCount.Load() < int64(load.workload.OrdersPerSecond) {
+			openCount.Add(1)
 			load.goroutines.Go(func() {
-				load.runOrder(ctx, pool, random)
-				<-pool.semaphore
+				defer openCount.Add(-1)
+				runOrder(load.makeOrder(ctx, pools[poolIndex], random))
 			})
-		default:
 		}
 	}
 }
@@ -118,7 +167,7 @@ func (load *Load) WaitForOpenRequests(ctx context.Context) error {
 
 // Stop ends the arrivals, and abandons the orders that are still open after the workload's Timeout.
 func (load *Load) Stop() {
-	close(load.stopArrivals)
+	load.stopArrivals()
 	timer := time.AfterFunc(load.workload.Timeout, load.cancel)
 	load.goroutines.Wait()
 	timer.Stop()

@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
@@ -23,8 +24,12 @@ var orderScripts = []func(*order){
 	(*order).adjustLimit,
 }
 
-// longTTL outlasts every run.
-const longTTL = 30 * 24 * time.Hour
+const (
+	// longTTL outlasts every run.
+	longTTL = 30 * 24 * time.Hour
+	// raceTTL is the TTL of a hold whose expiry races a request.
+	raceTTL = 200 * time.Millisecond
+)
 
 // order is the lifecycle of one grant id.
 type order struct {
@@ -32,15 +37,23 @@ type order struct {
 	load   *Load
 	random *rand.Rand
 	route  Route
-	pool   loadPool
-	grant  record.Request
+	pool   *loadPool
+	// poolName is the name that pool had at the start of the order.
+	poolName string
+	// isScarce is set if any pool of the grant can sell out.
+	isScarce bool
+	grant    record.Request
 }
 
-func (load *Load) runOrder(ctx context.Context, pool loadPool, random *rand.Rand) {
-	order := &order{ctx: ctx, load: load, random: random, pool: pool}
+func (load *Load) makeOrder(ctx context.Context, pool *loadPool, random *rand.Rand) *order {
+	order := &order{ctx: ctx, load: load, random: random, pool: pool, poolName: pool.getName(), isScarce: pool.isScarce()}
 	order.route = order.drawRoute()
-	order.grant = record.Request{Operation: record.Grant, GrantID: order.drawID(), Pool: pool.name, Quantity: 1 + random.Int64N(6)}
-	orderScripts[random.IntN(len(orderScripts))](order)
+	order.grant = record.Request{Operation: record.Grant, GrantID: order.drawID(), Pool: order.poolName, Quantity: 1 + random.Int64N(6)}
+	return order
+}
+
+func (order *order) runScript(scripts []func(*order)) {
+	scripts[order.random.IntN(len(scripts))](order)
 }
 
 func (order *order) buyAndRelease() {
@@ -70,11 +83,10 @@ func (order *order) confirmHold() {
 }
 
 func (order *order) raceConfirmWithExpiry() {
-	const ttl = 200 * time.Millisecond
-	if order.sendGrant(ttl) {
-		order.sleepUpTo(3 * ttl / 2)
+	if order.sendGrant(raceTTL) {
+		order.sleepUpTo(3 * raceTTL / 2)
 		order.sendRequest(order.makeRequest(record.Confirm))
-		order.sleepUpTo(3 * ttl)
+		order.sleepUpTo(3 * raceTTL)
 		order.finishGrant()
 	}
 }
@@ -86,9 +98,12 @@ func (order *order) raceConfirmWithRelease() {
 }
 
 func (order *order) abandonHold() {
-	if !order.sendGrant(time.Duration(1+order.random.IntN(1000)) * time.Millisecond) {
-		return
+	if order.sendGrant(time.Duration(1+order.random.IntN(1000)) * time.Millisecond) {
+		order.waitForExpiry()
 	}
+}
+
+func (order *order) waitForExpiry() {
 	for isHeld(order.sendRequest(order.makeRequest(record.GetGrant))) {
 		order.sleepUpTo(time.Second)
 	}
@@ -108,14 +123,19 @@ func (order *order) raceWriteWithGrant() {
 
 func (order *order) reuseID() {
 	conflicting := order.grant
-	conflicting.Quantity++
+	if conflicting.Items.IsEmpty() {
+		conflicting.Quantity++
+	}
+	for index := range conflicting.Items.ListItems() {
+		conflicting.Items[index].Quantity++
+	}
 	order.sendConcurrently(order.grant, order.grant, conflicting)
 	order.finishGrant()
 }
 
 func (order *order) adjustLimit() {
 	for _, delta := range []int64{-1, 1} {
-		adjustment := record.Request{Operation: record.Adjust, ID: order.drawID(), Pool: order.pool.name, Quantity: delta}
+		adjustment := record.Request{Operation: record.Adjust, ID: order.drawID(), Pool: order.poolName, Quantity: delta}
 		if !order.sendRequest(adjustment).IsSuccess() {
 			return
 		}
@@ -125,14 +145,23 @@ func (order *order) adjustLimit() {
 // finishGrant reads the grant, and returns the units of a small pool so that it keeps selling.
 func (order *order) finishGrant() {
 	order.sendRequest(order.makeRequest(record.GetGrant))
-	if !order.pool.isAmple {
+	if order.isScarce {
 		order.sendRequest(order.makeRequest([]record.Operation{record.Release, record.Cancel}[order.random.IntN(2)]))
 	}
 }
 
+// sendGrant repeats the grant once if its pool is closed. It cancels an id whose refusal is not saved.
 func (order *order) sendGrant(ttl time.Duration) (isGranted bool) {
 	order.grant.TTLMillis = ttl.Milliseconds()
-	return order.sendRequest(order.grant).IsSuccess()
+	response := order.sendRequest(order.grant)
+	if response.Status == http.StatusLocked {
+		order.sleepUpTo(salePhaseDuration)
+		response = order.sendRequest(order.grant)
+	}
+	if response.Status == http.StatusLocked || response.Status == http.StatusNotFound {
+		order.sendRequest(order.makeRequest(record.Cancel))
+	}
+	return response.IsSuccess()
 }
 
 // sendRequest waits for a decision, and sometimes repeats the request on another route.
@@ -158,7 +187,11 @@ func (order *order) makeRequest(operation record.Operation) record.Request {
 }
 
 func (order *order) makeRelease(id string, quantity int64) record.Request {
-	return record.Request{Operation: record.Release, GrantID: order.grant.GrantID, ID: id, Quantity: quantity}
+	release := record.Request{Operation: record.Release, GrantID: order.grant.GrantID, ID: id, Quantity: quantity}
+	if quantity > 0 && !order.grant.Items.IsEmpty() {
+		release.Pool = order.poolName
+	}
+	return release
 }
 
 func (order *order) drawRoute() Route { return order.load.client.GetRoute(order.random.Int()) }
@@ -173,7 +206,7 @@ func (order *order) drawID() string {
 	case 2, 3, 4, 5:
 		ctx, cancel := context.WithTimeout(order.ctx, hedgeDelay)
 		defer cancel()
-		if id, err := client.FetchID(ctx, order.route.Endpoint, order.random.IntN(2) == 0, order.pool.name); err == nil {
+		if id, err := client.FetchID(ctx, order.route.Endpoint, order.random.IntN(2) == 0, order.poolName); err == nil {
 			return id
 		}
 	}

@@ -2,8 +2,14 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"fmt"
+<<<<<<< HEAD
 	"slices"
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+	"net/http"
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +19,7 @@ import (
 
 const (
 	readBackConcurrency = 96
+	listPageSize        = 3
 	pollInterval        = 100 * time.Millisecond
 	maxStatusAge        = time.Second
 )
@@ -27,11 +34,18 @@ type readBack struct {
 type readBackStep func(ctx context.Context, route Route, request record.Request) error
 
 // ReadBack records the final state of a cluster that has no fault and no other load. It reads every id of calls,
+<<<<<<< HEAD
 // repeats every write, audits and exports every pool, and buys all remaining units. Each step has the timeout.
 // A pool for which calls has a deletion must be deleted.
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+// repeats every write, audits and exports every pool, and buys all remaining units. Each step has the timeout.
+=======
+// repeats every write, audits, exports and lists every pool, reads every feed to its end, and buys all remaining units.
+// Each step has the timeout.
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (client *Client) ReadBack(ctx context.Context, calls []record.Call, timeout time.Duration) error {
 	defer client.recorder.AddEvent(record.Available, record.GetTime(), "read-back")
-	var grantReads, writes, audits []record.Request
+	var grantReads, writes, audits, lists []record.Request
 	isListed := map[record.Request]bool{}
 	appendOnce := func(requests *[]record.Request, request record.Request) {
 		if !isListed[request] {
@@ -51,6 +65,7 @@ func (client *Client) ReadBack(ctx context.Context, calls []record.Call, timeout
 		}
 		if call.Operation == record.CreatePool {
 			appendOnce(&audits, record.Request{Operation: record.Audit, Pool: call.Pool})
+			appendOnce(&lists, record.Request{Operation: record.ListPools, Pool: call.Pool[:1], Quantity: listPageSize})
 		}
 	}
 
@@ -65,8 +80,13 @@ func (client *Client) ReadBack(ctx context.Context, calls []record.Call, timeout
 	if err := Sleep(ctx, maxStatusAge); err != nil {
 		return err
 	}
+	consumers, err := client.listConsumers(ctx, calls)
+	if err != nil {
+		return err
+	}
 	idleStart := record.GetTime()
-	err := reader.runPhase(ctx, audits, reader.readPool)
+	err = errors.Join(reader.runPhase(ctx, audits, reader.readPool), reader.runPhase(ctx, lists, reader.listPools),
+		reader.runPhase(ctx, consumers, reader.drainFeed))
 	client.recorder.AddEvent(record.Idle, idleStart, "")
 	if err != nil {
 		return err
@@ -95,7 +115,7 @@ func (reader readBack) sendRequest(ctx context.Context, route Route, request rec
 // repeatWrite also waits for the expiry of a hold, unless that has longTTL.
 func (reader readBack) repeatWrite(ctx context.Context, route Route, write record.Request) error {
 	err := reader.sendRequest(ctx, route, write)
-	if err != nil || write.TTLMillis == 0 || write.TTLMillis == longTTL.Milliseconds() {
+	if err != nil || write.Operation != record.Grant || write.TTLMillis == 0 || write.TTLMillis == longTTL.Milliseconds() {
 		return err
 	}
 	read := record.Request{Operation: record.GetGrant, GrantID: write.GrantID}
@@ -112,7 +132,26 @@ func (reader readBack) readPool(ctx context.Context, route Route, audit record.R
 	if _, err := reader.pollUntil(ctx, route, status, func(body record.Body) bool { return body.Complete }); err != nil {
 		return err
 	}
-	return reader.sendRequest(ctx, route, record.Request{Operation: record.Export, Pool: audit.Pool})
+	for _, state := range []string{"", "held", "confirmed", "released", "expired"} {
+		if err := reader.sendRequest(ctx, route, record.Request{Operation: record.Export, Pool: audit.Pool, StateFilter: state}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (reader readBack) listPools(ctx context.Context, route Route, list record.Request) error {
+	for {
+		response, err := reader.client.SendUntilDecided(ctx, route, list)
+		if err != nil || !response.IsSuccess() {
+			return err
+		}
+		if page := getPage(response); !page.Complete {
+			_ = Sleep(ctx, pollInterval) // The next request returns the error.
+		} else if list.Cursor = page.NextCursor; list.Cursor == "" {
+			return nil
+		}
+	}
 }
 
 // exhaustPool requests all unallocated units and then one more, which turns a leaked unit into a false sold_out,
@@ -133,7 +172,7 @@ func isBalanced(audit record.Body) bool { return audit.Balanced }
 func (reader readBack) pollUntil(ctx context.Context, route Route, read record.Request, isFinal func(record.Body) bool) (record.Body, error) {
 	for {
 		response, err := reader.client.SendUntilDecided(ctx, route, read)
-		if body := getBody(response); err != nil || isFinal(body) {
+		if body := getBody(response); err != nil || response.Status == http.StatusNotFound || isFinal(body) {
 			return body, err
 		}
 		if err := Sleep(ctx, pollInterval); err != nil {

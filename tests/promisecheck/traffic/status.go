@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 )
 
 // NodeStatus is the response to GET /v1/cluster.
@@ -31,6 +33,34 @@ func (driver *HTTPDriver) GetNodeStatus(ctx context.Context, nodeURL string) (No
 		err = json.Unmarshal([]byte(body), &status)
 	}
 	return status, err
+}
+
+// listSites returns the sites of the cluster, according to the first endpoint that responds.
+func (client *Client) listSites(ctx context.Context) (sites []string, err error) {
+	var status NodeStatus
+	for _, endpoint := range client.endpoints {
+		if status, err = client.httpDriver.GetNodeStatus(ctx, endpoint.URL); err == nil {
+			break
+		}
+	}
+	for _, node := range status.Nodes {
+		sites = append(sites, node.Site)
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites), err
+}
+
+// GetMetric returns the value of a metric without labels.
+func (driver *HTTPDriver) GetMetric(ctx context.Context, nodeURL, name string) (value float64, err error) {
+	body, err := driver.getBody(ctx, nodeURL+"/metrics")
+	if err != nil {
+		return 0, err
+	}
+	_, sample, _ := strings.Cut(body, "\n"+name+" ")
+	if _, err := fmt.Sscan(sample, &value); err != nil {
+		return 0, fmt.Errorf("read metric=%s: %w", name, err)
+	}
+	return value, nil
 }
 
 // CheckReadiness returns an error unless GET /readyz succeeds.

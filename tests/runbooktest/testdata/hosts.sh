@@ -2,22 +2,46 @@
 # Test doubles for the commands that manage hosts. $HOST_ROOTS/ADDRESS is the root directory of each host that is up.
 # shellcheck disable=SC2030,SC2031 # systemctl runs only in the subshell of ssh, which sets HOST.
 
+# shellcheck source=tests/runbooktest/testdata/docker.sh
+source "${BASH_SOURCE[0]%/*}/docker.sh"
+
 # ssh HOST COMMAND...
 ssh() (
   HOST=$1 command=${*:2}
   cd "$HOST_ROOTS/$HOST" || exit 255
   for directory in /etc/ /usr/local/ /var/lib/; do
-    command=${command//$directory/$PWD$directory}
+    [[ $2 == docker ]] || command=${command//$directory/$PWD$directory}
   done
   eval "$command"
 )
 
 # rsync OPTIONS [--chown USER] FILE... HOST:DIRECTORY
 rsync() {
+<<<<<<< HEAD
   local options=$1 destination=${*: -1}
   [[ -d $HOST_ROOTS/${destination%%:*} ]] || return 255
   [[ $2 != --chown ]] || shift 2
   command rsync "$options" "${@:2:$#-2}" "$HOST_ROOTS/${destination/:/}"
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+  local destination=${*: -1} file target
+  [[ $1 == -R* && -d $HOST_ROOTS/${destination%%:*} ]] || return 255
+  [[ $2 != --chown ]] || shift 2
+  for file in "${@:2:$#-2}"; do
+    target=$HOST_ROOTS/${destination/:/}$file
+    mkdir -p "${target%/*}" && cp -p "$file" "$target.new" && mv "$target.new" "$target" || exit
+  done
+=======
+  local destination=${*: -1} file target owner=$UID
+  [[ $1 == -R* && -d $HOST_ROOTS/${destination%%:*} ]] || return 255
+  if [[ $2 == --chown ]]; then
+    owner=$(cat "$HOST_ROOTS/${destination%%:*}/user-$3") || return
+    shift 2
+  fi
+  for file in "${@:2:$#-2}"; do
+    target=$HOST_ROOTS/${destination/:/}$file
+    mkdir -p "${target%/*}" && cp -p "$file" "$target.new" && chown "$owner" "$target.new" && mv "$target.new" "$target" || exit
+  done
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 # systemctl VERB [--now] UNIT
@@ -26,4 +50,5 @@ systemctl() { curl -sS --fail-with-body -X POST "$SUPERVISOR_URL/$HOST/$1/${*: -
 # install [-m MODE] FILE DIRECTORY
 install() { ln -s "$(realpath -e "${@: -2:1}")" "${*: -1}${*: -2:1}"; }
 
-useradd() { :; }
+# useradd --system [--uid UID] NAME
+useradd() { if [[ $2 == --uid ]]; then echo "$3"; else echo "$UID"; fi >"user-${*: -1}"; }

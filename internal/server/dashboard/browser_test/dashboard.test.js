@@ -89,7 +89,7 @@ describe("a dev cluster", () => {
       assert.equal(await sendJSON("POST", `${cluster.urls[8]}/v1/grants`, { id: `@sfo:${randomUUID()}`, pool: "show", quantity: 1 }), 201);
       return /granted[1-9].*p99≤ \d/s.test(await page.locator("main").textContent() ?? "");
     });
-    await waitForText(page, "#shards-scope", "No problems in 9 shards");
+    await waitForText(page, "#findings .good", "9 of 9 shards selling");
     const origins = await page.evaluate(() => performance.getEntriesByType("resource").map(({ name }) => new URL(name).origin));
     assert.deepEqual(new Set(origins), new Set([cluster.urls[0]]));
   });
@@ -97,9 +97,15 @@ describe("a dev cluster", () => {
   it("shows a pool's name as text, and its rights by site", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await page.getByLabel("Filter pools by name").fill("<IMG");
+<<<<<<< HEAD
     await waitForText(page, "#pools-scope", /^1 of 1 pool,/);
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+    await waitForText(page, "#pools-scope", "Busiest 1 of 1 pool,");
+=======
+    await waitForText(page, "#pools-scope", /^1 pool,/);
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
     await waitUntil("each site holds a third", async () =>
-      (await page.locator("#pools tr:last-child > *").allTextContents()).join("|") === `${markupName}||900|0|0|300|300|300`);
+      (await page.locator("#pools tr:last-child > *").allTextContents()).join("|") === `${markupName}|on sale|0|900|0|0|900||300|300|300`);
     assert.equal(await page.locator("#pools img").count(), 0);
   });
 
@@ -108,6 +114,48 @@ describe("a dev cluster", () => {
     await page.setViewportSize({ width: 360, height: 700 });
     await waitForText(page, "#pools", "show");
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+    assert.ok(await page.locator("#pools").evaluate((table) => table.scrollWidth < 360));
+  });
+
+  it("keeps the most requested pool first when it is sold out, and pages the rest", async (test) => {
+    const names = Array.from({ length: 11 }, (_, index) => `${"tour-".repeat(20)}2${index || ""}`);
+    await Promise.all(names.map((name) => sendJSON("PUT", `${cluster.urls[0]}/v1/pools/${name}`, { limit: 1 })));
+    const page = await openPage(test, cluster.urls[1]);
+    const firstRow = page.locator("#pools tr:nth-child(2) > *");
+    await waitUntil("the requested pool is first", async () => {
+      const requests = Array.from({ length: 50 }, () => ({ op: "grant", id: `@fra:${randomUUID()}`, pool: names[9], quantity: 1 }));
+      await sendJSON("POST", `${cluster.urls[0]}/v1/batch`, { requests });
+      return /-29\|sold out\|[1-9][\d,]+\|0\|1\|/.test((await firstRow.allTextContents()).join("|"));
+    });
+    assert.ok(await firstRow.first().evaluate((cell) => cell.scrollWidth <= cell.clientWidth));
+    await page.getByLabel("Filter pools by name").fill(names[0]);
+    await waitForText(page, "#pools tr:nth-child(2) th", /-2$/);
+    await clickButton(page, "Next page");
+    await waitForText(page, "#page", "2 of 2");
+    assert.equal(await page.locator("#pools th[scope]").count(), 3);
+  });
+
+  it("names the stopped shards and the nodes to start", async (test) => {
+    const page = await openPage(test, cluster.urls[2]);
+    await runFile(executable, ["fault", "--dir", cluster.directory, "kill", "sfo-0", "sfo-1"]);
+    await waitForText(page, "#findings .bad h2", "3 of 9 shards stopped selling");
+    await waitForText(page, "#findings li:first-child", /sfo\/0, sfo\/1, sfo\/2 .*sfo-0,sfo-1.*Start them/);
+    await waitForText(page, "#pools td:last-child", /^(~[1-9]|unknown)/);
+    assert.equal(await page.locator("#pools td").filter({ hasText: /^~0$/ }).count(), 0);
+    await runFile(executable, ["fault", "--dir", cluster.directory, "start", "sfo-0", "sfo-1"]);
+    await waitForText(page, "#nodes-scope", "9 of 9 ready");
+  });
+
+  it("does not guess the outcome of a fault while its node is paused", async (test) => {
+    const page = await openPage(test, cluster.urls[4]);
+    await waitForText(page, "#nodes-scope", "9 of 9 ready");
+    await runFile(executable, ["fault", "--dir", cluster.directory, "pause", "iad-1"]);
+    await clickButton(page, "cut fra and sfo");
+    await waitForText(page, "#fault-error", "Outcome unknown");
+    await page.locator("[data-fault]:enabled").first().waitFor({ state: "detached" });
+    await runFile(executable, ["fault", "--dir", cluster.directory, "resume", "iad-1"]);
+    await page.locator("#fault-error").waitFor({ state: "hidden" });
+    await runFile(executable, ["fault", "--dir", cluster.directory, "heal"]);
   });
 
   it("cuts a site off, marks its figures, and heals", async (test) => {
@@ -116,7 +164,7 @@ describe("a dev cluster", () => {
     await waitForText(page, '[data-link="fra sfo"]', "relayed");
     await clickButton(page, "cut iad and sfo");
     await waitForText(page, '[data-link="sfo iad"]', "blocked");
-    await waitForText(page, "#pools td:last-child", /^~/);
+    await waitForText(page, "#pools td:last-child", /^(~[1-9]|unknown)/);
     await waitForText(page, "#pools-scope", "fra-0 cannot read every shard");
     await clickButton(page, "heal fra and sfo");
     await waitForText(page, '[data-link="fra sfo"]', /\d ms/);
@@ -130,7 +178,7 @@ describe("a dev cluster", () => {
     await clickButton(page, "pause fra-0");
     await waitForText(page, "#summary", "served by fra-1");
     await waitForText(page, '[data-node="fra-0"]', "silent");
-    await waitForText(page, "#problems", "serving with 2 of 3 voters");
+    await waitForText(page, "#findings .warning", "fra-0 unreachable");
     await waitForText(page, "#sales-scope", "Sum of 8 of 9 nodes");
     await clickButton(page, "resume fra-0");
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
@@ -265,6 +313,9 @@ describe("a secured cluster", () => {
 
   it("asks for a token, and has no fault buttons", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
+    await page.getByPlaceholder("Token").fill("x".repeat(9000));
+    await clickButton(page, "Sign in");
+    await waitForText(page, "#token-error", "9000 characters");
     await page.getByPlaceholder("Token").fill("wrong");
     await clickButton(page, "Sign in");
     await waitForText(page, "#token-error", "The token is not valid.");

@@ -17,6 +17,7 @@ let samples = [];
 const salesSeries = [
   { label: "granted", tone: "good", getValue: ({ rates }) => rates.granted },
   { label: "sold out", tone: "warning", getValue: ({ rates }) => rates.sold_out },
+  { label: "closed", tone: "accent", getValue: ({ rates }) => rates.closed },
   { label: "unavailable", tone: "bad", getValue: ({ rates }) => rates.unavailable },
 ];
 

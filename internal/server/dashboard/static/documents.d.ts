@@ -1,16 +1,22 @@
-// The JSON documents of overview.go and pools.go.
+// The JSON documents of overview.go, pools.go and GET /v1/cluster/status.
 
 export interface Overview {
   node: string;
   dev_cluster: boolean;
   sites: Site[];
   measured_node_count: number;
-  rates: { granted: number; sold_out: number; unavailable: number };
+  rates: { granted: number; sold_out: number; unavailable: number; closed: number };
   p50: Wait | null;
   p99: Wait | null;
+<<<<<<< HEAD
   problems: { shard: string; node: string; text: string; leaderless: boolean }[];
   problem_count: number;
   leaderless_shard_count: number;
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+  problems: { shard: string; node: string; text: string }[];
+  problem_count: number;
+=======
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 export interface Wait {
@@ -46,7 +52,8 @@ export interface LinkSummary {
 export interface Pools {
   pools: Pool[];
   match_count: number;
-  total_count: number;
+  page: number;
+  page_count: number;
   scan_age_s: number;
   scan_complete: boolean;
 }
@@ -56,8 +63,32 @@ export interface Pool {
   limit: number;
   allocated: number;
   held: number;
+  available: number;
+  request_rate: number;
+  closed: boolean;
+  opens_at_ms: number;
   complete: boolean;
   sites: { free: number; complete: boolean }[];
+}
+
+export interface ClusterStatus {
+  node: string;
+  shards: ShardStatus[];
+  findings: Finding[];
+}
+
+export interface ShardStatus {
+  name: string;
+  state: "serving" | "degraded" | "stopped" | "unreachable";
+  positions: { node: string; problem?: string }[];
+}
+
+export interface Finding {
+  shards?: string[];
+  nodes?: string[];
+  problem: string;
+  action: string;
+  runbook: string;
 }
 
 export interface Fault {

@@ -42,7 +42,7 @@ export function renderChildren(id, ...children) {
 
 /**
  * Changes the existing nodes instead of replacing them, so that a refresh keeps the focus, the text
- * selection and a click in progress.
+ * selection, an expanded details element and a click in progress.
  * @param {Element} target
  * @param {Element} source
  */
@@ -55,7 +55,7 @@ function patchChildren(target, source) {
       target.append(next);
     } else if (current instanceof Element && next instanceof Element && current.tagName === next.tagName) {
       for (const name of current.getAttributeNames()) {
-        if (!next.hasAttribute(name)) current.removeAttribute(name);
+        if (!next.hasAttribute(name) && name !== "open") current.removeAttribute(name);
       }
       for (const { name, value } of next.attributes) {
         if (current.getAttribute(name) !== value) current.setAttribute(name, value);

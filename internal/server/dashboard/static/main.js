@@ -3,12 +3,24 @@
 import { RefusalError, UnauthorizedError, hasToken, sendFault, sendRequest, setToken } from "./api.js";
 import { renderCharts } from "./charts.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
+<<<<<<< HEAD
 import { isReporting, renderHealth } from "./health.js";
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+import { renderHealth } from "./health.js";
+=======
+import { renderFindings, renderUnknownFindings } from "./findings.js";
+import { renderHealth } from "./health.js";
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 import { renderPools } from "./pools.js";
 
 /** @import {ClusterNode, Fault, Overview} from "./documents.js" */
 
 const pollIntervalMillis = 1000;
+// A status asks every node of the cluster.
+const statusIntervalMillis = 2000;
+// A longer token could exceed the header limit of a node or a load balancer.
+const maxTokenLength = 1024;
+const faultErrorDurationMillis = 5000;
 const maxAlternativeCount = 5;
 // The overview can show a paused node as ready for this long.
 const reportLifetimeMillis = 5000;
@@ -17,6 +29,8 @@ const filterInput = /** @type {HTMLInputElement} */ (getElement("filter"));
 
 /** @type {Overview | undefined} */
 let latestOverview;
+let pageIndex = 0;
+let faultErrorTime = 0;
 /**
  * The nodes that this page has paused within reportLifetimeMillis.
  * @type {Set<string>}
@@ -26,18 +40,21 @@ let isFaultUndecided = false;
 
 async function refreshOverview() {
   const overview = /** @type {Overview} */ (await (await sendRequest("/dashboard/overview")).json());
+  const isFirst = !latestOverview;
   latestOverview = overview;
+  if (isFirst) selectPage(0);
   renderCharts(overview);
   renderHealth(overview);
   if (isFaultUndecided && getElement("content").classList.contains("stale")) clearFaultError(); // The page shows the outcome now.
   renderChildren("connection-error");
-  getElement("content").classList.remove("stale");
+  if (performance.now() - faultErrorTime > faultErrorDurationMillis) renderChildren("fault-error");
+  setStale(false);
   getElement("content").hidden = !getElement("sign-in").hidden;
-  getElement("sign-out").hidden = !hasToken();
 }
 
 async function refreshPools() {
   if (!latestOverview) return;
+<<<<<<< HEAD
   const response = await sendRequest(`/dashboard/pools?${new URLSearchParams({ filter: filterInput.value })}`);
   renderPools(await response.json(), latestOverview);
   renderChildren("pools-error");
@@ -48,16 +65,66 @@ async function refreshPools() {
 function showPoolsError(error) {
   getElement("pools").classList.add("stale");
   renderChildren("pools-error", `Cannot read the pools (${error.message}). Their figures are frozen.`);
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+  const response = await sendRequest(`/dashboard/pools?${new URLSearchParams({ filter: filterInput.value })}`);
+  renderPools(await response.json(), latestOverview);
+=======
+  const query = formatPoolQuery();
+  const listing = await (await sendRequest(`/dashboard/pools?${query}`)).json();
+  if (query !== formatPoolQuery()) return;
+  pageIndex = listing.page;
+  renderPools(listing, latestOverview);
+  getElement("pools").classList.remove("stale");
+}
+
+/** @returns {string} */
+function formatPoolQuery() {
+  return String(new URLSearchParams({ filter: filterInput.value, page: String(pageIndex) }));
+}
+
+/** @param {number} index */
+function selectPage(index) {
+  pageIndex = index;
+  refreshPools().catch(showPoolsError);
+}
+
+/** @param {Error} error */
+function showPoolsError(error) {
+  getElement("pools").classList.add("stale");
+  renderChildren("pools-scope", `The figures are frozen (${error.message})`);
+}
+
+async function refreshFindings() {
+  renderFindings(await (await sendRequest("/v1/cluster/status")).json());
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 /**
  * Keeps at most one request in flight, and sends none from a background tab.
  * @param {() => Promise<void>} refresh
  * @param {(error: Error) => void} showError
+<<<<<<< HEAD
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+=======
+ * @param {number} intervalMillis
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
  */
+<<<<<<< HEAD
 async function pollForever(refresh, showError) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+async function pollForever(refresh) {
+=======
+async function pollForever(refresh, showError, intervalMillis) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
   for (;;) {
+<<<<<<< HEAD
     const interval = new Promise((resolve) => setTimeout(resolve, pollIntervalMillis));
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+    const interval = new Promise((resolve) => setTimeout(resolve, pollIntervalMillis));
+    if (!document.hidden && getElement("sign-in").hidden) await refresh().catch(showPollError);
+=======
+    const interval = new Promise((resolve) => setTimeout(resolve, intervalMillis));
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
     if (!document.hidden && getElement("sign-in").hidden) {
       await refresh().catch((error) => error instanceof UnauthorizedError ? requestToken(hasToken() ? error.message : "") : showError(error));
     }
@@ -65,10 +132,30 @@ async function pollForever(refresh, showError) {
   }
 }
 
+/**
+ * A fault that is sent to a paused node would be applied whenever it resumes.
+ * @param {boolean} isStale
+ */
+function setStale(isStale) {
+  getElement("content").classList.toggle("stale", isStale);
+  for (const button of document.querySelectorAll("[data-fault], #heal-all")) button.toggleAttribute("disabled", isStale);
+  getElement("sign-out").hidden = !hasToken();
+}
+
 /** @param {Error} error */
+<<<<<<< HEAD
 function showOverviewError(error) {
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+function showPollError(error) {
+  if (error instanceof UnauthorizedError) {
+    requestToken(hasToken() ? error.message : "");
+    return;
+  }
+=======
+function showPollError(error) {
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
   const links = listAlternativeNodes().slice(0, maxAlternativeCount).map((node) => createElement("a", { href: node.url }, node.name));
-  getElement("content").classList.add("stale");
+  setStale(true);
   renderChildren("connection-error", `Cannot read from ${latestOverview?.node ?? "this node"} (${error.message}). `,
     links.length > 0 ? "The figures are frozen. Try " : "", ...links);
 }
@@ -107,11 +194,24 @@ async function applyFault(fault) {
     setTimeout(() => pausedNodes.delete(nodeName), reportLifetimeMillis);
   }
   if (fault.action === "resume") pausedNodes.delete(nodeName);
+<<<<<<< HEAD
   await sendFault(fault).catch((error) => {
     isFaultUndecided = !(error instanceof RefusalError);
     renderChildren("fault-error", isFaultUndecided ?
       `Outcome unknown: the ${fault.action} may still take effect (${error.message})` : `Cannot ${fault.action}: ${error.message}`);
   });
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+  await sendFault(fault).catch((error) => renderChildren("fault-error", `Cannot ${fault.action}: ${error.message}`));
+=======
+  await sendFault(fault).catch((error) => showFaultError(error instanceof RefusalError ? `Cannot ${fault.action}: ${error.message}` :
+    `Outcome unknown: the ${fault.action} may still happen when ${latestOverview?.node} responds again.`));
+}
+
+/** @param {string} text It stays until a later overview shows the true state. */
+function showFaultError(text) {
+  faultErrorTime = performance.now();
+  renderChildren("fault-error", text);
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 /**
@@ -121,7 +221,7 @@ async function applyFault(fault) {
 function pauseServingNode(fault) {
   const [successor] = listAlternativeNodes();
   if (!successor) {
-    renderChildren("fault-error", "Cannot pause the last node that answers: no page would be left to resume it.");
+    showFaultError("Cannot pause the last node that answers: no page would be left to resume it.");
     return;
   }
   sendFault(fault).catch(() => {}); // The node stops before it can answer.
@@ -130,8 +230,13 @@ function pauseServingNode(fault) {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  setToken(tokenInput.value.trim());
+  const token = tokenInput.value.trim();
   tokenInput.value = "";
+  if (token.length > maxTokenLength) {
+    renderChildren("token-error", `The token has ${token.length} characters: expected at most ${maxTokenLength}.`);
+    return;
+  }
+  setToken(token);
   getElement("sign-in").hidden = true;
 });
 getElement("sign-out").addEventListener("click", () => requestToken(""));
@@ -139,6 +244,18 @@ getElement("heal-all").addEventListener("click", () => applyFault({ action: "hea
 getElement("content").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLElement && target.dataset.fault) applyFault(JSON.parse(target.dataset.fault));
 });
+filterInput.addEventListener("input", () => selectPage(0));
+getElement("previous-page").addEventListener("click", () => selectPage(Math.max(pageIndex - 1, 0)));
+getElement("next-page").addEventListener("click", () => selectPage(pageIndex + 1));
 
+<<<<<<< HEAD
 pollForever(refreshOverview, showOverviewError);
 pollForever(refreshPools, showPoolsError);
+||||||| parent of 57ca07e (Keep the unreleased feature work in history)
+pollForever(refreshOverview);
+pollForever(refreshPools);
+=======
+pollForever(refreshOverview, showPollError, pollIntervalMillis);
+pollForever(refreshPools, showPoolsError, pollIntervalMillis);
+pollForever(refreshFindings, renderUnknownFindings, statusIntervalMillis);
+>>>>>>> 57ca07e (Keep the unreleased feature work in history)

@@ -68,6 +68,9 @@ func Open(path string) (*Table, error) {
 }
 
 func (table *Table) getLink(fromSite, toSite int) *link {
+	if max(fromSite, toSite) >= table.siteCount { // The configuration has gained a site that the table lacks.
+		return &link{}
+	}
 	return &table.links[fromSite*table.siteCount+toSite]
 }
 

@@ -1,0 +1,7 @@
+package api
+
+// UpgradeResult is the response to the finalization of an upgrade.
+type UpgradeResult struct {
+	// ClusterVersion is the version that every node has saved.
+	ClusterVersion int `json:"cluster_version"`
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/escrowd/escrowd/api"
+	"github.com/escrowd/escrowd/client"
+)
+
+const followWaitTime = 10 * time.Second
+
+type eventPrinter struct {
+	flags       *remoteFlags
+	query       client.EventQuery
+	cursorFile  string
+	isFollowing bool
+}
+
+func newEventsCommand() *cobra.Command {
+	command, flags := newRemoteGroup("events", "Print a site's events as JSON Lines")
+	printer := &eventPrinter{flags: flags, query: client.EventQuery{Limit: api.MaxEventLimit}}
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runAction(command, nil, printer.printEvents)
+	}
+	command.Flags().StringVar(&printer.query.Site, "site", "", "the site whose events to print (default: that of --url)")
+	command.Flags().StringVar(&printer.query.Cursor, "cursor", "", "start after this next_cursor, and not at the beginning")
+	command.Flags().StringVar(&printer.cursorFile, "cursor-file", "", "start after the cursor in this file, if it exists, and update it after each printed page")
+	command.Flags().BoolVar(&printer.isFollowing, "follow", false, "keep printing new events until interrupted")
+	command.MarkFlagsMutuallyExclusive("cursor", "cursor-file")
+	return command
+}
+
+// printEvents applies --timeout to each page. With --follow it retries until it is interrupted.
+func (printer *eventPrinter) printEvents(_ context.Context, remote *remote, _ []string) error {
+	if err := printer.loadCursor(); err != nil {
+		return err
+	}
+	if printer.isFollowing {
+		printer.query.WaitTime = followWaitTime
+	}
+	for progressAt := time.Now(); ; {
+		ctx, cancel := context.WithTimeout(remote.command.Context(), printer.query.WaitTime+printer.flags.timeout)
+		page, err := remote.ReadEvents(ctx, printer.query)
+		cancel()
+		if err == nil {
+			err = printer.printPage(remote.command, &page)
+		}
+		if len(page.Events) > 0 || page.Complete || page.NextCursor != printer.query.Cursor {
+			progressAt = time.Now()
+		} else if err == nil && time.Since(progressAt) >= printer.flags.timeout {
+			err, progressAt = errIncomplete, time.Now()
+		}
+		switch printer.query.Cursor = page.NextCursor; {
+		case printer.isFollowing && remote.command.Context().Err() != nil:
+			return nil //nolint:nilerr // An interrupt is how --follow ends.
+		case printer.isFollowing && GetExitCode(err) == exitUnavailable:
+			remote.command.PrintErrf("retrying: %v\n", err)
+		case err != nil || !printer.isFollowing && page.Complete && len(page.Events) < printer.query.Limit:
+			return err
+		case !printer.isFollowing && !page.Complete:
+			printer.query.WaitTime = time.Second // Paces the retries.
+		}
+	}
+}
+
+func (printer *eventPrinter) loadCursor() error {
+	if printer.cursorFile == "" {
+		return nil
+	}
+	content, err := os.ReadFile(printer.cursorFile)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("--cursor-file: %w", err)
+	}
+	printer.query.Cursor = strings.TrimSpace(string(content))
+	return nil
+}
+
+func (printer *eventPrinter) printPage(command *cobra.Command, page *client.EventPage) error {
+	output := bufio.NewWriter(command.OutOrStdout())
+	for index := range page.Events {
+		if err := printJSONLine(output, &page.Events[index]); err != nil {
+			return err
+		}
+	}
+	if err := output.Flush(); err != nil || printer.cursorFile == "" || page.NextCursor == printer.query.Cursor {
+		return err
+	}
+	if err := renameio.WriteFile(printer.cursorFile, []byte(page.NextCursor+"\n"), 0o600); err != nil {
+		return fmt.Errorf("--cursor-file: %w", err)
+	}
+	return nil
+}

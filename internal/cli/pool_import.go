@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cli/poolcsv"
+)
+
+// importConcurrency is within the client's connections to one node. Each creation waits for the other sites.
+const importConcurrency = 90
+
+type poolImport struct {
+	flags                      *remoteFlags
+	timeZone                   string
+	options                    poolcsv.Options
+	isDryRun, allowsSimilarity bool
+}
+
+func addPoolImportCommand(group *cobra.Command, flags *remoteFlags) {
+	importer := &poolImport{flags: flags}
+	command := &cobra.Command{
+		Use: "import FILE.csv", Short: "Create the pools of a CSV file with the columns name, limit and optionally opens_at",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			table, err := importer.readFile(arguments[0])
+			if err != nil {
+				return fmt.Errorf("no pool was created from file=%s:\n%w", arguments[0], err)
+			}
+			for _, warning := range table.Warnings {
+				command.PrintErrln("warning:", warning)
+			}
+			return flags.runAction(command, arguments, func(ctx context.Context, remote *remote, _ []string) error {
+				return importer.importRows(ctx, remote, table.Rows)
+			})
+		},
+	}
+	command.Flags().BoolVar(&importer.isDryRun, "dry-run", false, "check the file, and print the pools that would be created")
+	command.Flags().StringVar(&importer.timeZone, "time-zone", "", "zone of the times that have no offset, such as Europe/Berlin")
+	command.Flags().StringVar(&importer.options.DateOrder, "date-order", "", "dmy or mdy, for dates such as 01/03/2027")
+	command.Flags().BoolVar(&importer.allowsSimilarity, "allow-similar-names", false, "accept names that differ only by spaces or Unicode form")
+	group.AddCommand(command)
+}
+
+func (importer *poolImport) readFile(path string) (table poolcsv.Table, err error) {
+	if order := importer.options.DateOrder; order != "" && order != "dmy" && order != "mdy" {
+		return table, fmt.Errorf("--date-order=%q must be dmy or mdy", order)
+	}
+	if importer.timeZone != "" {
+		if importer.options.Location, err = time.LoadLocation(importer.timeZone); err != nil {
+			return table, fmt.Errorf("--time-zone: %w", err)
+		}
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return table, err
+	}
+	defer file.Close()
+	return poolcsv.ReadTable(file, importer.options)
+}
+
+func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows []poolcsv.Row) error {
+	newRows, err := importer.selectNewRows(ctx, remote, rows)
+	if err != nil {
+		return fmt.Errorf("no pool was created:\n%w", err)
+	}
+	if importer.isDryRun {
+		return printImportPlan(remote, newRows, len(rows)-len(newRows))
+	}
+	createdCount, err := importer.createPools(remote, newRows)
+	if err != nil {
+		return fmt.Errorf("created %d of %d new pools; the command is safe to repeat:\n%w", createdCount, len(newRows), err)
+	}
+	document := struct {
+		Created  int `json:"created"`
+		Existing int `json:"existing"`
+	}{createdCount, len(rows) - createdCount}
+	return remote.printResult(document, (&table{header: "CREATED\tEXISTING"}).addRow(document.Created, document.Existing))
+}
+
+// selectNewRows checks the rows against the cluster's pools, and changes nothing.
+func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, rows []poolcsv.Row) (newRows []poolcsv.Row, err error) {
+	list, err := remote.ListPools(ctx)
+	if err != nil {
+		return nil, err
+	} else if !list.Complete {
+		return nil, fmt.Errorf("list the existing pools: %w", errIncomplete)
+	}
+	var existingNames []string
+	for _, pool := range list.Pools {
+		existingNames = append(existingNames, pool.Name)
+	}
+	var differingRows []poolcsv.Row
+	for _, row := range rows {
+		if index, found := slices.BinarySearch(existingNames, row.Name); !found {
+			newRows = append(newRows, row)
+		} else if pool := list.Pools[index]; pool.Limit != row.Limit || !pool.OpensAt.Equal(row.OpensAt) {
+			differingRows = append(differingRows, row)
+		}
+	}
+	// These pools may have been adjusted or opened since. Repeating their creation compares the original values.
+	if _, err = importer.createPools(remote, differingRows); !importer.allowsSimilarity {
+		err = errors.Join(err, poolcsv.CheckSimilarNames(newRows, existingNames))
+	}
+	return newRows, err
+}
+
+// createPools applies --timeout to each row. It continues after a conflict, and stops after any other error.
+func (importer *poolImport) createPools(remote *remote, rows []poolcsv.Row) (int, error) {
+	var createdCount, finishedCount atomic.Int64
+	conflicts, progress := make([]error, len(rows)), rate.Sometimes{Interval: time.Second}
+	progress.Do(func() {}) // Starts the first interval.
+	group, groupCtx := errgroup.WithContext(remote.command.Context())
+	group.SetLimit(importConcurrency)
+	for index, row := range rows {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(groupCtx, importer.flags.timeout)
+			defer cancel()
+			isCreated, err := remote.CreatePool(ctx, client.PoolRequest{Name: row.Name, Limit: row.Limit, OpensAt: row.OpensAt})
+			switch {
+			case errors.Is(err, client.ErrPoolExists), errors.Is(err, client.ErrPoolDeleted):
+				conflicts[index] = fmt.Errorf("line %d: %w", row.Line, err)
+			case err != nil:
+				return fmt.Errorf("line %d: %w", row.Line, err)
+			case isCreated:
+				createdCount.Add(1)
+			}
+			finishedCount.Add(1)
+			progress.Do(func() { remote.command.PrintErrf("%d of %d pools\n", finishedCount.Load(), len(rows)) })
+			return nil
+		})
+	}
+	err := group.Wait()
+	return int(createdCount.Load()), errors.Join(err, poolcsv.JoinErrors(slices.DeleteFunc(conflicts, func(err error) bool { return err == nil })))
+}
+
+func printImportPlan(remote *remote, newRows []poolcsv.Row, existingCount int) error {
+	type plannedPool struct {
+		Name    string    `json:"name"`
+		Limit   int64     `json:"limit"`
+		OpensAt time.Time `json:"opens_at,omitzero"`
+	}
+	document := struct {
+		Pools    []plannedPool `json:"to_create"`
+		Existing int           `json:"existing"`
+	}{Existing: existingCount}
+	pools := &table{header: "POOL\tLIMIT\tOPENS_AT"}
+	for _, row := range newRows {
+		document.Pools = append(document.Pools, plannedPool{row.Name, row.Limit, row.OpensAt})
+		pools.addRow(row.Name, row.Limit, formatOpeningTime(row.OpensAt))
+	}
+	return remote.printResult(document, pools, (&table{header: "TO_CREATE\tEXISTING"}).addRow(len(newRows), existingCount))
+}

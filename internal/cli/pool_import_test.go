@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestImportChecksEveryRowFirstAndIsRepeatable(t *testing.T) {
+	startRemoteCluster(t)
+	makeImport := func(rows string) string {
+		path := filepath.Join(t.TempDir(), "pools.csv")
+		if err := os.WriteFile(path, []byte("name,limit,opens_at\n"+rows), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return "pool import " + path
+	}
+	tour := makeImport("Köln,10,2999-01-01T10:00:00+01:00\nb,5\n")
+	runRemoteSteps(t, []remoteStep{
+		{tour + " --dry-run", 0, "Köln 10 2999-01-01T09:00:00Z b 5 - TO_CREATE EXISTING 2 0"},
+		{tour + " --json", 0, `{"created":2,"existing":0}`},
+		{"grant create Köln 1", exitClosed, "pool_closed"},
+		{"pool open Köln", 0, ""},
+		{"pool adjust b --delta 1", 0, ""},
+		{"pool create gone 1", 0, ""},
+		{"pool delete gone", 0, ""},
+		{tour, 0, "CREATED EXISTING 0 2"},
+		{makeImport("c,1\nd,many"), exitFailure, `line 3: limit="many"`},
+		{makeImport("c,1\nb,7"), exitRefused, "line 3: escrowd: pool_exists"},
+		{makeImport("c,1\nKo\u0308ln,10"), exitFailure, `from name="K\u00f6ln" of an existing pool`},
+		{"pool get c", exitNotFound, ""},
+		{makeImport("gone,1\nKo\u0308ln,10") + " --allow-similar-names", exitRefused, "created 1 of 2 new pools"},
+	})
+}

@@ -1,0 +1,25 @@
+package protocol
+
+// EventType is the kind of a change to a grant or to a pool's limit.
+type EventType uint8
+
+// Event types. Their numbers are stored on disk.
+const (
+	EventNone      EventType = 0
+	EventGranted   EventType = 1
+	EventHeld      EventType = 2
+	EventConfirmed EventType = 3
+	EventExtended  EventType = 4
+	EventReleased  EventType = 5
+	EventExpired   EventType = 6
+	EventCancelled EventType = 7
+	EventAdjusted  EventType = 8
+)
+
+var eventTypeNames = [1 << 8]string{
+	EventGranted: "granted", EventHeld: "held", EventConfirmed: "confirmed", EventExtended: "extended",
+	EventReleased: "released", EventExpired: "expired", EventCancelled: "cancelled", EventAdjusted: "adjusted",
+}
+
+// String returns the name in the HTTP API.
+func (eventType EventType) String() string { return eventTypeNames[eventType] }

@@ -1,0 +1,42 @@
+package protocol
+
+//go:generate go tool msgp -file event_page.go -io=false -tests=false
+//msgp:vartuple Event EventPage
+//msgp:replace EventType with:uint8
+//msgp:limit arrays:16777216
+
+// Event is one committed change to one pool.
+type Event struct {
+	// Position identifies the event in its shard, and rises in the order of commits.
+	Position uint64
+	Type     EventType
+	// TimeMillis is Unix time, or 0 if the record has none.
+	TimeMillis int64
+	Pool       string
+	Quantity   int64
+	GrantID    string
+	// ChangeID is the id of the release, extension or adjustment.
+	ChangeID string
+	// IsUnverified marks a raise of disk format 1 or 2, which is an event only if OperationVerifyRaise confirms its Claim.
+	IsUnverified bool
+	Claim        uint32
+}
+
+// EventPage is the response to OperationReadEvents.
+type EventPage struct {
+	// Encoded is a sequence of Events. They are encoded and decoded off the event loops.
+	Encoded []byte
+	// NextPosition continues the feed.
+	NextPosition uint64
+	// HasMore is set if the shard had committed records from NextPosition on when the request arrived.
+	HasMore bool
+}
+
+// DecodeEvents returns the page's events.
+func (page *EventPage) DecodeEvents() (events []Event, err error) {
+	for remainder := page.Encoded; len(remainder) > 0 && err == nil; {
+		events = append(events, Event{})
+		remainder, err = events[len(events)-1].UnmarshalMsg(remainder)
+	}
+	return events, err
+}

@@ -1,0 +1,85 @@
+// Package timing holds the timeouts that must agree across packages, from a client's call down to a lease. Validate
+// states how. Replication has its own set, in package shard.
+package timing
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// docs/guarantees.md states these limits.
+const (
+	MaxFailoverTime = time.Second
+	// MaxProgressTime follows a heal, or the expiry of a hold.
+	MaxProgressTime = 2 * time.Second
+)
+
+// SiteRoundTrip is assumed between two sites until it has been measured. A longer one costs time and packets, never safety.
+const SiteRoundTrip = 150 * time.Millisecond
+
+// Each layer gives up on a call after its own timeout.
+const (
+	ShardCallTimeout = 3 * time.Second
+	NodeCallTimeout  = 4 * time.Second
+	ProxyCallTimeout = 5 * time.Second
+)
+
+// These repair lost messages.
+const (
+	// FirstProbeDelay is the time without a response after which a node queries a shard's leader.
+	FirstProbeDelay = 250 * time.Millisecond
+	// CallResendInterval applies to a forwarded call, and doubles with each repeat.
+	CallResendInterval = 500 * time.Millisecond
+	// RetryInterval applies to a message between shards, and doubles up to MaxRetryInterval.
+	RetryInterval    = 250 * time.Millisecond
+	MaxRetryInterval = 750 * time.Millisecond
+	// UrgentRetryInterval replaces RetryInterval inside a site while a request waits.
+	UrgentRetryInterval = 100 * time.Millisecond
+)
+
+// These apply to a pool near its limit.
+const (
+	// LeaseDuration is L in spec/sold-out.md. An unreachable holder blocks an invalidation for at most this long.
+	LeaseDuration = 1500 * time.Millisecond
+	// LeaseRenewalMargin is what remains of a lease when its renewal arrives. It outlasts a failover of a busy grantor.
+	LeaseRenewalMargin = 750 * time.Millisecond
+	// GatherTimeout covers a recall from another site and the reports that follow it.
+	GatherTimeout = 400 * time.Millisecond
+	// ReleaseTimeBudget is the time within which a release should finish, its search and its invalidation included.
+	ReleaseTimeBudget = 310 * time.Millisecond
+	// MaxReservationTime is how long a request that could be refused waits for a release instead.
+	MaxReservationTime = 350 * time.Millisecond
+	// StarvationTime is how long a request waits before it asks for a pause in invalidations, of at most MaxInvalidationPause.
+	StarvationTime       = 450 * time.Millisecond
+	MaxInvalidationPause = 1500 * time.Millisecond
+)
+
+// Validate checks the relations between the constants.
+func Validate() error {
+	return errors.Join(
+		RequireBelow(SiteRoundTrip, FirstProbeDelay, "every call to another site would cause a probe"),
+		RequireBelow(SiteRoundTrip, RetryInterval, "every message to another site would be repeated"),
+		RequireBelow(FirstProbeDelay+SiteRoundTrip, CallResendInterval, "a call would be resent before a probe has found the new leader"),
+		RequireBelow(UrgentRetryInterval, RetryInterval, "a waiting request would slow the repeats"),
+		RequireBelow(MaxFailoverTime+MaxRetryInterval+SiteRoundTrip, MaxProgressTime, "a message that a cut has lost would be repeated too late"),
+		RequireBelow(LeaseRenewalMargin+SiteRoundTrip+RetryInterval, LeaseDuration, "a lease would be due for renewal when it arrives"),
+		RequireBelow(LeaseDuration+SiteRoundTrip, MaxProgressTime, "an unreachable holder would delay an expiry for too long"),
+		RequireBelow(MaxInvalidationPause+ReleaseTimeBudget, MaxProgressTime, "a pause would delay an expiry for too long"),
+		RequireBelow(2*SiteRoundTrip, GatherTimeout, "a request would get rights_unreachable while its units are on their way"),
+		RequireBelow(ReleaseTimeBudget, MaxReservationTime, "a request would stop waiting for the release that it has reserved"),
+		RequireBelow(MaxReservationTime, StarvationTime, "a request would pause the invalidation that it waits for"),
+		RequireBelow(StarvationTime+MaxInvalidationPause, ShardCallTimeout, "a request would time out during its own pause"),
+		RequireBelow(MaxProgressTime, ShardCallTimeout, "a call that arrives at a heal would time out"),
+		RequireBelow(ShardCallTimeout+SiteRoundTrip, NodeCallTimeout, "the shard's response, which names the cause, would be lost"),
+		RequireBelow(NodeCallTimeout, ProxyCallTimeout, "the node's response, which names the cause, would be lost"),
+	)
+}
+
+// RequireBelow returns an error unless timeout is below limit.
+func RequireBelow(timeout, limit time.Duration, consequence string) error {
+	if timeout >= limit {
+		return fmt.Errorf("timeout=%v is not below limit=%v: %s", timeout, limit, consequence)
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package allocator
+
+import (
+	"cmp"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// "Returning a cart" in spec/carts.md.
+
+// cartRelease is a release, cancel or expiry of a cart. Each item is a decrement of its own pool, and the last completes the call.
+type cartRelease struct {
+	record ledger.Record
+	// units is what it returns in all, and pendingUnits the part whose decrements still wait.
+	units, pendingUnits int64
+}
+
+// planItemDecrements returns the decrements that a call on a cart still needs, and their pools.
+func (releaser *releaser) planItemDecrements(request *protocol.Request, record *ledger.Record, units int64) (pools []*pool, decrements []*decrement) {
+	cart := &cartRelease{record: *record, units: units}
+	for _, item := range record.Items {
+		if item.Remaining > 0 && (request.Pool == "" || request.Pool == item.Pool) {
+			planned := &decrement{units: cmp.Or(request.Quantity, item.Remaining), cart: cart}
+			pools, decrements = append(pools, releaser.pools.touchPool(item.Pool)), append(decrements, planned)
+			cart.pendingUnits += planned.units
+		}
+	}
+	return pools, decrements
+}
+
+// releaseItems is releaseUnits for a cart. If an item has to wait, the intent commits with the first that does not.
+func (releaser *releaser) releaseItems(current *call, record *ledger.Record, units int64) {
+	request := &current.request
+	pools, decrements := releaser.planItemDecrements(request, record, units)
+	mustWait := func(index int) bool {
+		return !pools[index].rights.Account.IsDeleted() && !releaser.fitsInSlack(pools[index], decrements[index].units, request.Operation)
+	}
+	owner := new(*current)
+	for index, pool := range pools {
+		if owner.isParked || !mustWait(index) {
+			continue
+		}
+		if owner = releaser.calls.parkCall(pool, current); owner == nil {
+			return
+		}
+		if !failpoint.IsEnabled("cart_release_intent_not_saved") {
+			releaser.ledger.BeginCartRelease(request.ID, &ledger.CartReleaseRow{
+				Operation: request.Operation, ReleaseID: request.ReleaseID, Pool: request.Pool, Quantity: request.Quantity, Units: units,
+			})
+		}
+	}
+	for index, pool := range pools {
+		switch decrements[index].call = owner; {
+		case mustWait(index):
+			releaser.addDecrement(pool, decrements[index])
+		case pool.rights.Account.IsDeleted():
+			releaser.applyToRecordOnly(pool, decrements[index])
+		default:
+			releaser.applyDecrement(pool, decrements[index], owner)
+		}
+	}
+}
+
+func (releaser *releaser) returnItem(pool *pool, decrement *decrement) {
+	cart, owner := decrement.cart, decrement.call
+	if decrement.hasOwnSlot {
+		releaser.calls.slots.selectTable(owner).ReleaseSlot(pool)
+	}
+	if cart.pendingUnits -= decrement.units; cart.pendingUnits > 0 {
+		pool.rights.Account.ReleaseItem(owner.request.ID, &cart.record, returnEventTypes[owner.request.Operation], owner.request.ReleaseID)
+		return
+	}
+	returnUnits(pool, &owner.request, &cart.record, decrement.units)
+	if owner.isParked {
+		releaser.ledger.EndCartRelease(owner.request.ID)
+	}
+	releaser.completeReturn(owner, &cart.record, cart.units)
+}

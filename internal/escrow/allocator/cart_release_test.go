@@ -1,0 +1,55 @@
+package allocator
+
+import (
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// holdLargestCarts sells out 16 pools with the longest names, and lets all their holds become due under a lease.
+func holdLargestCarts(t *testing.T, cartCount int) (*singleShard, *protocol.Cart) {
+	shard, cart := newSingleShard(t), &protocol.Cart{}
+	for index := range protocol.MaxCartItems {
+		cart.Items = append(cart.Items, protocol.Item{Pool: makeLongName(index), Quantity: 1})
+		shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: makeLongName(index), Quantity: int64(cartCount)})
+	}
+	for index := range cartCount {
+		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: makeLongName(index), Cart: cart, TTLMillis: 1})
+		shard.runIterations(1)
+	}
+	for _, item := range cart.Items[1:] {
+		shard.requestLease(item.Pool)
+	}
+	shard.runIterations(50)
+	shard.now.WallMillis++
+	return shard, cart
+}
+
+func TestReturnOfACartWritesLinearlyManyBytes(t *testing.T) {
+	const maxBytesPerItem = 1 << 10
+	shard, cart := holdLargestCarts(t, 1)
+	shard.isStalled = true
+	shard.runIterations(1)
+	if record, _, _ := shard.allocator.ledger.GetRecord(makeLongName(0)); record.Items[0].Remaining != 0 || record.Remaining != protocol.MaxCartItems-1 {
+		t.Errorf("remaining=%d, expected only the item without a lease to be returned", record.Remaining)
+	}
+	shard.runIterations(2 * leaseIterationCount)
+	record, _, _ := shard.allocator.ledger.GetRecord(makeLongName(0))
+	if record.State != protocol.StateExpired || shard.openBatchSize > maxBytesPerItem*len(cart.Items) {
+		t.Errorf("state=%d after openBatchSize=%d, expected an expiry within %d bytes per item", record.State, shard.openBatchSize, maxBytesPerItem)
+	}
+}
+
+func TestEachWaitingItemCountsAsAParkedExpiry(t *testing.T) {
+	shard, cart := holdLargestCarts(t, maxParkedExpiries/8)
+	shard.runIterations(200)
+	waitingCount := 0
+	for _, pool := range shard.allocator.pools.byName {
+		waitingCount += len(pool.decrements)
+	}
+	shard.runIterations(2 * leaseIterationCount)
+	heldUnits, slotCount := shard.allocator.ledger.GetPool(cart.Items[1].Pool).GetRow().Held, shard.allocator.calls.slots.expiries.GetTotalCount()
+	if waitingCount == 0 || waitingCount > maxParkedExpiries || heldUnits != 0 || slotCount != 0 {
+		t.Errorf("waitingCount=%d, and then heldUnits=%d slotCount=%d: expected 1 to %d, and then 0", waitingCount, heldUnits, slotCount, maxParkedExpiries)
+	}
+}

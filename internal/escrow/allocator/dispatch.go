@@ -1,0 +1,145 @@
+package allocator
+
+import (
+	"fmt"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// Execute starts a request. The caller gets exactly one Respond. The shard must be serving.
+func (allocator *Allocator) Execute(now Time, caller Caller, request *protocol.Request) {
+	allocator.setTime(now)
+	if !allocator.outbox.hasRoom(maxClientBacklog) {
+		allocator.Network.Respond(allocator.shard, caller, &protocol.Response{Code: protocol.CodeOverloaded})
+		return
+	}
+	current := &call{caller: caller, request: *request, arrivedAt: now.Monotonic}
+	if !allocator.loader.deferCall(request.ID, current) {
+		allocator.dispatch(current)
+	}
+}
+
+func (allocator *Allocator) dispatch(current *call) {
+	if !allocator.calls.admitCall(current) {
+		return
+	}
+	switch current.request.Operation {
+	case protocol.OperationGrant, protocol.OperationAdjust:
+		allocator.decider.executeDecision(current)
+	case protocol.OperationGetGrant, protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel, protocol.OperationExpire:
+		allocator.editor.executeOnGrant(current)
+	case protocol.OperationIncreaseLimit:
+		allocator.raiser.executeIncrease(current)
+	case protocol.OperationUnclaim:
+		allocator.raiser.executeUnclaim(current)
+	case protocol.OperationCreatePool:
+		allocator.lifecycle.executeCreate(current)
+	case protocol.OperationDeletePool:
+		if pool, needsAllUnits := allocator.lifecycle.executeDelete(current); needsAllUnits {
+			allocator.decider.acquireUnits(pool, current)
+		}
+	case protocol.OperationOpenPool, protocol.OperationClosePool:
+		allocator.sales.executeSaleCall(current)
+	case protocol.OperationReadPools:
+		allocator.reporter.executeReadPools(current)
+	case protocol.OperationListGrants:
+		allocator.reporter.executeListGrants(current)
+	default:
+		allocator.calls.completeWithCode(current, protocol.CodeInvalidRequest)
+	}
+}
+
+// Receive handles the messages of another shard's leader, or of this one. It drops them if the log is too
+// far behind, and the sender repeats them. Config.Cluster must list the sender.
+func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
+	allocator.setTime(now)
+	if !allocator.outbox.hasRoom(maxPeerBacklog) || !allocator.checkIncarnation(envelope) {
+		return
+	}
+	from, term, monotonic := envelope.From, envelope.Term, now.Monotonic
+	for index := range envelope.Transfers {
+		if allocator.handleTransfer(from, &envelope.Transfers[index]); allocator.IsHalted() {
+			return
+		}
+	}
+	for index := range envelope.PoolNotices {
+		allocator.handlePoolNotice(from, &envelope.PoolNotices[index])
+	}
+	for index := range envelope.LeaseRequests {
+		request := &envelope.LeaseRequests[index]
+		if pool := allocator.admitMessage(from, request.Pool); pool != nil {
+			allocator.pools.getProof(pool).HandleRequest(monotonic, from, term, request)
+			allocator.lifecycle.reportUnknownPool(pool, from)
+		}
+	}
+	for index := range envelope.Demands {
+		demand := &envelope.Demands[index]
+		if pool := allocator.admitMessage(from, demand.Pool); pool != nil {
+			pool.rights.HandleDemand(monotonic, from, demand)
+		}
+	}
+	for index := range envelope.LeaseGrants {
+		grant := &envelope.LeaseGrants[index]
+		if pool := allocator.admitMessage(from, grant.Pool); pool != nil {
+			allocator.pools.getProof(pool).HandleGrant(monotonic, from, term, grant)
+			allocator.sales.observeFloor(pool, grant.Floor)
+			pool.expectRelease(grant.RedirectedUnits)
+		}
+	}
+	for index := range envelope.LeaseAcks {
+		ack := &envelope.LeaseAcks[index]
+		if pool := allocator.admitMessage(from, ack.Pool); pool != nil {
+			allocator.pools.getProof(pool).HandleAck(monotonic, from, term, ack)
+		}
+	}
+	for index := range envelope.Handoffs {
+		handoff := &envelope.Handoffs[index]
+		if pool := allocator.admitMessage(from, handoff.Pool); pool != nil {
+			allocator.sales.mergeSale(pool, handoff.CreatedLimit, handoff.Sale)
+			allocator.releaser.handleHandoff(from, handoff)
+		}
+	}
+}
+
+func (allocator *Allocator) handleTransfer(from topology.ShardID, transfer *protocol.Transfer) {
+	pool := allocator.admitMessage(from, transfer.Pool)
+	if pool == nil {
+		return
+	}
+	allocator.pools.openAccount(pool, transfer.CreatedLimit)
+	allocator.sales.mergeSale(pool, transfer.CreatedLimit, transfer.Sale)
+	credited, err := pool.rights.HandleTransfer(allocator.now.Monotonic, from, transfer)
+	if err != nil {
+		allocator.haltShard(fmt.Sprintf("transfer from shard=%s: %v", allocator.Cluster.FormatShard(from), err))
+	} else if credited > 0 {
+		allocator.decider.grantWaiters(pool) // Before newer requests can take the units.
+	}
+}
+
+func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *protocol.PoolNotice) {
+	switch pool := allocator.pools.touchPool(notice.Pool); notice.Kind {
+	case protocol.PoolNoticeQuery:
+		allocator.lifecycle.handleExistenceQuery(pool, from, *notice)
+	case protocol.PoolNoticeExists:
+		pool.isKnownToExist = true
+	case protocol.PoolNoticeUnknown:
+		pool.isUnknownAtBroker = true
+	case protocol.PoolNoticeAbsent:
+		if notice.QueryTerm == allocator.Log.GetTerm() {
+			allocator.lifecycle.failAbsentWaiters(pool, notice.QueriedAt)
+		}
+	case protocol.PoolNoticeDelete:
+		allocator.lifecycle.handleTombstone(pool, from, *notice)
+	case protocol.PoolNoticeDeleteAck:
+		if pool.tombstone != nil {
+			pool.tombstone.recordReply(from)
+		}
+	case protocol.PoolNoticeSale, protocol.PoolNoticeSaleAck:
+		allocator.sales.handleSaleNotice(pool, from, *notice)
+	case protocol.PoolNoticeDecreaseQuery:
+		allocator.raiser.handleDecreaseQuery(pool, from, *notice)
+	case protocol.PoolNoticeDecreasesConfirmed:
+		allocator.raiser.handleDecreasesConfirmed(pool, from, notice)
+	}
+}

@@ -1,0 +1,234 @@
+package allocator
+
+import (
+	"cmp"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/base/pathname"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// grantEditor takes a grant from held to confirmed, and from either to released or expired.
+type grantEditor struct {
+	*leader
+	releaser *releaser
+}
+
+// executeOnGrant runs an operation on an id that should already have an outcome.
+func (editor *grantEditor) executeOnGrant(current *call) {
+	id, operation := current.request.ID, current.request.Operation
+	record, found, err := editor.ledger.GetRecord(id)
+	if editor.recordError(err) {
+		return
+	}
+	isHeld := record.State == protocol.StateHeld
+	isOverdue := isHeld && record.GetExpiryMillis() <= editor.now.WallMillis
+	switch {
+	case !found && operation == protocol.OperationCancel && !pathname.IsSafe(id):
+		editor.calls.completeWithCode(current, protocol.CodeUnsafeName)
+	case !found && operation == protocol.OperationCancel:
+		record.Outcome = protocol.OutcomeCancelled
+		editor.executeCancel(current, &record)
+	case record.IsAdjustment && operation == protocol.OperationCancel:
+		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
+	case operation == protocol.OperationExpire && !isHeld: // The row may be left from a deleted pool.
+		editor.ledger.RemoveHold(id, &record)
+	case !found || record.IsAdjustment:
+		editor.calls.completeWithCode(current, protocol.CodeGrantNotFound)
+	case operation == protocol.OperationExpire:
+		if isOverdue {
+			editor.releaser.releaseUnits(current, &record, record.Remaining)
+		} else { // The clock went back while this expiry waited, which allows an extension.
+			editor.ledger.AddHold(id, &record)
+		}
+	case isOverdue:
+		editor.expireOnDemand(current)
+	case operation == protocol.OperationConfirm:
+		editor.executeConfirm(current, &record)
+	case operation == protocol.OperationExtend:
+		editor.executeExtension(current, &record)
+	case operation == protocol.OperationRelease:
+		editor.executeRelease(current, &record)
+	case operation == protocol.OperationCancel:
+		editor.executeCancel(current, &record)
+	default:
+		editor.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(id)})
+	}
+}
+
+func (editor *grantEditor) executeConfirm(current *call, record *ledger.Record) {
+	id, isReplay := current.request.ID, record.ConfirmedUnits > 0
+	if !isReplay && record.Remaining > 0 {
+		if editor.failIfItemDeleted(current, record) {
+			return
+		}
+		editor.ledger.Confirm(id, record)
+	}
+	response := protocol.Response{Code: protocol.CodeOK, Replayed: isReplay, Grant: record.Describe(id)}
+	switch {
+	case record.ConfirmedUnits > 0:
+		response.Grant.State, response.Grant.Remaining = protocol.StateConfirmed, record.ConfirmedUnits
+		for index, item := range record.Items {
+			response.Grant.Cart.Items[index].Remaining = item.ConfirmedUnits
+		}
+	case record.IsCancelled:
+		response.Code = protocol.CodeCancelled
+	default:
+		response.Code = getHoldCode(record)
+	}
+	if response.Code != protocol.CodeOK {
+		var err error
+		if response.Replayed, err = editor.ledger.SaveConfirmRefusal(id, record); editor.recordError(err) {
+			return
+		}
+	}
+	editor.completeWithState(current, &response, record)
+}
+
+// getHoldCode returns CodeOK for a hold, and otherwise the reason why the id is not one.
+func getHoldCode(record *ledger.Record) protocol.Code {
+	switch record.State {
+	case protocol.StateConfirmed:
+		return protocol.CodeConfirmed
+	case protocol.StateReleased:
+		return protocol.CodeReleased
+	case protocol.StateExpired:
+		return protocol.CodeExpired
+	default:
+		return getOutcomeCode(record.Outcome)
+	}
+}
+
+// completeWithState adds the current state to a replay, whose body describes the past.
+func (editor *grantEditor) completeWithState(current *call, response *protocol.Response, record *ledger.Record) {
+	if response.Replayed {
+		response.GrantState = record.State
+	}
+	editor.calls.completeCall(current, response)
+}
+
+// failIfItemDeleted keeps a cart from being confirmed or extended while it has units of a deleted pool.
+func (editor *grantEditor) failIfItemDeleted(current *call, record *ledger.Record) (hasFailed bool) {
+	for _, item := range record.Items {
+		if item.Remaining > 0 && editor.ledger.GetPool(item.Pool).IsDeleted() {
+			editor.calls.failForPool(current, editor.pools.touchPool(item.Pool), protocol.CodePoolNotFound)
+			return true
+		}
+	}
+	return false
+}
+
+func (editor *grantEditor) executeExtension(current *call, record *ledger.Record) {
+	request := &current.request
+	saved, isReplay, err := editor.ledger.GetExtension(request.ID, request.ReleaseID, record)
+	switch {
+	case editor.recordError(err):
+		return
+	case isReplay && saved.TTLMillis != request.TTLMillis:
+		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
+		return
+	case isReplay:
+	case editor.failIfItemDeleted(current, record):
+		return
+	default:
+		saved = editor.decideExtension(request, record)
+	}
+	response := protocol.Response{Code: saved.Code, Replayed: isReplay}
+	if saved.Code == protocol.CodeOK {
+		grant := record.Describe(request.ID)
+		grant.State, grant.ExpiresAtMillis, grant.Remaining = protocol.StateHeld, saved.ExpiresAtMillis, 0
+		for index, units := range saved.Remaining {
+			if grant.Remaining += units; grant.Cart != nil {
+				grant.Cart.Items[index].Remaining = units
+			}
+		}
+		response.Grant = grant
+	}
+	editor.completeWithState(current, &response, record)
+}
+
+func (editor *grantEditor) decideExtension(request *protocol.Request, record *ledger.Record) ledger.ExtensionRecord {
+	extension := ledger.ExtensionRecord{TTLMillis: request.TTLMillis, Code: getHoldCode(record)}
+	if extension.Code == protocol.CodeOK {
+		if !failpoint.IsEnabled("extension_not_applied") {
+			editor.ledger.Extend(request.ID, request.ReleaseID, record, editor.now.WallMillis+1+request.TTLMillis) // WallMillis is rounded down.
+		}
+		extension.ExpiresAtMillis = record.GetExpiryMillis()
+		for item := range record.RangeItems {
+			extension.Remaining = append(extension.Remaining, item.Remaining)
+		}
+	}
+	editor.ledger.PutExtension(request.ID, request.ReleaseID, record, extension)
+	return extension
+}
+
+func (editor *grantEditor) executeRelease(current *call, record *ledger.Record) {
+	request, itemPool, remaining := &current.request, "", record.Remaining
+	switch item, found := record.FindItem(request.Pool); {
+	case request.Pool != "" && !found && record.Outcome != protocol.OutcomeCancelled:
+		editor.calls.completeWithCode(current, protocol.CodePoolNotInGrant)
+		return
+	case !record.IsCart():
+	case found:
+		itemPool, remaining = item.Pool, item.Remaining
+	case request.Quantity > 0:
+		editor.calls.completeWithCode(current, protocol.CodePoolRequired)
+		return
+	}
+	saved, found, err := editor.ledger.GetRelease(request.ID, getReleaseID(request.ReleaseID, itemPool), record)
+	if editor.recordError(err) {
+		return
+	}
+	switch {
+	case found && (saved.Quantity != request.Quantity || saved.Pool != itemPool):
+		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
+	case found:
+		editor.releaser.completeRelease(current, saved, true)
+	case request.Quantity > remaining:
+		editor.calls.completeWithCode(current, protocol.CodeReleaseExceedsGrant)
+	case remaining == 0:
+		editor.releaser.saveRelease(current, 0, record)
+	default:
+		editor.releaser.releaseUnits(current, record, cmp.Or(request.Quantity, remaining))
+	}
+}
+
+func (editor *grantEditor) executeCancel(current *call, record *ledger.Record) {
+	if current.request.IfHeld && record.State == protocol.StateConfirmed {
+		if !failpoint.IsEnabled("cancel_ignores_condition") {
+			editor.calls.completeWithCode(current, protocol.CodeConfirmed)
+			return
+		}
+	}
+	if record.Remaining > 0 {
+		editor.releaser.releaseUnits(current, record, record.Remaining)
+		return
+	}
+	isReplay := record.HasCancelResult
+	if !isReplay {
+		record.HasCancelResult = true
+		editor.ledger.PutRecord(current.request.ID, record)
+	}
+	editor.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Replayed: isReplay, Grant: record.Describe(current.request.ID)})
+}
+
+// expireOnDemand runs a call on an overdue hold after its expiry. If that has to wait, so does the call, which
+// would reveal it.
+func (editor *grantEditor) expireOnDemand(current *call) {
+	failpoint.Count("expiry_precedes_call")
+	if !editor.dispatchExpiry(current.request.ID, true) {
+		editor.calls.completeWithCode(current, protocol.CodeOverloaded)
+	} else if editor.err == nil && editor.calls.admitCall(current) {
+		editor.executeOnGrant(current)
+	}
+}
+
+// dispatchExpiry reports false if the expiry had to wait, and found no slot.
+func (editor *grantEditor) dispatchExpiry(id string, isOnDemand bool) bool {
+	expiry := editor.newExpiry(id, isOnDemand)
+	if editor.calls.admitCall(&expiry) {
+		editor.executeOnGrant(&expiry)
+	}
+	return !expiry.isRejected
+}

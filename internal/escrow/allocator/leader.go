@@ -1,0 +1,65 @@
+package allocator
+
+import (
+	"fmt"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/escrow/lease"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/escrow/proof"
+)
+
+// leader is what every part of an Allocator shares during one term.
+type leader struct {
+	Config
+	shard  topology.ShardID
+	now    Time
+	ledger *ledger.Ledger
+	outbox *outbox
+	tree   *broker.Tree
+	leases *lease.Leader
+	prover *proof.Prover
+	calls  *callTable
+	loader *recordLoader
+	pools  *poolTable
+	// err is the first storage error. Nothing gets a response after it.
+	err error
+}
+
+func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {
+	shard, outbox := config.Log.GetShard(), newOutbox(config, loaded)
+	created := &leader{
+		Config: config, shard: shard, now: now, ledger: loaded, outbox: outbox,
+		tree:   &broker.Tree{Cluster: config.getServingCluster(), Shard: shard, Peers: outbox, Counters: config.Counters},
+		leases: lease.NewLeader(now.Monotonic, config.Cluster, outbox, shard, config.Log.GetTerm()),
+	}
+	created.prover = proof.NewProver(created.tree, created.leases)
+	created.calls = &callTable{leader: created, parkedByID: map[string]*call{}, slots: newParkingSlots()}
+	created.loader = &recordLoader{leader: created, callsByID: map[string][]*call{}}
+	created.pools = &poolTable{leader: created, byName: map[string]*pool{}}
+	return created
+}
+
+// setTime must start every entry point, so that no step relies on a lease from before a suspend.
+func (leader *leader) setTime(now Time) {
+	leader.now = now
+	leader.ledger.SetTime(now.WallMillis)
+	leader.leases.ObserveClocks(now.Monotonic, now.WallMillis)
+}
+
+// recordError records a storage error, and reports whether there was one.
+func (leader *leader) recordError(err error) bool {
+	if err != nil && leader.err == nil {
+		leader.err = fmt.Errorf("read a record of shard=%s: %w", leader.Cluster.FormatShard(leader.shard), err)
+	}
+	return err != nil
+}
+
+func (leader *leader) isOrigin(pool *pool) bool {
+	return leader.Cluster.GetOrigin(pool.name) == leader.shard
+}
+
+func (leader *leader) isInOwnSite(shard topology.ShardID) bool {
+	return shard.GetSiteIndex() == leader.shard.GetSiteIndex()
+}

@@ -1,0 +1,196 @@
+package allocator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// A shard that is created a second time would be credited every cumulative transfer again and would decide old
+// ids again. Recovery prevents that while a watermark or a witness node has a record of the shard, but each such
+// record is a single copy, and disk format 1 has none. Recorded incarnations are replicated: a new shard serves nothing until its
+// registrars, whose disks are elsewhere, confirm that they have known no other incarnation of it.
+
+type registration struct {
+	*leader
+	pendingRegistrars []topology.ShardID
+	// laterShards are of later map versions, and get their confirmation once this shard is registered. Shards thus start
+	// to serve in the order of their versions.
+	laterShards []recordedIncarnation
+	// conflict is a conflicting incarnation that a registered shard has received. Either side may be on the wrong disks, so it halts
+	// the shard only for this term.
+	conflict             string
+	nextRegistrationAt   time.Duration
+	hasLoggedMapConflict bool
+}
+
+// listRegistrars returns the shard half-way around the own site's ring, and one in every other site. An added shard needs
+// all shards of its map, because any of them may broadcast a deletion or be the only one that a read reaches.
+func listRegistrars(cluster *topology.Cluster, shard topology.ShardID) []topology.ShardID {
+	version := cluster.GetShardMapVersion(shard)
+	if failpoint.IsEnabled("added_shard_skips_registrars") {
+		version = 0
+	}
+	if cluster = cluster.LimitToMapVersion(version); version > 0 {
+		return slices.DeleteFunc(cluster.ListShards(), func(other topology.ShardID) bool { return other == shard })
+	}
+	var registrars []topology.ShardID
+	for siteIndex, site := range cluster.Sites {
+		if registrar := topology.MakeShardID(siteIndex, (shard.GetIndex()+site.ShardCount/2)%site.ShardCount); registrar != shard {
+			registrars = append(registrars, registrar)
+		}
+	}
+	return registrars
+}
+
+func (registration *registration) startRegistration() {
+	identity := registration.ledger.GetIdentity()
+	if identity.Incarnation == 0 {
+		identity.Incarnation = registration.Random.Uint64() | 1
+		registration.ledger.SetIdentity(identity)
+	}
+	registration.nextRegistrationAt = deadline.Never
+	if identity.HaltReason != "" {
+		registration.logHalt()
+	} else if !identity.IsRegistered {
+		registration.includeInMap(registration.shard)
+		registration.pendingRegistrars, registration.nextRegistrationAt = listRegistrars(registration.Cluster, registration.shard), registration.now.Monotonic
+	}
+}
+
+func (registration *registration) advanceRegistration() {
+	if registration.nextRegistrationAt == deadline.Never {
+		return
+	}
+	if len(registration.pendingRegistrars) == 0 {
+		identity := registration.ledger.GetIdentity()
+		identity.IsRegistered, registration.nextRegistrationAt = true, deadline.Never
+		registration.ledger.SetIdentity(identity)
+		for _, recorded := range registration.laterShards {
+			registration.reportIncarnation(recorded)
+		}
+	} else if registration.now.Monotonic >= registration.nextRegistrationAt {
+		registration.nextRegistrationAt = registration.now.Monotonic + timing.RetryInterval
+		mapHash := registration.hashShardMap(registration.shard)
+		for _, registrar := range registration.pendingRegistrars {
+			envelope := registration.outbox.GetDurableEnvelope(registrar)
+			envelope.RequestsIncarnation, envelope.MapHash = true, mapHash
+		}
+	}
+}
+
+// checkIncarnation records the sender's incarnation, and reports whether its messages may be handled.
+func (registration *registration) checkIncarnation(envelope *protocol.Envelope) bool {
+	identity := registration.ledger.GetIdentity()
+	switch envelope.RecordedIncarnation {
+	case 0:
+	case identity.Incarnation:
+		registration.pendingRegistrars = slices.DeleteFunc(registration.pendingRegistrars,
+			func(registrar topology.ShardID) bool { return registrar == envelope.From })
+	default:
+		registration.handleConflictingIncarnation(envelope)
+	}
+	if !envelope.RequestsIncarnation && len(envelope.Transfers) == 0 {
+		return registration.IsServing()
+	}
+	if envelope.RequestsIncarnation && !registration.checkMap(envelope) {
+		return false
+	}
+	recorded := registration.ledger.RecordIncarnation(envelope.From, envelope.Incarnation)
+	if failpoint.IsEnabled("recreated_shard_registered") {
+		recorded = envelope.Incarnation
+	}
+	// A shard that does not serve may itself be on the wrong disks, so its record must not halt another.
+	isMatch := recorded == envelope.Incarnation
+	if (isMatch && envelope.RequestsIncarnation) || (!isMatch && registration.IsServing()) {
+		registration.reportIncarnation(recordedIncarnation{envelope.From, recorded})
+	}
+	return isMatch && registration.IsServing()
+}
+
+// checkMap reports whether the map of a new shard agrees with the configured and the committed one.
+func (registration *registration) checkMap(envelope *protocol.Envelope) bool {
+	isMatch := envelope.MapHash == registration.hashShardMap(envelope.From) && (envelope.MapHash == 0 || !registration.hasDivergentMap())
+	if !isMatch && !registration.hasLoggedMapConflict {
+		registration.hasLoggedMapConflict = true
+		registration.Logger.Error("a new shard is not registered, because its configuration or this node's omits or changes an earlier addition",
+			"shard", registration.Cluster.FormatShard(envelope.From), "committed_map_version", registration.GetMapVersion())
+	}
+	return isMatch
+}
+
+type recordedIncarnation struct {
+	shard       topology.ShardID
+	incarnation uint64
+}
+
+func (registration *registration) reportIncarnation(recorded recordedIncarnation) {
+	cluster := registration.Cluster
+	registration.includeInMap(recorded.shard)
+	if registration.ledger.GetIdentity().IsRegistered || cluster.GetShardMapVersion(recorded.shard) <= cluster.GetShardMapVersion(registration.shard) {
+		registration.outbox.GetDurableEnvelope(recorded.shard).RecordedIncarnation = recorded.incarnation
+	} else if !slices.Contains(registration.laterShards, recorded) {
+		registration.laterShards = append(registration.laterShards, recorded)
+	}
+}
+
+func (registration *registration) handleConflictingIncarnation(envelope *protocol.Envelope) {
+	identity := registration.ledger.GetIdentity()
+	conflict := fmt.Sprintf("shard=%s knows it as incarnation=%d, but its disks hold incarnation=%d",
+		registration.Cluster.FormatShard(envelope.From), envelope.RecordedIncarnation, identity.Incarnation)
+	if !identity.IsRegistered {
+		registration.haltShard("every copy was lost: " + conflict)
+	} else if registration.IsServing() {
+		registration.conflict = "another incarnation has served: " + conflict + "; correct the data directories, and restart this node"
+		registration.logHalt()
+		registration.calls.redirectParkedCalls()
+	}
+}
+
+func (registration *registration) getHaltReason() string {
+	return cmp.Or(registration.ledger.GetIdentity().HaltReason, registration.conflict)
+}
+
+// haltShard stops the shard for good. Its rights stay unsold, which is the only safe outcome.
+func (registration *registration) haltShard(reason string) {
+	identity := registration.ledger.GetIdentity()
+	if identity.HaltReason != "" {
+		return
+	}
+	identity.HaltReason, registration.nextRegistrationAt = reason, deadline.Never
+	registration.ledger.SetIdentity(identity)
+	registration.logHalt()
+	registration.calls.redirectParkedCalls()
+}
+
+func (registration *registration) logHalt() {
+	registration.Logger.Error("shard is halted because it has lost committed state",
+		"shard", registration.Cluster.FormatShard(registration.shard), "reason", registration.getHaltReason())
+}
+
+// IsServing reports whether the shard executes requests.
+func (registration *registration) IsServing() bool {
+	return registration.ledger.GetIdentity().IsRegistered && !registration.IsHalted()
+}
+
+// IsHalted reports whether the shard has found that it lacks committed state.
+func (registration *registration) IsHalted() bool { return registration.getHaltReason() != "" }
+
+// GetProblem says why the shard does not execute requests, or returns "".
+func (registration *registration) GetProblem() string {
+	switch identity := registration.ledger.GetIdentity(); {
+	case registration.IsHalted():
+		return "halted: " + registration.getHaltReason()
+	case !identity.IsRegistered:
+		return fmt.Sprintf("new shard is waiting for registrarCount=%d other shards to register it", len(registration.pendingRegistrars))
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,148 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// saleController opens and closes pools: see spec/opening.md. Any shard that has a part of the pool can take a call.
+type saleController struct {
+	*leader
+	decider *decider
+}
+
+// saleAnnouncement tells every shard of one value of a pool's Sale.
+type saleAnnouncement struct {
+	broadcast
+	sale *protocol.Sale
+	// startedAt identifies the announcement within the term.
+	startedAt time.Duration
+	// calls wait until it has finished.
+	calls []*call
+}
+
+func (controller *saleController) executeSaleCall(current *call) {
+	pool := controller.pools.touchPool(current.request.Pool)
+	account, id, isOpen := pool.rights.Account, current.request.Query.SaleCallID, current.request.Operation == protocol.OperationOpenPool
+	switch {
+	case account.IsDeleted() || account == nil && controller.isOrigin(pool):
+		controller.calls.completeWithCode(current, protocol.CodePoolNotFound)
+		return
+	case account == nil:
+		controller.calls.completeWithCode(current, protocol.CodeHomeUnreachable)
+		return
+	}
+	saved, found := account.FindSaleCall(id)
+	switch sale := account.GetSale(); {
+	case found && (saved.IsApplied || saved.IsOpen != isOpen):
+		current.isReplay = true
+		controller.completeSaleCall(pool, current)
+		return
+	case found:
+		current.isReplay = true
+		account.StartSaleAnnouncement()
+	case sale != nil && len(sale.Calls) >= protocol.MaxSaleCalls && (isOpen || controller.decider.isClosed(pool)):
+		controller.calls.completeWithCode(current, protocol.CodeTooManySaleCalls)
+		return
+	default:
+		account.AddSaleCall(id, isOpen, controller.now.WallMillis, controller.shard)
+		controller.decider.rejectWaitersIfClosed(pool)
+	}
+	if parked := controller.calls.parkCall(pool, current); parked != nil {
+		announcement := pool.getSaleAnnouncement()
+		announcement.calls = append(announcement.calls, parked)
+	}
+}
+
+func (pool *pool) getSaleAnnouncement() *saleAnnouncement {
+	if pool.saleAnnouncement == nil {
+		pool.saleAnnouncement = &saleAnnouncement{}
+	}
+	return pool.saleAnnouncement
+}
+
+// completeSaleCall reads the saved call again, since another shard may have stamped the id first.
+func (controller *saleController) completeSaleCall(pool *pool, current *call) {
+	saved, _ := pool.rights.Account.FindSaleCall(current.request.Query.SaleCallID)
+	switch {
+	case pool.rights.Account.IsDeleted():
+		controller.calls.completeWithCode(current, protocol.CodePoolNotFound)
+	case saved.IsOpen != (current.request.Operation == protocol.OperationOpenPool):
+		controller.calls.completeWithCode(current, protocol.CodeIDConflict)
+	default:
+		controller.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Replayed: current.isReplay || saved.Shard != controller.shard})
+	}
+}
+
+// advanceSale returns the next deadline.
+func (controller *saleController) advanceSale(pool *pool) time.Duration {
+	account, now := pool.rights.Account, controller.now.Monotonic
+	if pool.saleAnnouncement == nil && !account.IsAnnouncingSale() {
+		return deadline.Never
+	}
+	announcement := pool.getSaleAnnouncement()
+	if account.IsAnnouncingSale() {
+		if announcement.sale != account.GetSale() {
+			*announcement = saleAnnouncement{controller.newBroadcast(), account.GetSale(), max(now, announcement.startedAt+1), announcement.calls}
+		}
+		if !announcement.isFinished() {
+			controller.reportPendingSites(announcement)
+			return controller.repeatBroadcast(&announcement.broadcast, protocol.PoolNotice{
+				Pool: pool.name, Kind: protocol.PoolNoticeSale, QueryTerm: controller.Log.GetTerm(), QueriedAt: announcement.startedAt,
+				CreatedLimit: account.GetCreatedLimit(), Sale: announcement.sale,
+			})
+		}
+		account.FinishSaleAnnouncement()
+	}
+	for _, waiting := range announcement.calls {
+		controller.completeSaleCall(pool, waiting)
+	}
+	announcement.calls = nil
+	return deadline.Never
+}
+
+// reportPendingSites responds to the calls that have timed out, or wait only for unreachable shards.
+func (controller *saleController) reportPendingSites(announcement *saleAnnouncement) {
+	announcement.calls = slices.DeleteFunc(announcement.calls, func(waiting *call) bool {
+		if controller.now.Monotonic-waiting.arrivedAt >= timing.ShardCallTimeout || !slices.ContainsFunc(announcement.pendingShards, controller.outbox.IsReachable) {
+			controller.completeAsPending(waiting, &announcement.broadcast)
+		}
+		return !waiting.isParked
+	})
+}
+
+// mergeSale starts the shard's part of the pool if it has none.
+func (controller *saleController) mergeSale(pool *pool, createdLimit int64, sale *protocol.Sale) {
+	if sale != nil {
+		controller.pools.openAccount(pool, createdLimit)
+		pool.rights.Account.MergeSale(sale)
+		controller.decider.rejectWaitersIfClosed(pool)
+	}
+}
+
+func (controller *saleController) handleSaleNotice(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
+	controller.mergeSale(pool, notice.CreatedLimit, notice.Sale)
+	if notice.Kind == protocol.PoolNoticeSale {
+		notice.Kind, notice.Sale = protocol.PoolNoticeSaleAck, pool.rights.Account.GetSale()
+		controller.sendPoolNotice(from, notice)
+	} else if announcement := pool.saleAnnouncement; announcement != nil && notice.QueryTerm == controller.Log.GetTerm() && notice.QueriedAt == announcement.startedAt {
+		announcement.recordReply(from)
+	}
+}
+
+// observeFloor keeps a shard without a part of the pool from proving sold_out while the pool is closed.
+func (controller *saleController) observeFloor(pool *pool, floor protocol.Floor) {
+	if failpoint.IsEnabled("sold_out_before_opening") {
+		return
+	}
+	if pool.rights.Account == nil && floor.HasOrigin {
+		pool.originClosedUntilMillis = floor.ClosedUntilMillis
+		controller.decider.rejectWaitersIfClosed(pool)
+	}
+}

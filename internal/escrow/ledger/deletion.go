@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"strings"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+// The steps of "Deletion" in spec/adjustments.md.
+
+// SetDeleted leaves the permanent tombstone. The pool's records read as absent from now on.
+func (pool *Pool) SetDeleted(isDeleting bool) {
+	if !pool.row.IsDeleted || pool.row.IsDeleting != isDeleting {
+		row := pool.editRow()
+		row.IsDeleted, row.IsDeleting = true, isDeleting
+		pool.deleteSaleRow()
+	}
+}
+
+// Purge reduces a deleted pool to its tombstone, and makes the replicas compact their records. The shard must
+// handle no further transfer, lease or handoff of the pool.
+func (pool *Pool) Purge() {
+	if pool.row.IsPurged {
+		return
+	}
+	ledger := pool.ledger
+	ledger.putDeletionRow(DeletionRow{Generation: ledger.deletions.Generation + 1, HasStaleHolds: ledger.deletions.HasStaleHolds || pool.row.Held > 0})
+	if pool.row.Held > 0 {
+		ledger.sweep = holdSweep{generation: ledger.deletions.Generation}
+	}
+	for _, link := range pool.links {
+		ledger.store.DeleteRow(link.getRowKey())
+	}
+	*pool.editRow() = PoolRow{IsDeleted: true, IsDeleting: pool.row.IsDeleting, IsPurged: true}
+	pool.free, pool.reportedCount, pool.links, pool.dirtyLinks = 0, 0, nil, nil
+}
+
+// isFinal reports whether the row is a tombstone that will never change.
+func (row *PoolRow) isFinal() bool { return row.IsPurged && !row.IsDeleting }
+
+// Evict drops the working copy of a deleted pool, and reports false until its last change has committed.
+func (pool *Pool) Evict() bool {
+	value, _ := pool.ledger.rows.Get(pool.rowKey)
+	committed, _ := decodePoolRow(value)
+	if committed.isFinal() {
+		delete(pool.ledger.pools, pool.Name)
+	}
+	return committed.isFinal()
+}
+
+func (ledger *Ledger) putDeletionRow(row DeletionRow) {
+	ledger.deletions = row
+	ledger.store.PutRow(deletionRowPrefix, ledger.encode(&row))
+}
+
+func readDeletionRow(rows *rowtable.Table) (row DeletionRow) {
+	if value, found := rows.Get(deletionRowPrefix); found {
+		_, _ = row.UnmarshalMsg([]byte(value)) // A leader reports a malformed row when it loads the ledger.
+	}
+	return row
+}
+
+// holdSweep is a pass over the committed hold rows. It waits for generation to commit, and with it all earlier holds.
+type holdSweep struct {
+	generation uint64
+	nextID     string
+}
+
+// HasStaleHolds reports whether SweepHolds has work left.
+func (ledger *Ledger) HasStaleHolds() bool { return ledger.deletions.HasStaleHolds }
+
+// SweepHolds looks at the next rowCount holds, and removes those of deleted pools. A hold whose row names no pool is
+// removed when it is due.
+func (ledger *Ledger) SweepHolds(rowCount int) error {
+	if readDeletionRow(ledger.rows).Generation < ledger.sweep.generation {
+		return nil
+	}
+	for key, value := range ledger.rows.RangeRows(holdRowPrefix + ledger.sweep.nextID) {
+		id, isHold := strings.CutPrefix(key, holdRowPrefix)
+		if !isHold {
+			break
+		}
+		if rowCount--; rowCount < 0 {
+			ledger.sweep.nextID = id
+			return nil
+		}
+		expiryMillis, pool, _ := msgp.ReadInt64Bytes([]byte(value))
+		if !ledger.isPoolDeleted(pool) {
+			continue
+		}
+		// The open batch may have given the id to a hold of another pool.
+		if record, _, err := ledger.GetRecord(id); err != nil {
+			return err
+		} else if record.State != protocol.StateHeld {
+			ledger.RemoveHold(id, &Record{ExpiresAtMillis: expiryMillis})
+		}
+	}
+	ledger.putDeletionRow(DeletionRow{Generation: ledger.deletions.Generation})
+	return nil
+}
+
+// isPoolDeleted does not load the pool.
+func (ledger *Ledger) isPoolDeleted(name []byte) bool {
+	if pool := ledger.pools[string(name)]; pool != nil {
+		return pool.row.IsDeleted
+	}
+	return hasTombstone(ledger.rows, string(name))
+}
+
+func hasTombstone(rows *rowtable.Table, name string) bool {
+	value, found := rows.Get(poolRowPrefix + name)
+	if !found {
+		return false
+	}
+	row, err := decodePoolRow(value)
+	return err == nil && row.IsDeleted
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"strings"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+const (
+	// An event's position is the offset of its record, followed by the index of its pool in poolIndexBits.
+	poolIndexBits = 4
+	// maxEventPageBytes keeps a page with long names within one packet.
+	maxEventPageBytes = 1 << 20
+)
+
+const _ = uint(1<<poolIndexBits - protocol.MaxCartItems)
+
+// GetEventOffset returns the offset in the record log from which the events at or after position are read.
+func GetEventOffset(position uint64) int64 { return int64(position >> poolIndexBits) }
+
+func getFirstPosition(offset int64) uint64 { return uint64(offset) << poolIndexBits }
+
+// EventCollector builds one page of a shard's event feed from consecutive committed records. It needs no event loop.
+type EventCollector struct {
+	deleted       *deletedPools
+	startPosition uint64
+	limit         int
+	events        []protocol.Event
+	byteCount     int
+	// omittedPosition is that of the first event that did not fit, or 0.
+	omittedPosition uint64
+	lookupKeys      []string
+	// incompleteIndexes lists the events that need the records of lookupKeys.
+	incompleteIndexes []int
+	err               error
+}
+
+// NewEventCollector collects up to limit events from startPosition on. rows must not change.
+func NewEventCollector(rows *rowtable.Table, startPosition uint64, limit int) *EventCollector {
+	return &EventCollector{deleted: newDeletedPools(rows), startPosition: startPosition, limit: max(limit, 1)}
+}
+
+// AddRecord reports whether the page has room for further events.
+func (c *EventCollector) AddRecord(stored recordlog.Record) bool {
+	header, body, err := splitRecord(stored.Value)
+	switch {
+	case err != nil:
+		c.err = err
+	case !header.isPresent:
+		c.err = c.addHeaderlessRecord(stored.Offset, string(stored.Key), body)
+	case header.eventType != protocol.EventNone:
+		event := protocol.Event{Position: getFirstPosition(stored.Offset), Type: header.eventType, TimeMillis: header.timeMillis, ChangeID: string(header.changeID)}
+		if event.Type != protocol.EventAdjusted {
+			event.GrantID = strings.TrimPrefix(string(stored.Key), itemEventRecordPrefix)
+		}
+		for name, units := range header.rangePools() {
+			if pool := c.deleted.findPool(name); units != 0 && !pool.isDeleted {
+				event.Pool, event.Quantity = pool.name, units
+				c.addEvent(&event)
+			}
+			event.Position++
+		}
+	}
+	return c.err == nil && len(c.events) < c.limit && c.byteCount < maxEventPageBytes && len(c.lookupKeys) < maxLookupsPerPage
+}
+
+func (c *EventCollector) addEvent(event *protocol.Event) (isAdded bool) {
+	switch {
+	case event.Position < c.startPosition:
+	case len(c.events) < c.limit:
+		c.events, c.byteCount = append(c.events, *event), c.byteCount+event.Msgsize()
+		return true
+	case c.omittedPosition == 0:
+		c.omittedPosition = event.Position
+	}
+	return false
+}
+
+// ListLookupKeys returns the keys whose records BuildPage needs.
+func (c *EventCollector) ListLookupKeys() []string { return c.lookupKeys }
+
+// BuildPage takes the offset after the last added record, and the versions of the lookup keys, newest first.
+func (c *EventCollector) BuildPage(endOffset int64, versions map[string][]recordlog.Record) (*protocol.EventPage, error) {
+	page := &protocol.EventPage{Encoded: make([]byte, 0, c.byteCount), NextPosition: getFirstPosition(endOffset)}
+	if failpoint.IsEnabled("cursor_skips_rest_of_cart") {
+		c.omittedPosition = 0
+	}
+	if c.omittedPosition != 0 {
+		page.NextPosition = c.omittedPosition
+	}
+	for _, index := range c.incompleteIndexes {
+		if err := c.completeEvent(&c.events[index], versions); err != nil {
+			return nil, err
+		}
+	}
+	for index := range c.events {
+		if event := &c.events[index]; event.Type != protocol.EventNone {
+			page.Encoded, _ = event.MarshalMsg(page.Encoded) // Fails only for types that an event does not contain.
+		}
+	}
+	return page, c.err
+}

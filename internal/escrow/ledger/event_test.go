@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
+)
+
+// loggedStore also appends its records to a real log, as format 2 did unless hasHeaders is set.
+type loggedStore struct {
+	*memoryStore
+	executor   disk.QueueExecutor
+	log        *recordlog.Store
+	hasHeaders bool
+}
+
+func newLoggedStore() *loggedStore {
+	store := &loggedStore{memoryStore: newMemoryStore()}
+	store.log, _ = recordlog.Open(disk.NewMemoryFS(), &store.executor, "records", recordlog.Options{})
+	return store
+}
+
+func (store *loggedStore) GetRecord(key string) ([]byte, bool, error) { return store.log.Get(key) }
+
+func (store *loggedStore) PutRecord(key string, value []byte) {
+	if header, body, _ := splitRecord(value); !store.hasHeaders {
+		var record Record
+		if value = body; key >= " " && record.decode(&header, body) == nil {
+			value, _ = record.MarshalMsg(nil)
+		}
+	}
+	_ = store.log.Put([]byte(key), value)
+}
+
+func (store *loggedStore) readEvents(t rapid.TB, limit int) (events []protocol.Event) {
+	var position uint64
+	for ; GetEventOffset(position) < store.log.GetLength(); store.executor.Drain() {
+		collector := NewEventCollector(store.rows, position, limit)
+		store.log.Scan(GetEventOffset(position), 0, collector.AddRecord, func(endOffset int64, _ error) {
+			store.log.ReadVersions(collector.ListLookupKeys(), func(versions map[string][]recordlog.Record, _ error) {
+				page, err := collector.BuildPage(endOffset, versions)
+				if err != nil || page.NextPosition <= position {
+					t.Fatalf("position=%d: page=%+v, error=%v", position, page, err)
+				}
+				decoded, _ := page.DecodeEvents()
+				if events, position = append(events, decoded...), page.NextPosition; len(decoded) > limit {
+					t.Fatalf("eventCount=%d exceeds limit=%d", len(decoded), limit)
+				}
+			})
+		})
+	}
+	for index := range events {
+		events[index].Position, events[index].TimeMillis = 0, 0
+	}
+	return events
+}
+
+func TestEventsAreTheSameWhereverTheUpgradeHappens(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		store := newLoggedStore()
+		ledger := loadLedger(t, store)
+		pool := ledger.AddPool(poolName, 1000)
+		pool.AdjustLimit(1000)
+		var expected []protocol.Event
+		upgradeStep := rapid.IntRange(0, 80).Draw(t, "upgradeStep")
+		for step := range 80 {
+			store.hasHeaders = step >= 80-upgradeStep
+			id := fmt.Sprint(rapid.IntRange(0, 4).Draw(t, "id"))
+			record, found, _ := ledger.GetRecord(id)
+			event := protocol.Event{Pool: poolName, GrantID: id, Quantity: record.Remaining}
+			switch roll, isHeld := rapid.IntRange(0, 15).Draw(t, "roll"), record.State == protocol.StateHeld; {
+			case !found:
+				record, event.Type, event.Quantity = Record{Pool: poolName, Quantity: 15}, protocol.EventGranted, 15
+				if roll%2 == 0 {
+					record.TTLMillis, record.ExpiresAtMillis, event.Type = 1, 2, protocol.EventHeld
+				}
+				pool.Grant(id, &record)
+			case record.Remaining == 0 && !record.HasCancelResult:
+				record.HasCancelResult = true
+				ledger.PutRecord(id, &record)
+			case record.Remaining == 0:
+				ledger.PutRelease(id, fmt.Sprint(step), &record, ReleaseRecord{})
+			case roll == 5 && record.ConfirmedUnits == 0:
+				if ledger.Confirm(id, &record); isHeld {
+					event.Type = protocol.EventConfirmed
+				}
+			case roll == 6 && isHeld:
+				event.Type = protocol.EventExpired
+				pool.Release(id, &record, event.Quantity, event.Type, "")
+			case roll == 7:
+				event.Type, record.HasCancelResult, record.IsCancelled = protocol.EventCancelled, true, true
+				pool.Release(id, &record, event.Quantity, event.Type, "")
+			default:
+				event.Type, event.Quantity, event.ChangeID = protocol.EventReleased, 1, fmt.Sprint(step)
+				pool.Release(id, &record, 1, event.Type, event.ChangeID)
+				ledger.PutRelease(id, event.ChangeID, &record, ReleaseRecord{Quantity: 1, Released: 1})
+			}
+			if event.Type != protocol.EventNone {
+				expected = append(expected, event)
+			}
+		}
+		if actual := store.readEvents(t, rapid.IntRange(1, 100).Draw(t, "limit")); !slices.Equal(actual, expected) {
+			t.Fatalf("events=%+v, expected %+v", actual, expected)
+		}
+	})
+}
+
+func TestPageCanEndInsideACart(t *testing.T) {
+	store := newLoggedStore()
+	store.hasHeaders = true
+	ledger, cart := loadLedger(t, store), Record{}
+	var expected []protocol.Event
+	for index := range int64(protocol.MaxCartItems) {
+		name := fmt.Sprint(index)
+		ledger.AddPool(name, 100).AdjustLimit(100)
+		cart.Items = append(cart.Items, Item{Pool: name, Quantity: index + 1})
+		expected = append(expected, protocol.Event{Type: protocol.EventGranted, GrantID: "id", Pool: name, Quantity: index + 1})
+	}
+	ledger.GrantCart("id", &cart)
+	for limit := 1; limit <= protocol.MaxCartItems; limit++ {
+		if actual := store.readEvents(t, limit); !slices.Equal(actual, expected) {
+			t.Fatalf("limit=%d: events=%+v, expected %+v", limit, actual, expected)
+		}
+	}
+}
+
+func TestOnlyTheLatestHeaderlessClaimCanBeARaise(t *testing.T) {
+	store := newLoggedStore()
+	ledger := loadLedger(t, store)
+	for _, id := range []string{"rejected", "repeated"} {
+		ledger.PutRecord(id, &Record{Pool: "absent", Quantity: 1, IsAdjustment: true, Outcome: protocol.OutcomeGranted})
+		ledger.Unclaim(id, 0)
+	}
+	ledger.PutRecord("repeated", &Record{Pool: poolName, Quantity: 2, IsAdjustment: true, Outcome: protocol.OutcomeGranted})
+	expected := []protocol.Event{{Type: protocol.EventAdjusted, Pool: poolName, Quantity: 2, ChangeID: "repeated", IsUnverified: true, Claim: 1}}
+	if actual := store.readEvents(t, 10); !slices.Equal(actual, expected) {
+		t.Fatalf("events=%+v, expected %+v", actual, expected)
+	}
+}
+
+func TestDeletedPoolHasNoEventsBeforeItIsCompacted(t *testing.T) {
+	for _, hasHeaders := range []bool{false, true} {
+		store := newLoggedStore()
+		store.hasHeaders = hasHeaders
+		ledger, record := loadLedger(t, store), Record{Pool: poolName, Quantity: 2}
+		pool := ledger.AddPool(poolName, 2)
+		pool.AdjustLimit(2)
+		pool.Grant("id", &record)
+		pool.Release("id", &record, 1, protocol.EventReleased, "")
+		ledger.PutRelease("id", "", &record, ReleaseRecord{Released: 1})
+		eventCount := len(store.readEvents(t, 10))
+		pool.SetDeleted(false)
+		ledger.Flush()
+		if events := store.readEvents(t, 10); eventCount != 2 || len(events) > 0 {
+			t.Fatalf("hasHeaders=%t: eventCount=%d before the deletion, and events=%+v after it", hasHeaders, eventCount, events)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+// GetExpiryMillis returns a hold's current expiry in Unix milliseconds, or 0 for a grant without a TTL.
+func (record *Record) GetExpiryMillis() int64 {
+	return max(record.ExpiresAtMillis, record.ExtendedUntilMillis)
+}
+
+// AddHold puts an id into the expiry index.
+func (ledger *Ledger) AddHold(id string, record *Record) {
+	entry := makeHoldEntry(id, record)
+	ledger.holds.Insert(entry)
+	ledger.buffer = append(msgp.AppendInt64(ledger.buffer[:0], entry.Rank), record.Pool...)
+	ledger.store.PutRow(entry.Key, ledger.buffer)
+}
+
+func makeHoldEntry(id string, record *Record) rowtable.Entry {
+	return rowtable.Entry{Rank: record.GetExpiryMillis(), Key: holdRowPrefix + id}
+}
+
+// RemoveHold takes an id out of the expiry index.
+func (ledger *Ledger) RemoveHold(id string, record *Record) {
+	entry := makeHoldEntry(id, record)
+	ledger.holds.Delete(entry)
+	ledger.store.DeleteRow(entry.Key)
+}
+
+// GetEarliestExpiry returns the next expiry as time since the Unix epoch, or deadline.Never.
+func (ledger *Ledger) GetEarliestExpiry() time.Duration {
+	if entry, found := ledger.holds.GetFirst(); found {
+		return time.Duration(entry.Rank) * time.Millisecond
+	}
+	return deadline.Never
+}
+
+// PopDueHold returns a hold that is due at wallMillis, once. Its row stays until it is released, so
+// a new leader finds it again.
+func (ledger *Ledger) PopDueHold(wallMillis int64) (id string, isDue bool) {
+	if ledger.GetEarliestExpiry() > time.Duration(wallMillis)*time.Millisecond {
+		return "", false
+	}
+	entry, _ := ledger.holds.PopFirst()
+	return entry.Key[len(holdRowPrefix):], true
+}
+
+// Extend makes a hold last at least until expiresAtMillis, and saves the record.
+func (ledger *Ledger) Extend(id, extensionID string, record *Record, expiresAtMillis int64) {
+	ledger.holds.Delete(makeHoldEntry(id, record))
+	record.ExtendedUntilMillis = max(record.ExtendedUntilMillis, expiresAtMillis)
+	ledger.AddHold(id, record)
+	ledger.putChange(id, record, change{eventType: protocol.EventExtended, id: extensionID})
+}
+
+// GetExtension returns the saved result of an extension id.
+func (ledger *Ledger) GetExtension(grantID, extensionID string, grant *Record) (extension ExtensionRecord, found bool, err error) {
+	found, err = ledger.decodeDependentRecord(getExtensionKey(grantID, extensionID), grant, &extension)
+	return extension, found, err
+}
+
+// PutExtension saves the result of an extension id.
+func (ledger *Ledger) PutExtension(grantID, extensionID string, grant *Record, extension ExtensionRecord) {
+	ledger.putDependentRecord(getExtensionKey(grantID, extensionID), grant, change{}, ledger.encode(&extension))
+}
+
+func getExtensionKey(grantID, extensionID string) string {
+	return extensionRecordPrefix + grantID + "\x00" + extensionID
+}

@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// A record's value is a header and a body. The header has all that compaction and the event feed read, so neither
+// depends on the kinds of bodies. docs/formats.md specifies it.
+const (
+	// headerMarker starts no MessagePack value, and therefore no value without a header.
+	headerMarker = 0xc1
+	// The fixed part is the marker, the time, the event type and the number of pools.
+	headerTimeSize  = 6
+	fixedHeaderSize = 3 + headerTimeSize
+	// permanentFlag shares the byte of the event type.
+	permanentFlag = 0x80
+)
+
+// recordHeader is a decoded header. Its slices are parts of the value.
+type recordHeader struct {
+	// isPresent is false in records of formats 1 and 2, and in those that belong to no pool or id.
+	isPresent bool
+	// isPermanent keeps the record after the deletion of its pools.
+	isPermanent bool
+	timeMillis  int64
+	eventType   protocol.EventType
+	// pools holds a name and the event's units for each pool.
+	pools    []byte
+	changeID []byte
+}
+
+// change is the event that a record is written for. The zero value is none.
+type change struct {
+	eventType protocol.EventType
+	// id is that of the release, extension or adjustment.
+	id string
+	// pool is "" if the change affects the remaining units of every pool of the grant.
+	pool  string
+	units int64
+}
+
+func (c *change) getUnits(pool string, remainingUnits int64) int64 {
+	switch {
+	case c.pool == "" && c.eventType != protocol.EventNone:
+		return remainingUnits
+	case c.pool == pool:
+		return c.units
+	default:
+		return 0
+	}
+}
+
+// appendHeader appends the header of a record that lives as long as owner does.
+func appendHeader(buffer []byte, timeMillis int64, owner *Record, cause *change) []byte {
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, headerMarker), uint64(max(timeMillis, 0)))
+	typeAndCount := buffer[len(buffer)-2:]
+	typeAndCount[0], typeAndCount[1] = byte(cause.eventType), byte(len(owner.Items))
+	if owner.IsAdjustment {
+		// The steps of a raise run on two shards, which learn of a deletion at different times.
+		typeAndCount[0] |= permanentFlag
+	}
+	if len(owner.Items) == 0 && owner.Pool != "" {
+		typeAndCount[1] = 1
+		buffer = appendHeaderPool(buffer, owner.Pool, cause.getUnits(owner.Pool, owner.Remaining))
+	}
+	for index := range owner.Items {
+		item := &owner.Items[index]
+		buffer = appendHeaderPool(buffer, item.Pool, cause.getUnits(item.Pool, item.Remaining))
+	}
+	if cause.eventType == protocol.EventNone {
+		return buffer
+	}
+	return protowire.AppendString(buffer, cause.id)
+}
+
+func appendHeaderPool(buffer []byte, name string, units int64) []byte {
+	return binary.AppendVarint(protowire.AppendString(buffer, name), units)
+}
+
+// decodeHeaderPool returns a size of 0 if data does not start with a pool.
+func decodeHeaderPool(data []byte) (name []byte, units int64, size int) {
+	name, nameSize := protowire.ConsumeBytes(data)
+	if nameSize < 0 {
+		return nil, 0, 0
+	}
+	units, unitsSize := binary.Varint(data[nameSize:])
+	if unitsSize <= 0 {
+		return nil, 0, 0
+	}
+	return name, units, nameSize + unitsSize
+}
+
+func splitRecord(value []byte) (header recordHeader, body []byte, err error) {
+	if len(value) == 0 || value[0] != headerMarker {
+		return header, value, nil
+	}
+	if len(value) < fixedHeaderSize {
+		return header, nil, newHeaderError(value)
+	}
+	flags, poolCount := value[fixedHeaderSize-2], value[fixedHeaderSize-1]
+	header = recordHeader{
+		isPresent: true, isPermanent: flags&permanentFlag != 0, eventType: protocol.EventType(flags &^ permanentFlag),
+		timeMillis: int64(binary.LittleEndian.Uint64(value[1:]) & (1<<(8*headerTimeSize) - 1)),
+	}
+	body = value[fixedHeaderSize:]
+	for range poolCount {
+		_, _, size := decodeHeaderPool(body)
+		if size == 0 {
+			return recordHeader{}, nil, newHeaderError(value)
+		}
+		body = body[size:]
+	}
+	header.pools = value[fixedHeaderSize : len(value)-len(body)]
+	if header.eventType != protocol.EventNone {
+		var size int
+		if header.changeID, size = protowire.ConsumeBytes(body); size < 0 {
+			return recordHeader{}, nil, newHeaderError(value)
+		}
+		body = body[size:]
+	}
+	return header, body, nil
+}
+
+func newHeaderError(value []byte) error {
+	return fmt.Errorf("record value=%x has an incomplete header", value)
+}
+
+// rangePools yields the name of each pool, and the units of it that the event affects.
+func (header *recordHeader) rangePools() iter.Seq2[[]byte, int64] {
+	return func(yield func([]byte, int64) bool) {
+		for data := header.pools; len(data) > 0; {
+			name, units, size := decodeHeaderPool(data)
+			if !yield(name, units) {
+				return
+			}
+			data = data[size:]
+		}
+	}
+}

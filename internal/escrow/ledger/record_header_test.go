@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"reflect"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+func TestRecordsKeepTheirFieldsAndTime(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		ledger, expected := loadLedger(t, newMemoryStore()), rapid.Make[Record]().Draw(t, "record")
+		timeMillis, changeID := rapid.Int64Range(0, 1<<48-1).Draw(t, "time"), rapid.String().Draw(t, "id")
+		ledger.SetTime(timeMillis)
+		ledger.putChange("id", &expected, change{eventType: protocol.EventExtended, id: changeID})
+		actual, found, err := ledger.GetRecord("id")
+		if len(expected.Items) == 0 {
+			expected.Items = actual.Items[:0]
+		}
+		if !found || err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("record=%+v found=%t error=%v, expected %+v", actual, found, err, expected)
+		}
+		if header, _, _, _ := ledger.readRecord("id"); header.timeMillis != timeMillis || string(header.changeID) != changeID {
+			t.Fatalf("header=%+v, expected timeMillis=%d and changeID=%q", header, timeMillis, changeID)
+		}
+	})
+}
+
+func TestReleaseWithoutHeaderBelongsOnlyToAGrantThatPredatesHeaders(t *testing.T) {
+	store := newMemoryStore()
+	ledger := loadLedger(t, store)
+	store.PutRecord("id", ledger.encode(&Record{Pool: poolName}))
+	store.PutRecord(getReleaseKey("id", ""), ledger.encode(&ReleaseRecord{Released: 1}))
+	rewritten, _, _ := ledger.GetRecord("id")
+	ledger.PutRecord("id", &rewritten)
+	rewritten, _, _ = ledger.GetRecord("id")
+	for _, grant := range []Record{rewritten, {Pool: "other"}} {
+		if _, found, err := ledger.GetRelease("id", "", &grant); err != nil || found != (grant.Pool == poolName) {
+			t.Errorf("grant=%+v: found=%t, error=%v", grant, found, err)
+		}
+	}
+}
+
+func FuzzSplitRecord(f *testing.F) {
+	f.Add(appendHeader(nil, 1, &Record{Items: []Item{{Pool: "a"}, {Pool: "b"}}}, &change{protocol.EventReleased, "id", "b", 2}))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		header, body, _ := splitRecord(value)
+		size := len(body) + len(header.changeID)
+		for name := range header.rangePools() {
+			size += len(name)
+		}
+		if size > len(value) {
+			t.Fatalf("the parts of value=%x have size=%d", value, size)
+		}
+	})
+}

@@ -1,0 +1,99 @@
+package ledger
+
+import "github.com/tinylib/msgp/msgp"
+
+// SetTime sets the time of the records that are written from now on, in Unix milliseconds.
+func (ledger *Ledger) SetTime(wallMillis int64) { ledger.wallMillis = wallMillis }
+
+// GetRecord returns the saved outcome of an id. An id whose pools are all deleted has none.
+func (ledger *Ledger) GetRecord(id string) (record Record, found bool, err error) {
+	header, body, found, err := ledger.readRecord(id)
+	if found = found && len(body) > 0; found {
+		err = record.decode(&header, body)
+	}
+	if record.IsCart() {
+		ledger.subtractReturnedItems(id, &record)
+	}
+	return record, found, err
+}
+
+func (record *Record) decode(header *recordHeader, body []byte) error {
+	_, err := record.UnmarshalMsg(body)
+	if !header.isPresent {
+		record.PredatesHeaders = true
+	} else if len(record.Items) == 0 {
+		name, _, _ := decodeHeaderPool(header.pools)
+		record.Pool = string(name)
+	}
+	for index, pools := 0, header.pools; index < len(record.Items); index++ {
+		name, _, size := decodeHeaderPool(pools)
+		record.Items[index].Pool, pools = string(name), pools[size:]
+	}
+	return err
+}
+
+// PutRecord saves a record whose units do not change.
+func (ledger *Ledger) PutRecord(id string, record *Record) { ledger.putChange(id, record, change{}) }
+
+// putChange saves a record, and with it the event that changed it.
+func (ledger *Ledger) putChange(id string, record *Record, cause change) {
+	header, pool, items := appendHeader(ledger.recordBuffer[:0], ledger.wallMillis, record, &cause), record.Pool, record.Items
+	if len(record.Items) == 0 {
+		record.Pool = "" // The header has it.
+	} else {
+		record.Items = ledger.omitPoolNames(items)
+	}
+	// Not ledger.encode: the interface conversion would move every record to the heap.
+	ledger.recordBuffer, _ = record.MarshalMsg(header)
+	record.Pool, record.Items = pool, items
+	ledger.store.PutRecord(id, ledger.recordBuffer)
+}
+
+// omitPoolNames returns items without what the header has. The result is valid until the next call.
+func (ledger *Ledger) omitPoolNames(items []Item) []Item {
+	ledger.itemBuffer = append(ledger.itemBuffer[:0], items...)
+	for index := range items {
+		ledger.itemBuffer[index].Pool = ""
+	}
+	return ledger.itemBuffer
+}
+
+// putDependentRecord saves a record that lives as long as owner does.
+func (ledger *Ledger) putDependentRecord(key string, owner *Record, cause change, body []byte) {
+	ledger.recordBuffer = append(appendHeader(ledger.recordBuffer[:0], ledger.wallMillis, owner, &cause), body...)
+	ledger.store.PutRecord(key, ledger.recordBuffer)
+}
+
+// putPoolRecord saves a record that lives as long as pool does.
+func (ledger *Ledger) putPoolRecord(key, pool string, body []byte) {
+	ledger.putDependentRecord(key, &Record{Pool: pool}, change{}, body)
+}
+
+func (ledger *Ledger) readRecord(key string) (header recordHeader, body []byte, found bool, err error) {
+	value, found, err := ledger.store.GetRecord(key)
+	if !found {
+		return header, nil, false, err
+	}
+	header, body, err = splitRecord(value)
+	return header, body, err == nil && !isObsolete(key, &header, body, ledger.isPoolDeleted), err
+}
+
+// getRecordBody returns bytes that are valid until the next call on the Ledger.
+func (ledger *Ledger) getRecordBody(key string) (body []byte, found bool, err error) {
+	_, body, found, err = ledger.readRecord(key)
+	return body, found, err
+}
+
+// getDependentRecord ignores a record without a header that an earlier grant with the id of owner has left.
+func (ledger *Ledger) getDependentRecord(key string, owner *Record) (body []byte, found bool, err error) {
+	header, body, found, err := ledger.readRecord(key)
+	return body, found && (header.isPresent || owner.PredatesHeaders), err
+}
+
+func (ledger *Ledger) decodeDependentRecord(key string, owner *Record, target msgp.Unmarshaler) (found bool, err error) {
+	body, found, err := ledger.getDependentRecord(key, owner)
+	if found {
+		_, err = target.UnmarshalMsg(body)
+	}
+	return found, err
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"bytes"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+// isObsolete reports whether a record has outlived all its pools. Reads and compaction share this rule, so no
+// response depends on what a replica has compacted.
+func isObsolete[Key string | []byte](key Key, header *recordHeader, body []byte, isDeleted func(pool []byte) bool) bool {
+	if !header.isPresent {
+		var record Record
+		return isOutcomeKey(key) && len(body) > 0 && record.decode(header, body) == nil && !record.IsAdjustment && isDeleted([]byte(record.Pool))
+	}
+	if header.isPermanent {
+		return false
+	}
+	for name := range header.rangePools() {
+		if !isDeleted(name) {
+			return false
+		}
+		if failpoint.IsEnabled("cart_dropped_with_its_first_pool") {
+			break
+		}
+	}
+	return len(header.pools) > 0
+}
+
+// isOutcomeKey reports whether key is an id. Every other key starts with a control character.
+func isOutcomeKey[Key string | []byte](key Key) bool { return len(key) > 0 && key[0] >= ' ' }
+
+// Retention tells the replicas of a shard which records they can drop.
+type Retention struct{}
+
+// GetGeneration returns the number of pools that the shard has purged.
+func (Retention) GetGeneration(rows *rowtable.Table) uint64 { return readDeletionRow(rows).Generation }
+
+// NewFilter selects the records that have outlived their pools.
+func (Retention) NewFilter(rows *rowtable.Table) recordlog.Filter {
+	return &recordFilter{deletedPools: newDeletedPools(rows)}
+}
+
+type recordFilter struct {
+	*deletedPools
+	// releasePrefix starts the release keys of the last obsolete grant without a header. Such a release names
+	// no pool, but follows the record of its grant if it returned any units.
+	releasePrefix []byte
+}
+
+// IsObsolete keeps every record that it cannot decode.
+func (filter *recordFilter) IsObsolete(key, value []byte) bool {
+	header, body, err := splitRecord(value)
+	switch {
+	case err != nil:
+		return false
+	case !isObsolete(key, &header, body, filter.isDeleted):
+		return !header.isPresent && filter.releasePrefix != nil && bytes.HasPrefix(key, filter.releasePrefix)
+	case !header.isPresent:
+		filter.releasePrefix = append(filter.releasePrefix[:0], getReleaseKey(string(key), "")...)
+	}
+	return true
+}
+
+func (filter *recordFilter) isDeleted(pool []byte) bool {
+	if failpoint.IsEnabled("compaction_drops_existing_pool") {
+		return true
+	}
+	return filter.findPool(pool).isDeleted
+}
+
+// TakeSummary returns one line for each pool for which a record was kept.
+func (filter *recordFilter) TakeSummary() (summary []byte) {
+	for name, pool := range filter.byName {
+		if !pool.isDeleted {
+			summary = append(append(summary, name...), '\n')
+		}
+	}
+	clear(filter.byName)
+	return summary
+}
+
+func (filter *recordFilter) IsSummaryCurrent(summary []byte) bool {
+	for line := range bytes.Lines(summary) {
+		if hasTombstone(filter.rows, string(line[:len(line)-1])) {
+			return false
+		}
+	}
+	return true
+}
+
+// deletedPools finds the tombstones in rows that do not change.
+type deletedPools struct {
+	rows   *rowtable.Table
+	byName map[string]knownPool
+}
+
+type knownPool struct {
+	name      string
+	isDeleted bool
+}
+
+func newDeletedPools(rows *rowtable.Table) *deletedPools {
+	return &deletedPools{rows, map[string]knownPool{}}
+}
+
+func (pools *deletedPools) findPool(name []byte) knownPool {
+	pool, found := pools.byName[string(name)]
+	if !found {
+		pool.name = string(name)
+		pool.isDeleted = hasTombstone(pools.rows, pool.name)
+		pools.byName[pool.name] = pool
+	}
+	return pool
+}

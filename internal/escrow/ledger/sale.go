@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// The steps of spec/opening.md.
+
+// saleRow is apart from the PoolRow, which every batch of grants rewrites.
+type saleRow struct {
+	// isAnnouncing is set from an open or close call at this shard until every shard has sale.
+	isAnnouncing bool
+	sale         *protocol.Sale
+}
+
+func decodeSaleRow(value string) (saleRow, error) {
+	isAnnouncing, rest, err := msgp.ReadBoolBytes([]byte(value))
+	row := saleRow{isAnnouncing, &protocol.Sale{}}
+	if err == nil {
+		_, err = row.sale.UnmarshalMsg(rest)
+	}
+	return row, err
+}
+
+func (pool *Pool) putSaleRow(row saleRow) {
+	pool.saleRow = row
+	value, _ := row.sale.MarshalMsg(msgp.AppendBool(nil, row.isAnnouncing)) // Fails only for types that a Sale does not contain.
+	pool.ledger.store.PutRow(saleRowPrefix+pool.Name, value)
+}
+
+func (pool *Pool) deleteSaleRow() {
+	if pool.saleRow.sale != nil {
+		pool.saleRow = saleRow{}
+		pool.ledger.store.DeleteRow(saleRowPrefix + pool.Name)
+	}
+}
+
+// GetSale returns another pointer after each change, and nil for a pool that has always been open.
+func (pool *Pool) GetSale() *protocol.Sale {
+	if pool == nil {
+		return nil
+	}
+	return pool.saleRow.sale
+}
+
+// GetSaleForPeer returns the Sale of a message that could start the peer's part of the pool, or else nil.
+func (pool *Pool) GetSaleForPeer(peer topology.ShardID) *protocol.Sale {
+	if failpoint.IsEnabled("rights_arrive_without_sale") {
+		return nil
+	}
+	if pool.GetSale() == nil || pool.GetTotals(peer).IsEstablished {
+		return nil
+	}
+	return pool.saleRow.sale
+}
+
+// GetClosedUntilMillis returns the Unix time from which this shard sells the pool.
+func (pool *Pool) GetClosedUntilMillis() int64 {
+	return pool.GetSale().GetStatus().GetClosedUntilMillis()
+}
+
+// IsAnnouncingSale reports whether this shard must tell the others of its Sale.
+func (pool *Pool) IsAnnouncingSale() bool { return pool != nil && pool.saleRow.isAnnouncing }
+
+func (pool *Pool) cloneSale() *protocol.Sale {
+	if sale := pool.saleRow.sale; sale != nil {
+		return &protocol.Sale{OpensAtMillis: sale.OpensAtMillis, Calls: slices.Clone(sale.Calls)}
+	}
+	return &protocol.Sale{}
+}
+
+func hashSaleCallID(id string) [16]byte {
+	hash := sha256.Sum256([]byte(id))
+	return [16]byte(hash[:])
+}
+
+// FindSaleCall returns the open or close call with an id.
+func (pool *Pool) FindSaleCall(id string) (call protocol.SaleCall, found bool) {
+	if sale, hash := pool.saleRow.sale, hashSaleCallID(id); sale != nil {
+		if index := slices.IndexFunc(sale.Calls, func(call protocol.SaleCall) bool { return call.IDHash == hash }); index >= 0 {
+			return sale.Calls[index], true
+		}
+	}
+	return call, false
+}
+
+// AddSaleCall stamps a call with a new id, later than every call that this shard knows.
+func (pool *Pool) AddSaleCall(id string, isOpen bool, wallMillis int64, shard topology.ShardID) {
+	sale, call := pool.cloneSale(), protocol.SaleCall{IDHash: hashSaleCallID(id), TimeMillis: wallMillis, Shard: shard, IsOpen: isOpen}
+	if last := sale.GetStatus().LastCall; last != nil {
+		call.TimeMillis = max(wallMillis, last.TimeMillis+1)
+	}
+	if failpoint.IsEnabled("sale_call_stamped_by_wall_clock") {
+		call.TimeMillis = wallMillis
+	}
+	sale.Calls = append(sale.Calls, call)
+	pool.putSaleRow(saleRow{true, sale})
+}
+
+// StartSaleAnnouncement makes this shard responsible for calls that another one has stamped.
+func (pool *Pool) StartSaleAnnouncement() {
+	if !pool.saleRow.isAnnouncing {
+		pool.putSaleRow(saleRow{true, pool.saleRow.sale})
+	}
+}
+
+// FinishSaleAnnouncement records that every shard has the current Sale.
+func (pool *Pool) FinishSaleAnnouncement() {
+	sale := pool.cloneSale()
+	for index := range sale.Calls {
+		sale.Calls[index].IsApplied = true
+	}
+	pool.putSaleRow(saleRow{false, sale})
+}
+
+// MergeSale adds another shard's Sale, which may be nil. Each id keeps its lowest stamp, so merges are idempotent and commutative.
+func (pool *Pool) MergeSale(other *protocol.Sale) {
+	if other == nil || pool.IsDeleted() {
+		return
+	}
+	merged := pool.cloneSale()
+	merged.OpensAtMillis, merged.Calls = max(merged.OpensAtMillis, other.OpensAtMillis), append(merged.Calls, other.Calls...)
+	slices.SortStableFunc(merged.Calls, protocol.CompareSaleCalls)
+	isKept := map[[16]byte]bool{}
+	merged.Calls = slices.DeleteFunc(merged.Calls, func(call protocol.SaleCall) (isRepeat bool) {
+		isRepeat, isKept[call.IDHash] = isKept[call.IDHash], true
+		return isRepeat
+	})
+	if own := pool.saleRow.sale; own == nil || own.OpensAtMillis != merged.OpensAtMillis || !slices.Equal(own.Calls, merged.Calls) {
+		pool.putSaleRow(saleRow{pool.saleRow.isAnnouncing, merged})
+	}
+}

@@ -1,0 +1,61 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/escrowd/escrowd/api"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/eventfeed"
+)
+
+const eventsPath = "/v1/events"
+
+func (server *Server) handleEvents(exchange *Exchange) {
+	query, err := server.parseEventQuery(exchange)
+	if err != nil {
+		server.Reject(exchange, problemInvalidRequest, err.Error())
+		return
+	}
+	page, err := server.feed.ReadPage(query, exchange.http.Done())
+	cluster := server.backend.GetCluster()
+	siteName := cluster.Sites[query.SiteIndex].Name
+	if err != nil {
+		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("cursor=%.*q with site=%s: %v", maxExcerptLength, query.Cursor, siteName, err))
+		return
+	}
+	document := api.EventPage{Events: make([]api.Event, len(page.Events)), NextCursor: page.NextCursor, Complete: page.Complete}
+	var eventID []byte
+	for index, event := range page.Events {
+		eventID = strconv.AppendInt(append(append(eventID[:0], siteName...), '/'), int64(event.Shard.GetIndex()), 10)
+		eventID = strconv.AppendUint(append(eventID, ':'), event.Position, 10)
+		document.Events[index] = api.Event{
+			EventID: string(eventID), Type: event.Type.String(), Time: time.UnixMilli(event.TimeMillis).UTC(),
+			Pool: event.Pool, Quantity: event.Quantity, GrantID: event.GrantID, ID: event.ChangeID,
+		}
+	}
+	exchange.writeDocument(document)
+}
+
+func (server *Server) parseEventQuery(exchange *Exchange) (query eventfeed.Query, siteErr error) {
+	query = eventfeed.Query{SiteIndex: server.backend.GetNodeID().GetSiteIndex(), Cursor: exchange.query.Get("cursor")}
+	if name := exchange.query.Get("site"); name != "" {
+		query.SiteIndex = slices.IndexFunc(server.backend.GetCluster().Sites, func(site topology.Site) bool { return site.Name == name })
+		if query.SiteIndex < 0 {
+			siteErr = fmt.Errorf("site=%.*q is not a site of this cluster", maxExcerptLength, name)
+		}
+	}
+	var limitErr, waitErr error
+	query.Limit, limitErr = exchange.parseQueryInteger("limit", api.DefaultEventLimit, 1, api.MaxEventLimit)
+	query.WaitTime, waitErr = exchange.ParseWaitTime()
+	return query, cmp.Or(siteErr, limitErr, waitErr)
+}
+
+// ParseWaitTime returns the query parameter wait_ms, or 0 if it is absent.
+func (exchange *Exchange) ParseWaitTime() (time.Duration, error) {
+	waitMillis, err := exchange.parseQueryInteger("wait_ms", 0, 0, int(api.MaxEventWaitTime.Milliseconds()))
+	return time.Duration(waitMillis) * time.Millisecond, err
+}

@@ -1,0 +1,69 @@
+package httpapi
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// saleFailoverTimeout is the time after which an open or close call tries no further shard.
+const saleFailoverTimeout = 2 * time.Second
+
+// takeOpeningTime returns Unix milliseconds, rounded up so that nothing is sold early.
+func (object *object) takeOpeningTime() int64 {
+	text := object.takeText(fieldOpensAt)
+	opensAt, err := time.Parse(time.RFC3339, strings.ToUpper(string(text)))
+	if opensAt = opensAt.Add(time.Millisecond - 1).UTC(); err != nil || opensAt.UnixMilli() <= 0 || opensAt.Year() > 9999 {
+		object.fail("opens_at=%q must be an RFC 3339 time after 1970 with an offset, such as 2027-03-01T10:00:00+01:00", formatExcerpt(text))
+	}
+	return opensAt.UnixMilli()
+}
+
+func appendOpeningTime(output []byte, opensAtMillis int64) []byte {
+	if opensAtMillis == 0 {
+		return output
+	}
+	return appendString(append(output, `,"opens_at":`...), time.UnixMilli(opensAtMillis).UTC().Format(timestampLayout))
+}
+
+func makeSaleHandler(operation protocol.Operation, logMessage string) func(*Server, *Exchange) {
+	return func(server *Server, exchange *Exchange) {
+		id := exchange.parseBody().takeID(exchange.getIdempotencyKey())
+		request := protocol.Request{Operation: operation, Pool: exchange.parameter, Query: &protocol.Query{SaleCallID: id}}
+		server.executePoolChange(exchange, request, logMessage, "id", id)
+	}
+}
+
+// executeSaleCall tries one shard after another while they are unreachable, or have no part of the pool.
+func (server *Server) executeSaleCall(request protocol.Request) *protocol.Response {
+	startedAt, responses := time.Now(), make([]protocol.Response, 1)
+	for _, shard := range listSaleShards(server.backend.GetCluster(), request.Pool, server.backend.GetNodeID().GetSiteIndex()) {
+		request.Query = &protocol.Query{Shard: shard, SaleCallID: request.Query.SaleCallID}
+		server.backend.Execute([]protocol.Request{request}, responses)
+		if responses[0].Code != protocol.CodeHomeUnreachable || time.Since(startedAt) > saleFailoverTimeout {
+			break
+		}
+	}
+	return &responses[0]
+}
+
+// listSaleShards starts with the own site, which may be cut off. Only the origin knows that a pool does not exist.
+func listSaleShards(cluster *topology.Cluster, pool string, ownSiteIndex int) []topology.ShardID {
+	shards := []topology.ShardID{cluster.GetBroker(pool, ownSiteIndex), cluster.GetPoolShard(pool, ownSiteIndex, 1), cluster.GetOrigin(pool)}
+	for siteIndex := range cluster.Sites {
+		if broker := cluster.GetBroker(pool, siteIndex); !slices.Contains(shards, broker) {
+			shards = append(shards, broker)
+		}
+	}
+	return shards
+}
+
+func appendSaleResult(output []byte, request *protocol.Request) []byte {
+	output = appendString(append(output, `{"id":`...), request.Query.SaleCallID)
+	output = appendString(append(output, `,"pool":`...), request.Pool)
+	return strconv.AppendBool(append(output, `,"open":`...), request.Operation == protocol.OperationOpenPool)
+}

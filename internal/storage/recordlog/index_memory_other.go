@@ -1,0 +1,5 @@
+//go:build !linux
+
+package recordlog
+
+const populateFlag = 0

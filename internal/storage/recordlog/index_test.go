@@ -1,0 +1,67 @@
+package recordlog
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/storagetest"
+)
+
+func newTestIndex(t testing.TB, isSameKey func(firstOffset, secondOffset int64) bool) *recordIndex {
+	index := newIndexLoader(0).buildIndex(isSameKey)
+	t.Cleanup(index.release)
+	return &index
+}
+
+// getMemorySize counts whole pages.
+func (x *recordIndex) getMemorySize() (size int) {
+	for _, table := range slices.Compact(slices.Clone(x.directory)) {
+		size += (len(table.slots)/os.Getpagesize() + 1) * os.Getpagesize()
+	}
+	return size
+}
+
+func TestIndexFindsEveryEntryWithin16BytesEach(t *testing.T) {
+	const entryCount = 500_000
+	index, random := newTestIndex(t, nil), storagetest.NewRandom(0)
+	hashes := make([]uint64, entryCount)
+	for position := range hashes {
+		hashes[position] = random.Uint64N(1 << hashBitCount)
+		index.insertEntry(hashes[position], int64(position))
+		if position%100 == 0 && index.getMemorySize() > 16*position+2*os.Getpagesize() {
+			t.Fatalf("memorySize=%d at entryCount=%d", index.getMemorySize(), position)
+		}
+	}
+	for position, hash := range hashes {
+		if offsets := index.appendOffsets(nil, hash); !slices.Equal(offsets, []int64{int64(position)}) {
+			t.Fatalf("hash=%x: offsets=%v, expected [%d]", hash, offsets, position)
+		}
+	}
+}
+
+// The hashes cluster at both ends of the range, and several keys share each.
+func TestIndexKeepsTheLatestOffsetOfCollidingKeys(t *testing.T) {
+	const keysPerHash = 3
+	hashKey := func(key int) uint64 { return uint64(key/keysPerHash-200) % (1 << hashBitCount) }
+	rapid.Check(t, func(check *rapid.T) {
+		keys := rapid.SliceOfN(rapid.IntRange(0, 1000), 500, 1000).Draw(check, "keys")
+		firstOffset := rapid.SampledFrom([]int64{0, maxLogLength - 1000}).Draw(check, "firstOffset")
+		getKey := func(offset int64) int { return keys[offset-firstOffset] }
+		index := newTestIndex(t, func(first, second int64) bool { return getKey(first) == getKey(second) })
+		latestOffsets := map[int]int64{}
+		for position, key := range keys {
+			latestOffsets[key] = firstOffset + int64(position)
+			index.insertEntry(hashKey(key), latestOffsets[key])
+		}
+		for key, expected := range latestOffsets {
+			offsets := index.appendOffsets(nil, hashKey(key))
+			match := slices.IndexFunc(offsets, func(offset int64) bool { return getKey(offset) == key })
+			if match < 0 || offsets[match] != expected || len(offsets) >= maxRunLength+keysPerHash {
+				check.Fatalf("key=%d: offsets=%v, expected a short run whose first match is %d", key, offsets, expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,112 @@
+package recordlog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/dchest/siphash"
+
+	"github.com/escrowd/escrowd/internal/storage"
+)
+
+// Get returns the latest value of key, valid until the next call on the store.
+// It reads the disk only if the key's 48-bit hash is in the index. A damaged
+// record that might belong to key is storage.ErrCorrupt.
+func (s *Store) Get(key string) (value []byte, found bool, err error) {
+	if s.isClosed() {
+		return nil, false, s.err
+	}
+	for _, offset := range s.findOffsets(key) {
+		candidate, err := s.readRecord(offset)
+		switch {
+		case err != nil:
+			return nil, false, err
+		case string(candidate.getKey()) == key:
+			return candidate.getValue(), true, nil
+		case s.hashRecordKey(candidate.getKey()) != s.hashRecordKey(s.keyBuffer):
+			return nil, false, newRecordError(s.files.name, offset) // A misdirected write replaced it.
+		}
+	}
+	return nil, false, nil
+}
+
+// IsCached reports whether Get can return without waiting for the disk. If not, ReadVersions makes it so.
+func (s *Store) IsCached(key string) bool {
+	if s.isClosed() {
+		return true
+	}
+	offsets := s.findOffsets(key)
+	if len(offsets) == 0 {
+		return true
+	}
+	segment, point := s.prepareReadBuffer(offsets[0])
+	return segment.content.isCached(s.readBuffer, point.position-storage.ChecksumSize)
+}
+
+// findOffsets keeps its result, so that IsCached and the Get after it share one lookup.
+func (s *Store) findOffsets(key string) []int64 {
+	if s.lookupLength != s.GetLength() || string(s.keyBuffer) != key {
+		s.keyBuffer, s.lookupLength = append(s.keyBuffer[:0], key...), s.GetLength()
+		s.offsetBuffer = s.index.appendOffsets(s.offsetBuffer[:0], s.hashRecordKey(s.keyBuffer))
+	}
+	return s.offsetBuffer
+}
+
+func (s *Store) hashRecordKey(key []byte) uint64 {
+	return siphash.Hash(s.options.HashKey[0], s.options.HashKey[1], key) >> (64 - hashBitCount)
+}
+
+// prepareReadBuffer sizes readBuffer for the records between the seek points around offset, and the checksum before them.
+func (s *Store) prepareReadBuffer(offset int64) (*recordSegment, seekPoint) {
+	segment := s.findSegment(offset)
+	points, endPosition := segment.findRange(offset, 0)
+	size := storage.ChecksumSize + int(endPosition-points[0].position)
+	s.readBuffer = slices.Grow(s.readBuffer[:0], size)[:size]
+	return segment, points[0]
+}
+
+// readEnclosingRecord returns the verified record or gap that includes offset, in readBuffer.
+func (s *Store) readEnclosingRecord(offset int64) (found record, startOffset int64, previousChecksum uint32, err error) {
+	segment, point := s.prepareReadBuffer(offset)
+	if err := segment.content.readAt(s.readBuffer, point.position-storage.ChecksumSize); err != nil {
+		return nil, 0, 0, err
+	}
+	startOffset = point.offset
+	for position := storage.ChecksumSize; ; position, startOffset = position+len(found), startOffset+found.getLength() {
+		end := position + getRecordSize(s.readBuffer[position:])
+		if end > len(s.readBuffer) {
+			break
+		}
+		if found = s.readBuffer[position:end]; startOffset+found.getLength() > offset {
+			// The skipped records are not verified. If their sizes are damaged, no intact record starts at offset.
+			isVerified := startOffset == offset ||
+				scanRecords(s.readBuffer[storage.ChecksumSize:position], storage.ByteOrder.Uint32(s.readBuffer), func(record) bool { return true }) == position-storage.ChecksumSize
+			if previousChecksum = getLastChecksum(s.readBuffer[:position]); isVerified && found.isIntact(previousChecksum) {
+				return found, startOffset, previousChecksum, nil
+			}
+			break
+		}
+	}
+	return nil, 0, 0, newRecordError(segment.content.name, offset)
+}
+
+// readRecord returns the verified record of an index entry, in readBuffer.
+func (s *Store) readRecord(offset int64) (record, error) {
+	found, startOffset, _, err := s.readEnclosingRecord(offset)
+	if err == nil && (startOffset != offset || found.isGap()) {
+		return nil, newRecordError(s.files.name, offset)
+	}
+	return found, err
+}
+
+// isSameKey is false if either record is unreadable. That keeps both in the
+// index, so a Get that depends on the unreadable one reports the error.
+func (s *Store) isSameKey(firstOffset, secondOffset int64) bool {
+	first, err := s.readRecord(firstOffset)
+	if err != nil {
+		return false
+	}
+	firstKey := bytes.Clone(first.getKey())
+	second, err := s.readRecord(secondOffset)
+	return err == nil && bytes.Equal(second.getKey(), firstKey)
+}

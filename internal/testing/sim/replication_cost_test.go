@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// replicationCost is per shard and second.
+type replicationCost struct {
+	packets, wakeups, fsyncs float64
+	waitP50, waitP99         time.Duration
+}
+
+func (cost replicationCost) String() string {
+	return fmt.Sprintf("packets=%.1f wakeups=%.1f fsyncs=%.1f waitP50=%v waitP99=%v",
+		cost.packets, cost.wakeups, cost.fsyncs, cost.waitP50.Round(10*time.Microsecond), cost.waitP99.Round(10*time.Microsecond))
+}
+
+// measureReplicationCost sends each shard of five sites writeRate writes a second, none of which involves another shard.
+func measureReplicationCost(tb testing.TB, shardsPerSite int, writeRate float64, duration time.Duration) replicationCost {
+	tb.Helper()
+	scenario := &scenario{New(Config{Seed: *firstSeed, ShardCounts: slices.Repeat([]int{shardsPerSite}, 5), SkipsStateChecks: true}), tb}
+	scenario.WaitUntilReady()
+	scenario.randomizeTimerPhases()
+	scenario.RunFor(5 * time.Second)
+	shards, startedAt := scenario.cluster.ListShards(), scenario.now
+	before, packetCount := scenario.GetStatistics(), scenario.network.packetCount
+	var calls []*Call
+	for writeRate > 0 && scenario.now < startedAt+duration && scenario.err == nil {
+		shard := drawElement(scenario.random, shards)
+		calls = append(calls, scenario.Submit(shard.GetPreferredNode(), protocol.Request{Operation: protocol.OperationCancel, ID: scenario.MakeShardID(shard)}, nil))
+		scenario.RunFor(drawExponential(scenario.random, time.Duration(float64(time.Second)/writeRate)/time.Duration(len(shards))))
+	}
+	scenario.RunFor(max(0, startedAt+duration-scenario.now))
+	after, shardSeconds := scenario.GetStatistics(), float64(len(shards))*duration.Seconds()
+	getRate := func(name string) float64 { return float64(after["event: "+name]-before["event: "+name]) / shardSeconds }
+	cost := replicationCost{packets: float64(scenario.network.packetCount-packetCount) / shardSeconds, wakeups: getRate("loop iteration"), fsyncs: getRate("fsync")}
+	scenario.WaitForResponses(calls...)
+	scenario.require(scenario.err == nil && getRate("election") == 0, "error=%v electionRate=%v, expected neither", scenario.err, getRate("election"))
+	if len(calls) > 0 {
+		cost.waitP50, cost.waitP99 = getWaitQuantile(calls, 0.5), getWaitQuantile(calls, 0.99)
+	}
+	return cost
+}
+
+func TestReplicationCost(t *testing.T) {
+	t.Parallel()
+	for writeRate, limit := range map[float64]replicationCost{0: {packets: 8.5, wakeups: 12}, 30: {packets: 125, wakeups: 295, fsyncs: 85}} {
+		cost := measureReplicationCost(t, 10, writeRate, 4*time.Second)
+		if cost.packets > limit.packets || cost.wakeups > limit.wakeups || cost.fsyncs > limit.fsyncs {
+			t.Errorf("writeRate=%v: %v, expected at most %v", writeRate, cost, limit)
+		}
+	}
+}
+
+// BenchmarkReplicationCost logs the figures of journal/replication-cost.md.
+func BenchmarkReplicationCost(b *testing.B) {
+	for _, writeRate := range []float64{0, 0.2, 2, 30, 200} {
+		b.Logf("nodeCount=200 writeRate=%v: %v", writeRate, measureReplicationCost(b, 40, writeRate, 5*time.Second))
+	}
+	for _, writeRate := range []float64{0, 30} {
+		b.Logf("nodeCount=1000 writeRate=%v: %v", writeRate, measureReplicationCost(b, 200, writeRate, 3*time.Second))
+	}
+}

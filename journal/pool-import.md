@@ -1,0 +1,24 @@
+# Importing a spreadsheet
+
+## Problem
+
+A pool's name can never be reused, a limit that is read too high oversells, and a lost opening time puts a show on sale at once. So a
+misread costs far more than a rejection.
+
+## Decisions
+
+| Question | Choice |
+| --- | --- |
+| `60.000` and `"60,000"` | The delimiter decides, since spreadsheets use semicolons where the comma is the decimal separator. Otherwise it is an error. |
+| `1.23E+06` | An error. A spreadsheet saves the rounded text that it shows. |
+| Unknown columns | Ignored with a warning, unless the file has no `opens_at` and the column looks like one. |
+| Unicode form | Kept, with a warning, since the application compares bytes. |
+| An existing pool with another limit | It may have been adjusted. Repeating its `PUT` changes nothing and compares the original values, so the check does that. |
+| A deleted pool's name | No read tells it from an unused one, so it is reported only at its creation. |
+| A bulk call on the server | Not built. With 90 calls at once and 80 ms between sites, 10,000 pools took 25 s, and 90,000 took 227 s. |
+
+## What failed
+
+The first parser tried both decimal separators, and allowed any number of zeros as a fraction. It read `60.000` as 60 in some runs and as
+60,000 in others, by map order. A unit test and 193 generated variants of three files both showed it. A fraction now has at most two
+digits, so the two grammars cannot disagree.

@@ -1,0 +1,49 @@
+# Repeats wait for delivery
+
+## Problem
+
+With hashed ids, `tiers-1000` saturated setup C. With 40 brokers a response cost 7.2 rebalancing messages, and the ordinary p99 was 2,212 ms. With 12
+brokers the cluster collapsed, at 147 messages. A budget on the recalls of fallback brokers, guessed from the code, had gained nothing:
+see [scale-steps.md](scale-steps.md).
+
+## A simulator that saturates
+
+Work took no time in the simulator, so no feedback loop could appear there. `LimitCPU` now charges each loop iteration for its reads, writes, bytes and
+disk jobs, and shares a host's cores among its busy loops. The costs are a rough fit to real runs, which spent about 125 µs per added packet.
+Counting messages by kind then showed four loops at once. These runs have two sites of 200 nodes on ten hosts each, with their part of the workload.
+
+| Per response, 12 brokers, 1 core per host | Unsaturated, 40 brokers | Before | Repeats wait for delivery | All three changes |
+| --- | --- | --- | --- | --- |
+| Demands of members; each has a lease request too | 0.66 | 5.3 | 2.6 | 1.95 |
+| Existence queries and replies | under 0.02 | 5.0 | 1.9 | 0.38 |
+| Probe packets | 0.89 | 1.7 | 1.5 | 0.95 |
+| Responses in the third 2 s, of about 36,000 | all | 24,700 | 27,200 | 34,400 |
+
+The first two saturated runs ended when a call had had no response for 5 s. The last run went on for 12 s, and drained in 3.4 s. With 0.7 cores and 40 brokers
+it also kept over 80% of the offered rate after its first 2 s.
+
+## Changes
+
+1. **No copy is sent while the last one may be in a queue.** Envelopes carry the sender's clock and echo the receiver's, as probes already did. A repeat
+   that is due waits until an echo has passed its last copy. A silent peer is probed within the budget. The echo also replaced a list of the messages that
+   count as replies. That list had caused 0.87 probe packets per response in a *healthy* cluster, because a transfer that serves a demand was not on it. At 1.5
+   cores per host, this change alone took the p99 of the large pools from 221 to 92 ms.
+2. **A member asks the origin whether a pool exists only if its broker does not know the pool**, or is suspected. It used to ask after 20 ms.
+3. **A leader that responds late gets longer timeouts**, for twice that round trip. Only a whole site could count as slow before. A broker shares its host equally
+   with 19 nearly idle nodes, so it is slow while they are fast.
+
+The price is that a message lost inside a site is repeated after about 300 ms instead of 100. Connections lose messages only when they break.
+
+## Not built
+
+**Admission for a whole site.** Units that arrive after their request has timed out serve its retry, so a saturated broker wastes no work, and its
+batches grow with its queue. Once the loops were gone, goodput held without refusals.
+
+**Spreading smaller parts over 200 shards** would spare most fetches, but every pool that sells a third of its units would then recall from all of them,
+whatever its ids.
+
+## Wrong guesses
+
+- We took round trips from envelope echoes too. Those include the time for which the peer had nothing to send. Only probes measure them now.
+- The detection of a lost quorum then took 1,140 ms instead of 940, and we blamed those samples. The cause was older: learning a route's term for the first time cleared
+  the evidence against it, and the needless probes had always learned it early.

@@ -1,0 +1,111 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/escrowd/escrowd/tests/promisecheck/record"
+)
+
+// feedSubject names a grant or an adjustment. Only the events of one subject have a fixed order.
+type feedSubject struct{ grantID, adjustmentID string }
+
+type eventsBySubject map[feedSubject][]record.FeedEvent
+
+// consumer is one reader of a site's feed, which starts at the beginning and follows next_cursor.
+type consumer struct {
+	site, cursor string
+	isReceived   map[string]bool
+	// events omits deleted pools, and those that the record does not cover.
+	events eventsBySubject
+	// hasFinished is set if the consumer reached the end of the feed while the cluster was idle.
+	hasFinished bool
+}
+
+// checkFeeds checks that all consumers of a site got the same events, and then compares those with the other calls.
+func (checker *checker) checkFeeds() {
+	consumers := checker.collectConsumers()
+	references := map[string]*consumer{}
+	for _, consumer := range consumers {
+		if consumer.hasFinished {
+			references[consumer.site] = consumer
+		}
+	}
+	isComplete := len(consumers) > 0
+	for name, consumer := range consumers {
+		if !consumer.hasFinished {
+			isComplete = false
+			continue
+		}
+		expected := references[consumer.site].events
+		for _, subjects := range []eventsBySubject{expected, consumer.events} {
+			for subject := range subjects {
+				if !slices.Equal(consumer.events[subject], expected[subject]) {
+					checker.addViolation(Feed, "consumer=%s got events=%+v, but another got %+v", name, consumer.events[subject], expected[subject])
+				}
+			}
+		}
+	}
+	if !isComplete {
+		if !checker.options.IsPartial {
+			checker.addViolation(Feed, "the record lacks the end of a feed of the idle cluster")
+		}
+		return
+	}
+	events := eventsBySubject{}
+	for _, consumer := range references {
+		for subject, sequence := range consumer.events {
+			events[subject] = append(events[subject], sequence...)
+		}
+	}
+	checker.compareFeedWithCalls(events)
+}
+
+// collectConsumers checks each delivery of an event by itself, and returns the consumers by name.
+func (checker *checker) collectConsumers() map[string]*consumer {
+	consumers, eventsByID := map[string]*consumer{}, map[string]record.FeedEvent{}
+	for _, read := range checker.calls {
+		if read.Operation != record.ReadFeed {
+			continue
+		}
+		if consumers[read.ID] == nil {
+			consumers[read.ID] = &consumer{site: read.Site, isReceived: map[string]bool{}, events: eventsBySubject{}}
+		}
+		if !read.IsSuccess() {
+			continue
+		}
+		consumer := consumers[read.ID]
+		if read.Cursor != consumer.cursor || int64(len(read.page.Events)) > read.Quantity {
+			checker.addViolation(Feed, "expected cursor=%q and at most %d events: %v", consumer.cursor, read.Quantity, read)
+		}
+		consumer.cursor, consumer.hasFinished = read.page.NextCursor, read.page.IsEndOfFeed() && checker.isIdle(read)
+		for _, event := range read.page.Events {
+			switch earlier, isKnown := eventsByID[event.EventID]; {
+			case isKnown && earlier != event:
+				checker.addViolation(Feed, "one event_id for two events: %+v and %+v", earlier, event)
+			case consumer.isReceived[event.EventID]:
+				checker.addViolation(Feed, "event=%+v was delivered twice: %v", event, read)
+			case !canBeHomeSite(read.Site, event.GrantID):
+				checker.addViolation(Feed, "event=%+v is in the feed of site=%s", event, read.Site)
+			}
+			eventsByID[event.EventID], consumer.isReceived[event.EventID] = event, true
+			if pool := checker.pools[event.Pool]; pool != nil && pool.isLive() {
+				consumer.events.addEvent(event)
+			}
+		}
+	}
+	checker.report.Coverage["feed_events"] = len(eventsByID)
+	return consumers
+}
+
+func (events eventsBySubject) addEvent(event record.FeedEvent) {
+	subject := feedSubject{grantID: event.GrantID}
+	if event.GrantID == "" {
+		subject.adjustmentID = event.ID
+	}
+	events[subject] = append(events[subject], event)
+}
+
+func canBeHomeSite(site, id string) bool {
+	return !strings.HasPrefix(id, "@") || strings.HasPrefix(id, "@"+site+":") || strings.HasPrefix(id, "@"+site+"/")
+}
