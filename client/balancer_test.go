@@ -125,7 +125,6 @@ func TestSlowBatchesCloseNoConnection(t *testing.T) {
 	}
 }
 
-<<<<<<< HEAD
 func TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite(t *testing.T) {
 	t.Parallel()
 	fixture := startFixture(t, noNode, func(_ topology.NodeID, request protocol.Request) protocol.Response {
@@ -144,8 +143,9 @@ func TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite(t *testing.T) {
 	// The client abandons the first blocked batch after 4.5 s.
 	if err := fixture.grantUnit(makeContext(t), "@fra/0:a"); err != nil || time.Since(startTime) > 4*time.Second {
 		t.Errorf("got err=%v at elapsed=%v, expected a grant while the other batches wait", err, time.Since(startTime))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
+	}
+}
+
 func TestPoolIsSpreadThroughAnyBalancer(t *testing.T) {
 	fixture := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response {
 		response := responseOK
@@ -158,6 +158,5 @@ func TestPoolIsSpreadThroughAnyBalancer(t *testing.T) {
 			t.Fatal(err)
 		}
 		waitUntil(t, fmt.Sprintf("ids name several shards with supportsUpgrade=%t", supportsUpgrade), func() bool { return fixture.countSelectedShards("show") > 1 })
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }

@@ -15,15 +15,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-<<<<<<< HEAD
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	"github.com/escrowd/escrowd/api"
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
-=======
-	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/base/pathname"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 const (
@@ -50,16 +42,8 @@ type call struct {
 // formatTarget returns the path and query of a call on the pool or grant name. A name that a proxy
 // could rewrite in the path goes in the query parameter alias.
 func formatTarget(prefix, alias, name, suffix string, parameters ...string) string {
-<<<<<<< HEAD
-	if !protocol.IsPathSafe(name) || strings.Contains(name, "/") { // A proxy that decodes "show%2Faudit" would name the audit of "show".
-		name, parameters = protocol.NamePlaceholder, append(parameters, alias+"="+url.QueryEscape(name))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if !protocol.IsPathSafe(name) {
-		name, parameters = protocol.NamePlaceholder, append(parameters, alias+"="+url.QueryEscape(name))
-=======
-	if !pathname.IsSafe(name) {
+	if !pathname.IsSafe(name) || strings.Contains(name, "/") { // A proxy that decodes "show%2Faudit" would name the audit of "show".
 		name, parameters = pathname.Placeholder, append(parameters, alias+"="+url.QueryEscape(name))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	return strings.TrimSuffix(prefix+url.PathEscape(name)+suffix+"?"+strings.Join(parameters, "&"), "?")
 }
@@ -95,16 +79,8 @@ func (client *Client) retryHTTP(ctx context.Context, isRead bool, baseURL string
 }
 
 func (client *Client) executeCall(ctx context.Context, call call) (result callResult, err error) {
-<<<<<<< HEAD
 	err = client.retryHTTP(ctx, call.method == http.MethodGet, call.baseURL, func(requestContext context.Context, baseURL string, attemptCount int) (_ bool, err error) {
-		attemptContext, cancel := context.WithTimeout(requestContext, doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	err = client.retryHTTP(ctx, call.method, call.baseURL, func(baseURL string, attemptCount int) (err error) {
-		attemptContext, cancel := context.WithTimeout(ctx, doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
-=======
-	err = client.retryHTTP(ctx, call.method, call.baseURL, func(baseURL string, attemptCount int) (err error) {
-		attemptContext, cancel := context.WithTimeout(ctx, getWaitTime(call.path)+doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		attemptContext, cancel := context.WithTimeout(requestContext, getWaitTime(call.path)+doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
 		defer cancel()
 		defer context.AfterFunc(client.lifetime, cancel)()
 		if call.minTimeout > 0 {
@@ -149,16 +125,10 @@ func (client *Client) SendRequest(ctx context.Context, method, target string, he
 	if !strings.HasPrefix(target, "/") {
 		return nil, makeInvalidRequestError("target=%.80q must begin with a slash", target)
 	}
-<<<<<<< HEAD
 	isRead := method == http.MethodGet || target == "/v1/ids"
 	var refusal *http.Response
 	var refusalErr error
-	response, err := client.openResponse(ctx, isRead, clusterWideTimeout+minCallTimeout, func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	return client.openResponse(ctx, method, clusterWideTimeout+minCallTimeout, func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
-=======
-	return client.openResponse(ctx, method, clusterWideTimeout+minCallTimeout+getWaitTime(target), func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	response, err := client.openResponse(ctx, isRead, clusterWideTimeout+minCallTimeout+getWaitTime(target), func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
 		request, err := client.makeRequest(ctx, method, baseURL+target, header, body)
 		if err != nil {
 			return nil, err
@@ -206,16 +176,8 @@ func (client *Client) openResponse(ctx context.Context, isRead bool, minTimeout 
 		attemptContext, cancel := context.WithCancel(requestContext)
 		stopWatching := context.AfterFunc(client.lifetime, cancel)
 		release := func() { stopWatching(); cancel() }
-<<<<<<< HEAD
-		defer time.AfterFunc(doubleUpTo(minTimeout, maxCallTimeout, attemptCount), cancel).Stop()
-		defer client.startProbes(ctx, baseURL, attemptCount, cancel)()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		defer time.AfterFunc(doubleUpTo(minTimeout, maxCallTimeout, attemptCount), cancel).Stop()
-		defer client.startProbes(attemptContext, baseURL, attemptCount, cancel)()
-=======
 		defer time.AfterFunc(doubleUpTo(minTimeout, max(minTimeout, maxCallTimeout), attemptCount), cancel).Stop()
-		defer client.startProbes(attemptContext, baseURL, attemptCount, cancel)()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		defer client.startProbes(ctx, baseURL, attemptCount, cancel)()
 		if response, err = send(attemptContext, baseURL, attemptCount); err != nil { //nolint:bodyclose // The caller closes it.
 			release()
 			return false, err

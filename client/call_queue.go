@@ -7,8 +7,11 @@ import (
 
 const (
 	// maxQueuedCalls bounds the unsent calls of a link, including those whose callers have left.
-	maxQueuedCalls           = 1 << 16
+	maxQueuedCalls = 1 << 16
+	// maxQueuedCallsInOverload is enough to keep the node busy.
 	maxQueuedCallsInOverload = 2 * windowSize
+	// A call joins a backlog only if its timeout is at least this multiple of the backlog's delay.
+	minTimeoutPerQueueDelay = 4
 )
 
 // callQueue holds the unsent calls of a link, oldest first. Callers add to it without a lock: under overload,
@@ -37,10 +40,10 @@ func (queue *callQueue) pushCall(call *itemCall) (needsSignal bool) {
 // isFull keeps a long queue from sending each call just before its deadline, too late for the response. In a
 // sustained overload, the queue holds only enough to keep the node busy.
 func (queue *callQueue) isFull(call *itemCall) bool {
-	length, backlogStart := queue.length.Load(), time.Duration(queue.backlogStart.Load())
+	now, length, backlogStart := call.ticket.startedAt, queue.length.Load(), time.Duration(queue.backlogStart.Load())
 	return length >= maxQueuedCalls ||
 		length >= maxQueuedCallsInOverload && call.shard.retries.isOverloadSustained(call.ctx) ||
-		backlogStart != 0 && isDelayExcessive(call.ctx, call.ticket.startedAt-backlogStart)
+		backlogStart != 0 && now-backlogStart > getTimeout(call.ctx, now)/minTimeoutPerQueueDelay
 }
 
 func (queue *callQueue) getBacklogLength() int64 {
@@ -70,6 +73,15 @@ func (queue *callQueue) popCall() *itemCall {
 		queue.length.Add(-1)
 	}
 	return call
+}
+
+// failCalls ends the calls that are queued now. The bound keeps retries that return to this queue from prolonging the loop.
+func (queue *callQueue) failCalls(err error) {
+	for range queue.length.Load() {
+		if call := queue.popCall(); call != nil {
+			call.failAttempt(err)
+		}
+	}
 }
 
 // recordBacklog reports whether calls remain. It clears backlogStart before it concludes that none does, so

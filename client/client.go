@@ -14,14 +14,8 @@ import (
 	"crypto/tls"
 	"math"
 	"math/rand/v2"
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	"net/http"
-=======
 	"net"
-	"net/http"
 	"runtime"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"slices"
 	"strconv"
 	"strings"
@@ -72,15 +66,9 @@ type Client struct {
 
 	connections     *ConnectionPool
 	ownsConnections bool
-<<<<<<< HEAD
+	dialSocket      func(ctx context.Context, network, address string) (net.Conn, error)
 	httpTarget      atomic.Pointer[httpTarget]
 	httpFallback    atomic.Pointer[httpTarget]
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	httpNodeIndex   atomic.Uint32
-=======
-	dialSocket      func(ctx context.Context, network, address string) (net.Conn, error)
-	httpNodeIndex   atomic.Uint32
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	httpRetries     *retryQueue
 
 	// lifetime ends at Close.
@@ -135,16 +123,8 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 		subsetOffset = rand.Uint64N(1 << 16)
 	}
 	client.router, err = newRouter(client, cluster, !hasNodeEndpoint(ctx, client.endpoints, result.baseURL, cluster), int(subsetOffset))
-<<<<<<< HEAD
 	if err == nil {
 		usedLink := client.router.table.Load().endpointLinks[endpointIndex]
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if err == nil {
-		usedLink := client.router.table.Load().endpointLinks[slices.Index(client.endpoints, result.baseURL)]
-=======
-	if err == nil && len(client.router.balancerLinks) == 0 { // A load balancer may select another node for the next connection.
-		usedLink := client.router.table.Load().endpointLinks[slices.Index(client.endpoints, result.baseURL)]
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		usedLink.node.Store(client.router.findNode(cluster.Node))
 		client.leaveIsolatedNode(ctx, cluster, len(client.endpoints)) // A command asks only the nodes that it was given.
 	}
@@ -170,28 +150,9 @@ func (client *Client) runTicker(canChangeSite bool) {
 
 func (client *Client) refreshLayout() {
 	for client.sleepUnlessEnded(client.lifetime, drawBackoff(layoutInterval, layoutInterval, 0)) {
-<<<<<<< HEAD
-		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
-		if cluster, err := client.GetCluster(ctx); err == nil {
-			client.router.updateNodes(cluster)
-			client.leaveIsolatedNode(ctx, cluster, math.MaxInt)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
-		if cluster, err := client.GetCluster(ctx); err == nil {
-			client.router.updateNodes(cluster)
-		}
-		if client.httpNodeIndex.Load() != 0 {
-			if _, err := client.exchangeJSON(ctx, client.endpoints[0], call{method: http.MethodGet, path: "/readyz", output: &struct{}{}}); err == nil {
-				client.httpNodeIndex.Store(0)
-			}
-=======
 		ctx, cancel := context.WithTimeout(client.lifetime, layoutTimeout)
-		_ = client.readLayout(ctx) // The known layout stays valid.
-		if client.httpNodeIndex.Load() != 0 {
-			if _, err := client.exchangeJSON(ctx, client.endpoints[0], call{method: http.MethodGet, path: "/readyz", output: &struct{}{}}); err == nil {
-				client.httpNodeIndex.Store(0)
-			}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		if cluster, err := client.readLayout(ctx); err == nil { // Otherwise the known layout stays valid.
+			client.leaveIsolatedNode(ctx, cluster, math.MaxInt)
 		}
 		cancel()
 		client.restoreHTTPTarget(client.lifetime)

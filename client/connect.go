@@ -34,7 +34,7 @@ func (client *Client) findFirstLayout(ctx context.Context, timeout time.Duration
 			if index > 0 {
 				<-hedgeContext.Done()
 			}
-			responses[index] <- client.readLayout(ctx, endpoint, timeout)
+			responses[index] <- client.requestLayout(ctx, endpoint, timeout)
 		}()
 	}
 	var retryableErr, unexpectedErr error
@@ -56,7 +56,7 @@ func (client *Client) findFirstLayout(ctx context.Context, timeout time.Duration
 	return layoutResponse{err: cmp.Or(retryableErr, unexpectedErr)}
 }
 
-func (client *Client) readLayout(ctx context.Context, endpoint string, timeout time.Duration) (response layoutResponse) {
+func (client *Client) requestLayout(ctx context.Context, endpoint string, timeout time.Duration) (response layoutResponse) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response.callResult, response.err = client.exchangeJSON(ctx, endpoint,

@@ -122,7 +122,7 @@ func (client *Client) closeBalancerConnections() {
 func (client *Client) leaveIsolatedNode(ctx context.Context, cluster Cluster, cycleLimit int) {
 	node := client.router.findNode(cluster.Node)
 	if node == nil || !slices.ContainsFunc(cluster.Shards, func(shard Shard) bool {
-		return shard.LeaderMissing && shard.Site == client.router.layout.Sites[node.siteIndex].Name
+		return shard.LeaderMissing && shard.Site == client.router.table.Load().layout.Sites[node.siteIndex].Name
 	}) {
 		return
 	}

@@ -54,39 +54,19 @@ func (router *router) selectShard(pool string) (first *shardRoute) {
 func (router *router) updateIDSites() {
 	var selectors []*shardSelector
 	table, previous := router.table.Load(), *router.idSelectors.Load()
-<<<<<<< HEAD
 	isOpen := func(link *link) bool { return link.isOpen.Load() }
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	previous := *router.idSelectors.Load()
-	for _, link := range router.table.Load().endpointLinks {
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for _, link := range table.endpointLinks {
 		switch node := link.node.Load(); {
-<<<<<<< HEAD
-		case node == nil:
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		case node == nil || !link.isOpen.Load() && !slices.Contains(previous, router.selectors[node.siteIndex]):
-=======
 		case node != nil && node.siteIndex >= len(table.servingLayout.Sites):
-		case node == nil || !link.isOpen.Load() && !slices.Contains(previous, table.selectors[node.siteIndex]):
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		case node == nil:
 			link.ensureDialled()
-<<<<<<< HEAD
-		case !slices.Contains(previous, router.selectors[node.siteIndex]) && !isOpen(link) && !slices.ContainsFunc(table.siteLinks[node.siteIndex], isOpen):
+		case !slices.Contains(previous, table.selectors[node.siteIndex]) && !isOpen(link) && !slices.ContainsFunc(table.siteLinks[node.siteIndex], isOpen):
 			link.ensureDialled()
 			if siteLinks := table.siteLinks[node.siteIndex]; link.isFailing.Load() && len(siteLinks) > 0 {
 				siteLinks[router.rotation.Add(1)%uint32(len(siteLinks))].ensureDialled()
 			}
-		case !slices.Contains(selectors, router.selectors[node.siteIndex]):
-			selectors = append(selectors, router.selectors[node.siteIndex])
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		case !slices.Contains(selectors, router.selectors[node.siteIndex]):
-			selectors = append(selectors, router.selectors[node.siteIndex])
-=======
 		case !slices.Contains(selectors, table.selectors[node.siteIndex]):
 			selectors = append(selectors, table.selectors[node.siteIndex])
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 	}
 	if len(selectors) > 0 {
@@ -100,8 +80,8 @@ func (router *router) updateIDSites() {
 // probeFallbackSites verifies the other sites while the first is in doubt, so that the next id can use one at once.
 func (router *router) probeFallbackSites() {
 	selectors := *router.idSelectors.Load()
-	if len(router.balancerLinks) > 0 && len(selectors) > 1 && slices.ContainsFunc(selectors[0].order, func(shard *shardRoute) bool {
-		return shard.isUnreachable.Load() || !router.checkLinkToShard(shard)
+	if len(router.balancerLinks) > 0 && len(selectors) > 1 && slices.ContainsFunc(selectors[0].getOrder(), func(shard rankedShard) bool {
+		return shard.route.isUnreachable.Load() || !router.checkLinkToShard(shard.route)
 	}) {
 		for _, selector := range selectors[1:] {
 			selector.checkResponsive()

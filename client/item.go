@@ -37,21 +37,11 @@ type Response struct {
 // It adds timeout_ms, and retries the call like any other. It is for relays, which need the response's
 // bytes. A Response whose Status is not 0 is the last one from a node, also if there is an error.
 func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Response, error) {
-<<<<<<< HEAD
-	line := jsontext.Value(item).Clone()
-	if err := line.Compact(); err != nil || !utf8.Valid(line) || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
-		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes of UTF-8", item, maxItemSize)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	line := jsontext.Value(item).Clone()
-	if err := line.Compact(); err != nil || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
-		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes", item, maxItemSize)
-=======
 	operation, pool := readItemHeader(item)
 	call := takeItemCall(operation)
 	line := jsontext.Value(append(call.line, item...))
-	if err := line.Compact(); err != nil || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
-		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes", item, maxItemSize)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	if err := line.Compact(); err != nil || !utf8.Valid(line) || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
+		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes of UTF-8", item, maxItemSize)
 	}
 	call.line, call.pool = line[:len(line)-1], pool
 	var response Response
@@ -166,13 +156,6 @@ func getTimeout(ctx context.Context, now time.Duration) time.Duration {
 		return deadline.Sub(clockOrigin) - now
 	}
 	return math.MaxInt64
-}
-
-// minTimeoutPerDelay is the least multiple of a backlog's delay that the timeout of a call must be to join it.
-const minTimeoutPerDelay = 8
-
-func isDelayExcessive(ctx context.Context, delay time.Duration) bool {
-	return delay > 0 && delay > getTimeout(ctx, readClock())/minTimeoutPerDelay
 }
 
 // failAttempt ends an attempt that got no response.

@@ -34,20 +34,6 @@ const (
 	suspicionPeriod = time.Second
 	// keepaliveInterval is below the idle timeouts of load balancers.
 	keepaliveInterval = 20 * time.Second
-<<<<<<< HEAD
-	// maxQueuedCalls bounds the unsent calls of a link, including those whose callers have left.
-	maxQueuedCalls = 1 << 16
-	// maxQueuedCallsInOverload is enough to keep the node busy.
-	maxQueuedCallsInOverload = 2 * windowSize
-	// A call joins a backlog only if its timeout is at least this multiple of the backlog's delay.
-	minTimeoutPerQueueDelay = 4
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// maxQueuedCalls bounds the unsent calls of a link, including those whose callers have left.
-	maxQueuedCalls = 1 << 16
-	// A call joins a backlog only if its timeout is at least this multiple of the backlog's delay.
-	minTimeoutPerQueueDelay = 4
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 var errQueueFull = makeUnavailableError(ErrOverloaded.Reason, "the client has more calls for a node than that can take in time")
@@ -82,7 +68,8 @@ type link struct {
 	isRunning bool
 	// usesBatches is set while the endpoint refuses to upgrade; see link_batches.go.
 	usesBatches bool
-	batchQueues []batchQueue
+	// batchQueues is keyed by the index of the home site.
+	batchQueues map[int]*batchQueue
 	// failureCount is the number of connections that have failed since the last message. The last did so with lastErr.
 	failureCount int
 	lastErr      error
@@ -101,7 +88,7 @@ type link struct {
 func newLink(client *Client, url string, isBalancer bool) *link {
 	return &link{
 		client: client, url: url, isBalancer: isBalancer, wakeup: make(wakeup.Channel, 1),
-		pending: map[int64]*itemCall{}, responseTimeout: minResponseTimeout,
+		pending: map[int64]*itemCall{}, batchQueues: map[int]*batchQueue{}, responseTimeout: minResponseTimeout,
 	}
 }
 
@@ -149,32 +136,12 @@ func (link *link) dispatchWithoutStream() {
 	}
 }
 
-<<<<<<< HEAD
-// isQueueFull keeps a long queue from sending each call just before its deadline, too late for the response. It
-// requires the mutex.
-func (link *link) isQueueFull(call *itemCall) bool {
-	now, queuedCount := call.ticket.startedAt, len(link.queued)
-	if link.usesBatches {
-		queuedCount = len(link.getBatchQueue(call).calls)
-	}
-	return queuedCount >= maxQueuedCalls ||
-		queuedCount >= maxQueuedCallsInOverload && call.shard.retries.isOverloadSustained(call.ctx) ||
-		link.backlogCount.Load() > 0 && len(link.queued) > 0 && now-link.queued[0].ticket.startedAt > call.getTimeout(now)/minTimeoutPerQueueDelay
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// isQueueFull keeps a long queue from sending each call just before its deadline, too late for the response. It
-// requires the mutex.
-func (link *link) isQueueFull(call *itemCall) bool {
-	now := call.ticket.startedAt
-	return len(link.queued) >= maxQueuedCalls ||
-		link.backlogCount.Load() > 0 && len(link.queued) > 0 && now-link.queued[0].ticket.startedAt > call.getTimeout(now)/minTimeoutPerQueueDelay
-=======
 // recordBacklog follows each removal of calls from the queue. isBlocked means that the writer waits for a result or
 // a write, and then continues by itself. It requires the mutex.
 func (link *link) recordBacklog(isBlocked bool) {
 	if link.queue.recordBacklog(isBlocked) && !isBlocked {
 		link.wakeup.Signal()
 	}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // ensureDialled connects in the background, so that no call is spent on a node that is still down.
@@ -245,28 +212,12 @@ func (link *link) failCalls(err error) {
 	for _, call := range link.pending {
 		call.failAttempt(err)
 	}
-	// The bound keeps retries that return to this link from prolonging the loop.
-	for range link.queue.length.Load() {
-		if call := link.queue.popCall(); call != nil {
-			call.failAttempt(err)
-		}
+	link.queue.failCalls(err)
+	for _, queue := range link.batchQueues {
+		queue.failCalls(err)
 	}
-<<<<<<< HEAD
-	for index, queue := range link.batchQueues {
-		for _, call := range queue.calls {
-			call.failAttempt(err)
-		}
-		link.batchQueues[index].calls = nil
-	}
-	link.queued, link.pending, link.windowCount, link.waitingTime = nil, map[int64]*itemCall{}, 0, 0
-	link.backlogCount.Store(0)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	link.queued, link.pending, link.windowCount, link.waitingTime = nil, map[int64]*itemCall{}, 0, 0
-	link.backlogCount.Store(0)
-=======
 	link.pending, link.windowCount, link.waitingTime = map[int64]*itemCall{}, 0, 0
 	link.recordBacklog(false)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // markResponsive requires the mutex.

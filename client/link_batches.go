@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
 
 // Behind a proxy that does not support WebSocket, a link sends its calls as streamed POST /v1/batch.
@@ -21,46 +22,32 @@ const (
 	maxUpgradeBackoff = time.Minute
 )
 
-<<<<<<< HEAD
 // batchQueue holds the unsent calls of one home site, so that an unreachable site takes no connection from another.
 type batchQueue struct {
-	calls       []*itemCall
+	callQueue
 	senderCount int
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// startBatch requires the mutex.
-func (link *link) startBatch() {
-	if len(link.queued) > 0 && link.batchCount < maxBatchesPerLink {
-		link.batchCount++
-		go link.sendBatches()
-	}
-=======
-// startBatch requires the mutex.
-func (link *link) startBatch() {
-	if link.queue.peekCall() != nil && link.batchCount < maxBatchesPerLink {
-		link.batchCount++
-		go link.sendBatches()
-	}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // startBatch moves the link's queued calls to their sites' queues. It requires the mutex.
 func (link *link) startBatch() {
-	for _, call := range link.queued {
-		queue := link.getBatchQueue(call)
-		if queue.calls = append(queue.calls, call); queue.senderCount < maxBatchesPerLink {
+	for remainingCount := link.queue.length.Load(); remainingCount > 0 && link.queue.peekCall() != nil; remainingCount-- {
+		call := link.queue.popCall()
+		queue := link.ensureBatchQueue(call.shard.siteIndex)
+		if queue.isFull(call) {
+			call.endAttempt(errQueueFull)
+		} else if queue.pushCall(call); queue.senderCount < maxBatchesPerLink {
 			queue.senderCount++
 			go link.sendBatches(queue)
 		}
 	}
-	link.dropQueued(len(link.queued))
 }
 
-// getBatchQueue requires the mutex.
-func (link *link) getBatchQueue(call *itemCall) *batchQueue {
-	if link.batchQueues == nil {
-		link.batchQueues = make([]batchQueue, len(link.client.router.shards))
+// ensureBatchQueue requires the mutex.
+func (link *link) ensureBatchQueue(siteIndex int) *batchQueue {
+	if link.batchQueues[siteIndex] == nil {
+		link.batchQueues[siteIndex] = &batchQueue{}
 	}
-	return &link.batchQueues[call.shard.siteIndex]
+	return link.batchQueues[siteIndex]
 }
 
 func (link *link) sendBatches(queue *batchQueue) {
@@ -75,18 +62,8 @@ func (link *link) takeBatch(queue *batchQueue) (calls []*itemCall, body []byte) 
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	body = append(body, `{"requests":[`...)
-<<<<<<< HEAD
-	takenCount := 0
-	for ; takenCount < len(queue.calls) && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize; takenCount++ {
-		switch call := queue.calls[takenCount]; {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	takenCount := 0
-	for ; takenCount < len(link.queued) && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize; takenCount++ {
-		switch call := link.queued[takenCount]; {
-=======
-	for link.queue.peekCall() != nil && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize {
-		switch call := link.queue.popCall(); {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	for queue.peekCall() != nil && len(calls) < maxBatchItems && len(body) < linestream.FullMessageSize {
+		switch call := queue.popCall(); {
 		case call.ctx.Err() != nil:
 			call.failAttempt(call.ctx.Err())
 		case call.isRead:
@@ -96,17 +73,8 @@ func (link *link) takeBatch(queue *batchQueue) (calls []*itemCall, body []byte) 
 			calls, body = append(calls, call), append(append(body, call.line...), "},"...)
 		}
 	}
-<<<<<<< HEAD
-	clear(queue.calls[:takenCount])
-	if queue.calls = queue.calls[takenCount:]; len(calls) == 0 {
-		queue.senderCount--
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if link.dropQueued(takenCount); len(calls) == 0 {
-		link.batchCount--
-=======
 	if len(calls) == 0 {
-		link.batchCount--
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		queue.senderCount--
 	}
 	return calls, append(body[:len(body)-1], "]}"...)
 }
@@ -159,7 +127,7 @@ func (batch *sentBatch) exchangeBody(body []byte) error {
 	})
 	defer responseTimer.Stop()
 	// Heartbeats continue while the node's event loop is blocked: see closeIfStalled.
-	defer time.AfterFunc(serverTimeout+2*responseTimeout, cancel).Stop()
+	defer time.AfterFunc(timing.NodeCallTimeout+2*responseTimeout, cancel).Stop()
 	response, err := link.client.sendChecked(ctx, http.MethodPost, link.url+"/v1/batch", contentTypeJSONLines, nil, body)
 	if err != nil {
 		return err

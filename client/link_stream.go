@@ -204,16 +204,10 @@ func (link *link) deliverResult(call *itemCall, decoded *result, now time.Durati
 	} else if !decoded.isFailure && call.shard.isUnreachable.Load() {
 		call.shard.isUnreachable.Store(false)
 	}
-<<<<<<< HEAD
-	selector := link.client.router.selectors[call.shard.siteIndex]
+	selector := link.client.router.table.Load().selectors[call.shard.siteIndex]
 	if link.isBalancer && !decoded.isFailure {
 		selector.responsiveUntil.Store(int64(now + maxResponseAge))
 	}
-	selector.poolShards.RecordWidth(now, call.pool, decoded.Width)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	link.client.router.selectors[call.shard.siteIndex].poolShards.RecordWidth(now, call.pool, decoded.Width)
-=======
-	link.client.router.table.Load().selectors[call.shard.siteIndex].recordResult(call.pool, decoded)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	selector.recordResult(call.pool, decoded)
 	call.completeAttempt(decoded, now)
 }

@@ -85,13 +85,7 @@ func (client *Client) AdjustPool(ctx context.Context, adjustment Adjustment) (re
 }
 
 // DeletePool deletes a pool and retires its name. Without force it returns ErrPoolInUse while units
-<<<<<<< HEAD
 // are allocated. It returns ErrPoolNotFound if the pool was never created, or was deleted before the call.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// are allocated. It returns ErrPoolNotFound if an earlier attempt succeeded and its answer was lost.
-=======
-// are allocated. It returns ErrPoolNotFound if an earlier attempt succeeded and its response was lost.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (client *Client) DeletePool(ctx context.Context, name string, force bool) error {
 	_, err := client.executeCall(ctx, makePoolCall(http.MethodDelete, name, "", nil, nil, fmt.Sprintf("force=%t", force)))
 	switch problem, _ := errors.AsType[*Error](err); {
@@ -136,13 +130,6 @@ func (client *Client) ExportReachableGrants(ctx context.Context, name string) it
 	return client.FindGrants(ctx, GrantFilter{Pool: name, AllowPartial: true})
 }
 
-<<<<<<< HEAD
-func (client *Client) exportGrants(ctx context.Context, name string, allowPartial bool) iter.Seq2[Grant, error] {
-	path := formatPoolTarget(name, exportSuffix, fmt.Sprintf("partial=%t", allowPartial))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (client *Client) exportGrants(ctx context.Context, name string, allowPartial bool) iter.Seq2[Grant, error] {
-	path := formatPoolTarget(name, "/grants", fmt.Sprintf("partial=%t", allowPartial))
-=======
 // GrantFilter selects granted ids of one pool.
 type GrantFilter struct {
 	Pool string
@@ -158,8 +145,7 @@ func (client *Client) FindGrants(ctx context.Context, filter GrantFilter) iter.S
 	if filter.State != "" {
 		parameters = append(parameters, "state="+url.QueryEscape(string(filter.State)))
 	}
-	path := formatPoolTarget(filter.Pool, "/grants", parameters...)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	path := formatPoolTarget(filter.Pool, exportSuffix, parameters...)
 	return func(yield func(Grant, error) bool) {
 		response, err := client.openResponse(ctx, true, maxCallTimeout, func(ctx context.Context, baseURL string, _ int) (*http.Response, error) {
 			return client.sendChecked(ctx, http.MethodGet, baseURL+path, contentTypeJSONLines, nil, nil)

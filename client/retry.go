@@ -41,25 +41,8 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 			}
 			return &retryError{err, lastErr}
 		}
-<<<<<<< HEAD
 		sendCount, err := attempt(attemptCount)
 		isOverloaded := errors.Is(err, ErrOverloaded)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		err := attempt(attemptCount)
-		problem, isProblem := errors.AsType[*Error](err)
-		isRefused, isOverloaded := isProblem && api.IsTokenRefusal(problem.Status), isProblem && problem.Is(ErrOverloaded)
-		if isRefused && attemptCount > 0 && !isRead {
-			return makeUnavailableError("", "an earlier attempt may have taken effect, and its retry got code=%s: %s", problem.Code, problem.Detail)
-		}
-		if isOverloaded && client.returnsOverload {
-=======
-		err := attempt(attemptCount)
-		problem, isProblem := errors.AsType[*Error](err)
-		isRefused, isOverloaded := isProblem && api.IsTokenRefusal(problem.Status), isProblem && problem.Is(ErrOverloaded)
-		if isRefused && attemptCount > 0 && !isRead {
-			return makeUnavailableError("", "an earlier attempt may have taken effect, and its retry got code=%s: %s", problem.Code, problem.Detail)
-		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if isOverloaded && (client.returnsOverload || !hasSlot && queue.shouldShed(ctx)) {
 			return err
 		}

@@ -22,14 +22,10 @@ const (
 	minExtraSlotsPerShard = 16
 	// In a sustained overload, waitersPerSlot calls may wait for each extra slot.
 	waitersPerSlot = 4
-<<<<<<< HEAD
 	// An overload is sustained, for a call, once it has lasted for this fraction of the call's timeout.
 	minTimeoutPerOverloadTime = 8
 	// A long queue without a decision for minOutageDuration is the backlog of an outage. A garbage collection is shorter.
 	minOutageDuration = time.Second
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // retryQueue limits the retries in progress at one shard. A call that waits for a slot has no timer, and is woken only
@@ -41,14 +37,8 @@ type retryQueue struct {
 	// overloadTime is the time.Duration for which the shard has been deciding calls while many others waited.
 	overloadTime  atomic.Int64
 	decisionCount atomic.Int64
-<<<<<<< HEAD
 	// hasOutageBacklog is set from the end of an outage until the queue is short again.
 	hasOutageBacklog atomic.Bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// hasWaiters keeps the calls of a healthy shard away from the mutex.
-	hasWaiters atomic.Bool
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	mutex         sync.Mutex
 	extraSlots    float64
@@ -107,13 +97,9 @@ func (queue *retryQueue) recordDecision() {
 	}
 	queue.updateSlots(func() {
 		now := readClock()
-<<<<<<< HEAD
 		if now-queue.decidedAt >= minOutageDuration {
 			queue.hasOutageBacklog.Store(true)
 		}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		queue.overloadTime.Add(int64(min(now-queue.decidedAt, slotBackoff))) // A longer gap is an outage.
 		queue.extraSlots, queue.decidedAt = queue.extraSlots+1, now
 	})
@@ -121,17 +107,12 @@ func (queue *retryQueue) recordDecision() {
 
 // isOverloadSustained tells an overload from a burst, which may end well before the deadline of ctx.
 func (queue *retryQueue) isOverloadSustained(ctx context.Context) bool {
-<<<<<<< HEAD
 	overloadTime := time.Duration(queue.overloadTime.Load())
 	if queue.hasOutageBacklog.Load() { // It may drain without failing a call, so it gets the whole timeout.
 		overloadTime /= minTimeoutPerOverloadTime
 	}
 	deadline, hasDeadline := ctx.Deadline()
 	return overloadTime > 0 && hasDeadline && overloadTime > time.Until(deadline)/minTimeoutPerOverloadTime
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
-	return isDelayExcessive(ctx, time.Duration(queue.overloadTime.Load()))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // shouldShed reports whether a call that was refused as overloaded must return at once. It would almost certainly wait
@@ -159,12 +140,7 @@ func (queue *retryQueue) updateSlots(update func()) {
 	waiterCount := int64(queue.waiters.Len())
 	if queue.waiterCount.Store(waiterCount); waiterCount < queue.getWaiterLimit()/2 {
 		queue.overloadTime.Store(0)
-<<<<<<< HEAD
 		queue.hasOutageBacklog.Store(false)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	queue.hasWaiters.Store(queue.waiters.Len() > 0)
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		queue.decidedAt = readClock()
 	}
 }

@@ -108,7 +108,6 @@ func TestCallJoinsOnlyABacklogThatItsDeadlineAllows(t *testing.T) {
 
 func TestOnlyASustainedOverloadShedsCalls(t *testing.T) {
 	for name, test := range map[string]struct {
-<<<<<<< HEAD
 		duration, timeout time.Duration
 		// The shard decides other calls from outageDuration on.
 		outageDuration time.Duration
@@ -134,30 +133,6 @@ func TestOnlyASustainedOverloadShedsCalls(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
 					defer cancel()
 					if err := client.retry(ctx, false, queue, func(int) (int, error) { return 0, errQueueFull }); ctx.Err() == nil && errors.Is(err, ErrOverloaded) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
-		duration, timeout      time.Duration
-		isDeciding, shouldShed bool
-	}{
-		"sustained overload": {1500 * time.Millisecond, 2 * time.Second, true, true},
-		"burst":              {250 * time.Millisecond, 2 * time.Second, true, false},
-		"long deadlines":     {1500 * time.Millisecond, time.Minute, true, false},
-		"outage":             {1500 * time.Millisecond, 2 * time.Second, false, false},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			const callCount = 3000
-			client, queue := newBacklog(t).client, newRetryQueue(8)
-			var shedCount atomic.Int64
-			for range callCount {
-				time.Sleep(test.duration / callCount)
-				if test.isDeciding {
-					_ = client.retry(t.Context(), false, queue, func(int) error { return nil })
-				}
-				go func() {
-					ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
-					defer cancel()
-					if err := client.retry(ctx, false, queue, func(int) error { return errQueueFull }); ctx.Err() == nil && errors.Is(err, ErrOverloaded) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 						shedCount.Add(1)
 					}
 				}()

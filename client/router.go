@@ -32,6 +32,7 @@ type router struct {
 	// layoutLock guards updateNodes, and the time and result of readLayout.
 	layoutLock   chan struct{}
 	nextLayoutAt time.Duration
+	lastCluster  Cluster
 	layoutErr    error
 }
 
@@ -197,18 +198,10 @@ func (router *router) findLeaderLink(shard *shardRoute) *link {
 func (router *router) selectLink(call *itemCall) *link {
 	shard := call.shard
 	table, preferred := router.table.Load(), router.findLeaderLink(shard)
-<<<<<<< HEAD
 	// Each stream to a silent site would otherwise cost a timeout. call.err is that of the previous attempt's link.
 	hasFailedLocally := call.attemptCount >= siteCandidateCount && call.err != nil && !errors.Is(call.err, ErrOverloaded)
 	if localIndex := router.selectEntrySite(shard); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead && !hasFailedLocally {
-		preferred = router.findLeaderLink(router.shards[localIndex][shard.index%router.layout.Sites[localIndex].GetBrokerCount()])
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if localIndex := int(router.idSiteIndex.Load()); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead {
-		preferred = router.findLeaderLink(router.shards[localIndex][shard.index%router.layout.Sites[localIndex].GetBrokerCount()])
-=======
-	if localIndex := int(router.idSiteIndex.Load()); shard.siteIndex != router.siteIndex && shard.siteIndex != localIndex && !call.isRead {
 		preferred = router.findLeaderLink(table.shards[localIndex][shard.index%table.layout.Sites[localIndex].GetBrokerCount()])
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	if links := router.balancerLinks; preferred == nil && len(links) > 0 {
 		links[shard.index%len(links)].ensureDialled()

@@ -75,7 +75,7 @@ func (client *Client) findShard(ctx context.Context, id string) (*shardRoute, er
 	if shard, err := client.router.findShard(id); err == nil {
 		return shard, nil
 	}
-	readErr := client.readLayout(ctx)
+	_, readErr := client.readLayout(ctx)
 	switch shard, err := client.router.findShard(id); {
 	case err == nil:
 		return shard, nil
@@ -87,16 +87,16 @@ func (client *Client) findShard(ctx context.Context, id string) (*shardRoute, er
 }
 
 // readLayout shares the result of a read that is in progress or has just ended.
-func (client *Client) readLayout(ctx context.Context) error {
+func (client *Client) readLayout(ctx context.Context) (Cluster, error) {
 	router := client.router
 	select {
 	case router.layoutLock <- struct{}{}:
 		defer func() { <-router.layoutLock }()
 	case <-ctx.Done():
-		return ctx.Err()
+		return Cluster{}, ctx.Err()
 	}
 	if readClock() < router.nextLayoutAt {
-		return router.layoutErr
+		return router.lastCluster, router.layoutErr
 	}
 	ctx, cancel := context.WithTimeout(ctx, layoutTimeout)
 	defer cancel()
@@ -107,6 +107,6 @@ func (client *Client) readLayout(ctx context.Context) error {
 	if table := router.table.Load(); err == nil && table.servingVersion > table.layout.GetMapVersion() {
 		err = fmt.Errorf("the configuration of node=%q lacks map_version=%d", cluster.Node, table.servingVersion)
 	}
-	router.nextLayoutAt, router.layoutErr = readClock()+minLayoutInterval, err
-	return err
+	router.nextLayoutAt, router.lastCluster, router.layoutErr = readClock()+minLayoutInterval, cluster, err
+	return cluster, err
 }

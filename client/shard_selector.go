@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -165,7 +166,8 @@ func (selector *shardSelector) checkReachable(shard *shardRoute) bool {
 func (selector *shardSelector) checkResponsive() bool {
 	remainingTime := time.Duration(selector.responsiveUntil.Load()) - readClock()
 	if remainingTime < maxResponseAge/2 {
-		selector.startProbe(selector.order[rand.N(len(selector.order))])
+		order := selector.getOrder()
+		selector.startProbe(order[rand.N(len(order))].route)
 	}
 	return remainingTime > 0
 }

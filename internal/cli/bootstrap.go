@@ -27,20 +27,12 @@ const (
 )
 
 func addBootstrapCommand(group *cobra.Command, flags *remoteFlags) {
-<<<<<<< HEAD
 	var configPath string
-	command := flags.addCommand(group, "bootstrap", "Create the shards of a new cluster", func(ctx context.Context, remote *remote, _ []string) error {
+	command := flags.addCommand(group, "bootstrap", "Create the shards of a new cluster, or added ones", func(ctx context.Context, remote *remote, _ []string) error {
 		status, err := bootstrapOnce(ctx, remote, configPath)
 		return printBootstrapStatus(remote, status, err)
 	})
-	command.Long = `Create the shards of a new cluster. A node on an empty directory only joins shards that exist.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	command := flags.addCommand(group, "bootstrap", "Create the shards of a new cluster", bootstrapCluster)
-	command.Long = `Create the shards of a new cluster. A node on an empty directory only joins shards that exist.
-=======
-	command := flags.addCommand(group, "bootstrap", "Create the shards of a new cluster, or added ones", bootstrapCluster)
 	command.Long = `Create the shards of a new cluster, or added ones. A node on an empty directory only joins shards that exist.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 The command waits up to --timeout for every node of the configuration, and returns when all shards have been created. It needs to
 reach only one node. On a cluster that has been bootstrapped it changes nothing.

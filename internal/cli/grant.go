@@ -26,20 +26,12 @@ func newGrantCommand() *cobra.Command {
 		if remote.command.Flags().Changed("ttl") && request.TTL <= 0 {
 			return fmt.Errorf("--ttl=%s must be positive; omit it for a permanent grant", request.TTL)
 		}
-<<<<<<< HEAD
-		request.Pool, request.ID = arguments[0], remote.resolveID(ctx, request.ID)
+		request.ID = remote.resolveID(ctx, request.ID)
 		grant, err := remote.Grant(ctx, request)
 		if grant.Replayed {
 			remote.command.PrintErrln("replayed: this is the first response for the id, and `escrowd grant get` prints its current state")
 		}
 		return remote.printGrant(grant, err)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		request.Pool, request.ID = arguments[0], remote.resolveID(request.ID)
-		return remote.printGrant(remote.Grant(ctx, request))
-=======
-		request.ID = remote.resolveID(request.ID)
-		return remote.printGrant(remote.Grant(ctx, request))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	})
 	create.Args = cobra.MinimumNArgs(2)
 	create.Flags().StringVar(&request.ID, "id", "", "request id, such as @fra:order-123 (default: a new one)")
@@ -59,7 +51,7 @@ func newGrantCommand() *cobra.Command {
 		if extension.TTL <= 0 {
 			return fmt.Errorf("--ttl=%s must be positive", extension.TTL)
 		}
-		extension.GrantID, extension.ID = arguments[0], remote.resolveID(extension.ID)
+		extension.GrantID, extension.ID = arguments[0], remote.resolveID(ctx, extension.ID)
 		return remote.printGrant(remote.Extend(ctx, extension))
 	})
 	extend.Flags().DurationVar(&extension.TTL, "ttl", 0, "how long from now the hold lasts at least (required)")

@@ -79,7 +79,6 @@ func TestRemovalIsRefusedWhileAShardMayNeedTheNode(t *testing.T) {
 	}
 }
 
-<<<<<<< HEAD
 func TestRepairedMachineIsAFailureDomainOfItsOwn(t *testing.T) {
 	for flags, hosts := range map[string][2]string{"--host-label c#2": {"c", "d"}, "": {"127.0.1.3", "127.0.1.4"}} {
 		t.Chdir(t.TempDir())
@@ -121,8 +120,8 @@ func TestOnlyCopyOfAShardCannotBeDrained(t *testing.T) {
 	checkCommandLine(t, "node add fra c", false, "")
 	checkCommandLine(t, "node drain fra-0", true, "replicas=1")
 	checkCommandLine(t, "node drain fra-2", false, "")
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
+}
+
 func TestAddedShardsAndSitesAreLegalSuccessors(t *testing.T) {
 	t.Chdir(t.TempDir())
 	checkCommandLine(t, "init --dir . fra=a,b,c", false, "")
@@ -138,5 +137,4 @@ func TestAddedShardsAndSitesAreLegalSuccessors(t *testing.T) {
 	if strings.Count(layout, "spare") != 1 || strings.Count(layout, "added") != 6 {
 		t.Errorf("layout=%q: expected 1 spare and 6 added nodes", layout)
 	}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }

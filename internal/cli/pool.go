@@ -3,13 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	"iter"
-=======
-	"iter"
 	"time"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	"github.com/spf13/cobra"
 
@@ -57,25 +51,7 @@ func newPoolCommand() *cobra.Command {
 		return auditAllPools(ctx, remote, prefix)
 	}).Flags().StringVar(&prefix, "prefix", "", "audit only the pools whose names begin with this")
 
-<<<<<<< HEAD
 	addExportCommand(group, flags)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	var allowPartial bool
-	flags.addCommand(group, "export POOL", "Print every granted id of a pool; --json prints JSON Lines", func(ctx context.Context, remote *remote, arguments []string) error {
-		if allowPartial {
-			return printExport(remote, remote.ExportReachableGrants(ctx, arguments[0]))
-		}
-		return printExport(remote, remote.ExportGrants(ctx, arguments[0]))
-	}).Flags().BoolVar(&allowPartial, "partial", false, "print the grants of the shards that answer, then name the others and exit with 4")
-=======
-	var grantFilter client.GrantFilter
-	export := flags.addCommand(group, "export POOL", "Print every granted id of a pool; --json prints JSON Lines", func(ctx context.Context, remote *remote, arguments []string) error {
-		grantFilter.Pool = arguments[0]
-		return printExport(remote, remote.FindGrants(ctx, grantFilter))
-	})
-	export.Flags().BoolVar(&grantFilter.AllowPartial, "partial", false, "print the grants of the shards that answer, then name the others and exit with 4")
-	export.Flags().StringVar((*string)(&grantFilter.State), "state", "", "print only the grants that are held, confirmed, released or expired")
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return group
 }
 

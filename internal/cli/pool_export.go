@@ -16,23 +16,21 @@ import (
 )
 
 func addExportCommand(group *cobra.Command, flags *remoteFlags) {
-	var allowPartial bool
+	var filter client.GrantFilter
 	command := flags.addCommand(group, "export POOL", "Print every granted id of a pool; --json prints JSON Lines", func(_ context.Context, remote *remote, arguments []string) error {
-		exportGrants := remote.ExportGrants
-		if allowPartial {
-			exportGrants = remote.ExportReachableGrants
-		}
+		filter.Pool = arguments[0]
 		// An export that makes progress may take any time, so it does not use the context that ends after --timeout.
 		return printExport(remote, limitExportSilence(remote.command.Context(), flags.timeout, func(ctx context.Context) iter.Seq2[client.Grant, error] {
-			return exportGrants(ctx, arguments[0])
+			return remote.FindGrants(ctx, filter)
 		}))
 	})
-	command.Flags().BoolVar(&allowPartial, "partial", false,
+	command.Flags().BoolVar(&filter.AllowPartial, "partial", false,
 		"print the grants of the shards that answer, then name the others and exit with 4; exit with 1 if any other grant may be missing")
+	command.Flags().StringVar((*string)(&filter.State), "state", "", "print only the grants that are held, confirmed, released or expired")
 	runExport := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		err := runExport(command, arguments)
-		if allowPartial && GetExitCode(err) == exitUnavailable && !hasMissingShardNames(err) {
+		if filter.AllowPartial && GetExitCode(err) == exitUnavailable && !hasMissingShardNames(err) {
 			// Exit code 4 is the expected result of --partial, so the cause is not wrapped.
 			return errors.New("grants of reachable shards are missing too, so repeat the export: " + err.Error())
 		}

@@ -10,7 +10,7 @@ import (
 func addSaleCommand(group *cobra.Command, flags *remoteFlags, isOpen bool, use, short string) {
 	var id string
 	flags.addCommand(group, use, short, func(ctx context.Context, remote *remote, arguments []string) error {
-		pool, id, sendCall := arguments[0], remote.resolveID(id), remote.ClosePool
+		pool, id, sendCall := arguments[0], remote.resolveID(ctx, id), remote.ClosePool
 		if isOpen {
 			sendCall = remote.OpenPool
 		}

@@ -17,12 +17,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/escrowd/escrowd/client"
-<<<<<<< HEAD
 	"github.com/escrowd/escrowd/internal/base/logqueue"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	"github.com/escrowd/escrowd/internal/base/threads"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/server/proxy"
 )

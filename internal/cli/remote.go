@@ -159,7 +159,6 @@ func (flags *remoteFlags) connectClient(ctx context.Context) (*client.Client, er
 	return connection, nil
 }
 
-<<<<<<< HEAD
 // connectWithHedging starts a client.Connect at each connectHedgeInterval. The first to get a response byte or a
 // result continues alone, so that the copies do not compete for a slow link.
 func connectWithHedging(ctx context.Context, config client.Config) (connection *client.Client, err error) {
@@ -197,12 +196,7 @@ func connectWithHedging(ctx context.Context, config client.Config) (connection *
 	return connection, err
 }
 
-func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
-=======
 func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	if len(arguments) > 0 {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// stopTimeout exceeds handoverTimeout and drainTimeout together, and is below the unit's TimeoutStopSec.
+// stopTimeout exceeds leadershipTransferTimeout and drainTimeout together, and is below the unit's TimeoutStopSec.
 const stopTimeout = 15 * time.Second
 
 // runWithStopTimeout abandons run, and returns an error, if it outlasts ctx by stopTimeout. No call on a hung disk can

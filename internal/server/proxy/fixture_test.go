@@ -127,18 +127,10 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, respond responder) *fixture {
-<<<<<<< HEAD
-	return startConfiguredFixture(t, Config{}, respond)
-}
-
-func startConfiguredFixture(t *testing.T, config Config, respond responder) *fixture {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	return startFixtureWithConfig(t, Config{}, respond)
 }
 
 func startFixtureWithConfig(t *testing.T, config Config, respond responder) *fixture {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	created := apitest.CreateCredentials(t)
 	node := startNode(t, created.Store, respond)
 	config.Endpoints, config.TLS = []string{node.baseURL}, created.TLS

@@ -30,12 +30,7 @@ type Config struct {
 	// AllowedHosts are the names with dots that a Host header may hold.
 	AllowedHosts []string
 
-<<<<<<< HEAD
-	// itemTimeout replaces callTimeout for grant calls in tests.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	// itemTimeout replaces timing.ProxyCallTimeout for grant calls in tests.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	itemTimeout time.Duration
 }
 
@@ -61,15 +56,12 @@ type Proxy struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	background  sync.WaitGroup
-
-	itemTimeout time.Duration
 }
 
 // New returns a proxy that is not yet listening. The caller must call Shutdown.
 func New(config Config) *Proxy {
 	proxy := &Proxy{endpoints: config.Endpoints, logger: config.Logger, connections: client.NewConnectionPool(config.TLS), monitor: http.NewServeMux()}
 	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
-	proxy.itemTimeout = cmp.Or(config.itemTimeout, callTimeout)
 	proxy.upstreams = newUpstreamSet(proxy)
 	proxy.readiness = newReadiness(proxy.connections, config.Logger)
 	proxy.metrics = newMetrics(proxy)

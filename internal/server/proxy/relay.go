@@ -97,9 +97,6 @@ func (relay *relay) observeResponse(exchange *httpapi.Exchange, route *httpapi.R
 
 // admitCaller responds to the requests that must not reach a node, and reports false for them.
 func (relay *relay) admitCaller(exchange *httpapi.Exchange, route *httpapi.Route) bool {
-	if !relay.AdmitConnection(exchange, 0) {
-		return false
-	}
 	// The nodes cannot make this check, because they do not get the browser's headers.
 	switch originErr := exchange.CheckOrigin(relay.isTrustedHost); {
 	case originErr != nil && !route.IsHealthCheck():

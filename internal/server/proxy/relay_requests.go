@@ -3,20 +3,12 @@ package proxy
 import (
 	"context"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
-<<<<<<< HEAD:internal/server/httpapi/relay_requests.go
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/server/rawio"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/server/httpapi/relay_requests.go
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
-=======
 	"github.com/escrowd/escrowd/internal/server/httpapi"
->>>>>>> 57ca07e (Keep the unreleased feature work in history):internal/server/proxy/relay_requests.go
+	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 const (
@@ -33,16 +25,10 @@ const (
 var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authenticate", httpapi.ReplayedHeader}
 
 // relayRequest sends the call to a node over HTTP, and copies the response.
-<<<<<<< HEAD:internal/server/httpapi/relay_requests.go
-func (relay *Relay) relayRequest(exchange *exchange, route *route, upstream Upstream) {
-	if route.method == http.MethodDelete && relay.rejectAbandonedDeletion(exchange) {
+func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Route, upstream *upstream) {
+	if route.Method == http.MethodDelete && relay.RejectAbandonedDeletion(exchange) {
 		return
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/server/httpapi/relay_requests.go
-func (relay *Relay) relayRequest(exchange *exchange, route *route, upstream Upstream) {
-=======
-func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Route, upstream *upstream) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history):internal/server/proxy/relay_requests.go
 	header := http.Header{}
 	for _, name := range []string{"Accept", "Idempotency-Key"} {
 		if value := exchange.GetRequestCtx().Request.Header.Peek(name); len(value) > 0 {
@@ -50,18 +36,13 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-<<<<<<< HEAD:internal/server/httpapi/relay_requests.go
-	timer := time.AfterFunc(relayTimeout, cancel)
-	if route.method == http.MethodDelete {
-		defer watchCaller(getSocket(exchange.http.Conn()), cancel)()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/server/httpapi/relay_requests.go
-	timer := time.AfterFunc(relayTimeout, cancel)
-=======
 	waitTime, _ := exchange.ParseWaitTime() // The node rejects an invalid value.
 	timer := time.AfterFunc(relayTimeout+waitTime, cancel)
 	if waitTime > 0 { // A long poll must not delay a shutdown.
 		defer context.AfterFunc(relay.lifetime, cancel)()
->>>>>>> 57ca07e (Keep the unreleased feature work in history):internal/server/proxy/relay_requests.go
+	}
+	if route.Method == http.MethodDelete {
+		defer watchCaller(exchange.GetSocket(), cancel)()
 	}
 	// The transport may still read the request body after an early response.
 	response, err := upstream.SendRequest(ctx, route.Method, exchange.FormatTarget(route), header, exchange.CloneBody())
@@ -77,7 +58,6 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 	})
 }
 
-<<<<<<< HEAD:internal/server/httpapi/relay_requests.go
 // watchCaller calls handleClose once the caller has closed socket, unless stop is called first. A node can tell that a
 // deletion was abandoned only if the relay closes its own connection, and sends no further attempt.
 func watchCaller(socket *rawio.Conn, handleClose func()) (stop func()) {
@@ -93,38 +73,6 @@ func watchCaller(socket *rawio.Conn, handleClose func()) (stop func()) {
 	return stop
 }
 
-// formatTarget encodes the path again, because net/http would decode the slashes of one that has other raw bytes.
-func (exchange *exchange) formatTarget(route *route) string {
-	parameter, query := exchange.parameter, url.Values{}
-	maps.Copy(query, exchange.query)
-	// A balancer that decodes "show%2Faudit" would name the audit of "show".
-	if alias, hasAlias := pathParameterAliases[route.parameterName]; hasAlias && (query.Has(alias) || strings.Contains(parameter, "/")) {
-		query.Set(alias, parameter)
-		parameter = protocol.NamePlaceholder
-	}
-	target := route.prefix + url.PathEscape(parameter) + route.suffix
-	if len(query) > 0 {
-		target += "?" + query.Encode()
-	}
-	return target
-}
-
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/server/httpapi/relay_requests.go
-// formatTarget encodes the path again, because net/http would decode the slashes of one that has other raw bytes.
-func (exchange *exchange) formatTarget(route *route) string {
-	parameter := exchange.parameter
-	if exchange.query.Has(pathParameterAliases[route.parameterName]) {
-		parameter = protocol.NamePlaceholder
-	}
-	target := route.prefix + url.PathEscape(parameter) + route.suffix
-	if len(exchange.query) > 0 {
-		target += "?" + exchange.query.Encode()
-	}
-	return target
-}
-
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history):internal/server/proxy/relay_requests.go
 // copyResponse streams a large body, so a node's failure
 // in the middle also ends the caller's connection without the final chunk.
 func (relay *relay) copyResponse(exchange *httpapi.Exchange, response *http.Response, timer *time.Timer) {
@@ -136,20 +84,12 @@ func (relay *relay) copyResponse(exchange *httpapi.Exchange, response *http.Resp
 		}
 		exchange.GetRequestCtx().Response.SetBodyRaw(body)
 	} else {
-<<<<<<< HEAD:internal/server/httpapi/relay_requests.go
 		timeout := relayTimeout
-		if response.Header.Get("Content-Type") == contentTypeJSONLines {
+		if response.Header.Get("Content-Type") == httpapi.ContentTypeJSONLines {
 			timeout = relayExportTimeout
 		}
-		exchange.writeLines(func(output []byte) ([]byte, error) {
-			timer.Reset(timeout)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/server/httpapi/relay_requests.go
-		exchange.writeLines(func(output []byte) ([]byte, error) {
-			timer.Reset(relayTimeout)
-=======
 		exchange.WriteLines(func(output []byte) ([]byte, error) {
-			timer.Reset(relayTimeout)
->>>>>>> 57ca07e (Keep the unreleased feature work in history):internal/server/proxy/relay_requests.go
+			timer.Reset(timeout)
 			defer timer.Stop()
 			output = slices.Grow(output, relayChunkSize)[:relayChunkSize]
 			count, err := response.Body.Read(output)

@@ -16,15 +16,8 @@ import (
 // startCutFixture returns a fixture whose calls for nyc get no response until heal is called.
 func startCutFixture(t *testing.T) (_ *fixture, heal func()) {
 	healed := make(chan struct{})
-<<<<<<< HEAD
 	// With the default timeout and little CPU, waiting calls expire, and the client refuses others that it could not send in a quarter of it.
-	return startConfiguredFixture(t, Config{itemTimeout: 2 * time.Minute}, func(request protocol.Request) protocol.Response {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	return startFixture(t, func(request protocol.Request) protocol.Response {
-=======
-	// With the default timeout and little CPU, waiting calls expire, and the client sheds others after 625 ms unsent.
 	return startFixtureWithConfig(t, Config{itemTimeout: 2 * time.Minute}, func(request protocol.Request) protocol.Response {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if strings.HasPrefix(request.ID, "@nyc") {
 			<-healed
 		}

@@ -22,19 +22,9 @@ import (
 	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
-const (
-	maxIDsResponseSize = 64 << 10
-)
-
-<<<<<<< HEAD
 const maxIDsResponseSize = 64 << 10
 
-// upstream implements httpapi.Upstream with the Go client of one token.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// upstream implements httpapi.Upstream with the Go client of one token.
-=======
 // upstream sends calls to the cluster with the Go client of one token. It is safe for concurrent use.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 type upstream struct {
 	proxy *Proxy
 	token string
@@ -81,16 +71,7 @@ func (upstream *upstream) verifyToken() error {
 		return err
 	}
 	defer response.Body.Close()
-<<<<<<< HEAD
 	if err = checkIDsResponse(response); err != nil && !errors.Is(err, client.ErrForbidden) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if response.StatusCode == http.StatusUnauthorized {
-		refusal := &client.Error{}
-		return cmp.Or[error](json.UnmarshalRead(response.Body, refusal), refusal)
-=======
-	err = checkIDsResponse(response)
-	if err != nil && !errors.Is(err, client.ErrForbidden) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		return err
 	}
 	if upstream.canSell.Store(err == nil); err == nil {
@@ -129,13 +110,7 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 	}
 	connected, err := client.Connect(ctx, client.Config{
 		Endpoints: extendEndpoints(proxy.endpoints, proxy.upstreams.listSiteURLs(), learnedEndpointCount),
-<<<<<<< HEAD
-		Token:     token, Connections: proxy.connections, ReturnOverload: true,
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		Token:     upstream.token, Connections: proxy.connections, ReturnOverload: true,
-=======
-		Token:     upstream.token, Connections: proxy.connections, DialStream: dialRawSocket, ReturnOverload: true,
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		Token:     token, Connections: proxy.connections, DialStream: dialRawSocket, ReturnOverload: true,
 	})
 	if err != nil {
 		return nil, err
@@ -163,7 +138,6 @@ func (upstream *upstream) NewID(pool string) string {
 	return id
 }
 
-<<<<<<< HEAD
 // makeID also updates Proxy.idSite.
 func (upstream *upstream) makeID(pool string) (id, site string) {
 	connected := upstream.client.Load()
@@ -184,13 +158,8 @@ func (upstream *upstream) acquireSlot(limiter *siteLimiter, site string) error {
 	return err
 }
 
-func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, error) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (upstream *upstream) AdmitItem(item httpapi.Item) (httpapi.ItemSender, error) {
-=======
 // AdmitItem does not block. Unless it fails, the caller must call the sender once.
 func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	proxy, connected := upstream.proxy, upstream.client.Load()
 	limiter := proxy.callLimiter
 	if item.IsInBatch {
@@ -198,13 +167,7 @@ func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
 	}
 	site, err := connected.GetHomeSite(item.GrantID)
 	if err == nil {
-<<<<<<< HEAD
 		err = upstream.acquireSlot(limiter, site)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		err = limiter.acquireSlot(site, proxy.idSite.Load().(string), connected.GetSiteCount())
-=======
-		err = limiter.acquireSlot(site, connected.GetPreferredSite(), connected.GetSiteCount())
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	if err != nil {
 		proxy.recordResult(item.Operation, site, err)

@@ -126,7 +126,6 @@ func TestUnavailableNodeVerifiesNoToken(t *testing.T) {
 		t.Errorf("got connectCount=%d, expected 1", count)
 	}
 }
-<<<<<<< HEAD
 
 func TestTokenWithSurroundingSpaceIsRefusedAsAtANode(t *testing.T) {
 	fixture := startFixture(t, apitest.RespondWithSuccess)
@@ -146,7 +145,7 @@ func TestFirstSiteRegainsItsLimitWithoutANewID(t *testing.T) {
 	countSlots := func(idSite string) (slotCount int) {
 		fixture.proxy.idSite.Store(idSite)
 		for ; ; slotCount++ {
-			if _, err := upstream.AdmitItem(httpapi.Item{Operation: "grant", GrantID: "@fra:a"}); err != nil {
+			if _, err := upstream.AdmitItem(streamItem{Operation: "grant", GrantID: "@fra:a"}); err != nil {
 				return slotCount
 			}
 			defer fixture.proxy.callLimiter.releaseSlot("fra")
@@ -154,6 +153,3 @@ func TestFirstSiteRegainsItsLimitWithoutANewID(t *testing.T) {
 	}
 	apitest.WaitUntil(t, "site=fra has the limit of a local site", func() bool { return countSlots("nyc") == countSlots("fra") })
 }
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
