@@ -39,9 +39,9 @@ linters:
         raft:
           files:
             - "$all"
-            - "!**/internal/replication/raftnode/**"
+            - "!**/internal/replication/**"
           deny:
-            - { pkg: go.etcd.io/raft, desc: only raftnode uses the Raft library }
+            - { pkg: go.etcd.io/raft, desc: only replication uses the Raft library }
         base:
           files:
             - "**/internal/base/**"
@@ -79,13 +79,6 @@ linters:
             - { pkg: github.com/escrowd/escrowd/internal/escrow, desc: not a lower layer }
             - { pkg: github.com/escrowd/escrowd/internal/engine, desc: not a lower layer }
             - { pkg: github.com/escrowd/escrowd/internal/server, desc: not a lower layer }
-        recovery:
-          files:
-            - "**/internal/replication/group/**"
-            - "**/internal/replication/recovery/**"
-          deny:
-            - { pkg: github.com/escrowd/escrowd/internal/storage, desc: the rules of recovery do no I/O }
-            - { pkg: github.com/escrowd/escrowd/internal/replication/raftnode, desc: the rules of recovery do not drive Raft }
         engine:
           files:
             - "**/internal/engine/**"

@@ -15,16 +15,11 @@ func (floor Floor) GetMaxUnallocated() int64 {
 
 // Add returns the sum of the floors of two disjoint sets of shards.
 func (floor Floor) Add(other Floor) Floor {
-<<<<<<< HEAD
 	return Floor{
 		Count: floor.Count + other.Count, HasOrigin: floor.HasOrigin || other.HasOrigin,
 		Sites: floor.Sites | other.Sites, RequiredSites: floor.RequiredSites | other.RequiredSites,
+		ClosedUntilMillis: max(floor.ClosedUntilMillis, other.ClosedUntilMillis),
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	return Floor{Count: floor.Count + other.Count, HasOrigin: floor.HasOrigin || other.HasOrigin}
-=======
-	return Floor{Count: floor.Count + other.Count, HasOrigin: floor.HasOrigin || other.HasOrigin, ClosedUntilMillis: max(floor.ClosedUntilMillis, other.ClosedUntilMillis)}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // MakeSiteSet returns the set of one site. It is empty from siteIndex 64 on.

@@ -13,7 +13,7 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z BurnTotal) MarshalMsg(b []byte) (o []byte, err error) {
+func (z DecreaseTotal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -23,37 +23,48 @@ func (z BurnTotal) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *BurnTotal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *DecreaseTotal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "Units")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	z.Units, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Units")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z BurnTotal) Msgsize() (s int) {
+func (z DecreaseTotal) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
@@ -65,18 +76,18 @@ func (z *KnownLimit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendInt64(o, z.Limit)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedBurns)))
-	for za0001 := range z.IncludedBurns {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedDecreases)))
+	for za0001 := range z.IncludedDecreases {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, uint32(z.IncludedBurns[za0001].Shard))
-		o = msgp.AppendUint64(o, z.IncludedBurns[za0001].Units)
+		o = msgp.AppendUint32(o, uint32(z.IncludedDecreases[za0001].Shard))
+		o = msgp.AppendUint64(o, z.IncludedDecreases[za0001].Units)
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.UnconfirmedBurns)))
-	for za0002 := range z.UnconfirmedBurns {
-		o, err = z.UnconfirmedBurns[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnconfirmedDecreases)))
+	for za0002 := range z.UnconfirmedDecreases {
+		o, err = z.UnconfirmedDecreases[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "UnconfirmedBurns", za0002)
+			err = msgp.WrapError(err, "UnconfirmedDecreases", za0002)
 			return
 		}
 	}
@@ -91,81 +102,109 @@ func (z *KnownLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IncludedBurns")
-		return
-	}
-	if zb0002 > z79ab469elimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.IncludedBurns) >= int(zb0002) {
-		z.IncludedBurns = (z.IncludedBurns)[:zb0002]
-	} else {
-		z.IncludedBurns = make([]BurnTotal, zb0002)
-	}
-	for za0001 := range z.IncludedBurns {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IncludedBurns", za0001)
+			err = msgp.WrapError(err, "Version")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
 			return
 		}
-		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludedDecreases")
+			return
+		}
+		if zb0002 > z79ab469elimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.IncludedDecreases) >= int(zb0002) {
+			z.IncludedDecreases = (z.IncludedDecreases)[:zb0002]
+		} else {
+			z.IncludedDecreases = make([]DecreaseTotal, zb0002)
+		}
+		for za0001 := range z.IncludedDecreases {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "IncludedBurns", za0001, "Shard")
+				err = msgp.WrapError(err, "IncludedDecreases", za0001)
 				return
 			}
-			z.IncludedBurns[za0001].Shard = topology.ShardID(zb0004)
+			for zb0003 > 0 {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "IncludedDecreases", za0001, "Shard")
+						return
+					}
+					z.IncludedDecreases[za0001].Shard = topology.ShardID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.IncludedDecreases[za0001].Units, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncludedDecreases", za0001, "Units")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		z.IncludedBurns[za0001].Units, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IncludedBurns", za0001, "Units")
+			err = msgp.WrapError(err, "UnconfirmedDecreases")
 			return
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "UnconfirmedBurns")
-		return
-	}
-	if zb0005 > z79ab469elimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.UnconfirmedBurns) >= int(zb0005) {
-		z.UnconfirmedBurns = (z.UnconfirmedBurns)[:zb0005]
-	} else {
-		z.UnconfirmedBurns = make([]UnconfirmedBurns, zb0005)
-	}
-	for za0002 := range z.UnconfirmedBurns {
-		bts, err = z.UnconfirmedBurns[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UnconfirmedBurns", za0002)
+		if zb0005 > z79ab469elimitArrays {
+			err = msgp.ErrLimitExceeded
 			return
+		}
+		if cap(z.UnconfirmedDecreases) >= int(zb0005) {
+			z.UnconfirmedDecreases = (z.UnconfirmedDecreases)[:zb0005]
+		} else {
+			z.UnconfirmedDecreases = make([]UnconfirmedDecreases, zb0005)
+		}
+		for za0002 := range z.UnconfirmedDecreases {
+			bts, err = z.UnconfirmedDecreases[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnconfirmedDecreases", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -174,15 +213,15 @@ func (z *KnownLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KnownLimit) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.IncludedBurns) * (13 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.UnconfirmedBurns {
-		s += z.UnconfirmedBurns[za0002].Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.IncludedDecreases) * (13 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.UnconfirmedDecreases {
+		s += z.UnconfirmedDecreases[za0002].Msgsize()
 	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *UnconfirmedBurns) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *UnconfirmedDecreases) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -195,52 +234,74 @@ func (z *UnconfirmedBurns) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *UnconfirmedBurns) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *UnconfirmedDecreases) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Total")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Total", "Shard")
+			err = msgp.WrapError(err, "Total")
 			return
 		}
-		z.Total.Shard = topology.ShardID(zb0003)
-	}
-	z.Total.Units, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Total", "Units")
-		return
-	}
-	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Units")
-		return
+		for zb0002 > 0 {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Total", "Shard")
+					return
+				}
+				z.Total.Shard = topology.ShardID(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Total.Units, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Total", "Units")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *UnconfirmedBurns) Msgsize() (s int) {
+func (z *UnconfirmedDecreases) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }

@@ -7,16 +7,8 @@ import (
 )
 
 //go:generate go tool msgp -file packet.go -io=false -tests=false
-<<<<<<< HEAD
-//msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand
-//msgp:tuple Priority PriorityNeed PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-//msgp:tuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand
-//msgp:tuple PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
-=======
 //msgp:vartuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand UnitClaim
-//msgp:vartuple PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+//msgp:vartuple Priority PriorityNeed PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace Version with:uint8
@@ -104,25 +96,10 @@ type Envelope struct {
 	Term uint64
 	// Incarnation is drawn when the sending shard is created; peers record the first one they see.
 	Incarnation uint64
-<<<<<<< HEAD
-	// RequestsPin asks the receiver to report the incarnation that it has pinned for the sender.
-	RequestsPin bool
-	// PinnedIncarnation is the incarnation that the sender has pinned for the receiver, or 0.
-	PinnedIncarnation uint64
-	// SentAt is the sender's clock. EchoedTime is the SentAt of the last envelope that it has had from the receiver.
-	SentAt     time.Duration
-	EchoedTime time.Duration
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// RequestsPin asks the receiver to report the incarnation that it has pinned for the sender.
-	RequestsPin bool
-	// PinnedIncarnation is the incarnation that the sender has pinned for the receiver, or 0.
-	PinnedIncarnation uint64
-=======
 	// RequestsIncarnation asks the receiver to report the incarnation that it has recorded for the sender.
 	RequestsIncarnation bool
 	// RecordedIncarnation is the incarnation that the sender has recorded for the receiver, or 0.
 	RecordedIncarnation uint64
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	Transfers     []Transfer
 	Demands       []Demand
@@ -172,24 +149,12 @@ type LimitReport struct {
 	// Change is the sum of the pool's adjustments at Version, the newest that the sender has.
 	Version uint64
 	Change  int64
-<<<<<<< HEAD
-	// IncludedBurns is the other shards' burns that are part of Change.
-	IncludedBurns []BurnTotal
-	// These are the sender's totals on the link. BurnsSent is 0 except to the origin.
-	BurnsSent     uint64
-	BurnsReceived uint64
-	CountedBurns  int64
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// These are the sender's totals on the link. BurnsSent is 0 except to the origin.
-	BurnsSent     uint64
-	BurnsReceived uint64
-	CountedBurns  int64
-=======
+	// IncludedDecreases is the other shards' decreases that are part of Change.
+	IncludedDecreases []DecreaseTotal
 	// These are the sender's totals on the link. DecreasesSent is 0 except to the origin.
 	DecreasesSent     uint64
 	DecreasesReceived uint64
 	CountedDecreases  int64
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Direction places a Demand in the two-level tree.
@@ -219,7 +184,8 @@ type Demand struct {
 	Received uint64
 	// RequestsCount asks a member for a CountReport.
 	RequestsCount bool
-<<<<<<< HEAD
+	// Claims are the parts of Waiting that carts need, in the order of their ranks.
+	Claims []UnitClaim
 	// Priority is the part of Waiting that the receiver must serve before its newer requests.
 	Priority PriorityNeed
 }
@@ -236,10 +202,6 @@ type PriorityNeed struct {
 	Units int64
 	// FirstQuantity is the size of a member's first such request.
 	FirstQuantity int64
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
-	// Claims are the parts of Waiting that carts need, in the order of their ranks.
-	Claims []UnitClaim
 }
 
 // UnitClaim is the units of one pool that the waiting carts of one rank need: see spec/carts.md.
@@ -248,7 +210,6 @@ type UnitClaim struct {
 	Rank  int64
 	Home  topology.ShardID
 	Units int64
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // PoolNoticeKind selects what a PoolNotice says.
@@ -256,30 +217,6 @@ type PoolNoticeKind uint8
 
 // Kinds of PoolNotice.
 const (
-<<<<<<< HEAD
-	PoolNoticeQuery            PoolNoticeKind = iota // Asks the origin whether the pool exists.
-	PoolNoticeExists                                 // Answers a query.
-	PoolNoticeAbsent                                 // Answers a query.
-	PoolNoticeDelete                                 // Spreads the origin's tombstone.
-	PoolNoticeDeleteAck                              // Confirms that the tombstone is saved.
-	PoolNoticeBurnQuery                              // Asks whether the origin has confirmed all the receiver's burns.
-	PoolNoticeBurnsConfirmed                         // Replies that it has.
-	PoolNoticeOverdraftRequest                       // Asks the origin to let the sending broker's count be negative.
-	PoolNoticeOverdraftGrant                         // Replies that every bound now includes that broker's floor.
-	PoolNoticeUnknown                                // Tells a member that its broker has never heard of the pool.
-	PoolNoticeUnitsQuery                             // Asks a shard of a fallback broker's site for its units.
-	PoolNoticeUnitsReport                            // Replies with PoolNotice.Units.
-	PoolNoticeSpareCountQuery                        // Asks a broker how many released units its count can cover.
-	PoolNoticeSpareCountReport                       // Replies with PoolNotice.Units.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	PoolNoticeQuery          PoolNoticeKind = iota // Asks the origin whether the pool exists.
-	PoolNoticeExists                               // Answers a query.
-	PoolNoticeAbsent                               // Answers a query.
-	PoolNoticeDelete                               // Spreads the origin's tombstone.
-	PoolNoticeDeleteAck                            // Confirms that the tombstone is saved.
-	PoolNoticeBurnQuery                            // Asks whether the origin has confirmed all the receiver's burns.
-	PoolNoticeBurnsConfirmed                       // Replies that it has.
-=======
 	PoolNoticeQuery              PoolNoticeKind = iota // Asks the origin whether the pool exists.
 	PoolNoticeExists                                   // Responds to a query.
 	PoolNoticeAbsent                                   // Responds to a query.
@@ -287,34 +224,29 @@ const (
 	PoolNoticeDeleteAck                                // Confirms that the tombstone is saved.
 	PoolNoticeDecreaseQuery                            // Asks whether the origin has confirmed all the receiver's decreases.
 	PoolNoticeDecreasesConfirmed                       // Replies that it has.
+	PoolNoticeOverdraftRequest                         // Asks the origin to let the sending broker's count be negative.
+	PoolNoticeOverdraftGrant                           // Replies that every bound now includes that broker's floor.
+	PoolNoticeUnknown                                  // Tells a member that its broker has never heard of the pool.
+	PoolNoticeUnitsQuery                               // Asks a shard of a fallback broker's site for its units.
+	PoolNoticeUnitsReport                              // Replies with PoolNotice.Units.
+	PoolNoticeSpareCountQuery                          // Asks a broker how many released units its count can cover.
+	PoolNoticeSpareCountReport                         // Replies with PoolNotice.Units.
 	PoolNoticeSale                                     // Spreads the calls that open and close the pool.
 	PoolNoticeSaleAck                                  // Confirms that they are saved, and returns the receiver's.
-	PoolNoticeUnknown                                  // Tells a member that its broker has never heard of the pool.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
-<<<<<<< HEAD
-// PoolNotice is a message about a pool's existence, limit or units.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// PoolNotice is a message about a pool's existence or limit.
-=======
-// PoolNotice is a message about a pool's existence, limit or Sale.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+// PoolNotice is a message about a pool's existence, limit, units or Sale.
 type PoolNotice struct {
 	Pool string
 	Kind PoolNoticeKind
 	// QueryTerm and QueriedAt are the querying leader's term and clock. The response echoes them.
 	QueryTerm uint64
 	QueriedAt time.Duration
-<<<<<<< HEAD
 	// Units is a hint. In a PoolNoticeUnitsReport it excludes the sender's transfers to and from the receiver.
 	Units int64
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	// These are set in a PoolNoticeSale and its acknowledgement.
 	CreatedLimit int64
 	Sale         *Sale
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // HandoffKind selects what a Handoff says.
@@ -343,16 +275,12 @@ type Handoff struct {
 	Lateness time.Duration
 	// NextTarget is a hint in a rejection.
 	NextTarget topology.ShardID
-<<<<<<< HEAD
 	// IsCountOnly is set in a request that must lower the target's count without freeing units.
 	IsCountOnly bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	// Sale accompanies CreatedLimit.
 	Sale *Sale
 	// IsCartItem is a hint in a request.
 	IsCartItem bool
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // LeaseRequest asks another site's broker for its floor, or the own site's for a bound: see spec/sold-out.md.
@@ -378,28 +306,20 @@ type Shortage struct {
 	RequestsCounts bool
 	// RequestsPause asks the receiver to postpone invalidations, which keep a request waiting.
 	RequestsPause bool
-<<<<<<< HEAD
 	// RequestsEstimate asks the site's broker for its Availability, even if its bound refuses nothing.
 	RequestsEstimate bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	// RequestsAlignment asks the receiver to start invalidations only at the start of an epoch: see spec/carts.md.
 	RequestsAlignment bool
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Floor is a lower bound on the summed counts of some shards.
 type Floor struct {
 	Count     int64
 	HasOrigin bool
-<<<<<<< HEAD
 	// Sites holds the sites whose brokers have contributed. RequiredSites holds those that the origin has given an overdraft.
 	Sites, RequiredSites SiteSet
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	// ClosedUntilMillis is the Unix time from which the origin sells the pool, if HasOrigin is set.
 	ClosedUntilMillis int64
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // SiteSet has one bit for each of the first 64 sites.
@@ -459,17 +379,9 @@ type FailureDetector interface {
 	// GetLeaderTerm returns the newest known term of a shard.
 	GetLeaderTerm(shard topology.ShardID) uint64
 	// ConfirmDelivery reports whether everything that was sent to a shard up to sentAt has arrived or is lost. If that
-<<<<<<< HEAD
 	// is unknown, the shard is probed.
 	ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool
 	// ProbeShard makes IsReachable and HasResponded meaningful for a shard that has not been sent anything.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// ProbeShard makes IsReachable meaningful for a shard that has not been sent anything.
-=======
-	// is unknown, it starts to find out.
-	ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool
-	// ProbeShard makes IsReachable meaningful for a shard that has not been sent anything.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	ProbeShard(shard topology.ShardID)
 	// FindServingShard returns a shard of another site that has reported that it is serving. It may have failed since.
 	FindServingShard(siteIndex int) (shard topology.ShardID, found bool)

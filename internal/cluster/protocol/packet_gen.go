@@ -148,8 +148,8 @@ func (z CountReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Direction))
 	o = msgp.AppendInt64(o, z.Waiting)
@@ -159,13 +159,6 @@ func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.Rate)
 	o = msgp.AppendUint64(o, z.Received)
 	o = msgp.AppendBool(o, z.RequestsCount)
-<<<<<<< HEAD
-	o, err = z.Priority.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Priority")
-		return
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
 	for za0001 := range z.Claims {
 		// array header, size 3
@@ -173,7 +166,11 @@ func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Claims[za0001].Rank)
 		o = msgp.AppendUint32(o, uint32(z.Claims[za0001].Home))
 		o = msgp.AppendInt64(o, z.Claims[za0001].Units)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	}
+	o, err = z.Priority.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
 	}
 	return
 }
@@ -186,36 +183,8 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-=======
 	for zb0001 > 0 {
 		z.Pool, bts, err = msgp.ReadStringBytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
 			err = msgp.WrapError(err, "Pool")
 			return
@@ -354,6 +323,14 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Priority.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Priority")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -362,24 +339,13 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	bts, err = z.Priority.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Priority")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Demand) Msgsize() (s int) {
-<<<<<<< HEAD
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize + z.Priority.Msgsize()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize
-=======
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Claims) * (17 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Claims) * (17 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size)) + z.Priority.Msgsize()
 	return
 }
 
@@ -414,32 +380,14 @@ func (z Direction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
-	// array header, size 15
-	o = append(o, 0x9f)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// array header, size 13
-	o = append(o, 0x9d)
-=======
 	// array header, size 16
 	o = append(o, 0xdc, 0x0, 0x10)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendUint32(o, uint32(z.From))
 	o = msgp.AppendUint32(o, uint32(z.To))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Incarnation)
-<<<<<<< HEAD
-	o = msgp.AppendBool(o, z.RequestsPin)
-	o = msgp.AppendUint64(o, z.PinnedIncarnation)
-	o = msgp.AppendDuration(o, z.SentAt)
-	o = msgp.AppendDuration(o, z.EchoedTime)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	o = msgp.AppendBool(o, z.RequestsPin)
-	o = msgp.AppendUint64(o, z.PinnedIncarnation)
-=======
 	o = msgp.AppendBool(o, z.RequestsIncarnation)
 	o = msgp.AppendUint64(o, z.RecordedIncarnation)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
 	for za0001 := range z.Transfers {
 		o, err = z.Transfers[za0001].MarshalMsg(o)
@@ -514,23 +462,6 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-=======
 	for zb0001 > 0 {
 		{
 			var zb0002 uint32
@@ -557,7 +488,6 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
 			err = msgp.WrapError(err, "Term")
 			return
@@ -570,102 +500,10 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Incarnation")
 			return
 		}
-<<<<<<< HEAD
-		z.To = topology.ShardID(zb0003)
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.RequestsPin, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsPin")
-		return
-	}
-	z.PinnedIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PinnedIncarnation")
-		return
-	}
-	z.SentAt, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SentAt")
-		return
-	}
-	z.EchoedTime, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "EchoedTime")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Transfers")
-		return
-	}
-	if zb0004 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Transfers) >= int(zb0004) {
-		z.Transfers = (z.Transfers)[:zb0004]
-	} else {
-		z.Transfers = make([]Transfer, zb0004)
-	}
-	for za0001 := range z.Transfers {
-		bts, err = z.Transfers[za0001].UnmarshalMsg(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		z.To = topology.ShardID(zb0003)
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.RequestsPin, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsPin")
-		return
-	}
-	z.PinnedIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PinnedIncarnation")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Transfers")
-		return
-	}
-	if zb0004 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Transfers) >= int(zb0004) {
-		z.Transfers = (z.Transfers)[:zb0004]
-	} else {
-		z.Transfers = make([]Transfer, zb0004)
-	}
-	for za0001 := range z.Transfers {
-		bts, err = z.Transfers[za0001].UnmarshalMsg(bts)
-=======
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		z.RequestsIncarnation, bts, err = msgp.ReadBoolBytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
 			err = msgp.WrapError(err, "RequestsIncarnation")
 			return
@@ -962,13 +800,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Envelope) Msgsize() (s int) {
-<<<<<<< HEAD
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
-=======
 	s = 3 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for za0001 := range z.Transfers {
 		s += z.Transfers[za0001].Msgsize()
 	}
@@ -1003,25 +835,13 @@ func (z *Envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Floor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
-	// array header, size 4
-	o = append(o, 0x94)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// array header, size 2
-	o = append(o, 0x92)
-=======
-	// array header, size 3
-	o = append(o, 0x93)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendBool(o, z.HasOrigin)
-<<<<<<< HEAD
 	o = msgp.AppendUint64(o, uint64(z.Sites))
 	o = msgp.AppendUint64(o, uint64(z.RequiredSites))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	o = msgp.AppendInt64(o, z.ClosedUntilMillis)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1033,35 +853,6 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Count, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Count")
-		return
-	}
-	z.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasOrigin")
-		return
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Count, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Count")
-		return
-	}
-	z.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasOrigin")
-		return
-=======
 	for zb0001 > 0 {
 		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
@@ -1075,6 +866,30 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "HasOrigin")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sites")
+				return
+			}
+			z.Sites = SiteSet(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiredSites")
+				return
+			}
+			z.RequiredSites = SiteSet(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1094,41 +909,14 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sites")
-			return
-		}
-		z.Sites = SiteSet(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RequiredSites")
-			return
-		}
-		z.RequiredSites = SiteSet(zb0003)
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-<<<<<<< HEAD
 func (z *Floor) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (z Floor) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize
-=======
-func (z Floor) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -1302,8 +1090,8 @@ func (z *ForwardedResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.ID)
@@ -1312,10 +1100,7 @@ func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Age)
 	o = msgp.AppendDuration(o, z.Lateness)
 	o = msgp.AppendUint32(o, uint32(z.NextTarget))
-<<<<<<< HEAD
 	o = msgp.AppendBool(o, z.IsCountOnly)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	if z.Sale == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1326,7 +1111,6 @@ func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsCartItem)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1338,98 +1122,12 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-=======
 	for zb0001 > 0 {
 		z.Pool, bts, err = msgp.ReadStringBytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
 			err = msgp.WrapError(err, "Pool")
 			return
 		}
-<<<<<<< HEAD
-		z.Kind = HandoffKind(zb0002)
-	}
-	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Units")
-		return
-	}
-	z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CreatedLimit")
-		return
-	}
-	z.Age, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Age")
-		return
-	}
-	z.Lateness, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lateness")
-		return
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		z.Kind = HandoffKind(zb0002)
-	}
-	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Units")
-		return
-	}
-	z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CreatedLimit")
-		return
-	}
-	z.Age, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Age")
-		return
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-=======
 		if zb0001--; zb0001 == 0 {
 			break
 		}
@@ -1446,7 +1144,6 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
 			err = msgp.WrapError(err, "ID")
 			return
@@ -1478,6 +1175,14 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lateness, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lateness")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		{
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
@@ -1486,6 +1191,14 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			z.NextTarget = topology.ShardID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCountOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCountOnly")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1525,30 +1238,19 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	z.IsCountOnly, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsCountOnly")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Handoff) Msgsize() (s int) {
-<<<<<<< HEAD
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size + msgp.BoolSize
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size
-=======
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size
 	if z.Sale == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Sale.Msgsize()
 	}
 	s += msgp.BoolSize
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1739,24 +1441,11 @@ func (z *LeaseGrant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.HolderTerm)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBool(o, z.RequestsAck)
-<<<<<<< HEAD
 	o, err = z.Floor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Floor")
 		return
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Floor.Count)
-	o = msgp.AppendBool(o, z.Floor.HasOrigin)
-=======
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Floor.Count)
-	o = msgp.AppendBool(o, z.Floor.HasOrigin)
-	o = msgp.AppendInt64(o, z.Floor.ClosedUntilMillis)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendDuration(o, z.RequestedAt)
 	o = msgp.AppendDuration(o, z.Duration)
 	o, err = z.Availability.MarshalMsg(o)
@@ -1776,120 +1465,6 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.HolderTerm, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HolderTerm")
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.RequestsAck, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsAck")
-		return
-	}
-	bts, err = z.Floor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestedAt")
-		return
-	}
-	z.Duration, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Duration")
-		return
-	}
-	bts, err = z.Availability.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Availability")
-		return
-	}
-	z.RedirectedUnits, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RedirectedUnits")
-		return
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.HolderTerm, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HolderTerm")
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.RequestsAck, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsAck")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Floor.Count, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor", "Count")
-		return
-	}
-	z.Floor.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor", "HasOrigin")
-		return
-	}
-	z.RequestedAt, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestedAt")
-		return
-	}
-	z.Duration, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Duration")
-		return
-	}
-	bts, err = z.Availability.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Availability")
-		return
-	}
-	z.RedirectedUnits, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RedirectedUnits")
-		return
-=======
 	for zb0001 > 0 {
 		z.Pool, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
@@ -1923,44 +1498,10 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Floor.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Floor")
 			return
-		}
-		for zb0002 > 0 {
-			z.Floor.Count, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Floor", "Count")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Floor.HasOrigin, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Floor", "HasOrigin")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Floor.ClosedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Floor", "ClosedUntilMillis")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2004,7 +1545,6 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	o = bts
 	return
@@ -2012,13 +1552,7 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseGrant) Msgsize() (s int) {
-<<<<<<< HEAD
 	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Floor.Msgsize() + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
-=======
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -2095,27 +1629,17 @@ func (z *LimitReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendInt64(o, z.Change)
-<<<<<<< HEAD
-	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedBurns)))
-	for za0001 := range z.IncludedBurns {
-		o, err = z.IncludedBurns[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedDecreases)))
+	for za0001 := range z.IncludedDecreases {
+		o, err = z.IncludedDecreases[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "IncludedBurns", za0001)
+			err = msgp.WrapError(err, "IncludedDecreases", za0001)
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.BurnsSent)
-	o = msgp.AppendUint64(o, z.BurnsReceived)
-	o = msgp.AppendInt64(o, z.CountedBurns)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	o = msgp.AppendUint64(o, z.BurnsSent)
-	o = msgp.AppendUint64(o, z.BurnsReceived)
-	o = msgp.AppendInt64(o, z.CountedBurns)
-=======
 	o = msgp.AppendUint64(o, z.DecreasesSent)
 	o = msgp.AppendUint64(o, z.DecreasesReceived)
 	o = msgp.AppendInt64(o, z.CountedDecreases)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -2127,87 +1651,6 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Change, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Change")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IncludedBurns")
-		return
-	}
-	if zb0002 > z578d7aaclimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.IncludedBurns) >= int(zb0002) {
-		z.IncludedBurns = (z.IncludedBurns)[:zb0002]
-	} else {
-		z.IncludedBurns = make([]BurnTotal, zb0002)
-	}
-	for za0001 := range z.IncludedBurns {
-		bts, err = z.IncludedBurns[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IncludedBurns", za0001)
-			return
-		}
-	}
-	z.BurnsSent, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BurnsSent")
-		return
-	}
-	z.BurnsReceived, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BurnsReceived")
-		return
-	}
-	z.CountedBurns, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CountedBurns")
-		return
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Change, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Change")
-		return
-	}
-	z.BurnsSent, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BurnsSent")
-		return
-	}
-	z.BurnsReceived, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BurnsReceived")
-		return
-	}
-	z.CountedBurns, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CountedBurns")
-		return
-=======
 	for zb0001 > 0 {
 		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
@@ -2221,6 +1664,31 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Change")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludedDecreases")
+			return
+		}
+		if zb0002 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.IncludedDecreases) >= int(zb0002) {
+			z.IncludedDecreases = (z.IncludedDecreases)[:zb0002]
+		} else {
+			z.IncludedDecreases = make([]DecreaseTotal, zb0002)
+		}
+		for za0001 := range z.IncludedDecreases {
+			bts, err = z.IncludedDecreases[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncludedDecreases", za0001)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2256,7 +1724,6 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	o = bts
 	return
@@ -2265,8 +1732,8 @@ func (z *LimitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LimitReport) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.IncludedBurns {
-		s += z.IncludedBurns[za0001].Msgsize()
+	for za0001 := range z.IncludedDecreases {
+		s += z.IncludedDecreases[za0001].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
@@ -2617,24 +2084,13 @@ func (z *Packet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
-	// array header, size 5
-	o = append(o, 0x95)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// array header, size 4
-	o = append(o, 0x94)
-=======
-	// array header, size 6
-	o = append(o, 0x96)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.QueryTerm)
 	o = msgp.AppendDuration(o, z.QueriedAt)
-<<<<<<< HEAD
 	o = msgp.AppendInt64(o, z.Units)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	if z.Sale == nil {
 		o = msgp.AppendNil(o)
@@ -2645,7 +2101,6 @@ func (z *PoolNotice) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -2657,36 +2112,8 @@ func (z *PoolNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-=======
 	for zb0001 > 0 {
 		z.Pool, bts, err = msgp.ReadStringBytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
 			err = msgp.WrapError(err, "Pool")
 			return
@@ -2717,6 +2144,14 @@ func (z *PoolNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.QueriedAt, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "QueriedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2757,28 +2192,18 @@ func (z *PoolNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Units")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolNotice) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.DurationSize + msgp.Int64Size
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.DurationSize
-=======
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Uint64Size + msgp.DurationSize + msgp.Int64Size + msgp.Int64Size
 	if z.Sale == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Sale.Msgsize()
 	}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -2828,23 +2253,34 @@ func (z *Priority) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		z.Sequence, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Home")
+			err = msgp.WrapError(err, "Sequence")
 			return
 		}
-		z.Home = topology.ShardID(zb0002)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Home")
+				return
+			}
+			z.Home = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2878,43 +2314,68 @@ func (z *PriorityNeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.First.Sequence, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "First", "Sequence")
-		return
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "First", "Home")
+			err = msgp.WrapError(err, "First")
 			return
 		}
-		z.First.Home = topology.ShardID(zb0003)
-	}
-	z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Units")
-		return
-	}
-	z.FirstQuantity, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FirstQuantity")
-		return
+		for zb0002 > 0 {
+			z.First.Sequence, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "First", "Sequence")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "First", "Home")
+					return
+				}
+				z.First.Home = topology.ShardID(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstQuantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstQuantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2929,8 +2390,8 @@ func (z *PriorityNeed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendUint64(o, z.Sums)
 	o = msgp.AppendFloat64(o, z.Rate)
@@ -2938,12 +2399,8 @@ func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.RoundTrip)
 	o = msgp.AppendBool(o, z.RequestsCounts)
 	o = msgp.AppendBool(o, z.RequestsPause)
-<<<<<<< HEAD
 	o = msgp.AppendBool(o, z.RequestsEstimate)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	o = msgp.AppendBool(o, z.RequestsAlignment)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -2955,85 +2412,6 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quantity")
-		return
-	}
-	z.Sums, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sums")
-		return
-	}
-	z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rate")
-		return
-	}
-	z.IsRateAtMembers, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsRateAtMembers")
-		return
-	}
-	z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RoundTrip")
-		return
-	}
-	z.RequestsCounts, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsCounts")
-		return
-	}
-	z.RequestsPause, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsPause")
-		return
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quantity")
-		return
-	}
-	z.Sums, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sums")
-		return
-	}
-	z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rate")
-		return
-	}
-	z.IsRateAtMembers, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsRateAtMembers")
-		return
-	}
-	z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RoundTrip")
-		return
-	}
-	z.RequestsCounts, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsCounts")
-		return
-	}
-	z.RequestsPause, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsPause")
-		return
-=======
 	for zb0001 > 0 {
 		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
@@ -3091,6 +2469,14 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RequestsEstimate, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestsEstimate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.RequestsAlignment, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RequestsAlignment")
@@ -3106,12 +2492,6 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
-	}
-	z.RequestsEstimate, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestsEstimate")
-		return
 	}
 	o = bts
 	return
@@ -3119,8 +2499,7 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shortage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
-<<<<<<< HEAD
+	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -3149,10 +2528,6 @@ func (z *SiteSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SiteSet) Msgsize() (s int) {
 	s = msgp.Uint64Size
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 

@@ -23,30 +23,6 @@ var operationProperties = [1 << 8]OperationProperties{
 	OperationConfirm:       {Executor: ExecutorHome},
 	OperationRelease:       {Executor: ExecutorHome},
 	OperationCancel:        {Executor: ExecutorHome},
-<<<<<<< HEAD
-	OperationAdjust:        {Executor: ExecutorHome},
-	OperationCreatePool:    {Executor: ExecutorOrigin},
-	OperationDeletePool:    {Executor: ExecutorOrigin, RequiresQuery: true},
-	OperationFenceDeletion: {Executor: ExecutorOrigin, RequiresQuery: true},
-	OperationUnclaim:       {Executor: ExecutorHome, RequiresQuery: true},
-	OperationMint:          {Executor: ExecutorOrigin},
-	OperationReadPools:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationListGrants:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	OperationGrant:      {Executor: ExecutorHome},
-	OperationGetGrant:   {Executor: ExecutorHome},
-	OperationConfirm:    {Executor: ExecutorHome},
-	OperationRelease:    {Executor: ExecutorHome},
-	OperationCancel:     {Executor: ExecutorHome},
-	OperationAdjust:     {Executor: ExecutorHome},
-	OperationCreatePool: {Executor: ExecutorOrigin},
-	OperationDeletePool: {Executor: ExecutorOrigin, RequiresQuery: true},
-	OperationUnclaim:    {Executor: ExecutorHome, RequiresQuery: true},
-	OperationMint:       {Executor: ExecutorOrigin},
-	OperationReadPools:  {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationListGrants: {Executor: ExecutorQueriedShard, RequiresQuery: true},
-	OperationReadSite:   {Executor: ExecutorQueriedShard, RequiresQuery: true},
-=======
 	OperationExtend:        {Executor: ExecutorHome},
 	OperationAdjust:        {Executor: ExecutorHome},
 	OperationCreatePool:    {Executor: ExecutorOrigin},
@@ -59,7 +35,7 @@ var operationProperties = [1 << 8]OperationProperties{
 	OperationListGrants:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationReadEvents:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationVerifyRaise:   {Executor: ExecutorOrigin, RequiresQuery: true},
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	OperationFenceDeletion: {Executor: ExecutorOrigin, RequiresQuery: true},
 	OperationReadSite:      {Executor: ExecutorQueriedShard, RequiresQuery: true},
 }
 

@@ -14,14 +14,8 @@ func (envelope *Envelope) RequiresReply() bool {
 }
 
 func (notice PoolNotice) isRequest() bool {
-<<<<<<< HEAD
-	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeBurnQuery ||
+	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeDecreaseQuery || notice.Kind == PoolNoticeSale ||
 		notice.Kind == PoolNoticeOverdraftRequest || notice.Kind == PoolNoticeUnitsQuery || notice.Kind == PoolNoticeSpareCountQuery
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeBurnQuery
-=======
-	return notice.Kind == PoolNoticeQuery || notice.Kind == PoolNoticeDelete || notice.Kind == PoolNoticeDecreaseQuery || notice.Kind == PoolNoticeSale
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 func (handoff Handoff) isRequest() bool {

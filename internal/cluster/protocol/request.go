@@ -8,16 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -file request.go -io=false -tests=false
-<<<<<<< HEAD
-//msgp:tuple Request Query Response Report Grant PoolCounters LinkCounters
-//msgp:tuple AuditSum LinkBalance ShardUnits
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-//msgp:tuple Request Query Response Report Grant PoolCounters KnownLimit LinkCounters
-//msgp:tuple AuditSum LinkBalance ShardUnits
-=======
-//msgp:vartuple Request Query Response Report Grant PoolCounters KnownLimit LinkCounters
+//msgp:vartuple Request Query Response Report Grant PoolCounters LinkCounters
 //msgp:vartuple AuditSum LinkBalance ShardUnits Cart Item Routing
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 //msgp:replace topology.ShardID with:uint32
 //msgp:limit arrays:16777216
 
@@ -29,39 +21,6 @@ type Operation uint8
 
 // Operations. Their numbers are stored on disk. The comment lists the Request fields that each one reads.
 const (
-<<<<<<< HEAD
-	OperationGrant      Operation = 1  // ID, Pool, Quantity, TTLMillis (0 for no hold)
-	OperationGetGrant   Operation = 2  // ID
-	OperationConfirm    Operation = 3  // ID
-	OperationRelease    Operation = 4  // ID, ReleaseID ("" is the implicit id), Quantity (0 for all)
-	OperationCancel     Operation = 5  // ID
-	OperationAdjust     Operation = 6  // ID, Pool, Quantity (the signed delta)
-	OperationCreatePool Operation = 7  // Pool, Quantity (the limit), Query.SiteWeights (optional)
-	OperationDeletePool Operation = 8  // Pool, Query.Force
-	OperationReadPools  Operation = 9  // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
-	OperationListGrants Operation = 10 // Query.Shard, Pool, Query.Cursor
-	OperationReadSite   Operation = 11 // Query.Shard, Query.Pools, Query.Cursor, Query.Force, Query.AuditID; answered by the shard's node
-	OperationMint       Operation = 12 // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
-	OperationHandoff    Operation = 13 // Internal to a shard: another shard's release.
-	OperationExpire     Operation = 14 // Internal to a shard: ID.
-	OperationUnclaim    Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID, Query.Rejection.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	OperationGrant      Operation = 1  // ID, Pool, Quantity, TTLMillis (0 for no hold)
-	OperationGetGrant   Operation = 2  // ID
-	OperationConfirm    Operation = 3  // ID
-	OperationRelease    Operation = 4  // ID, ReleaseID ("" is the implicit id), Quantity (0 for all)
-	OperationCancel     Operation = 5  // ID
-	OperationAdjust     Operation = 6  // ID, Pool, Quantity (the signed delta)
-	OperationCreatePool Operation = 7  // Pool, Quantity (the limit), Query.SiteWeights (optional)
-	OperationDeletePool Operation = 8  // Pool, Query.Force
-	OperationReadPools  Operation = 9  // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
-	OperationListGrants Operation = 10 // Query.Shard, Pool, Query.Cursor
-	OperationReadSite   Operation = 11 // Query.Shard, Query.Pools, Query.Cursor, Query.Force, Query.AuditID; answered by the shard's node
-	OperationMint       Operation = 12 // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
-	OperationHandoff    Operation = 13 // Internal to a shard: another shard's release.
-	OperationExpire     Operation = 14 // Internal to a shard: ID.
-	OperationUnclaim    Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID.
-=======
 	OperationGrant         Operation = 1  // ID, Pool and Quantity or else Cart, TTLMillis (0 for no hold)
 	OperationGetGrant      Operation = 2  // ID
 	OperationConfirm       Operation = 3  // ID
@@ -76,13 +35,12 @@ const (
 	OperationIncreaseLimit Operation = 12 // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
 	OperationHandoff       Operation = 13 // Internal to a shard: another shard's release.
 	OperationExpire        Operation = 14 // Internal to a shard: ID.
-	OperationUnclaim       Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID.
-	OperationExtend        Operation = 16 // ID, ReleaseID (the id of the extension), TTLMillis
+	OperationUnclaim       Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID, Query.Rejection.
+	OperationExtend        Operation = 17 // ID, ReleaseID (the id of the extension), TTLMillis
 	OperationOpenPool      Operation = 20 // Pool, Query.Shard, Query.SaleCallID
 	OperationClosePool     Operation = 21 // Pool, Query.Shard, Query.SaleCallID
 	OperationReadEvents    Operation = 30 // Query.Shard, Query.Position, Query.PageSize; executed by the shard's node
 	OperationVerifyRaise   Operation = 31 // ID, Pool, Query.Claim of an unverified Event; executed by the origin's node
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // Request is one validated operation. Executing it again is always safe.
@@ -255,14 +213,8 @@ type Report struct {
 	Grants []Grant
 	// NextCursor is "" on the last page.
 	NextCursor string
-<<<<<<< HEAD
-	// AgeMillis and Incomplete describe the cached sums in an answer to OperationReadSite. In an answer to
+	// AgeMillis and Incomplete describe the cached sums in a response to OperationReadSite. In a response to
 	// OperationFenceDeletion, AgeMillis is a time for which no node has reported a refusal.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// AgeMillis and Incomplete describe the cached sums in an answer to OperationReadSite.
-=======
-	// AgeMillis and Incomplete describe the cached sums in a response to OperationReadSite.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	AgeMillis  int64
 	Incomplete bool
 	// PendingSites is set only by a deletion that is saved but unfinished. It names the sites that may still sell.
@@ -312,19 +264,9 @@ type PoolCounters struct {
 	Limit int64
 	// Decreased is the decreases that this shard has passed to the origin, or minus those that the origin has
 	// received.
-<<<<<<< HEAD
-	Burned int64
-	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved, plus
-	// the shard's ledger.PoolRow.CountOffset. Its count in spec/sold-out.md is Allocated - Limit - Burned + ReportedCount.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	Burned int64
-	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved. The
-	// shard's count in spec/sold-out.md is Allocated - Limit - Burned + ReportedCount.
-=======
 	Decreased int64
-	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved. The
-	// shard's count in spec/sold-out.md is Allocated - Limit - Decreased + ReportedCount.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// ReportedCount is the count that members have moved to this broker, or minus what this member has moved, plus
+	// the shard's ledger.PoolRow.CountOffset. Its count in spec/sold-out.md is Allocated - Limit - Decreased + ReportedCount.
 	ReportedCount int64
 	Allocated     int64
 	Held          int64
@@ -333,7 +275,6 @@ type PoolCounters struct {
 	Deleted    bool
 	KnownLimit KnownLimit
 	Links      []LinkCounters
-<<<<<<< HEAD
 	// HasOverdraft is set if the shard has given or received an overdraft, so its count may be negative.
 	HasOverdraft bool
 	// HasRecentCredit is set unless the shard is known to have received no rights for RecentCreditInterval.
@@ -342,68 +283,13 @@ type PoolCounters struct {
 	HasDetachedHandoff bool
 	// HadDetachedHandoff stays set for RecentCreditInterval longer, because the handoff's target may have been read earlier.
 	HadDetachedHandoff bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
-	Sale       SaleStatus
+	Sale               SaleStatus
 	// AttemptRate is the grant requests per second with new ids, whatever their results.
 	AttemptRate float32
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
-<<<<<<< HEAD
 // RecentCreditInterval exceeds the usual time between the first and the last reading in a sum of PoolCounters.
 const RecentCreditInterval = 3 * time.Second
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// KnownLimit is what one or more shards know of the whole pool's limit.
-type KnownLimit struct {
-	// Limit is the limit that the origin announced with Version.
-	Version uint64
-	Limit   int64
-	// UnconfirmedBurns is the shards' own decreases that the origin has not confirmed.
-	UnconfirmedBurns int64
-}
-
-// Merge combines the knowledge of two disjoint sets of shards. It drops the burns beside an older
-// version, because the newer one may include them.
-func (known KnownLimit) Merge(other KnownLimit) KnownLimit {
-	switch {
-	case other.Version > known.Version:
-		return other
-	case other.Version == known.Version:
-		return KnownLimit{known.Version, max(known.Limit, other.Limit), known.UnconfirmedBurns + other.UnconfirmedBurns}
-	default:
-		return known
-	}
-}
-
-// GetLimit returns the last known limit.
-func (known KnownLimit) GetLimit() int64 { return max(known.Limit-known.UnconfirmedBurns, 0) }
-=======
-// KnownLimit is what one or more shards know of the whole pool's limit.
-type KnownLimit struct {
-	// Limit is the limit that the origin announced with Version.
-	Version uint64
-	Limit   int64
-	// UnconfirmedDecreases is the shards' own decreases that the origin has not confirmed.
-	UnconfirmedDecreases int64
-}
-
-// Merge combines the knowledge of two disjoint sets of shards. It drops the decreases beside an older
-// version, because the newer one may include them.
-func (known KnownLimit) Merge(other KnownLimit) KnownLimit {
-	switch {
-	case other.Version > known.Version:
-		return other
-	case other.Version == known.Version:
-		return KnownLimit{known.Version, max(known.Limit, other.Limit), known.UnconfirmedDecreases + other.UnconfirmedDecreases}
-	default:
-		return known
-	}
-}
-
-// GetLimit returns the last known limit.
-func (known KnownLimit) GetLimit() int64 { return max(known.Limit-known.UnconfirmedDecreases, 0) }
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 // LinkCounters holds the cumulative transfers between a shard and one peer. The totals wrap around
 // at 2^64; only their differences have meaning.

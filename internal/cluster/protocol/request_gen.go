@@ -634,120 +634,6 @@ func (z Item) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (z KnownLimit) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Version)
-	o = msgp.AppendInt64(o, z.Limit)
-	o = msgp.AppendInt64(o, z.UnconfirmedBurns)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *KnownLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	z.UnconfirmedBurns, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "UnconfirmedBurns")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z KnownLimit) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-=======
-func (z KnownLimit) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Version)
-	o = msgp.AppendInt64(o, z.Limit)
-	o = msgp.AppendInt64(o, z.UnconfirmedDecreases)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *KnownLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Limit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.UnconfirmedDecreases, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UnconfirmedDecreases")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z KnownLimit) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (z LinkBalance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -942,16 +828,8 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
-	// array header, size 14
-	o = append(o, 0x9e)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// array header, size 10
-	o = append(o, 0x9a)
-=======
-	// array header, size 12
-	o = append(o, 0x9c)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Decreased)
@@ -960,25 +838,11 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Held)
 	o = msgp.AppendInt64(o, z.Free)
 	o = msgp.AppendBool(o, z.Deleted)
-<<<<<<< HEAD
 	o, err = z.KnownLimit.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "KnownLimit")
 		return
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.KnownLimit.Version)
-	o = msgp.AppendInt64(o, z.KnownLimit.Limit)
-	o = msgp.AppendInt64(o, z.KnownLimit.UnconfirmedBurns)
-=======
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.KnownLimit.Version)
-	o = msgp.AppendInt64(o, z.KnownLimit.Limit)
-	o = msgp.AppendInt64(o, z.KnownLimit.UnconfirmedDecreases)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Links)))
 	for za0001 := range z.Links {
 		// array header, size 3
@@ -987,20 +851,16 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Links[za0001].Sent)
 		o = msgp.AppendUint64(o, z.Links[za0001].Received)
 	}
-<<<<<<< HEAD
 	o = msgp.AppendBool(o, z.HasOverdraft)
 	o = msgp.AppendBool(o, z.HasRecentCredit)
 	o = msgp.AppendBool(o, z.HasDetachedHandoff)
 	o = msgp.AppendBool(o, z.HadDetachedHandoff)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	o, err = z.Sale.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sale")
 		return
 	}
 	o = msgp.AppendFloat32(o, z.AttemptRate)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1012,195 +872,20 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	z.Burned, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Burned")
-		return
-	}
-	z.ReportedCount, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ReportedCount")
-		return
-	}
-	z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Allocated")
-		return
-	}
-	z.Held, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Held")
-		return
-	}
-	z.Free, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Free")
-		return
-	}
-	z.Deleted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Deleted")
-		return
-	}
-	bts, err = z.KnownLimit.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KnownLimit")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Links")
-		return
-	}
-	if zb0002 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Links) >= int(zb0002) {
-		z.Links = (z.Links)[:zb0002]
-	} else {
-		z.Links = make([]LinkCounters, zb0002)
-	}
-	for za0001 := range z.Links {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
-		return
-	}
-	z.Pool, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pool")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	z.Burned, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Burned")
-		return
-	}
-	z.ReportedCount, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ReportedCount")
-		return
-	}
-	z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Allocated")
-		return
-	}
-	z.Held, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Held")
-		return
-	}
-	z.Free, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Free")
-		return
-	}
-	z.Deleted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Deleted")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KnownLimit")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.KnownLimit.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KnownLimit", "Version")
-		return
-	}
-	z.KnownLimit.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KnownLimit", "Limit")
-		return
-	}
-	z.KnownLimit.UnconfirmedBurns, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KnownLimit", "UnconfirmedBurns")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Links")
-		return
-	}
-	if zb0003 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Links) >= int(zb0003) {
-		z.Links = (z.Links)[:zb0003]
-	} else {
-		z.Links = make([]LinkCounters, zb0003)
-	}
-	for za0001 := range z.Links {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-=======
 	for zb0001 > 0 {
 		z.Pool, bts, err = msgp.ReadStringBytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
 			err = msgp.WrapError(err, "Pool")
 			return
 		}
-<<<<<<< HEAD
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-=======
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Limit")
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			return
 		}
-<<<<<<< HEAD
-		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-=======
 		if zb0001--; zb0001 == 0 {
 			break
 		}
@@ -1252,88 +937,47 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.KnownLimit.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "KnownLimit")
 			return
 		}
-		for zb0002 > 0 {
-			z.KnownLimit.Version, bts, err = msgp.ReadUint64Bytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
-			if err != nil {
-				err = msgp.WrapError(err, "KnownLimit", "Version")
-				return
-			}
-<<<<<<< HEAD
-			z.Links[za0001].Peer = topology.ShardID(zb0004)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-			z.Links[za0001].Peer = topology.ShardID(zb0005)
-=======
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.KnownLimit.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "KnownLimit", "Limit")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.KnownLimit.UnconfirmedDecreases, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "KnownLimit", "UnconfirmedDecreases")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Links")
 			return
 		}
-		if zb0003 > za023cff4limitArrays {
+		if zb0002 > za023cff4limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Links) >= int(zb0003) {
-			z.Links = (z.Links)[:zb0003]
+		if cap(z.Links) >= int(zb0002) {
+			z.Links = (z.Links)[:zb0002]
 		} else {
-			z.Links = make([]LinkCounters, zb0003)
+			z.Links = make([]LinkCounters, zb0002)
 		}
 		for za0001 := range z.Links {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Links", za0001)
 				return
 			}
-			for zb0004 > 0 {
+			for zb0003 > 0 {
 				{
-					var zb0005 uint32
-					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Links", za0001, "Peer")
 						return
 					}
-					z.Links[za0001].Peer = topology.ShardID(zb0005)
+					z.Links[za0001].Peer = topology.ShardID(zb0004)
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				z.Links[za0001].Sent, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1341,7 +985,7 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Links", za0001, "Sent")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				z.Links[za0001].Received, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1349,10 +993,10 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Links", za0001, "Received")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1360,6 +1004,38 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasOverdraft, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOverdraft")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasRecentCredit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasRecentCredit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasDetachedHandoff, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDetachedHandoff")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HadDetachedHandoff, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HadDetachedHandoff")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1388,55 +1064,21 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	z.HasOverdraft, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasOverdraft")
-		return
-	}
-	z.HasRecentCredit, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasRecentCredit")
-		return
-	}
-	z.HasDetachedHandoff, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasDetachedHandoff")
-		return
-	}
-	z.HadDetachedHandoff, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HadDetachedHandoff")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolCounters) Msgsize() (s int) {
-<<<<<<< HEAD
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.KnownLimit.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size))
-=======
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + z.Sale.Msgsize() + msgp.Float32Size
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	s = 3 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.KnownLimit.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Sale.Msgsize() + msgp.Float32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
-	// array header, size 10
-	o = append(o, 0x9a)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// array header, size 9
-	o = append(o, 0x99)
-=======
-	// array header, size 15
-	o = append(o, 0x9f)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1470,23 +1112,6 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-<<<<<<< HEAD
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-=======
 	for zb0001 > 0 {
 		{
 			var zb0002 uint32
@@ -1502,7 +1127,6 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
 			err = msgp.WrapError(err, "Pools")
 			return
@@ -1511,104 +1135,6 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-<<<<<<< HEAD
-	}
-	z.Cursor, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor")
-		return
-	}
-	z.IncludeLinks, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IncludeLinks")
-		return
-	}
-	z.Force, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Force")
-		return
-	}
-	z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Claim")
-		return
-	}
-	z.ClaimCallID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ClaimCallID")
-		return
-	}
-	{
-		var zb0004 uint8
-		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rejection")
-			return
-		}
-		z.Rejection = Code(zb0004)
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SiteWeights")
-		return
-	}
-	if zb0005 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.SiteWeights) >= int(zb0005) {
-		z.SiteWeights = (z.SiteWeights)[:zb0005]
-	} else {
-		z.SiteWeights = make([]int64, zb0005)
-	}
-	for za0002 := range z.SiteWeights {
-		z.SiteWeights[za0002], bts, err = msgp.ReadInt64Bytes(bts)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	}
-	z.Cursor, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor")
-		return
-	}
-	z.IncludeLinks, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IncludeLinks")
-		return
-	}
-	z.Force, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Force")
-		return
-	}
-	z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Claim")
-		return
-	}
-	z.ClaimCallID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ClaimCallID")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SiteWeights")
-		return
-	}
-	if zb0004 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.SiteWeights) >= int(zb0004) {
-		z.SiteWeights = (z.SiteWeights)[:zb0004]
-	} else {
-		z.SiteWeights = make([]int64, zb0004)
-	}
-	for za0002 := range z.SiteWeights {
-		z.SiteWeights[za0002], bts, err = msgp.ReadInt64Bytes(bts)
-=======
 		if cap(z.Pools) >= int(zb0003) {
 			z.Pools = (z.Pools)[:zb0003]
 		} else {
@@ -1625,7 +1151,6 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		z.Cursor, bts, err = msgp.ReadStringBytes(bts)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if err != nil {
 			err = msgp.WrapError(err, "Cursor")
 			return
@@ -1665,20 +1190,32 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rejection")
+				return
+			}
+			z.Rejection = Code(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SiteWeights")
 			return
 		}
-		if zb0004 > za023cff4limitArrays {
+		if zb0005 > za023cff4limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.SiteWeights) >= int(zb0004) {
-			z.SiteWeights = (z.SiteWeights)[:zb0004]
+		if cap(z.SiteWeights) >= int(zb0005) {
+			z.SiteWeights = (z.SiteWeights)[:zb0005]
 		} else {
-			z.SiteWeights = make([]int64, zb0004)
+			z.SiteWeights = make([]int64, zb0005)
 		}
 		for za0002 := range z.SiteWeights {
 			z.SiteWeights[za0002], bts, err = msgp.ReadInt64Bytes(bts)
@@ -1760,17 +1297,11 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Query) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint32Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Pools {
 		s += msgp.StringPrefixSize + len(z.Pools[za0001])
 	}
-<<<<<<< HEAD
-	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID)
-=======
-	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.IntSize + msgp.StringPrefixSize + len(z.SaleCallID) + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.IntSize + msgp.StringPrefixSize + len(z.SaleCallID) + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

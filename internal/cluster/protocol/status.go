@@ -15,17 +15,13 @@ type NodeStatus struct {
 	// Links lists the peers that this node has exchanged traffic with.
 	Links    []LinkStatus
 	Counters Counters
-<<<<<<< HEAD
 	// IsStale is set if the node's event loop did not respond, so that Shards and Replicas are of unknown age.
 	IsStale bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	// ServingMapVersion is as in Packet, and ConfiguredMapVersion is that of the engine's layout.
 	ServingMapVersion, ConfiguredMapVersion uint32
 	Storage                                 StorageUsage
 	// Disk is nil until the data directory's file system has been measured.
 	Disk *DiskSpace
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // StorageUsage sums the record logs of a node's replicas.

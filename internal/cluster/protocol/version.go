@@ -10,7 +10,7 @@ type Version uint8
 type VersionRange struct{ Min, Max Version }
 
 // SupportedVersions is the range of this build.
-var SupportedVersions = VersionRange{Min: 4, Max: 4}
+var SupportedVersions = VersionRange{Min: 8, Max: 8}
 
 // CanJoin reports whether a build with this range can run at clusterVersion.
 func (versions VersionRange) CanJoin(clusterVersion Version) bool {
