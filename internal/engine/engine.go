@@ -60,15 +60,11 @@ type Engine struct {
 	counters       protocol.Counters
 	spreadPools    affinity.SpreadSet
 	survey         survey
-<<<<<<< HEAD
 	replicaLookups map[topology.ShardID]replicaLookup
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	versionGate    *versionGate
 	// servingCluster is the part of config.Cluster up to servingMapVersion, with this node's site in any case.
 	servingMapVersion uint32
 	servingCluster    *topology.Cluster
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 type leader struct {
@@ -91,13 +87,8 @@ func New(config Config) (*Engine, error) {
 	engine.replicas, err = shard.NewReplicaManager(shard.Config{
 		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
-<<<<<<< HEAD
 		Watermarks: config.Watermarks, WitnessWatermarks: config.WitnessWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		Watermarks: config.Watermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
-=======
-		Watermarks: config.Watermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow, Retention: ledger.Retention{},
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		Retention: ledger.Retention{},
 	})
 	if err != nil {
 		return nil, err
@@ -137,7 +128,6 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 		engine.recordServingShard(notice)
 	}
 	for _, shard := range packet.LeaderQueries {
-		engine.replicas.ReportOverdue(now.Monotonic, shard)
 		engine.directory.sendNotice(from, shard)
 	}
 	if len(packet.LeaderQueries) > 0 {
@@ -149,14 +139,9 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 	}
 	for index := range packet.Envelopes {
 		envelope := &packet.Envelopes[index]
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		engine.directory.handleNotice(protocol.LeaderNotice{Shard: envelope.From, Node: from, Term: envelope.Term, IsServing: envelope.HasReply()})
-=======
 		if !engine.config.Cluster.HasShard(envelope.From) {
 			continue
 		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		engine.directory.handleEnvelope(from, envelope)
 		if leader := engine.findLeader(envelope.To); leader != nil {
 			leader.Receive(now, envelope)

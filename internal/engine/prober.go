@@ -60,12 +60,8 @@ type routeProbe struct {
 	usedAt, verifyAt, lastRoundAt time.Duration
 	// Until confirmedUntil, the leader has recently responded to a query, and probably has nothing else to send.
 	confirmedUntil time.Duration
-<<<<<<< HEAD
 	// Until replyExpiresAt, the last response is evidence that the shard is serving.
 	replyExpiresAt time.Duration
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	// roundTrip is that of the last awaited response.
 	roundTrip, roundTripExpiresAt time.Duration
 	// probeCount is the number of rounds of evidence against the shard, from its leader or from its whole site.
@@ -121,13 +117,7 @@ func (prober *prober) expectReplySince(route *route, sentAt time.Duration) {
 	route.usedAt, route.awaitingSince = now, min(route.awaitingSince, sentAt)
 	if !route.isScheduled {
 		route.isScheduled = true
-<<<<<<< HEAD
-		prober.rounds.Set(route, max(now+1, sentAt+firstProbeDelay))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		prober.rounds.Set(route, now+firstProbeDelay)
-=======
 		prober.rounds.Set(route, max(now+1, sentAt+timing.FirstProbeDelay))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
@@ -159,15 +149,9 @@ func (prober *prober) recordQueryResponse(from topology.NodeID, roundTrip time.D
 	site := prober.getSiteAt(from.GetSiteIndex())
 	site.evidence.clearRounds()
 	site.delay.recordRoundTrip(prober.engine.now.Monotonic, from, roundTrip)
-<<<<<<< HEAD
-	if roundTrip < firstProbeDelay {
-		prober.engine.budget.leaderQueries.addTokens(1) // An overloaded site gives no prompt responses.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	if roundTrip < timing.FirstProbeDelay {
 		// Prompt responses indicate failures and not an overload, and each failed shard takes three queries to confirm.
 		prober.engine.budget.leaderQueries.addTokens(1)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
@@ -175,10 +159,6 @@ func (prober *prober) getSite(route *route) *siteProbe {
 	return prober.getSiteAt(route.shard.GetSiteIndex())
 }
 
-<<<<<<< HEAD
-// getExcessDelay returns the time by which a slow site, or a slow leader, has recently exceeded firstProbeDelay.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 func (prober *prober) getSiteAt(siteIndex int) *siteProbe {
 	for len(prober.sites) <= siteIndex {
 		prober.sites = append(prober.sites, &siteProbe{})
@@ -187,18 +167,11 @@ func (prober *prober) getSiteAt(siteIndex int) *siteProbe {
 }
 
 // getExcessDelay returns the time by which a slow site, or a slow leader, has recently exceeded timing.FirstProbeDelay.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (prober *prober) getExcessDelay(route *route) time.Duration {
 	now := prober.engine.now.Monotonic
 	excess := prober.getSite(route).delay.getExcess(now)
 	if now < route.roundTripExpiresAt {
-<<<<<<< HEAD
-		return max(excess, route.roundTrip-firstProbeDelay)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	return prober.getSite(route).delay.getExcess(prober.engine.now.Monotonic)
-=======
 		return max(excess, route.roundTrip-timing.FirstProbeDelay)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	return excess
 }
@@ -242,7 +215,6 @@ func (prober *prober) popOverdueRoutes() (overdue []*route) {
 		case now < route.awaitingSince+timing.FirstProbeDelay:
 			prober.rounds.Set(route, route.awaitingSince+timing.FirstProbeDelay)
 		default:
-			prober.engine.replicas.ReportOverdue(now, route.shard)
 			directory.handleNotice(directory.describeLeader(route.shard))
 			// The alignment puts all routes' later rounds into one call of advance.
 			prober.rounds.Set(route, deadline.AlignUp(now+1, probeInterval))

@@ -21,17 +21,9 @@ func (router *router) advanceRaise(current *call, response *protocol.Response) {
 	case operation == protocol.OperationIncreaseLimit && code == protocol.CodePoolDeleted:
 		// The raise took effect before the deletion, so it keeps its id.
 		router.respond(current, &protocol.Response{Code: protocol.CodePoolNotFound})
-<<<<<<< HEAD
-	case operation == protocol.OperationMint && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
+	case operation == protocol.OperationIncreaseLimit && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
 		current.rejection, current.isRejectionReplayed = code, response.Replayed
 		request.Query = &protocol.Query{Claim: request.Query.Claim, ClaimCallID: request.Query.ClaimCallID, Rejection: code}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	case operation == protocol.OperationMint && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
-		current.rejection = code
-=======
-	case operation == protocol.OperationIncreaseLimit && (code == protocol.CodePoolNotFound || code == protocol.CodeLimitTooLarge || code == protocol.CodeCancelled):
-		current.rejection = code
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		router.startStep(current, protocol.OperationUnclaim)
 	case operation == protocol.OperationUnclaim && code == protocol.CodeOK && current.rejection == protocol.CodeCancelled:
 		// The claim was rejected in another call, for a reason that no longer holds.

@@ -20,11 +20,16 @@ const shardStartTimeout = 10 * time.Second
 // that is being added, because such a state can hold for every node of a site that sells. Readiness depends on nothing
 // outside the site, except while a shard needs its witnesses, and in the first seconds of a witness without its records.
 func (engine *Engine) IsReady() bool {
-	node := engine.config.Node
-	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
+	cluster, node := engine.config.Cluster, engine.config.Node
+	ownShard, found := cluster.FindPreferredShard(node)
+	if !found {
+		ownShard = topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%cluster.Sites[node.GetSiteIndex()].GetInitialShardCount())
+	}
 	ownRoute := engine.directory.getRoute(ownShard)
-	isReady := (ownRoute.hasStarted || engine.probeIsStopped(ownRoute)) && !engine.host.IsDiscovering() && !engine.host.IsAwaitingRecords()
-	hasVoter, hasSoundReplica, replicas := false, false, engine.getReplicaStatuses()
+	isReady := (ownRoute.hasStarted || engine.probeIsStopped(ownRoute)) && !engine.replicas.IsDiscovering() && !engine.replicas.IsAwaitingRecords()
+	// A shard that is being added must not take the nodes of other shards out of a load balancer.
+	replicas := slices.DeleteFunc(engine.getReplicaStatuses(), func(replica protocol.ReplicaStatus) bool { return !engine.servingCluster.HasShard(replica.Shard) })
+	hasVoter, hasSoundReplica := false, false
 	for _, replica := range replicas {
 		route := engine.directory.getRoute(replica.Shard)
 		if !route.hasStarted {

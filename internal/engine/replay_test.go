@@ -43,13 +43,7 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 				t.Fatalf("request=%+v got response=%+v, expected %+v", request, response, expected)
 			case !isRepeat && response.Replayed && request.Operation != protocol.OperationGrant: // A grant replays a cancel's outcome.
 				t.Fatalf("the first request=%+v got a replay", request)
-<<<<<<< HEAD
 			default:
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-			case response.Code <= protocol.CodeReleased:
-=======
-			case slices.Contains([]protocol.Code{protocol.CodeOK, protocol.CodeSoldOut, protocol.CodeCancelled, protocol.CodeExpired, protocol.CodeReleased}, response.Code):
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 				originals[request] = response
 			}
 		}

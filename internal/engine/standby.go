@@ -60,7 +60,6 @@ func (router *router) receiveRequest(from topology.NodeID, forwarded *protocol.F
 		engine.execute(forwarded.Shard, allocator.Caller{Node: from, CallID: forwarded.CallID}, &forwarded.Request)
 		return
 	}
-	engine.replicas.ReportOverdue(engine.now.Monotonic, forwarded.Shard)
 	if router.expireStandbyRequests(); len(router.standbyRequests) < maxStandbyRequests {
 		router.standbyRequests = append(router.standbyRequests, standbyRequest{*forwarded, from, engine.now.Monotonic + timing.CallResendInterval})
 	}

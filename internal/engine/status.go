@@ -6,55 +6,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// IsReady reports whether the node's replicas have caught up and have leaders, and its own shard is being served. A
-// halted shard does not count, since waiting cannot change that. Readiness depends on
-// nothing outside the site, except while a shard needs its witnesses. While the result is false, calling
-// it also makes the node look for that shard's leader.
-func (engine *Engine) IsReady() bool {
-	node := engine.config.Node
-	ownShard := topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%engine.config.Cluster.Sites[node.GetSiteIndex()].ShardCount)
-	route, replicas := engine.directory.getRoute(ownShard), engine.getReplicaStatuses()
-	if !route.hasStarted || len(replicas) == 0 { // Only probes tell a node without replicas that its site has stopped.
-		engine.directory.expectReply(route)
-		return route.hasStarted && (route.isHalted || engine.directory.isReachable(route))
-	}
-	for _, replica := range replicas {
-		if replica.Problem != "" && !replica.IsHalted {
-			return false
-		}
-	}
-	return true
-}
-
-=======
-// IsReady reports whether the node's replicas have caught up and have leaders, and its own shard is being served. A
-// halted shard does not count, since waiting cannot change that. Readiness depends on
-// nothing outside the site, except while a shard needs its witnesses. While the result is false, calling
-// it also makes the node look for that shard's leader.
-func (engine *Engine) IsReady() bool {
-	cluster, node := engine.config.Cluster, engine.config.Node
-	ownShard, found := cluster.FindPreferredShard(node)
-	if !found {
-		ownShard = topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%cluster.Sites[node.GetSiteIndex()].GetInitialShardCount())
-	}
-	route := engine.directory.getRoute(ownShard)
-	// A shard that is being added must not take the nodes of other shards out of a load balancer.
-	replicas := slices.DeleteFunc(engine.getReplicaStatuses(), func(replica protocol.ReplicaStatus) bool { return !engine.servingCluster.HasShard(replica.Shard) })
-	if !route.hasStarted || len(replicas) == 0 { // Only probes tell a node without replicas that its site has stopped.
-		engine.directory.expectReply(route)
-		return route.hasStarted && (route.isHalted || engine.directory.isReachable(route))
-	}
-	for _, replica := range replicas {
-		if replica.Problem != "" && !replica.IsHalted {
-			return false
-		}
-	}
-	return true
-}
-
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 // GetStatus returns the node's view of the cluster, without the transport's part.
 func (engine *Engine) GetStatus() protocol.NodeStatus {
 	status := protocol.NodeStatus{Node: engine.config.Node, Replicas: engine.getReplicaStatuses(), Counters: engine.counters}

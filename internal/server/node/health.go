@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-<<<<<<< HEAD
 	"github.com/escrowd/escrowd/internal/engine"
 )
 
@@ -63,56 +62,7 @@ func (node *Node) GetStatus() protocol.NodeStatus {
 		}
 	}
 	counters := node.transport.GetCounters()
-	status.Links = node.transport.GetLinks()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
-)
-
-// loopQueryTimeout keeps health checks working while the loop is blocked, as by a read from a hung disk or a full log pipe.
-const loopQueryTimeout = time.Second
-
-// queryLoop returns the result of query on the loop, or false after loopQueryTimeout or the end of the loop. At most one
-// query is queued, so a blocked loop accumulates none.
-func queryLoop[Result any](node *Node, query func() Result) (result Result, hasResponse bool) {
-	slot, results, timeout := node.querySlot, make(chan Result, 1), time.After(loopQueryTimeout)
-	for {
-		select {
-		case slot <- struct{}{}:
-			slot = nil
-			node.inbox.addCallback(func() {
-				results <- query()
-				<-node.querySlot
-			})
-		case result = <-results:
-			return result, true
-		case <-timeout:
-			return result, false
-		case <-node.stopped:
-			return result, false
-		}
-	}
-}
-
-// IsReady reports whether the node should be sent requests.
-func (node *Node) IsReady() bool {
-	isReady, _ := queryLoop(node, func() bool { return node.engine.IsReady() })
-	return isReady && !node.isStopping.Load()
-}
-
-// GetStatus returns the node's view of the cluster, which must not be modified. While the loop is blocked, that is
-// the previous view, with every replica marked as stalled.
-func (node *Node) GetStatus() protocol.NodeStatus {
-	status, hasResponse := queryLoop(node, node.refreshStatus)
-	if !hasResponse {
-		status = *node.lastStatus.Load()
-		status.Replicas = slices.Clone(status.Replicas)
-		for index := range status.Replicas {
-			status.Replicas[index].IsStalled, status.Replicas[index].Problem = true, "stalled: the event loop is blocked"
-		}
-	}
-	counters := node.transport.GetCounters()
 	status.Links, status.Disk = node.transport.GetLinks(), node.diskSpace.Load()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	status.Counters.PeerMessagesSent, status.Counters.PeerBytesSent = counters.MessagesSent, counters.BytesSent
 	return status
 }

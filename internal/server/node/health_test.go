@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-<<<<<<< HEAD
 	"errors"
 	"fmt"
 	"log/slog"
@@ -66,16 +65,16 @@ func TestNodeWithoutItsLoopRespondsTruthfully(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
-			node.HandOver(ctx)
+			node.TransferLeaderships(ctx)
 		})
 	}
 }
 
 func TestReopenContinuesAHandOver(t *testing.T) {
 	node, _, _ := startTestNode(t, 0)
-	node.HandOver(t.Context())
+	node.TransferLeaderships(t.Context())
 	node.runOnLoop(func() {
-		if err := errors.Join(node.closeEngine(), node.openEngine()); err != nil || !node.engine.GetHost().IsReadyToStop() {
+		if err := errors.Join(node.closeEngine(), node.openEngine()); err != nil || !node.engine.GetReplicaManager().IsReadyToStop() {
 			t.Errorf("err=%v: the reopened engine would accept leaderships", err)
 		}
 	})
@@ -87,14 +86,7 @@ func TestNodeProbesItsShardWithoutBeingChecked(t *testing.T) {
 	apitest.WaitUntil(t, "the spare has found that its shard has no leader", func() bool {
 		return slices.ContainsFunc(node.GetStatus().Shards, func(status protocol.ShardStatus) bool { return status.IsLeaderMissing })
 	})
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
-	"log/slog"
-	"testing"
-	"time"
-
-	"github.com/escrowd/escrowd/internal/cluster/topology"
-)
+}
 
 func startSingleNode(t *testing.T) *Node {
 	t.Helper()
@@ -135,5 +127,4 @@ func TestBlockedLoopIsReportedAsStalled(t *testing.T) {
 	if replica := node.GetStatus().Replicas[0]; replica.IsStalled {
 		t.Errorf("replica=%+v, expected the stall to end", replica)
 	}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }

@@ -45,7 +45,7 @@ func findLastWriteTime(directory string) (latest time.Time) {
 func (node *Node) removeLastWriteFile() {
 	isRecovering := true
 	for isRecovering && node.runOnLoop(func() {
-		isRecovering = slices.ContainsFunc(node.engine.GetHost().GetStatus(), func(status shard.ReplicaStatus) bool { return !status.IsProven })
+		isRecovering = slices.ContainsFunc(node.engine.GetReplicaManager().GetStatus(), func(status shard.ReplicaStatus) bool { return !status.IsProven })
 		if !isRecovering {
 			node.executor.Submit(func() error { return node.directory.Remove(lastWriteName) }, func(err error) {
 				if err != nil && !errors.Is(err, os.ErrNotExist) {

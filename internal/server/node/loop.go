@@ -40,7 +40,7 @@ func (node *Node) openEngine() (err error) {
 	}
 	node.engine.SetConnectionLimit(rawio.GetConnectionLimit())
 	if node.isStopping.Load() { // The hand-over began on the previous engine.
-		node.engine.GetHost().BeginShutdown()
+		node.engine.GetReplicaManager().BeginShutdown()
 	}
 	return nil
 }
@@ -57,16 +57,11 @@ func (node *Node) closeEngine() error {
 func (node *Node) Run(ctx context.Context) error {
 	defer node.close()
 	go node.keepWatermarkFile()
-<<<<<<< HEAD
 	go node.removeLastWriteFile()
 	go node.reportMachineLoad()
 	go node.keepReadinessCurrent()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	go node.reportMachineLoad()
-=======
 	go node.watchDiskSpace()
 	go node.releaseMemoryAfterCompactions()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for {
 		err := errors.Join(node.runEngine(ctx), node.closeEngine())
 		if !errors.Is(err, storage.ErrCorrupt) || node.GetCluster().ReplicaCount == 1 {

@@ -49,7 +49,6 @@ type Node struct {
 	startedAt  time.Time
 	directory  *disk.Directory
 	watermarks *disk.BootMemory
-<<<<<<< HEAD
 	// witnessWatermarks is a second file, because earlier versions expect the birth time at the end of the first.
 	witnessWatermarks *disk.BootMemory
 	transport         *transport.Transport
@@ -57,29 +56,10 @@ type Node struct {
 	inbox             inbox
 	stopped           chan struct{}
 	refusals          refusalPacer
-	timer             *time.Timer
 	surveys           singleflight.Group
 	querySlots        chan struct{}
 	lastStatus        atomic.Pointer[protocol.NodeStatus]
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	transport  *transport.Transport
-	aggregator *poolview.Aggregator
-	inbox      inbox
-	stopped    chan struct{}
-	refusals   refusalPacer
-	timer      *time.Timer
-	surveys    singleflight.Group
-=======
-	transport  *transport.Transport
-	aggregator *poolview.Aggregator
-	inbox      inbox
-	stopped    chan struct{}
-	refusals   refusalPacer
-	surveys    singleflight.Group
-	querySlot  chan struct{}
-	lastStatus atomic.Pointer[protocol.NodeStatus]
-	diskSpace  atomic.Pointer[protocol.DiskSpace]
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	diskSpace         atomic.Pointer[protocol.DiskSpace]
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64
@@ -101,17 +81,9 @@ type Node struct {
 
 // Open locks and replays the data directory. The caller must then call Run.
 func Open(config Config) (*Node, error) {
-<<<<<<< HEAD
-	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), timer: time.NewTimer(0)}
-	node.stallNotices, node.querySlots = newStallNotices(), make(chan struct{}, maxQueuedQueries)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), timer: time.NewTimer(0)}
-	node.stallNotices = newStallNotices()
-=======
 	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{})}
 	node.timer.expire = node.requestIteration
-	node.stallNotices, node.querySlot = newStallNotices(), make(chan struct{}, 1)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	node.stallNotices, node.querySlots = newStallNotices(), make(chan struct{}, maxQueuedQueries)
 	node.cluster.Store(config.Cluster)
 	node.admissionLimit.Store(maxPendingRequests)
 	node.streamLimit.Store(maxPendingRequests)
@@ -120,9 +92,6 @@ func Open(config Config) (*Node, error) {
 	var err error
 	if node.directory, err = disk.OpenDirectory(config.DataDirectory); err != nil {
 		return nil, err
-	}
-	if err := node.directory.GetAsyncWriteError(); err != nil {
-		config.Logger.Info("io_uring is unavailable, so each log write blocks a thread, which costs more CPU", "cause", err)
 	}
 	if err := node.openWatermarks(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open watermarkDirectory=%q: %w", config.WatermarkDirectory, err), node.directory.Close())
@@ -178,28 +147,16 @@ func (node *Node) runOnLoop(action func()) bool {
 // ctx ends. The node still forwards requests afterwards.
 func (node *Node) TransferLeaderships(ctx context.Context) {
 	node.isStopping.Store(true)
-<<<<<<< HEAD
-	node.inbox.addCallback(func() { node.engine.GetHost().BeginShutdown() })
+	node.inbox.addCallback(func() { node.engine.GetReplicaManager().BeginShutdown() })
 	for ctx.Err() == nil {
-		if isFinished, _ := queryLoop(node, func() bool { return node.engine.GetHost().IsReadyToStop() }); isFinished {
+		if isFinished, _ := queryLoop(node, func() bool { return node.engine.GetReplicaManager().IsReadyToStop() }); isFinished {
 			return
 		}
 		select {
 		case <-node.stopped:
 			return
-		case <-time.After(handoverPollInterval):
+		case <-time.After(leadershipPollInterval):
 		}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	node.runOnLoop(func() { node.engine.GetHost().BeginShutdown() })
-	isFinished := false
-	for ctx.Err() == nil && node.runOnLoop(func() { isFinished = node.engine.GetHost().IsReadyToStop() }) && !isFinished {
-		time.Sleep(handoverPollInterval)
-=======
-	node.runOnLoop(func() { node.engine.GetReplicaManager().BeginShutdown() })
-	isFinished := false
-	for ctx.Err() == nil && node.runOnLoop(func() { isFinished = node.engine.GetReplicaManager().IsReadyToStop() }) && !isFinished {
-		time.Sleep(leadershipPollInterval)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 

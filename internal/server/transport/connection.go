@@ -14,16 +14,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-<<<<<<< HEAD
-// protocolVersion covers the handshake, the frames and the payloads inside them.
-const protocolVersion = 7
-
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// protocolVersion covers the handshake, the frames and the payloads inside them.
-const protocolVersion = 4
-
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 var protocolMagic = [4]byte{'E', 'S', 'C', 'P'}
 
 // hello is the first message in each direction, after the TLS handshake if there is one. Its layout is the same in all versions.

@@ -137,7 +137,6 @@ func (peer *peer) getResponseTimeout() time.Duration {
 	return responseAllowance + roundTrip
 }
 
-<<<<<<< HEAD
 // needsRedial requires the mutex and a current connection.
 func (peer *peer) needsRedial() bool {
 	if !peer.current.hasIntermediary {
@@ -145,23 +144,12 @@ func (peer *peer) needsRedial() bool {
 	}
 	nodeCount := len(peer.transport.layout.Load().peers[peer.site.index])
 	return peer.hasConnectionFailed(redialDelay, min(slowPeerDelay, time.Duration(nodeCount)*redialDelayPerNode))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// hasConnectionFailed reports whether the current connection is still silent delay after its timeout. It requires the mutex.
-func (peer *peer) hasConnectionFailed(delay time.Duration) bool {
-	excess := peer.silence - peer.getSilenceTimeout() - delay
-	return excess > slowPeerDelay || excess > 0 && (peer.isEmulated() || !peer.current.socket.isAcknowledged())
-=======
-// hasConnectionFailed reports whether the current connection is still unresponsive delay after its timeout. It requires the mutex.
-func (peer *peer) hasConnectionFailed(delay time.Duration) bool {
-	excess := peer.responseWait - peer.getResponseTimeout() - delay
-	return excess > slowPeerDelay || excess > 0 && (peer.isEmulated() || !peer.current.socket.isAcknowledged())
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
-// hasConnectionFailed reports whether the current connection is still silent delay after its timeout, and for
+// hasConnectionFailed reports whether the current connection is still unresponsive delay after its timeout, and for
 // acknowledgedDelay more if it leads to a local peer whose kernel acknowledges the data. It requires the mutex.
 func (peer *peer) hasConnectionFailed(delay, acknowledgedDelay time.Duration) bool {
-	excess := peer.silence - peer.getSilenceTimeout() - delay
+	excess := peer.responseWait - peer.getResponseTimeout() - delay
 	return excess > acknowledgedDelay || excess > 0 && (peer.site != peer.transport.ownSite || peer.isCutByEmulator() || !peer.current.socket.isAcknowledged())
 }
 
@@ -197,19 +185,6 @@ func (peer *peer) advanceTimers(now time.Duration) {
 	}
 }
 
-<<<<<<< HEAD
-// advanceSilence requires the mutex.
-func (peer *peer) advanceSilence() {
-	peer.silence += tickInterval
-	timeout := peer.getSilenceTimeout()
-	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay, slowPeerDelay) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// advanceSilence requires the mutex.
-func (peer *peer) advanceSilence() {
-	peer.silence += tickInterval
-	timeout := peer.getSilenceTimeout()
-	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay) {
-=======
 func (peer *peer) requestTick() {
 	if !peer.needsTick.Swap(true) {
 		peer.transport.tickRequests.Signal()
@@ -220,8 +195,7 @@ func (peer *peer) requestTick() {
 func (peer *peer) advanceResponseWait() {
 	peer.responseWait += tickInterval
 	timeout := peer.getResponseTimeout()
-	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	if peer.current != nil && peer.hasConnectionFailed(disconnectDelay, slowPeerDelay) {
 		peer.closeConnections((*connection).discardAndClose)
 	}
 	if peer.responseWait <= timeout || peer.isUnresponsive.Swap(true) {
@@ -236,16 +210,10 @@ func (peer *peer) advanceResponseWait() {
 func (peer *peer) getStatus(now time.Duration) (status protocol.LinkStatus, isKnown bool) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	// If only the outgoing direction has failed, the peer is not silent, but its site asks for a relay.
+	// If only the outgoing direction has failed, the peer still responds, but its site asks for a relay.
 	isOutgoingCut := !peer.hasFreshEcho && int64(now) < peer.site.relayRequestedUntil.Load()
 	isDirect := peer.hasWorkingConnection() && !isOutgoingCut
 	isRelayed := !isDirect && (now < peer.forwardedUntil || int64(now) < peer.site.relayedUntil.Load())
 	status = protocol.LinkStatus{Peer: peer.id, Reachable: isDirect || isRelayed, Relayed: isRelayed, RoundTrip: peer.roundTrip}
-<<<<<<< HEAD
-	return status, peer.hasWorkingConnection() || ((peer.isSilent.Load() || isOutgoingCut) && now < peer.demandDeadline)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	return status, isDirect || (peer.isSilent.Load() && now < peer.demandDeadline)
-=======
-	return status, isDirect || (peer.isUnresponsive.Load() && now < peer.demandDeadline)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	return status, peer.hasWorkingConnection() || ((peer.isUnresponsive.Load() || isOutgoingCut) && now < peer.demandDeadline)
 }
