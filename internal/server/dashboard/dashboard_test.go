@@ -84,23 +84,6 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	if count, maxCount := requestCount.Load(), 4+3*int64(time.Since(startedAt)/minRoundInterval); count > maxCount {
 		t.Errorf("got requestCount=%d: expected at most %d", count, maxCount)
 	}
-<<<<<<< HEAD
-	expectedProblems := []Problem{
-		{"fra/3", "", "has stopped, unless a node that does not report is its leader", true},
-		{"fra/1", "fra-0", "serving with 2 of 3 voters", false}, {"fra/2", "fra-0", "halted", false},
-	}
-	if !slices.Equal(overview.Problems, expectedProblems) {
-		t.Errorf("got problems=%+v: expected %+v", overview.Problems, expectedProblems)
-	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	expectedProblems := []Problem{
-		{"fra/1", "fra-0", "serving with 2 of 3 voters"}, {"fra/2", "fra-0", "halted"}, {"fra/3", "", "no node that reports is its leader"},
-	}
-	if !slices.Equal(overview.Problems, expectedProblems) {
-		t.Errorf("got problems=%q: expected %q", overview.Problems, expectedProblems)
-	}
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Behind a balancer, each poll of the page can reach a node that has read no report lately.
@@ -177,16 +160,6 @@ func TestLargeClusterIsScannedRarely(t *testing.T) {
 	})
 }
 
-<<<<<<< HEAD
-func TestSoldOutPoolRanksBeforeIdleOnesAfterASiteReturns(t *testing.T) {
-	soldOut := poolview.PoolStatus{Name: "sold-out", Limit: 10, Allocated: 10, Complete: true}
-	ranking := poolRanking{listPools: func() ([]poolview.PoolStatus, bool) {
-		return []poolview.PoolStatus{{Name: "idle", Limit: 900, Allocated: 500, Complete: true}, soldOut}, true
-	}}
-	if pools := ranking.scanPools([]poolview.PoolStatus{{Name: "idle", Limit: 900}, soldOut}).pools; pools[0] != soldOut {
-		t.Errorf("pools=%+v, expected the sold-out one first", pools)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 func TestPoolStaysFirstAfterItsRush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var ranking poolRanking
@@ -204,6 +177,5 @@ func TestExactMatchPrecedesBusierPools(t *testing.T) {
 	names := selectNames([]string{"show-1", "show-21"}, []string{"show-1", "show-2", "show-20", "show-21"}, "Show-2")
 	if expected := []string{"show-2", "show-21", "show-20"}; !slices.Equal(names, expected) {
 		t.Errorf("got names=%q, expected %q", names, expected)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }

@@ -27,18 +27,6 @@ type Overview struct {
 	Rates             Responses `json:"rates"`
 	MedianWait        *Wait     `json:"p50"`
 	TailWait          *Wait     `json:"p99"`
-<<<<<<< HEAD
-	Problems          []Problem `json:"problems"`
-	// ProblemCount includes those beyond maxProblemCount.
-	ProblemCount int `json:"problem_count"`
-	// LeaderlessShardCount counts the problems that have IsLeaderless set, which come first.
-	LeaderlessShardCount int `json:"leaderless_shard_count"`
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	Problems          []Problem `json:"problems"`
-	// ProblemCount includes those beyond maxProblemCount.
-	ProblemCount int `json:"problem_count"`
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // SiteOverview describes one site.
@@ -63,28 +51,6 @@ type NodeOverview struct {
 	GrantRate     float64 `json:"grant_rate"`
 }
 
-<<<<<<< HEAD
-// Problem is a reason for which a shard does not serve, or has less redundancy than configured.
-type Problem struct {
-	Shard string `json:"shard"`
-	// Node is "" if the problem is not that of one replica.
-	Node string `json:"node"`
-	Text string `json:"text"`
-	// IsLeaderless is set if no node that reports leads the shard, which has then stopped or is out of reach.
-	IsLeaderless bool `json:"leaderless"`
-}
-
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// Problem is a reason for which a shard does not serve, or has less redundancy than configured.
-type Problem struct {
-	Shard string `json:"shard"`
-	// Node is "" if the problem is not that of one replica.
-	Node string `json:"node"`
-	Text string `json:"text"`
-}
-
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 // GetOverview reads every node, from the node nodeName, on behalf of the caller who sent the
 // authorization header.
 func (dashboard *Dashboard) GetOverview(nodeName, authorization string) Overview {
@@ -92,7 +58,6 @@ func (dashboard *Dashboard) GetOverview(nodeName, authorization string) Overview
 	observations := dashboard.reports.observeNodes(cluster, authorization)
 	overview := Overview{Node: nodeName, IsDevCluster: devCluster != nil}
 	var clusterRates rates
-	var replicaProblems []Problem
 	for siteIndex, site := range cluster.Sites {
 		siteOverview := SiteOverview{Name: site.Name, ShardCount: site.ShardCount, Links: make([]LinkSummary, len(cluster.Sites))}
 		var reports []*Report
@@ -119,31 +84,8 @@ func (dashboard *Dashboard) GetOverview(nodeName, authorization string) Overview
 			}
 		}
 		overview.Sites = append(overview.Sites, siteOverview)
-<<<<<<< HEAD
-		for _, problem := range listProblems(cluster, siteIndex, reports) {
-			if problem.IsLeaderless {
-				overview.Problems = append(overview.Problems, problem)
-			} else {
-				replicaProblems = append(replicaProblems, problem)
-			}
-		}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		overview.Problems = append(overview.Problems, listProblems(cluster, siteIndex, reports)...)
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
-<<<<<<< HEAD
-	overview.LeaderlessShardCount, overview.Problems = len(overview.Problems), append(overview.Problems, replicaProblems...)
-	overview.Rates, overview.MedianWait, overview.TailWait = clusterRates.answers, clusterRates.findWait(0.5), clusterRates.findWait(0.99)
-	overview.ProblemCount = len(overview.Problems)
-	overview.Problems = overview.Problems[:min(overview.ProblemCount, maxProblemCount)]
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	overview.Rates, overview.MedianWait, overview.TailWait = clusterRates.answers, clusterRates.findWait(0.5), clusterRates.findWait(0.99)
-	overview.ProblemCount = len(overview.Problems)
-	overview.Problems = overview.Problems[:min(overview.ProblemCount, maxProblemCount)]
-=======
 	overview.Rates, overview.MedianWait, overview.TailWait = clusterRates.responses, clusterRates.findWait(0.5), clusterRates.findWait(0.99)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return overview
 }
 
@@ -166,57 +108,3 @@ func describeNode(node *topology.Node, url string, observed observation) NodeOve
 	}
 	return overview
 }
-<<<<<<< HEAD
-
-// listProblems takes the reports of one site's nodes.
-func listProblems(cluster *topology.Cluster, siteIndex int, reports []*Report) (problems []Problem) {
-	ledShards := map[topology.ShardID]bool{}
-	for _, report := range reports {
-		for _, replica := range report.Replicas {
-			text := replica.Problem
-			if text == "" && replica.IsLeader && replica.VoterCount < cluster.ReplicaCount {
-				text = fmt.Sprintf("serving with %d of %d voters", replica.VoterCount, cluster.ReplicaCount)
-			}
-			if text != "" && cluster.HasShard(replica.Shard) {
-				problems = append(problems, Problem{Shard: cluster.FormatShard(replica.Shard), Node: report.Node, Text: text})
-			}
-			ledShards[replica.Shard] = ledShards[replica.Shard] || replica.IsLeader
-		}
-	}
-	text := "has stopped, unless a node that does not report is its leader"
-	if len(reports) == 0 {
-		text = "has stopped or is cut off: no node of its site reports"
-	}
-	for index := range cluster.Sites[siteIndex].ShardCount {
-		if shard := topology.MakeShardID(siteIndex, index); !ledShards[shard] {
-			problems = append(problems, Problem{Shard: cluster.FormatShard(shard), Text: text, IsLeaderless: true})
-		}
-	}
-	return problems
-}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-
-// listProblems takes the reports of one site's nodes.
-func listProblems(cluster *topology.Cluster, siteIndex int, reports []*Report) (problems []Problem) {
-	ledShards := map[topology.ShardID]bool{}
-	for _, report := range reports {
-		for _, replica := range report.Replicas {
-			text := replica.Problem
-			if text == "" && replica.IsLeader && replica.VoterCount < cluster.ReplicaCount {
-				text = fmt.Sprintf("serving with %d of %d voters", replica.VoterCount, cluster.ReplicaCount)
-			}
-			if text != "" && cluster.HasShard(replica.Shard) {
-				problems = append(problems, Problem{cluster.FormatShard(replica.Shard), report.Node, text})
-			}
-			ledShards[replica.Shard] = ledShards[replica.Shard] || replica.IsLeader
-		}
-	}
-	for index := range cluster.Sites[siteIndex].ShardCount {
-		if shard := topology.MakeShardID(siteIndex, index); !ledShards[shard] {
-			problems = append(problems, Problem{Shard: cluster.FormatShard(shard), Text: "no node that reports is its leader"})
-		}
-	}
-	return problems
-}
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"strconv"
 	"strings"
 	"time"
@@ -33,10 +34,10 @@ type Aggregator struct {
 	backend   *MapTracker
 	siteIndex int
 	pools     *siteCache
-	list      listCache
+	list      *listCache
 	// audits joins the copies of a request that is resent while it runs, so that a slow audit starts no more work.
 	audits     singleflight.Group
-	auditLimit auditLimit
+	auditLimit readLimit
 	// id and startedAt give the times in this aggregator's cursors a meaning.
 	id        string
 	startedAt time.Time
@@ -44,43 +45,21 @@ type Aggregator struct {
 
 // NewAggregator returns the aggregator of the site at siteIndex. It sends nothing until it is read.
 func NewAggregator(backend Backend, siteIndex int) *Aggregator {
-<<<<<<< HEAD
-	readShards := func(pools []string) totals {
-		cluster := backend.GetCluster()
-		sum := sumPages(backend, siteTimeout, makeRequests(protocol.OperationReadPools, listSiteShards(cluster, siteIndex), protocol.Query{Pools: pools}))
-		sum.dropPoolsWithoutOrigin(func(pool string) bool {
-			return sum.originPools[pool] || cluster.GetOrigin(pool).GetSiteIndex() != siteIndex
-		})
-		return sum
+	aggregator := &Aggregator{
+		backend: NewMapTracker(backend, backend.GetCluster().Sites[siteIndex].MapVersion), siteIndex: siteIndex,
+		auditLimit: newReadLimit(aggregatorPageCount, aggregatorQueueTimeout), id: rand.Text(), startedAt: time.Now(),
 	}
-	return &Aggregator{
-		backend: backend, siteIndex: siteIndex, id: rand.Text(), startedAt: time.Now(),
-		auditLimit: newAuditLimit(aggregatorPageCount, aggregatorQueueTimeout),
-		pools:      newSiteCache(aggregatorRefreshInterval, readShards),
-		list:       listCache{maxAge: maxAggregatorAge, scan: func(bool) totals { return readShards(nil) }},
-	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	readShards := func(pools []string) totals {
-		shards := listSiteShards(backend.GetCluster(), siteIndex)
-		return sumPages(backend, siteTimeout, makeRequests(protocol.OperationReadPools, shards, protocol.Query{Pools: pools}))
-	}
-	return &Aggregator{
-		backend: backend, siteIndex: siteIndex,
-		pools: newSiteCache(aggregatorRefreshInterval, readShards),
-		list:  listCache{maxAge: maxAggregatorAge, scan: func(bool) totals { return readShards(nil) }},
-	}
-=======
-	aggregator := &Aggregator{backend: NewMapTracker(backend, backend.GetCluster().Sites[siteIndex].MapVersion), siteIndex: siteIndex}
 	aggregator.pools = newSiteCache(aggregatorRefreshInterval, aggregator.sumPools)
-	aggregator.list = listCache{maxAge: maxAggregatorAge, scan: aggregator.scanShards}
+	aggregator.list = newListCache(maxAggregatorAge, aggregator.scanShards)
 	return aggregator
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 func (aggregator *Aggregator) sumPools(pools []string) (sum totals) {
 	isMapCurrent := aggregator.backend.ReadAllShards(func(cluster *topology.Cluster) {
-		shards := listSiteShards(cluster, aggregator.siteIndex)
-		sum = sumReports(aggregator.backend, siteTimeout, makeRequests(protocol.OperationReadPools, shards, protocol.Query{Pools: pools}))
+		partial, lacksOrigin := aggregator.startSum(cluster)
+		partial.addPages(makeRequests(protocol.OperationReadPools, listSiteShards(cluster, aggregator.siteIndex), protocol.Query{Pools: pools}))
+		maps.DeleteFunc(partial.pools, func(pool string, _ protocol.PoolCounters) bool { return lacksOrigin(pool) })
+		sum = *partial
 	})
 	sum.complete = sum.complete && isMapCurrent
 	return sum
@@ -89,27 +68,30 @@ func (aggregator *Aggregator) sumPools(pools []string) (sum totals) {
 // scanShards includes deleted pools, since another site may lack the tombstone.
 func (aggregator *Aggregator) scanShards(names nameRange, _ bool) (list poolList) {
 	isMapCurrent := aggregator.backend.ReadAllShards(func(cluster *topology.Cluster) {
-		query := names.makeQuery(cluster.Sites[aggregator.siteIndex].GetBrokerCount())
-		requests := makeRequests(protocol.OperationReadPools, listSiteShards(cluster, aggregator.siteIndex), query)
-		list = scanRange(newTotals(), aggregator.backend, siteTimeout, requests, names.limit, func(*protocol.PoolCounters) bool { return true })
+		sum, lacksOrigin := aggregator.startSum(cluster)
+		list = scanRange(sum, names.makeShardRequests(cluster, aggregator.siteIndex), names.limit, func(counters *protocol.PoolCounters) bool {
+			return names.selectsBusiest || !lacksOrigin(counters.Pool)
+		})
 	})
 	list.complete = list.complete && isMapCurrent
 	return list
 }
 
+// startSum returns an empty sum of the site's shards. lacksOrigin is that of the sum, for the pools whose origin is in this site.
+func (aggregator *Aggregator) startSum(cluster *topology.Cluster) (sum *totals, lacksOrigin func(pool string) bool) {
+	sum = newTotals(func(requests []protocol.Request) []protocol.Response {
+		return executeWithin(aggregator.backend, siteTimeout, requests...)
+	})
+	sum.isOrigin = func(source topology.ShardID, pool string) bool { return source == cluster.GetOrigin(pool) }
+	return sum, func(pool string) bool {
+		return sum.lacksOrigin(pool) && cluster.GetOrigin(pool).GetSiteIndex() == aggregator.siteIndex
+	}
+}
+
 // ReadSite executes OperationReadSite. It blocks while it reads the shards.
 func (aggregator *Aggregator) ReadSite(query *protocol.Query) protocol.Response {
 	if query.AuditID != "" {
-<<<<<<< HEAD
 		response, _, _ := aggregator.audits.Do(query.AuditID, func() (any, error) { return aggregator.auditSite(query), nil })
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		report, _, _ := aggregator.audits.Do(query.AuditID, func() (any, error) {
-			return &protocol.Report{Audits: sumShards(aggregator.backend, siteTimeout, aggregator.siteIndex, query.Pools)}, nil
-		})
-		return protocol.Response{Code: protocol.CodeOK, Report: report.(*protocol.Report)}
-=======
-		response, _, _ := aggregator.audits.Do(query.AuditID, func() (any, error) { return aggregator.auditPools(query.Pools), nil })
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		return response.(protocol.Response)
 	}
 	if len(query.Pools) == 0 {
@@ -123,24 +105,20 @@ func (aggregator *Aggregator) makeResponse(report *protocol.Report) protocol.Res
 	return protocol.Response{Code: protocol.CodeOK, Report: report}
 }
 
-// auditPools fails on a node with an old configuration. The View then reads the shards itself.
-func (aggregator *Aggregator) auditPools(pools []string) protocol.Response {
-	report := &protocol.Report{}
+// auditSite fails on a node with an old configuration. The View then reads the shards itself.
+func (aggregator *Aggregator) auditSite(query *protocol.Query) protocol.Response {
+	poolCount := cmp.Or(len(query.Pools), MaxAuditPageSize)
+	if !aggregator.auditLimit.admitRead(poolCount) {
+		return protocol.Response{Code: protocol.CodeOverloaded}
+	}
+	defer aggregator.auditLimit.finishRead(poolCount)
+	var report *protocol.Report
 	if !aggregator.backend.ReadAllShards(func(*topology.Cluster) {
-		report.Audits = sumShards(aggregator.backend, siteTimeout, aggregator.siteIndex, pools)
+		report = auditShards(aggregator.backend, siteTimeout, aggregator.siteIndex, query)
 	}) {
 		return protocol.Response{Code: protocol.CodeHomeUnreachable}
 	}
 	return aggregator.makeResponse(report)
-}
-
-func (aggregator *Aggregator) auditSite(query *protocol.Query) protocol.Response {
-	poolCount := cmp.Or(len(query.Pools), MaxAuditPageSize)
-	if !aggregator.auditLimit.admitAudit(poolCount) {
-		return protocol.Response{Code: protocol.CodeOverloaded}
-	}
-	defer aggregator.auditLimit.finishAudit(poolCount)
-	return protocol.Response{Code: protocol.CodeOK, Report: auditShards(aggregator.backend, siteTimeout, aggregator.siteIndex, query)}
 }
 
 func (aggregator *Aggregator) readPools(pools []string) *protocol.Report {
@@ -170,58 +148,33 @@ func (aggregator *Aggregator) readPools(pools []string) *protocol.Report {
 // listPage keeps no state for a reader. Each cursor holds the time of the first page's request, and any scan that was
 // recent enough then can serve the page.
 func (aggregator *Aggregator) listPage(query *protocol.Query) *protocol.Report {
-<<<<<<< HEAD
 	calledAt, firstName := aggregator.parseCursor(query.Cursor)
 	var invalidatedAt time.Time
 	if query.Force {
 		invalidatedAt = calledAt
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if query.Force && query.Cursor == "" {
-		aggregator.list.invalidate()
-=======
-	if query.Force {
-		aggregator.list.invalidate()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
-<<<<<<< HEAD
-	list := aggregator.list.waitForList(calledAt, invalidatedAt, time.After(scanWaitTimeout))
+	list := aggregator.list.waitForList(makeSiteRange(query), calledAt, invalidatedAt, time.After(scanWaitTimeout))
 	if list == nil {
 		return &protocol.Report{NextCursor: aggregator.formatCursor(calledAt, firstName)}
 	}
-	report := &protocol.Report{Pools: list.listFrom(firstName), Incomplete: !list.complete}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	now := time.Now()
-	list := aggregator.list.getListForPage(query.Cursor == "")
-	report := &protocol.Report{Pools: list.listFrom(query.Cursor), Incomplete: !list.complete}
-=======
-	now := time.Now()
-	list := aggregator.list.getList(nameRange{query.Prefix, query.Cursor, min(max(query.PageSize, 1), sitePageSize), query.SelectsBusiest})
-	report := &protocol.Report{Pools: list.pools, NextCursor: list.nextCursor, Incomplete: !list.complete}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	report := &protocol.Report{Pools: list.pools, Incomplete: !list.complete}
 	if list.complete {
 		report.AgeMillis = getAgeMillis(list.readAt, calledAt)
 	}
-<<<<<<< HEAD
-	if len(report.Pools) > sitePageSize {
-		report.Pools, report.NextCursor = report.Pools[:sitePageSize], aggregator.formatCursor(calledAt, report.Pools[sitePageSize].Pool)
+	if list.nextCursor != "" {
+		report.NextCursor = aggregator.formatCursor(calledAt, list.nextCursor)
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if len(report.Pools) > sitePageSize {
-		report.Pools, report.NextCursor = report.Pools[:sitePageSize], report.Pools[sitePageSize].Pool
-	}
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return report
 }
 
 func (aggregator *Aggregator) formatCursor(calledAt time.Time, firstName string) string {
-	return fmt.Sprintf("%s %d %s", aggregator.id, calledAt.Sub(aggregator.startedAt), firstName)
+	return fmt.Sprintf("%s%s%s %d", firstName, cursorSeparator, aggregator.id, calledAt.Sub(aggregator.startedAt))
 }
 
 // parseCursor returns the current time for a first page, and for the cursor of another aggregator, as after a failover.
 func (aggregator *Aggregator) parseCursor(cursor string) (calledAt time.Time, firstName string) {
-	id, rest, _ := strings.Cut(cursor, " ")
-	encodedTime, firstName, _ := strings.Cut(rest, " ")
+	firstName, suffix, _ := strings.Cut(cursor, cursorSeparator)
+	id, encodedTime, _ := strings.Cut(suffix, " ")
 	if elapsed, err := strconv.ParseInt(encodedTime, 10, 64); err == nil && id == aggregator.id {
 		return aggregator.startedAt.Add(time.Duration(elapsed)), firstName
 	}

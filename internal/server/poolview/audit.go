@@ -32,7 +32,7 @@ type Audit struct {
 
 // HasUnreachableShard requires an audit from AuditPool.
 func (audit *Audit) HasUnreachableShard() bool {
-	return slices.ContainsFunc(audit.Shards, func(part ShardAudit) bool { return !part.Reachable })
+	return audit.hasUnlistedShards || slices.ContainsFunc(audit.Shards, func(part ShardAudit) bool { return !part.Reachable })
 }
 
 // ShardAudit is one shard's part of an Audit.
@@ -56,29 +56,22 @@ type AuditPage struct {
 // AuditPool reads a pool, deleted or not, from every shard. The code is CodeOK, CodePoolNotFound, CodeOverloaded,
 // or CodeHomeUnreachable if the origin is unreachable and no other shard has a record of the pool.
 func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
-<<<<<<< HEAD
-	if !view.auditLimit.admitAudit(1) {
+	if !view.auditLimit.admitRead(1) {
 		return Audit{}, protocol.CodeOverloaded
 	}
-	defer view.auditLimit.finishAudit(1)
+	defer view.auditLimit.finishRead(1)
 	sums, isOverloaded := view.sumPools([]string{pool})
 	if isOverloaded {
 		return Audit{}, protocol.CodeOverloaded
 	}
-	cluster, sum := view.backend.GetCluster(), &sums[0]
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	cluster, sum := view.backend.GetCluster(), &view.sumSites([]string{pool})[0]
-=======
-	sums, cluster, isMapCurrent := view.sumSites([]string{pool})
-	sum := &sums[0]
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	cluster, sum := sums[0].cluster, &sums[0]
 	switch {
 	case !sum.HasOrigin && !slices.Contains(sum.UnreachableShards, cluster.GetOrigin(pool)):
 		return Audit{}, protocol.CodePoolNotFound
 	case sum.Totals.Pool == "":
 		return Audit{}, protocol.CodeHomeUnreachable
 	}
-	audit, unitsByShard := makeAudit(sum, isMapCurrent), map[topology.ShardID]protocol.ShardUnits{}
+	audit, unitsByShard := makeAudit(sum), map[topology.ShardID]protocol.ShardUnits{}
 	for _, units := range sum.Shards {
 		unitsByShard[units.Shard] = units
 	}
@@ -90,76 +83,41 @@ func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
 	return audit, protocol.CodeOK
 }
 
-<<<<<<< HEAD
-// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. A pool that another
-// node created within maxStaleness can be missing.
-func (view *View) AuditPools(prefix, cursor string, pageSize int) (page AuditPage) {
-	if !view.auditLimit.admitAudit(MaxAuditPageSize) { // Even a short page reads that many names.
+// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor.
+func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
+	if !view.auditLimit.admitRead(MaxAuditPageSize) { // Even a short page can read many names of deleted pools.
 		return AuditPage{IsOverloaded: true}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. The names are
-// those of ListPools, so a pool that another node created within maxStaleness can be missing.
-func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
-	list := view.list.getListForPage(cursor == "")
-	page := AuditPage{Complete: list.complete}
-	var pools []string
-	for _, listed := range list.listFrom(max(prefix, cursor)) {
-		if !strings.HasPrefix(listed.Pool, prefix) {
-			break
-		}
-		if len(pools) == pageSize {
-			page.NextCursor = listed.Pool
-			break
-		}
-		if !listed.Deleted {
-			pools = append(pools, listed.Pool)
-		}
-=======
-// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. The names are
-// those of ListPools, so a pool that another node created within maxStaleness can be missing.
-func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
-	list := view.list.getList(nameRange{prefix: prefix, cursor: cursor, limit: pageSize})
-	page := AuditPage{Complete: list.complete, NextCursor: list.nextCursor}
+	}
+	defer view.auditLimit.finishRead(MaxAuditPageSize)
+	list := view.readNames(nameRange{prefix: prefix, cursor: cursor, limit: pageSize})
 	var pools []string
 	for _, listed := range list.pools {
 		pools = append(pools, listed.Pool)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
-<<<<<<< HEAD
-	defer view.auditLimit.finishAudit(MaxAuditPageSize)
-	pools, areNamesRefused := view.selectPagePools(&page, prefix, cursor, pageSize)
-	sums, areSumsRefused := view.sumPools(pools)
-	if areNamesRefused || areSumsRefused {
+	sums, isOverloaded := view.sumPools(pools)
+	if list.isOverloaded || isOverloaded {
 		return AuditPage{IsOverloaded: true}
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	for index, sum := range view.sumSites(pools) {
-=======
-	sums, _, isMapCurrent := view.sumSites(pools)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	page := AuditPage{Complete: list.complete, NextCursor: list.nextCursor}
 	for index, sum := range sums {
 		sum.Totals.Pool = pools[index] // Every shard with a record may have failed since the list was read.
 		if !sum.Totals.Deleted {
-			page.Audits = append(page.Audits, makeAudit(&sum, isMapCurrent))
+			page.Audits = append(page.Audits, makeAudit(&sum))
 			page.UnreachableShards = append(page.UnreachableShards, sum.UnreachableShards...)
 		}
 	}
 	slices.Sort(page.UnreachableShards)
 	page.UnreachableShards = slices.Compact(page.UnreachableShards)
-<<<<<<< HEAD
 	page.Complete = page.Complete && !slices.ContainsFunc(page.Audits, func(audit Audit) bool { return !audit.Complete })
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	page.Complete = page.Complete && len(page.UnreachableShards) == 0
-=======
-	page.Complete = page.Complete && isMapCurrent && len(page.UnreachableShards) == 0
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return page
 }
 
-<<<<<<< HEAD
 // poolSum is one pool's sum over all sites.
 type poolSum struct {
 	protocol.AuditSum
+	// cluster has the shards that were read. Unless isMapCurrent is set, others may serve too.
+	cluster      *topology.Cluster
+	isMapCurrent bool
 	// hasChanged is set if a repeat of the audit had other figures.
 	hasChanged bool
 }
@@ -181,9 +139,8 @@ func (view *View) sumPools(pools []string) (sums []poolSum, isOverloaded bool) {
 		}
 		for position, part := range parts {
 			sum := &sums[indexes[position]]
-			previous := sum.Totals
-			sum.AuditSum = part
-			sum.hasChanged = sum.hasChanged || round > 0 && (part.Totals.Free != previous.Free || part.Totals.Allocated != previous.Allocated)
+			part.hasChanged = sum.hasChanged || round > 0 && (part.Totals.Free != sum.Totals.Free || part.Totals.Allocated != sum.Totals.Allocated)
+			*sum = part
 		}
 	}
 	return sums, false
@@ -194,14 +151,7 @@ func (sum *poolSum) hasNegativeTerm() bool {
 }
 
 func makeAudit(sum *poolSum) Audit {
-	audit := Audit{Totals: sum.Totals, Complete: len(sum.UnreachableShards) == 0}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func makeAudit(sum *protocol.AuditSum) Audit {
-	audit := Audit{Totals: sum.Totals, Complete: len(sum.UnreachableShards) == 0}
-=======
-func makeAudit(sum *protocol.AuditSum, isMapCurrent bool) Audit {
-	audit := Audit{Totals: sum.Totals, Complete: isMapCurrent && len(sum.UnreachableShards) == 0, hasUnlistedShards: !isMapCurrent}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	audit := Audit{Totals: sum.Totals, Complete: sum.isMapCurrent && len(sum.UnreachableShards) == 0, hasUnlistedShards: !sum.isMapCurrent}
 	for _, link := range sum.Links {
 		audit.InFlight += link.Units
 	}
@@ -221,13 +171,7 @@ func makeAudit(sum *protocol.AuditSum, isMapCurrent bool) Audit {
 // isShardValid is the audit's check of one shard's counters. A shard that accepts handoffs can have a negative
 // Allocated. spec/handoff.md bounds only its count, and only outside the origin.
 func isShardValid(counters *protocol.PoolCounters, isOrigin bool) bool {
-<<<<<<< HEAD
-	isCountValid := isOrigin || counters.HasOverdraft || counters.Allocated-counters.Limit-counters.Burned+counters.ReportedCount >= 0
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	isCountValid := isOrigin || counters.Allocated-counters.Limit-counters.Burned+counters.ReportedCount >= 0
-=======
-	isCountValid := isOrigin || counters.Allocated-counters.Limit-counters.Decreased+counters.ReportedCount >= 0
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	isCountValid := isOrigin || counters.HasOverdraft || counters.Allocated-counters.Limit-counters.Decreased+counters.ReportedCount >= 0
 	return counters.Free >= 0 && isCountValid
 }
 

@@ -31,13 +31,15 @@ type shardPart struct {
 	isReachable bool
 }
 
-// auditShards executes a query with an AuditID on the shards of one site. Without Pools it reads the names from Cursor on.
-func auditShards(backend Backend, timeout time.Duration, siteIndex int, query *protocol.Query) *protocol.Report {
+// auditShards executes a query with an AuditID on the shards of one site. Without Pools it reads a page of names.
+func auditShards(backend *MapTracker, timeout time.Duration, siteIndex int, query *protocol.Query) *protocol.Report {
 	if len(query.Pools) > 0 {
 		return &protocol.Report{Audits: sumShards(backend, timeout, siteIndex, query.Pools)}
 	}
-	requests := makeRequests(protocol.OperationReadPools, listSiteShards(backend.GetCluster(), siteIndex), protocol.Query{Cursor: query.Cursor})
-	return mergeNamePages(query.Cursor, executePaced(backend, timeout, requests))
+	sum := newTotals(func(requests []protocol.Request) []protocol.Response { return executePaced(backend, timeout, requests) })
+	names := makeSiteRange(query)
+	list := scanRange(sum, names.makeShardRequests(backend.GetCluster(), siteIndex), names.limit, func(*protocol.PoolCounters) bool { return true })
+	return &protocol.Report{Pools: list.pools, NextCursor: list.nextCursor, Incomplete: !list.complete}
 }
 
 // sumShards audits pools on the shards of one site. The timeout applies to each round.

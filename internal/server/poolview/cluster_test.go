@@ -32,13 +32,9 @@ type testCluster struct {
 	counters     map[topology.ShardID]map[string]protocol.PoolCounters
 	unreachable  map[topology.ShardID]bool
 	requestCount int
-<<<<<<< HEAD
+	rowCount     int
 	// beforeShardRead, unless it is nil, runs at the shard before each read. Set it before the first read.
 	beforeShardRead func(query *protocol.Query)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
-	rowCount     int
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // runOnCluster runs test against five sites, and then checks that the caches stop sending requests.

@@ -25,20 +25,12 @@ func TestIncompleteReadHasLastKnownLimit(t *testing.T) {
 	}{
 		"never adjusted":       {[]protocol.KnownLimit{{Limit: 600}, {Limit: 600}}, 600},
 		"newer and lower":      {[]protocol.KnownLimit{{Version: 1, Limit: 700}, {Version: 2, Limit: 500}, {Limit: 600}}, 500},
-<<<<<<< HEAD
 		"unreported decreases": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: makeBurns(1, 10)}, {Limit: 600, UnconfirmedBurns: makeBurns(2, 20)}}, 570},
 		"reported decrease":    {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: makeBurns(1, 10)}, afterBurn}, 590},
 		"decrease that returned through a third shard": {
 			[]protocol.KnownLimit{{Version: 1, Limit: 590, IncludedBurns: afterBurn.IncludedBurns, UnconfirmedBurns: makeBurns(1, 10)}}, 590,
 		},
 		"unreported decrease beside a newer version": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: makeBurns(2, 20)}, afterBurn}, 570},
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		"unreported decreases": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: 10}, {Limit: 600, UnconfirmedBurns: 20}}, 570},
-		"reported decrease":    {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: 10}, {Version: 1, Limit: 590}}, 590},
-=======
-		"unreported decreases": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedDecreases: 10}, {Limit: 600, UnconfirmedDecreases: 20}}, 570},
-		"reported decrease":    {[]protocol.KnownLimit{{Limit: 600, UnconfirmedDecreases: 10}, {Version: 1, Limit: 590}}, 590},
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {

@@ -11,9 +11,10 @@ const (
 	// maxIncompleteAge is how long after its scan ended an incomplete list is served without waiting.
 	// It exceeds remoteTimeout, so that a polled list stays fast while a site is unreachable.
 	maxIncompleteAge = remoteTimeout + maxStaleness/2
-	// Scans of one range overlap, so that one that awaits its timeout does not delay recovery. Without
-	// maxOverlappingScans, slow scans would start more scans.
-	maxOverlappingScans = 4
+	// maxScanCount bounds the scans that a cache runs at once, over all ranges.
+	maxScanCount = 64
+	// maxCachedCost bounds the sum of getCost over a cache's lists. It fits three lists of 100,000 pools.
+	maxCachedCost = 320_000
 )
 
 // nameRange selects the first limit pools whose names have prefix and are not below cursor. A limit of 0 selects all.
@@ -31,85 +32,124 @@ type poolList struct {
 	nextCursor string
 	readAt     time.Time
 	complete   bool
+	// isOverloaded is set, alone, if the scan was refused.
+	isOverloaded bool
 }
 
-// listScan has a poolList and an endedAt once done is closed.
+// listScan is valid once done is closed.
 type listScan struct {
 	poolList
-	// startedAt is zero while the scan waits for a slot.
 	startedAt, endedAt time.Time
 	done               chan struct{}
+
+	encodeOnce sync.Once
+	encoded    []byte
 }
 
-type rangeScans struct {
-	slots                chan struct{}
-	newest, lastFinished *listScan
-}
+func (scan *listScan) getCost() int { return readBaseCost + len(scan.pools) }
 
-// listCache shares the scans of a range between callers. Unlike a siteCache it scans only when it is
-// read, because a scan's cost grows with the number of pools.
+// listCache shares the scans of a range between callers. Unlike a siteCache it scans only when it is read, because a
+// scan's cost grows with the number of pools. It runs one scan of a range at a time, so that a slow scan creates no more work.
 type listCache struct {
 	// scan reads a range. If force is set it bypasses the caches below it; otherwise those must
 	// be at most maxAge/2 stale.
-	scan   func(names nameRange, force bool) poolList
-	maxAge time.Duration
+	scan      func(names nameRange, force bool) poolList
+	maxAge    time.Duration
+	scanLimit readLimit
 
-	mutex         sync.Mutex
-	ranges        map[nameRange]*rangeScans
-	invalidatedAt time.Time
+	mutex             sync.Mutex
+	running, finished map[nameRange]*listScan
+	cachedCost        int
+	invalidatedAt     time.Time
 }
 
-// getList returns a list that is at most maxAge stale, or a recent incomplete one.
-func (cache *listCache) getList(names nameRange) *poolList {
+func newListCache(maxAge time.Duration, scan func(names nameRange, force bool) poolList) *listCache {
+	return &listCache{
+		scan: scan, maxAge: maxAge, scanLimit: newReadLimit(maxScanCount, viewQueueTimeout),
+		running: map[nameRange]*listScan{}, finished: map[nameRange]*listScan{},
+	}
+}
+
+// getList returns a list that is at most maxAge stale, a recent incomplete one, or a refusal.
+func (cache *listCache) getList(names nameRange) *listScan {
 	cache.mutex.Lock()
-	now, scans := time.Now(), cache.openRange(names)
-	if newest := scans.newest; newest == nil || !newest.startedAt.IsZero() && now.Sub(newest.startedAt) > cache.maxAge/2 {
-		scans.newest = &listScan{done: make(chan struct{})}
-		go cache.runScan(names, scans, scans.newest, now.Sub(cache.invalidatedAt) <= cache.maxAge)
-	}
-	newest, finished := scans.newest, scans.lastFinished
+	invalidatedAt := cache.invalidatedAt
 	cache.mutex.Unlock()
-	if finished != nil && (now.Sub(finished.readAt) <= cache.maxAge || !finished.complete && now.Sub(finished.endedAt) <= maxIncompleteAge) {
-		return &finished.poolList
-	}
-	<-newest.done
-	return &newest.poolList
+	return cache.waitForList(names, time.Now(), invalidatedAt, nil)
 }
 
-func (cache *listCache) openRange(names nameRange) *rangeScans {
-	if cache.ranges == nil {
-		cache.ranges = map[nameRange]*rangeScans{}
+// waitForList is getList for a call that began at calledAt, and that needs a scan which started after invalidatedAt.
+// It returns nil at timeout.
+func (cache *listCache) waitForList(names nameRange, calledAt, invalidatedAt time.Time, timeout <-chan time.Time) *listScan {
+	isUsable := func(list *listScan) bool {
+		return list != nil && list.startedAt.After(invalidatedAt) &&
+			(!list.startedAt.Before(calledAt) || calledAt.Sub(list.readAt) <= cache.maxAge || !list.complete && calledAt.Sub(list.endedAt) <= maxIncompleteAge)
 	}
-	if cache.ranges[names] == nil {
-		cache.ranges[names] = &rangeScans{slots: make(chan struct{}, maxOverlappingScans)}
+	for {
+		cache.mutex.Lock()
+		list, scan := cache.finished[names], cache.running[names]
+		if scan == nil && (!isUsable(list) || calledAt.Sub(list.startedAt) > cache.maxAge/2) {
+			scan = &listScan{done: make(chan struct{})}
+			cache.running[names] = scan
+			go cache.runScan(names, scan)
+		}
+		cache.mutex.Unlock()
+		if isUsable(list) {
+			return list
+		}
+		select {
+		case <-scan.done:
+			if scan.isOverloaded || isUsable(scan) {
+				return scan
+			}
+		case <-timeout:
+			return nil
+		}
 	}
-	return cache.ranges[names]
 }
 
-func (cache *listCache) runScan(names nameRange, scans *rangeScans, scan *listScan, force bool) {
-	defer close(scan.done)
-	scans.slots <- struct{}{}
-	cache.mutex.Lock()
-	scan.startedAt = time.Now()
-	cache.mutex.Unlock()
-	scan.poolList, scan.endedAt = cache.scan(names, force), time.Now()
-	<-scans.slots
-
+func (cache *listCache) runScan(names nameRange, scan *listScan) {
+	if scan.isOverloaded = !cache.scanLimit.admitRead(MaxAuditPageSize); !scan.isOverloaded {
+		cache.mutex.Lock()
+		scan.startedAt = time.Now()
+		force := scan.startedAt.Sub(cache.invalidatedAt) <= cache.maxAge
+		cache.mutex.Unlock()
+		scan.poolList, scan.endedAt = cache.scan(names, force), time.Now()
+		cache.scanLimit.finishRead(MaxAuditPageSize)
+	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if scans.lastFinished == nil || scan.startedAt.After(scans.lastFinished.startedAt) {
-		scans.lastFinished = scan
+	close(scan.done)
+	if delete(cache.running, names); !scan.isOverloaded {
+		cache.storeList(names, scan)
 	}
-	startedAt := scan.startedAt // The timer must not retain the scan's pools.
-	time.AfterFunc(maxIncompleteAge, func() { cache.evictRange(names, startedAt) })
 }
 
-// evictRange drops a range unless it has a scan that started after startedAt.
-func (cache *listCache) evictRange(names nameRange, startedAt time.Time) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if scans := cache.ranges[names]; scans != nil && scans.newest.startedAt.Equal(startedAt) {
-		delete(cache.ranges, names)
+// storeList requires the mutex. It makes room by evicting arbitrary lists, since each expires within seconds anyway.
+func (cache *listCache) storeList(names nameRange, scan *listScan) {
+	cache.evictRange(names)
+	for other := range cache.finished {
+		if cache.cachedCost+scan.getCost() <= maxCachedCost {
+			break
+		}
+		cache.evictRange(other)
+	}
+	cache.finished[names] = scan
+	cache.cachedCost += scan.getCost()
+	time.AfterFunc(maxIncompleteAge, func() {
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		if list := cache.finished[names]; list != nil && time.Since(list.endedAt) >= maxIncompleteAge {
+			cache.evictRange(names)
+		}
+	})
+}
+
+// evictRange requires the mutex.
+func (cache *listCache) evictRange(names nameRange) {
+	if list := cache.finished[names]; list != nil {
+		cache.cachedCost -= list.getCost()
+		delete(cache.finished, names)
 	}
 }
 
@@ -117,5 +157,5 @@ func (cache *listCache) evictRange(names nameRange, startedAt time.Time) {
 func (cache *listCache) invalidate() {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.ranges, cache.invalidatedAt = nil, time.Now()
+	cache.invalidatedAt = time.Now()
 }

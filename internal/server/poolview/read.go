@@ -60,115 +60,55 @@ type totals struct {
 	startedAt time.Time
 	// complete is set if every shard responded.
 	complete bool
-<<<<<<< HEAD
-	// hasFailedRequest is set if a request got no report. An aggregator's report can be incomplete without that.
-	hasFailedRequest bool
-	// originPools is the set of pools that their origins reported directly.
+	// execute returns one response per request.
+	execute func(requests []protocol.Request) []protocol.Response
+	// isOrigin, unless it is nil, reports whether the reports of source include the origin of pool. originPools is the set of
+	// pools that such a report had.
+	isOrigin    func(source topology.ShardID, pool string) bool
 	originPools map[string]bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// failedShards lists the shards whose request failed.
-	failedShards []topology.ShardID
-=======
-	// failedShards lists the shards whose request failed.
-	failedShards []topology.ShardID
-	// observeRow, unless it is nil, is called for each pool of each report.
-	observeRow func(source topology.ShardID, pool string)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
-<<<<<<< HEAD
-// sumPages executes the requests, follows their cursors to the end, and sums the reports by pool.
-// The timeout applies to each page.
-func sumPages(backend Backend, timeout time.Duration, requests []protocol.Request) totals {
-	startedAt, cluster := time.Now(), backend.GetCluster()
-	sum := totals{pools: map[string]protocol.PoolCounters{}, complete: true, originPools: map[string]bool{}}
-	var ageMillis int64
-	for len(requests) > 0 {
-		var nextRequests []protocol.Request
-		for index, response := range executeWithin(backend, timeout, requests...) {
-			if response.Code != protocol.CodeOK {
-				sum.complete, sum.hasFailedRequest = false, true
-				continue
-			}
-			request := requests[index]
-			ageMillis = max(ageMillis, response.Report.AgeMillis)
-			sum.complete = sum.complete && !response.Report.Incomplete
-			for _, counters := range response.Report.Pools {
-				sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
-				if request.Operation == protocol.OperationReadPools && request.Query.Shard == cluster.GetOrigin(counters.Pool) {
-					sum.originPools[counters.Pool] = true
-				}
-			}
-			if cursor := response.Report.NextCursor; cursor != "" {
-				nextRequests = append(nextRequests, makeNextPageRequest(request, cursor))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// sumPages executes the requests, follows their cursors to the end, and sums the reports by pool.
-// The timeout applies to each page.
-func sumPages(backend Backend, timeout time.Duration, requests []protocol.Request) totals {
-	startedAt := time.Now()
-	sum := totals{pools: map[string]protocol.PoolCounters{}, complete: true}
-	var ageMillis int64
-	for len(requests) > 0 {
-		var nextRequests []protocol.Request
-		for index, response := range executeWithin(backend, timeout, requests...) {
-			if response.Code != protocol.CodeOK {
-				sum.complete, sum.failedShards = false, append(sum.failedShards, requests[index].Query.Shard)
-				continue
-			}
-			request := requests[index]
-			ageMillis = max(ageMillis, response.Report.AgeMillis)
-			sum.complete = sum.complete && !response.Report.Incomplete
-			for _, counters := range response.Report.Pools {
-				sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
-			}
-			if cursor := response.Report.NextCursor; cursor != "" {
-				nextRequests = append(nextRequests, makeNextPageRequest(request, cursor))
-=======
-func newTotals() *totals {
+func newTotals(execute func(requests []protocol.Request) []protocol.Response) *totals {
 	now := time.Now()
-	return &totals{pools: map[string]protocol.PoolCounters{}, startedAt: now, readAt: now, complete: true}
+	return &totals{pools: map[string]protocol.PoolCounters{}, originPools: map[string]bool{}, startedAt: now, readAt: now, complete: true, execute: execute}
 }
 
-// sumReports executes requests that name their pools, and sums the reports by pool.
-func sumReports(backend *MapTracker, timeout time.Duration, requests []protocol.Request) totals {
-	sum := newTotals()
-	sum.addPages(backend, timeout, requests)
-	return *sum
+func (sum *totals) addResponse(source topology.ShardID, response protocol.Response) {
+	if response.Code != protocol.CodeOK {
+		sum.complete = false
+		return
+	}
+	report := response.Report
+	if readAt := sum.startedAt.Add(-time.Duration(report.AgeMillis) * time.Millisecond); readAt.Before(sum.readAt) {
+		sum.readAt = readAt
+	}
+	sum.complete = sum.complete && !report.Incomplete
+	for _, counters := range report.Pools {
+		sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
+		if sum.isOrigin != nil && sum.isOrigin(source, counters.Pool) {
+			sum.originPools[counters.Pool] = true
+		}
+	}
 }
 
-// addPages executes the requests, and returns those for the next pages.
-func (sum *totals) addPages(backend *MapTracker, timeout time.Duration, requests []protocol.Request) (nextRequests []protocol.Request) {
-	for index, response := range executeWithin(backend, timeout, requests...) {
-		request, report := requests[index], response.Report
-		if response.Code != protocol.CodeOK {
-			sum.complete, sum.failedShards = false, append(sum.failedShards, request.Query.Shard)
+// addPages executes the requests, and returns those for the next pages, which are twice as large.
+func (sum *totals) addPages(requests []protocol.Request) (nextRequests []protocol.Request) {
+	for index, response := range sum.execute(requests) {
+		if sum.addResponse(requests[index].Query.Shard, response); response.Code != protocol.CodeOK || response.Report.NextCursor == "" {
 			continue
 		}
-		if readAt := sum.startedAt.Add(-time.Duration(report.AgeMillis) * time.Millisecond); readAt.Before(sum.readAt) {
-			sum.readAt = readAt
+		next := makeNextPageRequest(requests[index], response.Report.NextCursor)
+		if len(response.Report.Pools) > 0 { // After an empty page, another size would start a scan beside the unfinished one.
+			next.Query.PageSize = min(2*next.Query.PageSize, sitePageSize)
 		}
-		sum.complete = sum.complete && !report.Incomplete
-		for _, counters := range report.Pools {
-			sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
-			if sum.observeRow != nil {
-				sum.observeRow(request.Query.Shard, counters.Pool)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
-			}
-		}
-		if report.NextCursor != "" {
-			nextRequests = append(nextRequests, makeNextPageRequest(request, report.NextCursor))
-		}
+		nextRequests = append(nextRequests, next)
 	}
 	return nextRequests
 }
 
-// dropPoolsWithoutOrigin omits from a complete sum the pools that were created after their origin was read. Only the
-// origin's part holds a pool's limit.
-func (sum totals) dropPoolsWithoutOrigin(hasOrigin func(pool string) bool) {
-	if sum.complete {
-		maps.DeleteFunc(sum.pools, func(pool string, _ protocol.PoolCounters) bool { return !hasOrigin(pool) })
-	}
-}
+// lacksOrigin reports whether a pool of a complete sum was created after its origin was read. Only the origin's part holds
+// a pool's limit, so such a pool must be omitted.
+func (sum *totals) lacksOrigin(pool string) bool { return sum.complete && !sum.originPools[pool] }
 
 func makeNextPageRequest(request protocol.Request, cursor string) protocol.Request {
 	query := *request.Query
@@ -179,27 +119,6 @@ func makeNextPageRequest(request protocol.Request, cursor string) protocol.Reque
 
 func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 	return protocol.PoolCounters{
-<<<<<<< HEAD
-		Pool:       cmp.Or(sum.Pool, counters.Pool),
-		Limit:      sum.Limit + counters.Limit,
-		Allocated:  sum.Allocated + counters.Allocated,
-		Held:       sum.Held + counters.Held,
-		Free:       sum.Free + counters.Free,
-		Deleted:    sum.Deleted || counters.Deleted,
-		KnownLimit: sum.KnownLimit.Merge(counters.KnownLimit),
-
-		HasRecentCredit:    sum.HasRecentCredit || counters.HasRecentCredit,
-		HasDetachedHandoff: sum.HasDetachedHandoff || counters.HasDetachedHandoff,
-		HadDetachedHandoff: sum.HadDetachedHandoff || counters.HadDetachedHandoff,
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		Pool:       cmp.Or(sum.Pool, counters.Pool),
-		Limit:      sum.Limit + counters.Limit,
-		Allocated:  sum.Allocated + counters.Allocated,
-		Held:       sum.Held + counters.Held,
-		Free:       sum.Free + counters.Free,
-		Deleted:    sum.Deleted || counters.Deleted,
-		KnownLimit: sum.KnownLimit.Merge(counters.KnownLimit),
-=======
 		Pool:        cmp.Or(sum.Pool, counters.Pool),
 		Limit:       sum.Limit + counters.Limit,
 		Allocated:   sum.Allocated + counters.Allocated,
@@ -209,7 +128,6 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		Sale:        sum.Sale.Merge(counters.Sale),
 		AttemptRate: sum.AttemptRate + counters.AttemptRate,
 		KnownLimit:  sum.KnownLimit.Merge(counters.KnownLimit),
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 

@@ -1,27 +1,37 @@
 package poolview
 
 import (
+	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// minScanPageSize is large enough that a short range rarely needs a second round.
-const minScanPageSize = 32
+const (
+	// minScanPageSize is large enough that a short range rarely needs a second round.
+	minScanPageSize = 32
+	// cursorSeparator ends the name in an aggregator's cursor. No name has a control character.
+	cursorSeparator = "\x00"
+)
+
+func getCursorName(cursor string) string {
+	name, _, _ := strings.Cut(cursor, cursorSeparator)
+	return name
+}
 
 // scanRange merges the sorted pages of several sources, and reads from each only as far as the limit requires. Each request has
 // the first PageSize, which then doubles. isListed selects the sums that count toward the limit; the others are dropped.
-func scanRange(sum *totals, backend *MapTracker, timeout time.Duration, requests []protocol.Request, limit int, isListed func(*protocol.PoolCounters) bool) poolList {
+func scanRange(sum *totals, requests []protocol.Request, limit int, isListed func(*protocol.PoolCounters) bool) poolList {
 	var list poolList
 	for len(requests) > 0 && list.nextCursor == "" {
-		requests = sum.addPages(backend, timeout, requests)
+		requests = sum.addPages(requests)
 		// A sum is final once every source has passed its name.
 		var frontier string
 		for index, request := range requests {
-			if request.Query.PageSize = min(2*request.Query.PageSize, sitePageSize); index == 0 || request.Query.Cursor < frontier {
-				frontier = request.Query.Cursor
+			if name := getCursorName(request.Query.Cursor); index == 0 || name < frontier {
+				frontier = name
 			}
 		}
 		start := len(list.pools)
@@ -49,4 +59,13 @@ func (names nameRange) makeQuery(sourceCount int) protocol.Query {
 		query.PageSize = min(names.limit/sourceCount+minScanPageSize, sitePageSize)
 	}
 	return query
+}
+
+func (names nameRange) makeShardRequests(cluster *topology.Cluster, siteIndex int) []protocol.Request {
+	return makeRequests(protocol.OperationReadPools, listSiteShards(cluster, siteIndex), names.makeQuery(cluster.Sites[siteIndex].GetBrokerCount()))
+}
+
+// makeSiteRange returns the range of the one page that query requests from a site.
+func makeSiteRange(query *protocol.Query) nameRange {
+	return nameRange{query.Prefix, getCursorName(query.Cursor), min(cmp.Or(query.PageSize, sitePageSize), sitePageSize), query.SelectsBusiest}
 }

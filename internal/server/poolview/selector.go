@@ -28,63 +28,38 @@ func (selector *aggregatorSelector) selectShard() (shard topology.ShardID, recor
 	return topology.MakeShardID(selector.siteIndex, selector.shardCount-1-offset), recordFailure
 }
 
-<<<<<<< HEAD
-// readAggregator sums one site. If a candidate fails before remoteTimeout it asks the next, so that a failed shard hides no other.
-func readAggregator(backend Backend, query protocol.Query, selector *aggregatorSelector) (sum totals) {
+// readAggregator reads one site. If a candidate fails before remoteTimeout it asks the next, so that a failed shard hides no other.
+func (view *View) readAggregator(selector *aggregatorSelector, query protocol.Query) (response protocol.Response) {
 	startedAt := time.Now()
 	for range aggregatorCandidateCount {
 		shard, recordFailure := selector.selectShard()
-		if sum = sumPages(backend, remoteTimeout, makeRequests(protocol.OperationReadSite, []topology.ShardID{shard}, query)); !sum.hasFailedRequest {
+		response = executeWithin(view.backend, remoteTimeout, makeRequests(protocol.OperationReadSite, []topology.ShardID{shard}, query)...)[0]
+		if response.Code == protocol.CodeOK {
 			break
 		}
 		if recordFailure(); time.Since(startedAt) >= remoteTimeout {
 			break
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// readAggregators sums the sites of selectors.
-func readAggregators(backend Backend, query protocol.Query, selectors ...*aggregatorSelector) totals {
-	shards, failureRecorders := make([]topology.ShardID, len(selectors)), make([]func(), len(selectors))
-	for index, selector := range selectors {
-		shards[index], failureRecorders[index] = selector.selectShard()
-	}
-	sum := sumPages(backend, remoteTimeout, makeRequests(protocol.OperationReadSite, shards, query))
-	for index, recordFailure := range failureRecorders {
-		if slices.Contains(sum.failedShards, shards[index]) {
-			recordFailure()
-=======
-// readAggregators calls read with one request for each site of selectors, and returns its result.
-func readAggregators(query protocol.Query, selectors []*aggregatorSelector, read func([]protocol.Request) totals) totals {
-	shards, failureRecorders := make([]topology.ShardID, len(selectors)), make([]func(), len(selectors))
-	for index, selector := range selectors {
-		shards[index], failureRecorders[index] = selector.selectShard()
-	}
-	sum := read(makeRequests(protocol.OperationReadSite, shards, query))
-	for index, recordFailure := range failureRecorders {
-		if slices.Contains(sum.failedShards, shards[index]) {
-			recordFailure()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 	}
-	return sum
+	return response
 }
 
-// scanSites sums every pool over every site.
-func (view *View) scanSites(force bool) totals {
-	sum := totals{pools: map[string]protocol.PoolCounters{}, readAt: time.Now(), complete: true}
-	parts := make([]totals, len(view.selectors))
+// makeSiteRequests returns one request per site, for executeAtSites.
+func makeSiteRequests(cluster *topology.Cluster, query protocol.Query) []protocol.Request {
+	shards := make([]topology.ShardID, len(cluster.Sites))
+	for siteIndex := range shards {
+		shards[siteIndex] = topology.MakeShardID(siteIndex, 0)
+	}
+	return makeRequests(protocol.OperationReadSite, shards, query)
+}
+
+// executeAtSites calls readSite concurrently for each request, with the selector of the site of its shard.
+func executeAtSites(selectors []*aggregatorSelector, requests []protocol.Request, readSite func(*aggregatorSelector, protocol.Query) protocol.Response) []protocol.Response {
+	responses := make([]protocol.Response, len(requests))
 	var group sync.WaitGroup
-	for siteIndex, selector := range view.selectors {
-		group.Go(func() { parts[siteIndex] = readAggregator(view.backend, protocol.Query{Force: force}, selector) })
+	for index, request := range requests {
+		group.Go(func() { responses[index] = readSite(selectors[request.Query.Shard.GetSiteIndex()], *request.Query) })
 	}
 	group.Wait()
-	for _, part := range parts {
-		if sum.complete = sum.complete && part.complete; part.readAt.Before(sum.readAt) {
-			sum.readAt = part.readAt
-		}
-		for pool, counters := range part.pools {
-			sum.pools[pool] = addCounters(sum.pools[pool], counters)
-		}
-	}
-	cluster := view.backend.GetCluster()
-	sum.dropPoolsWithoutOrigin(func(pool string) bool { return parts[cluster.GetOrigin(pool).GetSiteIndex()].pools[pool].Pool != "" })
-	return sum
+	return responses
 }

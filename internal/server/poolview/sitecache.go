@@ -55,13 +55,7 @@ type siteCache struct {
 	mutex      sync.RWMutex
 	entries    map[string]*cacheEntry
 	addedPools []string
-<<<<<<< HEAD
-	// failing is set while the site does not answer in time. Readers then wait only for a pool's first fetch.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// failing is set while the site does not answer in time. Readers then do not wait for it.
-=======
-	// failing is set while the site does not respond in time. Readers then do not wait for it.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// failing is set while the site does not respond in time. Readers then wait only for a pool's first fetch.
 	failing bool
 	// updated is closed and replaced after each fetch.
 	updated chan struct{}

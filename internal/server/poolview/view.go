@@ -25,14 +25,11 @@ type PoolStatus struct {
 	Name      string
 	Limit     int64
 	Allocated int64
-	Held      int64
-<<<<<<< HEAD
-	// Available is Limit - Allocated, but at least 0, if Complete is set, and otherwise the rights of the shards that answer.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// Available is Limit - Allocated if Complete is set, and otherwise the rights of the shards that answer.
-=======
-	// Available is Limit - Allocated if Complete is set, and otherwise the rights of the shards that respond.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// UnverifiedExcess is the allocated units that the shards reported beyond Allocated. They are oversold, or were counted
+	// twice, or an unresponsive shard has freed them. An audit tells which.
+	UnverifiedExcess int64
+	Held             int64
+	// Available is Limit - Allocated, but at least 0, if Complete is set, and otherwise the rights of the shards that respond.
 	Available int64
 	// Complete is false if some shards' figures are missing or more than one second old, or may lack a completed release.
 	Complete bool
@@ -45,31 +42,14 @@ type PoolStatus struct {
 
 // View is one node's view of all pools. It is safe for concurrent use.
 type View struct {
-<<<<<<< HEAD
-	backend    Backend
-	selectors  []*aggregatorSelector
-	sites      []*siteCache
-	list       listCache
-	auditLimit auditLimit
-	// deletedPools is the set of pools deleted through this node in the last idleTimeout. After
-	// that the site caches have seen the tombstone, or have evicted the pool.
-	deletedPools sync.Map
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	backend   Backend
-	selectors []*aggregatorSelector
-	sites     []*siteCache
-	list      listCache
-	// deletedPools is the set of pools deleted through this node in the last idleTimeout. After
-	// that the site caches have seen the tombstone, or have evicted the pool.
-	deletedPools sync.Map
-=======
 	backend *MapTracker
 	readers atomic.Pointer[siteReaders]
-	list    listCache
+	list    *listCache
 	// changedPools holds the poolChange of each pool that this node has changed, until the site caches have
 	// seen the change or have evicted the pool.
 	changedPools sync.Map
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+
+	auditLimit, namedListLimit, longScanLimit readLimit
 }
 
 type poolChange uint8
@@ -81,32 +61,14 @@ const (
 
 // New returns a view that reads through backend. It sends nothing until it is read.
 func New(backend Backend) *View {
-<<<<<<< HEAD
-	view := &View{backend: backend, auditLimit: newAuditLimit(viewPageCount, viewQueueTimeout)}
-	for siteIndex, site := range backend.GetCluster().Sites {
-		selector := &aggregatorSelector{siteIndex: siteIndex, shardCount: site.ShardCount}
-		view.selectors = append(view.selectors, selector)
-		view.sites = append(view.sites, newSiteCache(viewRefreshInterval, func(pools []string) totals {
-			return readAggregator(backend, protocol.Query{Pools: pools}, selector)
-		}))
+	view := &View{
+		backend:        NewMapTracker(backend, 0),
+		auditLimit:     newReadLimit(viewPageCount, viewQueueTimeout),
+		namedListLimit: newReadLimit(namedPageCount, viewQueueTimeout),
+		longScanLimit:  newReadLimit(maxLongScanCount, viewQueueTimeout),
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	view := &View{backend: backend}
-	for siteIndex, site := range backend.GetCluster().Sites {
-		selector := &aggregatorSelector{siteIndex: siteIndex, shardCount: site.ShardCount}
-		view.selectors = append(view.selectors, selector)
-		view.sites = append(view.sites, newSiteCache(viewRefreshInterval, func(pools []string) totals {
-			return readAggregators(backend, protocol.Query{Pools: pools}, selector)
-		}))
-	}
-	view.list = listCache{maxAge: maxStaleness, scan: func(force bool) totals {
-		return readAggregators(backend, protocol.Query{Force: force}, view.selectors...)
-	}}
-=======
-	view := &View{backend: NewMapTracker(backend, 0)}
 	view.readers.Store(&siteReaders{})
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
-	view.list = listCache{maxAge: maxStaleness, scan: view.scanSites}
+	view.list = newListCache(maxStaleness, view.scanSites)
 	return view
 }
 
@@ -126,9 +88,9 @@ func (view *View) getReaders(cluster *topology.Cluster) siteReaders {
 		}
 		selector := &aggregatorSelector{siteIndex: siteIndex, shardCount: cluster.Sites[siteIndex].GetInitialShardCount()}
 		cache := newSiteCache(viewRefreshInterval, func(pools []string) totals {
-			return readAggregators(protocol.Query{Pools: pools}, []*aggregatorSelector{selector}, func(requests []protocol.Request) totals {
-				return sumReports(view.backend, remoteTimeout, requests)
-			})
+			sum := newTotals(nil)
+			sum.addResponse(topology.MakeShardID(siteIndex, 0), view.readAggregator(selector, protocol.Query{Pools: pools}))
+			return *sum
 		})
 		view.readers.CompareAndSwap(readers, &siteReaders{append(slices.Clip(readers.selectors), selector), append(slices.Clip(readers.caches), cache)})
 	}
@@ -161,7 +123,8 @@ func (view *View) GetPool(pool string) (PoolStatus, protocol.Code) {
 	var originCounters protocol.PoolCounters
 	if !view.getReaders(cluster).caches[origin.GetSiteIndex()].hasPool(pool) {
 		requests := makeRequests(protocol.OperationReadPools, []topology.ShardID{origin}, protocol.Query{Pools: []string{pool}})
-		originReport := sumReports(view.backend, statusTimeout, requests)
+		originReport := newTotals(nil)
+		originReport.addResponse(origin, executeWithin(view.backend, statusTimeout, requests...)[0])
 		if originCounters = originReport.pools[pool]; originCounters.Deleted || originReport.complete && originCounters.Pool == "" {
 			return PoolStatus{}, protocol.CodePoolNotFound
 		}
@@ -233,18 +196,13 @@ func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool,
 	}
 	available := max(limit-allocated, 0)
 	if !complete {
-<<<<<<< HEAD
-		// The silent shards may have sold all their rights, or have freed units that the others count as allocated.
+		// The unresponsive shards may have sold all their rights, or have freed units that the others count as allocated.
 		available = min(currentFree, limit)
 		allocated = min(allocated, limit-available)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		available = min(available, currentFree) // The silent shards may have sold all their rights.
-=======
-		available = min(available, currentFree) // The unresponsive shards may have sold all their rights.
 	}
 	return PoolStatus{
 		Name: sum.Pool, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete,
-		IsClosed: time.Now().UnixMilli() < sum.Sale.GetClosedUntilMillis(), OpensAtMillis: sum.Sale.OpensAtMillis, AttemptRate: float64(sum.AttemptRate),
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		UnverifiedExcess: max(sum.Allocated-allocated, 0), AttemptRate: float64(sum.AttemptRate),
+		IsClosed: time.Now().UnixMilli() < sum.Sale.GetClosedUntilMillis(), OpensAtMillis: sum.Sale.OpensAtMillis,
 	}
 }
