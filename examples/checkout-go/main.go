@@ -85,41 +85,7 @@ func sellShow() error {
 func holdCart(ctx context.Context, escrow *client.Client, id string, cart []client.Item) error {
 	ctx, cancel := context.WithTimeout(ctx, grantTimeout)
 	defer cancel()
-<<<<<<< HEAD
-	_, err := escrow.Grant(grantContext, client.GrantRequest{ID: id, Pool: show, Quantity: seatCount, TTL: holdDuration})
-	if errors.Is(err, client.ErrSoldOut) {
-		return err
-	}
-	if err == nil {
-		err = chargeCard()
-	}
-	if err != nil {
-		// Cancel is right even if the grant's outcome is unknown: it also defeats a late request.
-		if _, cancelErr := escrow.Cancel(ctx, id); cancelErr != nil {
-			return fmt.Errorf("id=%s may hold its seats until it expires: %w", id, cancelErr)
-		}
-		return err
-	}
-	// On client.ErrExpired the seats are gone, and the payment must be refunded.
-	_, err = escrow.Confirm(ctx, id)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	_, err := escrow.Grant(grantContext, client.GrantRequest{ID: id, Pool: show, Quantity: seatCount, TTL: holdDuration})
-	if errors.Is(err, client.ErrSoldOut) {
-		return err
-	}
-	if err == nil {
-		err = chargeCard()
-	}
-	if err != nil {
-		// Cancel is right even if the grant's outcome is unknown: it also defeats a late request.
-		_, cancelErr := escrow.Cancel(ctx, id)
-		return errors.Join(err, cancelErr)
-	}
-	// On client.ErrExpired the seats are gone, and the payment must be refunded.
-	_, err = escrow.Confirm(ctx, id)
-=======
 	_, err := escrow.Grant(ctx, client.GrantRequest{ID: id, Items: cart, TTL: cartTTL})
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return err
 }
 

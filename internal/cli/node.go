@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -29,36 +30,16 @@ two voters of a shard move at once, copies of their directories need "escrowd cl
 func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "Add, replace, drain and remove nodes by editing the configuration file",
 		newNodeAddCommand(),
-<<<<<<< HEAD
-		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, moveNode),
+		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, cobra.ExactArgs(2), moveNode),
 		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, drainNode),
 		newNodeEditCommand("undrain", "Let a drained node hold replicas again", undrainRisk, func(cluster *topology.Cluster, id topology.NodeID) error {
 			cluster.GetNode(id).Drained = false
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		newNodePlacementCommand("add SITE HOST", "Add a spare node, and issue its certificate", addRisk, addNode),
-		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, moveNode),
-		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, func(node *topology.Node) error {
-			node.Drained = true
-			return nil
-		}),
-		newNodeEditCommand("undrain", "Let a drained node hold replicas again", undrainRisk, func(node *topology.Node) error {
-			node.Drained = false
-=======
-		newNodePlacementCommand("replace NODE HOST", "Move a dead node to a new machine, and issue its certificate", replaceRisk, cobra.ExactArgs(2), moveNode),
-		newNodeEditCommand("drain", "Move every replica off a node", drainRisk, func(node *topology.Node) error {
-			node.Drained = true
-			return nil
-		}),
-		newNodeEditCommand("undrain", "Let a drained node hold replicas again", undrainRisk, func(node *topology.Node) error {
-			node.Drained = false
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			return nil
 		}),
 		newNodeRemoveCommand(),
 	)
 }
 
-<<<<<<< HEAD
 func drainNode(cluster *topology.Cluster, id topology.NodeID) error {
 	node := cluster.GetNode(id)
 	if cluster.ReplicaCount == 1 && cluster.HasShard(topology.ShardID(id)) {
@@ -69,52 +50,27 @@ func drainNode(cluster *topology.Cluster, id topology.NodeID) error {
 	return nil
 }
 
-// nodePlacer gives the node that subject selects its addresses on host.
-type nodePlacer func(file *config.File, subject, host string, basePort int) (*topology.Node, error)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// nodePlacer gives the node that subject selects its addresses on host.
-type nodePlacer func(file *config.File, subject, host string, basePort int) (*topology.Node, error)
-=======
 // nodePlacer gives addresses to the nodes that arguments describe, and returns those nodes.
 type nodePlacer func(file *config.File, arguments []string, basePort int) ([]topology.Node, error)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+
+type nodeAddOptions struct {
+	addsShards bool
+	hostLabel  string
+}
 
 func newNodeAddCommand() *cobra.Command {
-<<<<<<< HEAD
-	var label string
-	command := newNodePlacementCommand("add SITE HOST", "Add a spare node, and issue its certificate", addRisk,
-		func(file *config.File, site, host string, basePort int) (*topology.Node, error) {
-			return addNode(file, site, host, label, basePort)
-		})
-	command.Flags().StringVar(&label, "host-label", "", "the node's failure domain, which all nodes of one machine must share (default: derived from HOST)")
+	var options nodeAddOptions
+	command := newNodePlacementCommand("add SITE HOST...", "Add a node on each host, and issue its certificate", addRisk, cobra.MinimumNArgs(2), options.addNodes)
+	command.Flags().BoolVar(&options.addsShards, "shard", false, "give each node a new shard")
+	command.Flags().StringVar(&options.hostLabel, "host-label", "", "the node's failure domain, which all nodes of one machine must share (default: derived from HOST)")
 	return command
 }
 
-func addNode(file *config.File, site, host, label string, basePort int) (*topology.Node, error) {
-	siteIndex, found := file.Cluster.FindSite(site)
-	if !found {
-		return nil, fmt.Errorf("%s: site=%q is not listed, and sites are fixed at creation", file.Path, site)
+func (options *nodeAddOptions) addNodes(file *config.File, arguments []string, basePort int) ([]topology.Node, error) {
+	siteName, hosts := arguments[0], arguments[1:]
+	if options.hostLabel != "" && slices.ContainsFunc(hosts, func(host string) bool { return host != hosts[0] }) {
+		return nil, fmt.Errorf("--host-label=%q names one machine, but hosts=%q differ; add each with its own command", options.hostLabel, hosts)
 	}
-	return config.AppendLabeledNode(file.Cluster, siteIndex, host, label, basePort)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func addNode(file *config.File, site, host string, basePort int) (*topology.Node, error) {
-	siteIndex, found := file.Cluster.FindSite(site)
-	if !found {
-		return nil, fmt.Errorf("%s: site=%q is not listed, and sites are fixed at creation", file.Path, site)
-	}
-	return config.AppendNode(file.Cluster, siteIndex, host, basePort)
-=======
-	var addsShards bool
-	command := newNodePlacementCommand("add SITE HOST...", "Add a node on each host, and issue its certificate", addRisk, cobra.MinimumNArgs(2),
-		func(file *config.File, arguments []string, basePort int) ([]topology.Node, error) {
-			return addNodes(file, arguments[0], arguments[1:], basePort, addsShards)
-		})
-	command.Flags().BoolVar(&addsShards, "shard", false, "give each node a new shard")
-	return command
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
-}
-
-func addNodes(file *config.File, siteName string, hosts []string, basePort int, addsShards bool) ([]topology.Node, error) {
 	siteIndex, found := file.Cluster.FindSite(siteName)
 	if !found {
 		return nil, fmt.Errorf("%s: site=%q is not listed; `escrowd site add` adds one", file.Path, siteName)
@@ -122,11 +78,11 @@ func addNodes(file *config.File, siteName string, hosts []string, basePort int, 
 	site := &file.Cluster.Sites[siteIndex]
 	firstIndex := len(site.Nodes)
 	for _, host := range hosts {
-		if _, err := config.AppendNode(file.Cluster, siteIndex, host, basePort); err != nil {
+		if _, err := config.AppendLabeledNode(file.Cluster, siteIndex, host, options.hostLabel, basePort); err != nil {
 			return nil, err
 		}
 	}
-	if addsShards {
+	if options.addsShards {
 		file.Cluster.AppendShards(siteIndex, len(hosts))
 	}
 	return site.Nodes[firstIndex:], nil
@@ -165,19 +121,11 @@ func newNodePlacementCommand(use, short, risk string, checkArguments cobra.Posit
 				return err
 			}
 		}
-<<<<<<< HEAD
-		fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes. Its host label is %s.\n",
-			node.Name, node.ClientAddress, node.PeerAddress, node.Host)
-		return saveNodeChange(command, file, node.Name)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes.\n", node.Name, node.ClientAddress, node.PeerAddress)
-		return saveNodeChange(command, file, node.Name)
-=======
 		for _, node := range nodes {
-			fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes.\n", node.Name, node.ClientAddress, node.PeerAddress)
+			fmt.Fprintf(command.OutOrStdout(), "Node %s listens on %s for clients, and on %s for nodes. Its host label is %s.\n",
+				node.Name, node.ClientAddress, node.PeerAddress, node.Host)
 		}
 		return saveNodeChange(command, file, strings.Join(names, ", "))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	})
 }
 

@@ -133,29 +133,12 @@ func dialRawSocket(ctx context.Context, network, address string) (net.Conn, erro
 func (upstream *upstream) CanSell() bool { return upstream.canSell.Load() }
 
 func (upstream *upstream) NewID(pool string) string {
-	id, site := upstream.makeID(pool)
+	connected := upstream.client.Load()
+	id := connected.NewIDForPool(pool)
+	site, _ := connected.GetHomeSite(id) // The id is valid.
+	upstream.proxy.idSite.Store(site)
 	upstream.proxy.metrics.ids.WithLabelValues(site).Inc()
 	return id
-}
-
-// makeID also updates Proxy.idSite.
-func (upstream *upstream) makeID(pool string) (id, site string) {
-	connected := upstream.client.Load()
-	id = connected.NewIDForPool(pool)
-	site, _ = connected.GetHomeSite(id) // The id is valid.
-	upstream.proxy.idSite.Store(site)
-	return id, site
-}
-
-func (upstream *upstream) acquireSlot(limiter *siteLimiter, site string) error {
-	idSite, siteCount := upstream.proxy.idSite.Load().(string), upstream.client.Load().GetSiteCount()
-	err := limiter.acquireSlot(site, idSite, siteCount)
-	if err != nil && site != idSite { // idSite is stale if the callers make their own ids.
-		if _, idSite = upstream.makeID("any"); site == idSite {
-			return limiter.acquireSlot(site, idSite, siteCount)
-		}
-	}
-	return err
 }
 
 // AdmitItem does not block. Unless it fails, the caller must call the sender once.
@@ -167,7 +150,7 @@ func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
 	}
 	site, err := connected.GetHomeSite(item.GrantID)
 	if err == nil {
-		err = upstream.acquireSlot(limiter, site)
+		err = limiter.acquireSlot(site, connected.GetPreferredSite(), connected.GetSiteCount())
 	}
 	if err != nil {
 		proxy.recordResult(item.Operation, site, err)
