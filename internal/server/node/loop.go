@@ -38,6 +38,7 @@ func (node *Node) openEngine() (err error) {
 	if err != nil {
 		return err
 	}
+	node.openedEngine.Store(node.engine)
 	node.engine.SetConnectionLimit(rawio.GetConnectionLimit())
 	if node.isStopping.Load() { // The hand-over began on the previous engine.
 		node.engine.GetReplicaManager().BeginShutdown()

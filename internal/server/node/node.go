@@ -59,7 +59,9 @@ type Node struct {
 	surveys           singleflight.Group
 	querySlots        chan struct{}
 	lastStatus        atomic.Pointer[protocol.NodeStatus]
-	diskSpace         atomic.Pointer[protocol.DiskSpace]
+	// openedEngine is engine, for its methods that are safe for concurrent use.
+	openedEngine atomic.Pointer[engine.Engine]
+	diskSpace    atomic.Pointer[protocol.DiskSpace]
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64
@@ -107,7 +109,7 @@ func Open(config Config) (*Node, error) {
 	node.transport = transport.New(transport.Config{
 		Cluster: config.Cluster, Node: config.Node, Listener: listener,
 		Credentials: config.Credentials, Emulator: config.Emulator, Logger: config.Logger,
-		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect, GetClusterVersion: node.engine.GetClusterVersion,
+		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect, GetClusterVersion: node.getClusterVersion,
 	})
 	return node, nil
 }

@@ -6,3 +6,7 @@ import "github.com/escrowd/escrowd/internal/cluster/protocol"
 func (node *Node) RaiseClusterVersion(version protocol.Version) {
 	node.runOnLoop(func() { node.engine.RaiseClusterVersion(version) })
 }
+
+func (node *Node) getClusterVersion() protocol.Version {
+	return node.openedEngine.Load().GetClusterVersion()
+}

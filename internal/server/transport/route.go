@@ -75,7 +75,7 @@ func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header
 func (transport *Transport) routeFrame(now time.Duration, destination *peer, header frameHeader, payload []byte) {
 	if destination.site == transport.ownSite {
 		destination.sendFrame(now, header, payload)
-		if header.source == transport.node && destination.isSilent.Load() {
+		if header.source == transport.node && destination.isUnresponsive.Load() {
 			transport.sendThroughLocalRelay(now, destination, header, payload)
 		}
 		return
@@ -152,7 +152,7 @@ func (transport *Transport) sendThroughLocalRelay(now time.Duration, destination
 	candidates := transport.layout.Load().gatewayOrders[site.index]
 	firstIndex := int(destination.searchCount.Add(1) % math.MaxInt32)
 	for offset := range candidates {
-		if relay := candidates[(firstIndex+offset)%len(candidates)]; relay != destination && !relay.isSilent.Load() {
+		if relay := candidates[(firstIndex+offset)%len(candidates)]; relay != destination && !relay.isUnresponsive.Load() {
 			relay.sendFrame(now, header, payload)
 			return
 		}
