@@ -8,14 +8,8 @@ type Audit struct {
 	Held      int64  `json:"held"`
 	Free      int64  `json:"free"`
 	InFlight  int64  `json:"in_flight"`
-<<<<<<< HEAD
-	// Complete is set if every shard answered, no release that a cut interrupted is unsettled, and rights did not
+	// Complete is set if every shard responded, no release that a cut interrupted is unsettled, and rights did not
 	// move too fast for a consistent reading.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// Complete is set if every shard answered.
-=======
-	// Complete is set if every shard responded.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	Complete bool `json:"complete"`
 	// Balanced is set if the audit is complete, Free + InFlight + Allocated = Limit with no negative term, and no shard
 	// has received more than was sent to it.

@@ -161,13 +161,9 @@ paths:
                 if_state: {$ref: "#/components/schemas/IfState"}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
-<<<<<<< HEAD:internal/server/httpapi/openapi.yaml
         "404": {$ref: "#/components/responses/NotFound"}
-        "422": {$ref: "#/components/responses/Unprocessable"}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/server/httpapi/openapi.yaml
-=======
         "409": {$ref: "#/components/responses/Conflict"}
->>>>>>> 57ca07e (Keep the unreleased feature work in history):api/openapi.yaml
+        "422": {$ref: "#/components/responses/Unprocessable"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/batch:
@@ -444,14 +440,7 @@ paths:
         "200":
           description: The state of every node and shard, whether or not the cluster is healthy.
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
-<<<<<<< HEAD:internal/server/httpapi/openapi.yaml
         "503": {$ref: "#/components/responses/Unavailable"}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/server/httpapi/openapi.yaml
-=======
-        "503":
-          description: "`not_ready`: this node's event loop is blocked. Ask another node."
-          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
->>>>>>> 57ca07e (Keep the unreleased feature work in history):api/openapi.yaml
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/cluster:
     get:
@@ -813,15 +802,9 @@ components:
         held: {$ref: "#/components/schemas/Units"}
         available:
           allOf: [{$ref: "#/components/schemas/Units"}]
-<<<<<<< HEAD:internal/server/httpapi/openapi.yaml
           description: limit - allocated, but at least 0, if complete is true. Otherwise only the units of the shards that answer.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/server/httpapi/openapi.yaml
-          description: limit - allocated if complete is true. Otherwise only the units of the shards that answer.
-=======
-          description: limit - allocated if complete is true. Otherwise only the units of the shards that answer.
         open: {type: boolean}
         opens_at: {type: string, format: date-time, description: Absent once a call has opened or closed the pool.}
->>>>>>> 57ca07e (Keep the unreleased feature work in history):api/openapi.yaml
         complete: {type: boolean, description: False if some shards' figures are missing or old.}
     Event:
       type: object
