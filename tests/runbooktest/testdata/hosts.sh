@@ -17,31 +17,13 @@ ssh() (
 
 # rsync OPTIONS [--chown USER] FILE... HOST:DIRECTORY
 rsync() {
-<<<<<<< HEAD
-  local options=$1 destination=${*: -1}
+  local options=$1 destination=${*: -1} owner=$UID
   [[ -d $HOST_ROOTS/${destination%%:*} ]] || return 255
-  [[ $2 != --chown ]] || shift 2
-  command rsync "$options" "${@:2:$#-2}" "$HOST_ROOTS/${destination/:/}"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-  local destination=${*: -1} file target
-  [[ $1 == -R* && -d $HOST_ROOTS/${destination%%:*} ]] || return 255
-  [[ $2 != --chown ]] || shift 2
-  for file in "${@:2:$#-2}"; do
-    target=$HOST_ROOTS/${destination/:/}$file
-    mkdir -p "${target%/*}" && cp -p "$file" "$target.new" && mv "$target.new" "$target" || exit
-  done
-=======
-  local destination=${*: -1} file target owner=$UID
-  [[ $1 == -R* && -d $HOST_ROOTS/${destination%%:*} ]] || return 255
   if [[ $2 == --chown ]]; then
     owner=$(cat "$HOST_ROOTS/${destination%%:*}/user-$3") || return
     shift 2
   fi
-  for file in "${@:2:$#-2}"; do
-    target=$HOST_ROOTS/${destination/:/}$file
-    mkdir -p "${target%/*}" && cp -p "$file" "$target.new" && chown "$owner" "$target.new" && mv "$target.new" "$target" || exit
-  done
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+  command rsync "$options" --chown "$owner" "${@:2:$#-2}" "$HOST_ROOTS/${destination/:/}"
 }
 
 # systemctl VERB [--now] UNIT
