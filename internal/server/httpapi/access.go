@@ -10,22 +10,8 @@ import (
 )
 
 // admitCaller reports whether the caller may use the route. If not, it rejects the request.
-<<<<<<< HEAD
-func (server *Server) admitCaller(exchange *exchange, route *route) bool {
-	if route.role == rolePublic {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (server *Server) admitCaller(exchange *exchange, route *route) bool {
-	if !server.admitConnection(exchange, int(server.streams.count.Load())) {
-		return false
-	}
-	if route.role == rolePublic {
-=======
 func (server *Server) admitCaller(exchange *Exchange, route *Route) bool {
-	if !server.AdmitConnection(exchange, int(server.streams.count.Load())) {
-		return false
-	}
 	if route.Role == rolePublic {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		return true
 	}
 	if err := exchange.CheckOrigin(server.isTrustedHost); err != nil {

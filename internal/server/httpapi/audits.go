@@ -43,20 +43,11 @@ func (server *Server) handleAuditPage(exchange *Exchange) {
 		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
-<<<<<<< HEAD
-	cluster, page := server.backend.GetCluster(), server.view.AuditPools(exchange.query.Get("prefix"), cursor, pageSize)
+	page, cluster := server.view.AuditPools(exchange.query.Get("prefix"), cursor, pageSize), server.backend.GetCluster()
 	if page.IsOverloaded {
 		server.rejectExcessRead(exchange)
 		return
-	}
-	document := api.AuditList{Complete: page.Complete, NextCursor: base64.RawURLEncoding.EncodeToString([]byte(page.NextCursor))}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	cluster, page := server.backend.GetCluster(), server.view.AuditPools(exchange.query.Get("prefix"), cursor, pageSize)
-	document := api.AuditList{Complete: page.Complete, NextCursor: base64.RawURLEncoding.EncodeToString([]byte(page.NextCursor))}
-=======
-	page, cluster := server.view.AuditPools(exchange.query.Get("prefix"), cursor, pageSize), server.backend.GetCluster()
 	document := api.AuditList{Complete: page.Complete, NextCursor: formatCursor(page.NextCursor)}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	for index := range page.Audits {
 		document.Audits = append(document.Audits, makeAuditDocument(cluster, &page.Audits[index]))
 	}

@@ -180,13 +180,7 @@ func (front *Frontend) StreamBatch(exchange *Exchange, batch *Batch) {
 		return
 	}
 	firstLines := bytes.Clone(output)
-<<<<<<< HEAD
 	exchange.writeLinesWithin(writeTimeout, func(output []byte) ([]byte, error) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	exchange.writeLines(func(output []byte) ([]byte, error) {
-=======
-	exchange.WriteLines(func(output []byte) ([]byte, error) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if firstLines != nil {
 			output, firstLines = firstLines, nil
 			return output, nil

@@ -18,5 +18,5 @@ func TestBlockedNodeDoesNotReportOtherNodesAsDown(t *testing.T) {
 	backend, listener := blockedBackend{&apitest.Backend{Cluster: apitest.NewCluster(3, "fra")}}, apitest.Listen(t, &topology.Node{})
 	apitest.Serve(t, NewServer(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
 	request := apitest.MakeRequest(t, "http://"+listener.Addr().String(), "GET /v1/cluster/status", nil)
-	apitest.SendRequest(t, http.DefaultClient, request).AssertContains(t, http.StatusServiceUnavailable, "event loop of this node is blocked")
+	apitest.SendRequest(t, http.DefaultClient, request).AssertContains(t, http.StatusServiceUnavailable, "ask another node")
 }

@@ -43,15 +43,9 @@ func (front *Frontend) ReadBody(exchange *Exchange) bool {
 	case err != nil:
 		front.handleReadError(exchange.http, err)
 	case exchange.body.Len() > maxBodySize:
-<<<<<<< HEAD
-		front.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
+		front.Reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
 	case exchange.body.Len() < declaredSize: // fasthttp reports the end of the connection as the end of a large body.
 		front.handleReadError(exchange.http, io.ErrUnexpectedEOF)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		front.reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
-=======
-		front.Reject(exchange, problemTooLarge, fmt.Sprintf("body exceeds %d bytes", maxBodySize))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	default:
 		return true
 	}

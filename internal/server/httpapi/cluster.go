@@ -14,26 +14,12 @@ import (
 	"github.com/escrowd/escrowd/internal/server/clusterstatus"
 )
 
-<<<<<<< HEAD
-//go:embed openapi.yaml
-var openAPIDocument []byte
-
-func (server *Server) handleGetCluster(exchange *exchange) {
-	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
+func (server *Server) handleGetCluster(exchange *Exchange) {
+	status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
 	if status.IsStale {
 		exchange.writeUnresponsiveLoop()
 		return
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-//go:embed openapi.yaml
-var openAPIDocument []byte
-
-func (server *Server) handleGetCluster(exchange *exchange) {
-	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
-=======
-func (server *Server) handleGetCluster(exchange *Exchange) {
-	status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	if len(exchange.http.Request.Header.Peek(linestream.SubsetHeader)) > 0 {
 		offset := computeSubsetOffset(status.Node.GetIndex(), cluster.Sites[status.Node.GetSiteIndex()].ShardCount, server.subsetCount.Add(1)-1)
 		exchange.http.Response.Header.Set(linestream.SubsetHeader, strconv.Itoa(offset))
@@ -43,33 +29,19 @@ func (server *Server) handleGetCluster(exchange *Exchange) {
 
 func (server *Server) handleGetClusterStatus(exchange *Exchange) {
 	reports := server.backend.SurveyNodes()
-<<<<<<< HEAD
-	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
-	if status.IsStale || len(reports) == 0 {
+	status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
+	if status.IsStale || len(reports) == 0 { // A summary would describe every node as down.
 		exchange.writeUnresponsiveLoop()
 		return
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	cluster, status := server.backend.GetCluster(), server.backend.GetStatus()
-=======
-	if reports == nil { // A summary would describe every node as down.
-		exchange.writeProblem(problemNotReady, "the event loop of this node is blocked; check its disk and its log output, and ask another node")
-		return
-	}
-	status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	exchange.writeDocument(clusterstatus.Summarize(cluster, server.makeClusterDocument(cluster, &status), reports))
 }
 
-<<<<<<< HEAD
-func (exchange *exchange) writeUnresponsiveLoop() {
+func (exchange *Exchange) writeUnresponsiveLoop() {
 	exchange.writeProblem(refusals[protocol.CodeTimeout].problem, "the node is stopping, reopening its data directory or blocked on its disk; ask another node")
 }
 
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 // makeClusterDocument requires that cluster was read after status, so that it lists all of its shards.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *protocol.NodeStatus) *api.Cluster {
 	document := &api.Cluster{ID: cluster.ID, Node: cluster.FormatNode(status.Node), MapVersion: status.ServingMapVersion}
 	scheme := "http://"

@@ -21,7 +21,7 @@ func getConnectionLimit(logger *slog.Logger) int {
 // countingListener maintains front.socketCount, and closes each socket for which not even a refusal has room.
 type countingListener struct {
 	*backlogMonitor
-	front *frontend
+	front *Frontend
 }
 
 func (listener countingListener) Accept() (net.Conn, error) {
@@ -41,12 +41,12 @@ func (listener countingListener) Accept() (net.Conn, error) {
 }
 
 // wrapListener returns the listener that serveListener expects, before any TLS.
-func (front *frontend) wrapListener(socket *backlogMonitor, logger *slog.Logger) net.Listener {
+func (front *Frontend) wrapListener(socket *backlogMonitor, logger *slog.Logger) net.Listener {
 	return rawio.NewRetryingListener(countingListener{socket, front}, logger)
 }
 
 // limitConnections rejects the first request of a connection beyond the limit, whatever its route.
-func (front *frontend) limitConnections(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandler {
+func (front *Frontend) limitConnections(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandler {
 	return func(request *fasthttp.RequestCtx) {
 		if request.ConnRequestNum() > 1 || int(front.socketCount.Load()) <= front.connectionLimit {
 			handleRequest(request)
@@ -54,7 +54,7 @@ func (front *frontend) limitConnections(handleRequest fasthttp.RequestHandler) f
 		}
 		request.SetConnectionClose()
 		front.shedCounts[shedConnectionLimit].Add(1)
-		front.reject(&exchange{http: request}, problemOverloaded, fmt.Sprintf("the server has more than %d connections", front.connectionLimit))
-		discardBody(request)
+		front.Reject(&Exchange{http: request}, problemOverloaded, fmt.Sprintf("the server has more than %d connections", front.connectionLimit))
+		DiscardBody(request)
 	}
 }

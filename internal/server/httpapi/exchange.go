@@ -15,24 +15,20 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/dashboard"
+	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 const (
-	contentTypeJSON      = "application/json"
-	contentTypeProblem   = "application/problem+json"
-	contentTypeJSONLines = "application/x-ndjson"
+	contentTypeJSON    = "application/json"
+	contentTypeProblem = "application/problem+json"
+	// ContentTypeJSONLines is the type of exports and streamed batches.
+	ContentTypeJSONLines = "application/x-ndjson"
 
-<<<<<<< HEAD
-	replayedHeader = "Idempotent-Replayed"
-
-	maxUnsentBytes = 32 << 10
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	replayedHeader = "Idempotent-Replayed"
-=======
 	// ReplayedHeader marks the response to a repeated call.
 	ReplayedHeader   = "Idempotent-Replayed"
 	grantStateHeader = "Escrowd-Grant-State"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+
+	maxUnsentBytes = 32 << 10
 )
 
 // Exchange is one request, its response and their reusable buffers.
@@ -70,6 +66,9 @@ func (front *Frontend) ReleaseExchange(exchange *Exchange) {
 
 // GetRequestCtx returns the underlying request and response.
 func (exchange *Exchange) GetRequestCtx() *fasthttp.RequestCtx { return exchange.http }
+
+// GetSocket returns the caller's TCP connection.
+func (exchange *Exchange) GetSocket() *rawio.Conn { return getSocket(exchange.http.Conn()) }
 
 // GetOutputBuffer returns an empty buffer, which writing the response overwrites.
 func (exchange *Exchange) GetOutputBuffer() []byte { return exchange.output[:0] }
@@ -171,29 +170,23 @@ func (exchange *Exchange) writePoolRefusal(code protocol.Code) {
 }
 
 func (exchange *Exchange) setLineHeaders() {
-	exchange.http.SetContentType(contentTypeJSONLines)
+	exchange.http.SetContentType(ContentTypeJSONLines)
 	exchange.http.Response.Header.Set("X-Accel-Buffering", "no") // nginx would otherwise delay heartbeats and results.
 }
 
 // WriteLines responds with JSON Lines, which appendLines produces after the handler has returned.
 // The stream ends after the output of the first call that returns an error. Unless that is io.EOF,
 // the connection closes without the final chunk, which HTTP clients report as a failure.
-<<<<<<< HEAD
 //
 // The response may be long, and its reader may do slow work for each line. TCP shows a reader's progress only in steps
 // of 64 KiB or more, so only idleTimeout without any ends the response.
-func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, error)) {
-	getSocket(exchange.http.Conn()).SetUnsentLimit(maxUnsentBytes)
+func (exchange *Exchange) WriteLines(appendLines func(output []byte) ([]byte, error)) {
+	exchange.GetSocket().SetUnsentLimit(maxUnsentBytes)
 	exchange.writeLinesWithin(idleTimeout, appendLines)
 }
 
-// writeLinesWithin is writeLines with a timeout for each chunk.
-func (exchange *exchange) writeLinesWithin(timeout time.Duration, appendLines func(output []byte) ([]byte, error)) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (exchange *exchange) writeLines(appendLines func(output []byte) ([]byte, error)) {
-=======
-func (exchange *Exchange) WriteLines(appendLines func(output []byte) ([]byte, error)) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+// writeLinesWithin is WriteLines with a timeout for each chunk.
+func (exchange *Exchange) writeLinesWithin(timeout time.Duration, appendLines func(output []byte) ([]byte, error)) {
 	exchange.setLineHeaders()
 	exchange.http.SetBodyStream(&lineStream{connection: exchange.http.Conn(), timeout: timeout, appendLines: appendLines, handleEnd: func() {}}, -1)
 }

@@ -39,14 +39,14 @@ func (front *Frontend) AdmitInput(exchange *Exchange, route *Route) bool {
 }
 
 // checkFraming rejects a request that may have a body of undeclared length, which fasthttp treats as empty.
-func (exchange *exchange) checkFraming(route *route) (err error) {
+func (exchange *Exchange) checkFraming(route *Route) (err error) {
 	header := &exchange.http.Request.Header
 	if exchange.body.Len() > 0 || header.ContentLength() == chunkedContentLength {
 		return nil
 	}
 	if encoding, found := exchange.findRawHeader("Transfer-Encoding"); found {
 		err = fmt.Errorf("header Transfer-Encoding=%q is not supported: expected chunked, or only Content-Length", formatExcerpt(encoding))
-	} else if _, found := exchange.findRawHeader("Content-Length"); !found && route.hasBody && !header.IsHTTP11() {
+	} else if _, found := exchange.findRawHeader("Content-Length"); !found && route.HasBody && !header.IsHTTP11() {
 		err = errors.New("header Content-Length is required in HTTP/1.0")
 	}
 	if err != nil {
@@ -56,7 +56,7 @@ func (exchange *exchange) checkFraming(route *route) (err error) {
 }
 
 // findRawHeader finds a header that fasthttp removes or adds while it parses a request.
-func (exchange *exchange) findRawHeader(name string) (value []byte, found bool) {
+func (exchange *Exchange) findRawHeader(name string) (value []byte, found bool) {
 	for line := range bytes.Lines(exchange.http.Request.Header.RawHeaders()) {
 		if key, value, _ := bytes.Cut(line, []byte(":")); bytes.EqualFold(key, []byte(name)) {
 			return bytes.TrimSpace(value), true

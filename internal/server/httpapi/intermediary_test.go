@@ -23,12 +23,12 @@ func TestHealthRoutesAcceptTheMethodsOfHealthChecks(t *testing.T) {
 func TestAcceptListSelectsStreaming(t *testing.T) {
 	fixture := startFixture(t, respondWithSuccess)
 	for accept, expected := range map[string]string{
-		"application/x-ndjson, */*":                          contentTypeJSONLines,
-		"application/problem+json,Application/X-NDJSON":      contentTypeJSONLines,
-		"application/x-ndjson; charset=utf-8":                contentTypeJSONLines,
-		"application/x-ndjson, application/json":             contentTypeJSONLines,
-		"application/json;q=0.5, application/x-ndjson;q=0.9": contentTypeJSONLines,
-		"text/plain\nAccept: application/x-ndjson":           contentTypeJSONLines,
+		"application/x-ndjson, */*":                          ContentTypeJSONLines,
+		"application/problem+json,Application/X-NDJSON":      ContentTypeJSONLines,
+		"application/x-ndjson; charset=utf-8":                ContentTypeJSONLines,
+		"application/x-ndjson, application/json":             ContentTypeJSONLines,
+		"application/json;q=0.5, application/x-ndjson;q=0.9": ContentTypeJSONLines,
+		"text/plain\nAccept: application/x-ndjson":           ContentTypeJSONLines,
 		"application/json, application/x-ndjson":             contentTypeJSON,
 		"application/x-ndjson;q=0.5, application/json":       contentTypeJSON,
 		"application/x-ndjson;q=0":                           contentTypeJSON,
@@ -109,7 +109,7 @@ func TestDescriptionNamesAServer(t *testing.T) {
 
 func TestRelayKeepsASlashOutOfThePath(t *testing.T) {
 	route := &routes[slices.IndexFunc(routes, func(route route) bool { return route.pattern == "/v1/pools/{pool}" })]
-	if target := (&exchange{parameter: "show/audit"}).formatTarget(route); target != "/v1/pools/-?pool_name=show%2Faudit" {
+	if target := (&Exchange{parameter: "show/audit"}).formatTarget(route); target != "/v1/pools/-?pool_name=show%2Faudit" {
 		t.Errorf("target=%s, which a balancer that decodes slashes turns into an audit", target)
 	}
 }

@@ -12,7 +12,7 @@ func TestStreamedBatchIsTimedToItsLastResult(t *testing.T) {
 		time.Sleep(3 * heartbeatInterval)
 		return respondWithSuccess(request)
 	})
-	fixture.sendCall("POST /v1/batch", makeGrantBatch(2), "Accept: "+contentTypeJSONLines).assertContains(t, 200, "granted")
+	fixture.sendCall("POST /v1/batch", makeGrantBatch(2), "Accept: "+ContentTypeJSONLines).assertContains(t, 200, "granted")
 	metrics := fixture.sendCall("GET /metrics", "")
 	metrics.assertContains(t, 200, `escrowd_http_request_duration_seconds_bucket{method="POST",route="/v1/batch",le="0.25"} 0`)
 	metrics.assertContains(t, 200, `escrowd_http_request_duration_seconds_count{method="POST",route="/v1/batch"} 1`)

@@ -24,12 +24,12 @@ func (exchange *Exchange) AcceptsLines() bool {
 			// A malformed element has no type, or quality 0.
 			mediaType, parameters, _ := mime.ParseMediaType(element)
 			quality, _ := strconv.ParseFloat(cmp.Or(parameters["q"], "1"), 64)
-			if (mediaType == contentTypeJSON || mediaType == contentTypeJSONLines) && quality > bestQuality {
+			if (mediaType == contentTypeJSON || mediaType == ContentTypeJSONLines) && quality > bestQuality {
 				bestType, bestQuality = mediaType, quality
 			}
 		}
 	}
-	return bestType == contentTypeJSONLines
+	return bestType == ContentTypeJSONLines
 }
 
 // supportHTTP10 sends the streamed responses of handleRequest to HTTP/1.0 clients without chunks, which fasthttp

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
-	"net/http"
 	"strconv"
 
 	"github.com/escrowd/escrowd/internal/server/poolview"
@@ -23,7 +22,16 @@ func (server *Server) handleListPools(exchange *Exchange) {
 		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
-	page := server.view.ListPools(filter)
+	body, isOverloaded := server.view.EncodePools(filter, encodePoolPage)
+	if isOverloaded {
+		server.rejectExcessRead(exchange)
+		return
+	}
+	exchange.http.SetContentType(contentTypeJSON)
+	exchange.http.Response.SetBodyRaw(body)
+}
+
+func encodePoolPage(page poolview.PoolPage) []byte {
 	output := []byte(`{"pools":[`)
 	for index := range page.Pools {
 		if index > 0 {
@@ -35,7 +43,7 @@ func (server *Server) handleListPools(exchange *Exchange) {
 	if page.NextCursor != "" {
 		output = appendString(append(output, `,"next_cursor":`...), formatCursor(page.NextCursor))
 	}
-	exchange.writeOutput(http.StatusOK, append(output, '}'))
+	return append(output, "}\n"...)
 }
 
 func (exchange *Exchange) parsePoolFilter() (filter poolview.PoolFilter, err error) {

@@ -6,14 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-<<<<<<< HEAD
-	"strconv"
-	"time"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	"strconv"
-=======
 	"slices"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/poolview"
@@ -49,43 +43,7 @@ func (server *Server) handleGetPool(exchange *Exchange) {
 	exchange.writeOutput(http.StatusOK, appendPoolStatus(exchange.output[:0], &status))
 }
 
-<<<<<<< HEAD
-func (server *Server) handleListPools(exchange *exchange) {
-	exchange.http.SetContentType(contentTypeJSON)
-	exchange.http.Response.SetBodyRaw(server.view.EncodePools(encodePoolList))
-}
-
-func encodePoolList(pools []poolview.PoolStatus, complete bool) []byte {
-	output := []byte(`{"pools":[`)
-	for index := range pools {
-		if index > 0 {
-			output = append(output, ',')
-		}
-		output = appendPoolStatus(output, &pools[index])
-	}
-	output = strconv.AppendBool(append(output, `],"complete":`...), complete)
-	return append(output, "}\n"...)
-}
-
-func (server *Server) handleDeletePool(exchange *exchange) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (server *Server) handleListPools(exchange *exchange) {
-	pools, complete := server.view.ListPools()
-	output := []byte(`{"pools":[`)
-	for index := range pools {
-		if index > 0 {
-			output = append(output, ',')
-		}
-		output = appendPoolStatus(output, &pools[index])
-	}
-	output = strconv.AppendBool(append(output, `],"complete":`...), complete)
-	exchange.writeOutput(http.StatusOK, append(output, '}'))
-}
-
-func (server *Server) handleDeletePool(exchange *exchange) {
-=======
 func (server *Server) handleDeletePool(exchange *Exchange) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	force, err := exchange.parseBooleanQuery("force")
 	if err != nil {
 		server.Reject(exchange, problemInvalidRequest, err.Error())
@@ -93,7 +51,7 @@ func (server *Server) handleDeletePool(exchange *Exchange) {
 	}
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: exchange.parameter, Query: &protocol.Query{Force: force}}
 	defer server.logPoolChange(exchange, request.Pool, "pool deletion", "force", force)
-	arrivedAt := time.Now().Add(-getSocket(exchange.http.Conn()).GetSilence()) // The request may have waited while this process was paused.
+	arrivedAt := time.Now().Add(-exchange.GetSocket().GetSilence()) // The request may have waited while this process was paused.
 	var rejection protocol.Code
 	for range maxDeletionFenceCount {
 		if !server.fenceDeletion(exchange, &request, rejection, arrivedAt) {
@@ -108,18 +66,17 @@ func (server *Server) handleDeletePool(exchange *Exchange) {
 			if response.Code == protocol.CodeOK {
 				server.view.RecordDeletion(request.Pool)
 			}
-			server.metrics.countAnswer(request.Operation, response)
-			exchange.writeAnswer(&request, response)
+			server.metrics.countResponse(request.Operation, response)
+			exchange.writeResponse(&request, response)
 			return
 		}
 	}
-<<<<<<< HEAD
 	exchange.writePoolRefusal(protocol.CodeTimeout)
 }
 
 // fenceDeletion gives request the origin's fence, or responds and reports false. rejection is the origin's refusal of
 // request, or 0. See "Delayed deletions" in spec/adjustments.md.
-func (server *Server) fenceDeletion(exchange *exchange, request *protocol.Request, rejection protocol.Code, arrivedAt time.Time) bool {
+func (server *Server) fenceDeletion(exchange *Exchange, request *protocol.Request, rejection protocol.Code, arrivedAt time.Time) bool {
 	query := &protocol.Query{Force: request.Query.Force, Rejection: rejection}
 	if !query.Force && rejection == 0 {
 		if code := server.checkDeletion(request.Pool); code.IsRetryable() {
@@ -128,13 +85,6 @@ func (server *Server) fenceDeletion(exchange *exchange, request *protocol.Reques
 		} else if code != protocol.CodeOK {
 			query.Rejection = code
 		}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if server.answerPoolChange(exchange, request, "pool deletion", "force", force) == protocol.CodeOK {
-		server.view.RecordDeletion(request.Pool)
-=======
-	if server.executePoolChange(exchange, request, "pool deletion", "force", force) == protocol.CodeOK {
-		server.view.RecordDeletion(request.Pool)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	if query.Rejection != 0 {
 		time.Sleep(time.Until(arrivedAt.Add(deletionRefusalDelay)))
@@ -148,10 +98,10 @@ func (server *Server) fenceDeletion(exchange *exchange, request *protocol.Reques
 		response = &protocol.Response{Code: protocol.CodeTimeout}
 	default:
 		request.Query = &protocol.Query{Force: query.Force, Claim: response.Claim}
-		return !server.rejectAbandonedDeletion(exchange)
+		return !server.RejectAbandonedDeletion(exchange)
 	}
-	server.metrics.countAnswer(request.Operation, response)
-	exchange.writeAnswer(request, response)
+	server.metrics.countResponse(request.Operation, response)
+	exchange.writeResponse(request, response)
 	return false
 }
 
@@ -160,11 +110,11 @@ func mayFenceFollowRetry(fence *protocol.Response, arrivedAt time.Time) bool {
 	return fence.Claim > 1 && time.Since(arrivedAt)-time.Duration(fence.Report.AgeMillis)*time.Millisecond > maxFenceLag
 }
 
-// rejectAbandonedDeletion reports whether the caller has left. Its retry may since have been told that nothing was deleted.
-func (front *frontend) rejectAbandonedDeletion(exchange *exchange) bool {
-	hasLeft := getSocket(exchange.http.Conn()).HasPeerClosed()
+// RejectAbandonedDeletion reports whether the caller has left. Its retry may since have been told that nothing was deleted.
+func (front *Frontend) RejectAbandonedDeletion(exchange *Exchange) bool {
+	hasLeft := exchange.GetSocket().HasPeerClosed()
 	if hasLeft {
-		front.reject(exchange, problemRequestTimeout, "the caller closed its end of the connection before the deletion began")
+		front.Reject(exchange, problemRequestTimeout, "the caller closed its end of the connection before the deletion began")
 	}
 	return hasLeft
 }
@@ -191,16 +141,8 @@ func (server *Server) checkDeletion(pool string) protocol.Code {
 		return code
 	case audit.Totals.Deleted:
 		// The origin knows whether the deletion has finished.
-<<<<<<< HEAD
 	case audit.HasUnreachableShard():
-		// A partial sum proves nothing, because a silent shard's Allocated may be negative.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	case !audit.Complete:
-		// A partial sum proves nothing, because a silent shard's Allocated may be negative.
-=======
-	case !audit.Complete:
 		// A partial sum proves nothing, because an unresponsive shard's Allocated may be negative.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		return protocol.CodeRightsUnreachable
 	case audit.Totals.HadDetachedHandoff || time.Since(startedAt) >= protocol.RecentCreditInterval:
 		// Allocated may include a release that completed before the audit.

@@ -6,10 +6,10 @@ import "github.com/escrowd/escrowd/internal/cluster/protocol"
 const maxLargeReads = 128
 
 // runRoute calls the route's handler, unless too many of its requests are in progress.
-func (server *Server) runRoute(exchange *exchange, route *route) {
+func (server *Server) runRoute(exchange *Exchange, route *Route) {
 	if route.isLargeRead {
 		count := &server.largeReadCounts[route.index]
-		defer exchange.runAfterResponse(func() { count.Add(-1) })
+		defer exchange.RunAfterResponse(func() { count.Add(-1) })
 		if count.Add(1) > maxLargeReads {
 			server.rejectExcessRead(exchange)
 			return
@@ -18,13 +18,13 @@ func (server *Server) runRoute(exchange *exchange, route *route) {
 	route.handle(server, exchange)
 }
 
-func (server *Server) rejectExcessRead(exchange *exchange) {
+func (server *Server) rejectExcessRead(exchange *Exchange) {
 	server.shedCounts[shedRequestLimit].Add(1)
-	server.reject(exchange, problemOverloaded, "too many reads of this kind are in progress")
+	server.Reject(exchange, problemOverloaded, "too many reads of this kind are in progress")
 }
 
 // refusePoolRead responds to a request whose audit failed with code.
-func (server *Server) refusePoolRead(exchange *exchange, code protocol.Code) {
+func (server *Server) refusePoolRead(exchange *Exchange, code protocol.Code) {
 	if code == protocol.CodeOverloaded {
 		server.rejectExcessRead(exchange)
 	} else {

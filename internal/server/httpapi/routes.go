@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,29 +19,6 @@ import (
 // rolePublic marks the routes that need no token.
 const rolePublic credentials.Role = 0
 
-<<<<<<< HEAD
-// route is one method and path pattern. A pattern has at most one {parameter}.
-type route struct {
-	method  string
-	pattern string
-	role    credentials.Role
-	handle  func(*Server, *exchange)
-	// queryNames and hasBody describe the input that handle reads. API routes reject any other.
-	queryNames []string
-	hasBody    bool
-	// isLargeRead marks a route that reads every node or shard, and holds memory in proportion.
-	isLargeRead bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// route is one method and path pattern. A pattern has at most one {parameter}.
-type route struct {
-	method  string
-	pattern string
-	role    credentials.Role
-	handle  func(*Server, *exchange)
-	// queryNames and hasBody describe the input that handle reads. API routes reject any other.
-	queryNames []string
-	hasBody    bool
-=======
 // Route is one method and path pattern. A pattern has at most one {parameter}.
 type Route struct {
 	Method  string
@@ -52,7 +30,8 @@ type Route struct {
 	// QueryNames and HasBody describe the input that handle reads. API routes reject any other.
 	QueryNames []string
 	HasBody    bool
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// isLargeRead marks a route that reads every node or shard, and holds memory in proportion.
+	isLargeRead bool
 
 	index int
 	isAPI bool
@@ -62,71 +41,6 @@ type Route struct {
 
 // routes is searched in order, so the frequent ones come first. A router library is of no use here,
 // because an id such as ".." or "a%2Fb" needs the path exactly as it was sent.
-<<<<<<< HEAD
-var routes = compileRoutes([]route{
-	{method: http.MethodPost, pattern: "/v1/grants", role: credentials.RoleSell, handle: (*Server).handleGrant, hasBody: true},
-	{method: http.MethodPost, pattern: idsPath, role: credentials.RoleSell, handle: (*Server).handleIDs, hasBody: true},
-	{method: http.MethodPost, pattern: "/v1/batch", role: credentials.RoleSell, handle: (*Server).handleBatch, hasBody: true},
-	{method: http.MethodGet, pattern: "/v1/pools/{pool}", role: credentials.RoleRead, handle: (*Server).handleGetPool},
-	{method: http.MethodPost, pattern: "/v1/grants/{id}/releases", role: credentials.RoleSell, handle: (*Server).handleRelease, hasBody: true},
-	{method: http.MethodPost, pattern: "/v1/grants/{id}/confirm", role: credentials.RoleSell, handle: makeIDHandler(protocol.OperationConfirm)},
-	{method: http.MethodPost, pattern: "/v1/grants/{id}/cancel", role: credentials.RoleSell, handle: makeIDHandler(protocol.OperationCancel)},
-	{method: http.MethodGet, pattern: "/v1/grants/{id}", role: credentials.RoleRead, handle: makeIDHandler(protocol.OperationGetGrant)},
-	{method: http.MethodGet, pattern: "/v1/pools", role: credentials.RoleRead, handle: (*Server).handleListPools},
-	{method: http.MethodPut, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleCreatePool, hasBody: true},
-	{method: http.MethodDelete, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleDeletePool, queryNames: []string{"force"}},
-	{method: http.MethodPost, pattern: "/v1/pools/{pool}/adjustments", role: credentials.RoleAdmin, handle: (*Server).handleAdjustment, hasBody: true},
-	{method: http.MethodGet, pattern: "/v1/pools/{pool}/audit", role: credentials.RoleRead, handle: (*Server).handleAudit},
-	{method: http.MethodGet, pattern: "/v1/audits", role: credentials.RoleRead, handle: (*Server).handleAuditPage, queryNames: []string{"prefix", "cursor", "limit"}},
-	{method: http.MethodGet, pattern: "/v1/pools/{pool}/grants", role: credentials.RoleRead, handle: (*Server).handleExport, queryNames: []string{"partial"}, isLargeRead: true},
-	{method: http.MethodGet, pattern: linestream.Path, role: credentials.RoleRead, handle: (*Server).handleStream},
-	{method: http.MethodGet, pattern: "/v1/cluster", role: credentials.RoleRead, handle: (*Server).handleGetCluster},
-	{method: http.MethodPost, pattern: "/v1/cluster/bootstrap", role: credentials.RoleAdmin, handle: (*Server).handleBootstrap},
-	{method: http.MethodGet, pattern: "/v1/cluster/status", role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus, isLargeRead: true},
-	{method: http.MethodPost, pattern: "/v1/shards/{shard}/vouch", role: credentials.RoleAdmin, handle: (*Server).handleVouch},
-	{method: http.MethodGet, pattern: "/metrics", role: credentials.RoleRead, handle: (*Server).handleMetrics},
-	{method: http.MethodGet, pattern: "/healthz", role: rolePublic, handle: (*Server).handleHealth},
-	{method: http.MethodGet, pattern: "/readyz", role: rolePublic, handle: (*Server).handleReadiness},
-	{method: http.MethodGet, pattern: "/openapi.yaml", role: rolePublic, handle: (*Server).handleDescription},
-	{method: http.MethodGet, pattern: "/", role: rolePublic, handle: (*Server).handleAsset},
-	{method: http.MethodGet, pattern: "/assets/{file}", role: rolePublic, handle: (*Server).handleAsset},
-	{method: http.MethodGet, pattern: "/dashboard/overview", role: credentials.RoleRead, handle: (*Server).handleOverview, isLargeRead: true},
-	{method: http.MethodGet, pattern: "/dashboard/pools", role: credentials.RoleRead, handle: (*Server).handleBusiestPools, isLargeRead: true},
-	{method: http.MethodGet, pattern: dashboard.ReportPath, role: credentials.RoleRead, handle: (*Server).handleReport},
-	{method: http.MethodPost, pattern: "/dashboard/faults", role: credentials.RoleAdmin, handle: (*Server).handleFault},
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-var routes = compileRoutes([]route{
-	{method: http.MethodPost, pattern: "/v1/grants", role: credentials.RoleSell, handle: (*Server).handleGrant, hasBody: true},
-	{method: http.MethodPost, pattern: idsPath, role: credentials.RoleSell, handle: (*Server).handleIDs, hasBody: true},
-	{method: http.MethodPost, pattern: "/v1/batch", role: credentials.RoleSell, handle: (*Server).handleBatch, hasBody: true},
-	{method: http.MethodGet, pattern: "/v1/pools/{pool}", role: credentials.RoleRead, handle: (*Server).handleGetPool},
-	{method: http.MethodPost, pattern: "/v1/grants/{id}/releases", role: credentials.RoleSell, handle: (*Server).handleRelease, hasBody: true},
-	{method: http.MethodPost, pattern: "/v1/grants/{id}/confirm", role: credentials.RoleSell, handle: makeIDHandler(protocol.OperationConfirm)},
-	{method: http.MethodPost, pattern: "/v1/grants/{id}/cancel", role: credentials.RoleSell, handle: makeIDHandler(protocol.OperationCancel)},
-	{method: http.MethodGet, pattern: "/v1/grants/{id}", role: credentials.RoleRead, handle: makeIDHandler(protocol.OperationGetGrant)},
-	{method: http.MethodGet, pattern: "/v1/pools", role: credentials.RoleRead, handle: (*Server).handleListPools},
-	{method: http.MethodPut, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleCreatePool, hasBody: true},
-	{method: http.MethodDelete, pattern: "/v1/pools/{pool}", role: credentials.RoleAdmin, handle: (*Server).handleDeletePool, queryNames: []string{"force"}},
-	{method: http.MethodPost, pattern: "/v1/pools/{pool}/adjustments", role: credentials.RoleAdmin, handle: (*Server).handleAdjustment, hasBody: true},
-	{method: http.MethodGet, pattern: "/v1/pools/{pool}/audit", role: credentials.RoleRead, handle: (*Server).handleAudit},
-	{method: http.MethodGet, pattern: "/v1/audits", role: credentials.RoleRead, handle: (*Server).handleAuditPage, queryNames: []string{"prefix", "cursor", "limit"}},
-	{method: http.MethodGet, pattern: "/v1/pools/{pool}/grants", role: credentials.RoleRead, handle: (*Server).handleExport, queryNames: []string{"partial"}},
-	{method: http.MethodGet, pattern: linestream.Path, role: credentials.RoleRead, handle: (*Server).handleStream},
-	{method: http.MethodGet, pattern: "/v1/cluster", role: credentials.RoleRead, handle: (*Server).handleGetCluster},
-	{method: http.MethodPost, pattern: "/v1/cluster/bootstrap", role: credentials.RoleAdmin, handle: (*Server).handleBootstrap},
-	{method: http.MethodGet, pattern: "/v1/cluster/status", role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus},
-	{method: http.MethodPost, pattern: "/v1/shards/{shard}/vouch", role: credentials.RoleAdmin, handle: (*Server).handleVouch},
-	{method: http.MethodGet, pattern: "/metrics", role: credentials.RoleRead, handle: (*Server).handleMetrics},
-	{method: http.MethodGet, pattern: "/healthz", role: rolePublic, handle: (*Server).handleHealth},
-	{method: http.MethodGet, pattern: "/readyz", role: rolePublic, handle: (*Server).handleReadiness},
-	{method: http.MethodGet, pattern: "/openapi.yaml", role: rolePublic, handle: (*Server).handleDescription},
-	{method: http.MethodGet, pattern: "/", role: rolePublic, handle: (*Server).handleAsset},
-	{method: http.MethodGet, pattern: "/assets/{file}", role: rolePublic, handle: (*Server).handleAsset},
-	{method: http.MethodGet, pattern: "/dashboard/overview", role: credentials.RoleRead, handle: (*Server).handleOverview},
-	{method: http.MethodGet, pattern: "/dashboard/pools", role: credentials.RoleRead, handle: (*Server).handleBusiestPools},
-	{method: http.MethodGet, pattern: dashboard.ReportPath, role: credentials.RoleRead, handle: (*Server).handleReport},
-	{method: http.MethodPost, pattern: "/dashboard/faults", role: credentials.RoleAdmin, handle: (*Server).handleFault},
-=======
 var routes = compileRoutes([]Route{
 	{Method: http.MethodPost, Pattern: "/v1/grants", Role: credentials.RoleSell, parseCall: (*Exchange).parseGrantCall, HasBody: true},
 	{Method: http.MethodPost, Pattern: idsPath, Role: credentials.RoleSell, handle: (*Server).handleIDs, HasBody: true},
@@ -146,12 +60,12 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/audit", Role: credentials.RoleRead, handle: (*Server).handleAudit},
 	{Method: http.MethodGet, Pattern: eventsPath, Role: credentials.RoleRead, handle: (*Server).handleEvents, QueryNames: []string{"site", "cursor", "limit", "wait_ms"}},
 	{Method: http.MethodGet, Pattern: "/v1/audits", Role: credentials.RoleRead, handle: (*Server).handleAuditPage, QueryNames: []string{"prefix", "cursor", "limit"}},
-	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/grants", Role: credentials.RoleRead, handle: (*Server).handleExport, QueryNames: []string{"state", "partial"}},
+	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/grants", Role: credentials.RoleRead, handle: (*Server).handleExport, QueryNames: []string{"state", "partial"}, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: linestream.Path, Role: credentials.RoleRead, handle: (*Server).handleStream},
 	{Method: http.MethodGet, Pattern: "/v1/cluster", Role: credentials.RoleRead, handle: (*Server).handleGetCluster},
 	{Method: http.MethodPost, Pattern: "/v1/cluster/bootstrap", Role: credentials.RoleAdmin, handle: (*Server).handleBootstrap},
-	{Method: http.MethodPost, Pattern: "/v1/cluster/finalize-upgrade", Role: credentials.RoleAdmin, handle: (*Server).handleFinalizeUpgrade},
-	{Method: http.MethodGet, Pattern: "/v1/cluster/status", Role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus},
+	{Method: http.MethodPost, Pattern: "/v1/cluster/finalize-upgrade", Role: credentials.RoleAdmin, handle: (*Server).handleFinalizeUpgrade, isLargeRead: true},
+	{Method: http.MethodGet, Pattern: "/v1/cluster/status", Role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus, isLargeRead: true},
 	{Method: http.MethodPost, Pattern: "/v1/shards/{shard}/vouch", Role: credentials.RoleAdmin, handle: (*Server).handleVouch},
 	{Method: http.MethodGet, Pattern: "/metrics", Role: credentials.RoleRead, handle: (*Server).handleMetrics},
 	{Method: http.MethodGet, Pattern: "/healthz", Role: rolePublic, handle: (*Server).handleHealth},
@@ -159,11 +73,10 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodGet, Pattern: "/openapi.yaml", Role: rolePublic, handle: (*Server).handleDescription},
 	{Method: http.MethodGet, Pattern: "/", Role: rolePublic, handle: (*Server).handleAsset},
 	{Method: http.MethodGet, Pattern: "/assets/{file}", Role: rolePublic, handle: (*Server).handleAsset},
-	{Method: http.MethodGet, Pattern: "/dashboard/overview", Role: credentials.RoleRead, handle: (*Server).handleOverview},
-	{Method: http.MethodGet, Pattern: "/dashboard/pools", Role: credentials.RoleRead, handle: (*Server).handleBusiestPools},
+	{Method: http.MethodGet, Pattern: "/dashboard/overview", Role: credentials.RoleRead, handle: (*Server).handleOverview, isLargeRead: true},
+	{Method: http.MethodGet, Pattern: "/dashboard/pools", Role: credentials.RoleRead, handle: (*Server).handleBusiestPools, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: dashboard.ReportPath, Role: credentials.RoleRead, handle: (*Server).handleReport},
 	{Method: http.MethodPost, Pattern: "/dashboard/faults", Role: credentials.RoleAdmin, handle: (*Server).handleFault},
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 })
 
 func compileRoutes(routes []Route) []Route {
@@ -269,13 +182,16 @@ func (front *Frontend) rejectUnrouted(exchange *Exchange, method, path []byte) {
 
 // FormatTarget encodes the path again, because net/http would decode the slashes of one that has other raw bytes.
 func (exchange *Exchange) FormatTarget(route *Route) string {
-	parameter := exchange.parameter
-	if exchange.query.Has(pathParameterAliases[route.parameterName]) {
+	parameter, query := exchange.parameter, url.Values{}
+	maps.Copy(query, exchange.query)
+	// A balancer that decodes "show%2Faudit" would name the audit of "show".
+	if alias, hasAlias := pathParameterAliases[route.parameterName]; hasAlias && (query.Has(alias) || strings.Contains(parameter, "/")) {
+		query.Set(alias, parameter)
 		parameter = pathname.Placeholder
 	}
 	target := route.prefix + url.PathEscape(parameter) + route.suffix
-	if len(exchange.query) > 0 {
-		target += "?" + exchange.query.Encode()
+	if len(query) > 0 {
+		target += "?" + query.Encode()
 	}
 	return target
 }

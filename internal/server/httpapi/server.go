@@ -129,28 +129,14 @@ func (server *Server) Shutdown(ctx context.Context) error {
 }
 
 func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
-<<<<<<< HEAD
-	exchange := exchangePool.Get().(*exchange)
-	exchange.http = request
-	route := server.findRoute(exchange)
-	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) && server.admitInput(exchange, route) {
-		server.runRoute(exchange, route)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	exchange := exchangePool.Get().(*exchange)
-	exchange.http = request
-	route := server.findRoute(exchange)
-	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.readBody(exchange) && server.admitInput(exchange, route) {
-		route.handle(server, exchange)
-=======
 	exchange := AcquireExchange(request)
 	route := server.FindRoute(exchange)
 	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.ReadBody(exchange) && server.AdmitInput(exchange, route) {
-		route.handle(server, exchange)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		server.runRoute(exchange, route)
 		startedAt := request.Time()
 		duration := time.Since(startedAt)
 		if _, isStreamed := request.Response.BodyStream().(*lineStream); isStreamed {
-			exchange.runAfterResponse(func() { server.metrics.observeDuration(route, time.Since(startedAt)) })
+			exchange.RunAfterResponse(func() { server.metrics.observeDuration(route, time.Since(startedAt)) })
 		} else {
 			server.metrics.observeDuration(route, duration)
 		}

@@ -73,15 +73,9 @@ func (monitor *backlogMonitor) takeOverflowCount() uint64 {
 }
 
 // serveListener serves listener, which wraps socket, and logs all shedding meanwhile.
-<<<<<<< HEAD
-func (front *frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
+func (front *Frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
 	// fasthttp forgets a shutdown that precedes its Serve.
 	defer context.AfterFunc(front.lifetime, func() { _ = listener.Close() })()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (front *frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
-=======
-func (front *Frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	result := make(chan error)
 	go func() { result <- front.http.Serve(listener) }()
 	var loggedCounts [shedReasonCount]uint64

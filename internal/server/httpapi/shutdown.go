@@ -20,17 +20,9 @@ func (front *Frontend) trackConnection(conn net.Conn, state fasthttp.ConnState) 
 	}
 }
 
-<<<<<<< HEAD
-// drainConnections closes the listener and waits until every request in progress has its response or ctx ends.
-func (front *frontend) drainConnections(ctx context.Context) error {
-	defer front.endLifetime()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// drainConnections closes the listener and waits until every request in progress has its response or ctx ends.
-func (front *frontend) drainConnections(ctx context.Context) error {
-=======
 // DrainConnections closes the listener and waits until every request in progress has its response or ctx ends.
 func (front *Frontend) DrainConnections(ctx context.Context) error {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	defer front.endLifetime()
 	defer time.AfterFunc(firstRequestTimeout, func() {
 		for conn := range front.unusedConnections.Range {
 			_ = getSocket(conn.(net.Conn)).Close()
