@@ -69,16 +69,20 @@ func (leader *leader) completeAsPending(waiting *call, broadcast *broadcast) {
 
 // repeatBroadcast sends notice to the pending shards if that is due, and returns the next deadline.
 func (leader *leader) repeatBroadcast(broadcast *broadcast, notice protocol.PoolNotice) time.Duration {
-	if now := leader.now.Monotonic; now >= broadcast.retryAt {
-		broadcast.retryAt = retry.Align(now + timing.RetryInterval)
+	if leader.now.Monotonic >= broadcast.retryAt {
 		broadcast.includeAddedShards()
-		for _, shard := range broadcast.pendingShards {
-			if leader.outbox.IsReachable(shard) {
-				leader.sendPoolNotice(shard, notice)
-			}
-		}
+		broadcast.retryAt = leader.notifyReachableShards(broadcast.pendingShards, notice)
 	}
 	return broadcast.retryAt
+}
+
+func (leader *leader) notifyReachableShards(shards []topology.ShardID, notice protocol.PoolNotice) (retryAt time.Duration) {
+	for _, shard := range shards {
+		if leader.outbox.IsReachable(shard) {
+			leader.sendPoolNotice(shard, notice)
+		}
+	}
+	return retry.Align(leader.now.Monotonic + timing.RetryInterval)
 }
 
 func (leader *leader) sendPoolNotice(to topology.ShardID, notice protocol.PoolNotice) {

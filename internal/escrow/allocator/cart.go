@@ -78,6 +78,10 @@ func (decider *decider) acquireCart(current *call) {
 			decider.calls.failForPool(current, pool, protocol.CodePoolNotFound)
 			return
 		}
+		if current.request.TTLMillis > 0 && !decider.hasRoomForHold(pool) {
+			decider.calls.completeWithCode(current, protocol.CodeOverloaded)
+			return
+		}
 		items = append(items, cartItem{pool: pool, units: item.Quantity, isObtainable: pool.rights.Account != nil})
 	}
 	closedIndex := slices.IndexFunc(items, func(item cartItem) bool { return decider.isClosed(item.pool) })

@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -15,6 +16,18 @@ type cartRelease struct {
 	record ledger.Record
 	// units is what it returns in all, and pendingUnits the part whose decrements still wait.
 	units, pendingUnits int64
+	// waitingItems each hold a slot of their pool. One of those is the slot of the call.
+	waitingItems []waitingItem
+}
+
+type waitingItem struct {
+	pool *pool
+	*decrement
+}
+
+// mayHaveEffect reports whether an item is returned or handed off.
+func (cart *cartRelease) mayHaveEffect() bool {
+	return cart.pendingUnits < cart.units || slices.ContainsFunc(cart.waitingItems, func(item waitingItem) bool { return item.handoff != nil })
 }
 
 // planItemDecrements returns the decrements that a call on a cart still needs, and their pools.
@@ -37,14 +50,19 @@ func (releaser *releaser) releaseItems(current *call, record *ledger.Record, uni
 	mustWait := func(index int) bool {
 		return !pools[index].rights.Account.IsDeleted() && !releaser.fitsInSlack(pools[index], decrements[index].units, request.Operation)
 	}
-	owner := new(*current)
+	var slotOwner *pool
 	for index, pool := range pools {
-		if owner.isParked || !mustWait(index) {
+		if !mustWait(index) {
 			continue
 		}
-		if owner = releaser.calls.parkCall(pool, current); owner == nil {
+		if slotOwner = pool; !releaser.calls.canPark(pool, current) {
+			releaser.calls.rejectCall(pool, current)
 			return
 		}
+	}
+	owner := new(*current)
+	if slotOwner != nil {
+		owner = releaser.calls.parkWithoutLimit(slotOwner, current)
 		if !failpoint.IsEnabled("cart_release_intent_not_saved") {
 			releaser.ledger.BeginCartRelease(request.ID, &ledger.CartReleaseRow{
 				Operation: request.Operation, ReleaseID: request.ReleaseID, Pool: request.Pool, Quantity: request.Quantity, Units: units,
@@ -65,9 +83,7 @@ func (releaser *releaser) releaseItems(current *call, record *ledger.Record, uni
 
 func (releaser *releaser) returnItem(pool *pool, decrement *decrement) {
 	cart, owner := decrement.cart, decrement.call
-	if decrement.hasOwnSlot {
-		releaser.calls.slots.selectTable(owner).ReleaseSlot(pool)
-	}
+	releaser.removeWaitingItem(pool, decrement)
 	if cart.pendingUnits -= decrement.units; cart.pendingUnits > 0 {
 		pool.rights.Account.ReleaseItem(owner.request.ID, &cart.record, returnEventTypes[owner.request.Operation], owner.request.ReleaseID)
 		return
@@ -77,4 +93,22 @@ func (releaser *releaser) returnItem(pool *pool, decrement *decrement) {
 		releaser.ledger.EndCartRelease(owner.request.ID)
 	}
 	releaser.completeReturn(owner, &cart.record, cart.units)
+}
+
+func (releaser *releaser) addWaitingItem(pool *pool, added *decrement) {
+	added.cart.waitingItems = append(added.cart.waitingItems, waitingItem{pool, added})
+	if added.call.slotOwner != pool {
+		releaser.calls.slots.selectTable(added.call).TakeSlot(pool)
+	}
+}
+
+// removeWaitingItem frees the slot of pool at once, since the other items can wait for a whole outage. The last item's
+// slot is freed with the call.
+func (releaser *releaser) removeWaitingItem(pool *pool, removed *decrement) {
+	cart := removed.cart
+	if index := slices.Index(cart.waitingItems, waitingItem{pool, removed}); index >= 0 && len(cart.waitingItems) > 1 {
+		cart.waitingItems = slices.Delete(cart.waitingItems, index, index+1)
+		releaser.calls.slots.selectTable(removed.call).ReleaseSlot(pool)
+		removed.call.slotOwner = cart.waitingItems[0].pool
+	}
 }

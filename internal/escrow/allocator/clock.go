@@ -17,13 +17,14 @@ const (
 type wallJump struct{ before, after Time }
 
 // setTime must start every entry point, so that no step relies on a lease from before a suspend.
-func (allocator *Allocator) setTime(now Time) {
-	if last := allocator.now; (now.getWallOffset() - last.getWallOffset()).Abs() >= minWallJump {
-		allocator.wallJumps = append(allocator.wallJumps, wallJump{last, now})
-		allocator.wallJumps = allocator.wallJumps[max(0, len(allocator.wallJumps)-maxWallJumps):]
+func (leader *leader) setTime(now Time) {
+	if last := leader.now; (now.getWallOffset() - last.getWallOffset()).Abs() >= minWallJump {
+		leader.wallJumps = append(leader.wallJumps, wallJump{last, now})
+		leader.wallJumps = leader.wallJumps[max(0, len(leader.wallJumps)-maxWallJumps):]
 	}
-	allocator.now = now
-	allocator.leases.ObserveClocks(now.Monotonic, now.WallMillis)
+	leader.now = now
+	leader.ledger.SetTime(now.WallMillis)
+	leader.leases.ObserveClocks(now.Monotonic, now.WallMillis)
 }
 
 func (reading Time) getWallOffset() time.Duration {
@@ -32,14 +33,14 @@ func (reading Time) getWallOffset() time.Duration {
 
 // getTimeToExpiry is not positive once a hold is due. A hold that may have been granted before a jump of the wall clock
 // also gets the time that it then had left, on the monotonic clock.
-func (allocator *Allocator) getTimeToExpiry(record *ledger.Record) time.Duration {
-	wallOffset, grantedAtMillis := allocator.now.getWallOffset(), record.ExpiresAtMillis-record.TTLMillis
-	for index, jump := range allocator.wallJumps {
+func (leader *leader) getTimeToExpiry(record *ledger.Record) time.Duration {
+	wallOffset, grantedAtMillis := leader.now.getWallOffset(), record.ExpiresAtMillis-record.TTLMillis
+	for index, jump := range leader.wallJumps {
 		// An earlier leader can have granted the hold at a time that the previous jump skipped.
-		previous := allocator.wallJumps[max(index-1, 0)]
+		previous := leader.wallJumps[max(index-1, 0)]
 		if grantedAtMillis <= jump.before.WallMillis && (index == 0 || grantedAtMillis >= min(previous.before.WallMillis+1, previous.after.WallMillis)) {
 			wallOffset = min(wallOffset, jump.before.getWallOffset())
 		}
 	}
-	return time.Duration(record.ExpiresAtMillis)*time.Millisecond - wallOffset - allocator.now.Monotonic
+	return time.Duration(record.GetExpiryMillis())*time.Millisecond - wallOffset - leader.now.Monotonic
 }

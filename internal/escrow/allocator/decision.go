@@ -31,23 +31,12 @@ func (decider *decider) executeDecision(current *call) {
 		decider.calls.completeWithCode(current, protocol.CodeUnsafeName)
 		return
 	}
-<<<<<<< HEAD
-	if current.isClosed && request.Operation == protocol.OperationGrant {
+	if current.isIDClosed && request.Operation == protocol.OperationGrant {
 		record.Outcome = protocol.OutcomeCancelled
-		allocator.ledger.PutRecord(request.ID, &record)
-		allocator.finishDecision(current, &record, false)
+		decider.ledger.PutRecord(request.ID, &record)
+		decider.completeDecision(current, &record, false)
 		return
 	}
-	pool := allocator.touchPool(request.Pool)
-	switch account := pool.rights.Account; {
-	case account.IsDeleted() || (account == nil && allocator.isOrigin(pool)):
-		allocator.completeWithCode(current, protocol.CodePoolNotFound)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	pool := allocator.touchPool(request.Pool)
-	switch account := pool.rights.Account; {
-	case account.IsDeleted() || (account == nil && allocator.isOrigin(pool)):
-		allocator.completeWithCode(current, protocol.CodePoolNotFound)
-=======
 	if request.Cart != nil {
 		decider.acquireCart(current)
 		return
@@ -56,17 +45,10 @@ func (decider *decider) executeDecision(current *call) {
 	switch {
 	case decider.isAbsent(pool):
 		decider.calls.completeWithCode(current, protocol.CodePoolNotFound)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	case current.isRaise():
-<<<<<<< HEAD
-		allocator.claimID(current)
-	case request.TTLMillis > 0 && !allocator.hasRoomForHold(account):
-		allocator.completeWithCode(current, protocol.CodeOverloaded)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		allocator.claimID(current)
-=======
 		decider.claimID(current)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	case request.TTLMillis > 0 && !decider.hasRoomForHold(pool):
+		decider.calls.completeWithCode(current, protocol.CodeOverloaded)
 	default:
 		if request.Operation == protocol.OperationGrant {
 			pool.rights.RecordAttempt(decider.now.Monotonic, request.Quantity)
@@ -130,38 +112,6 @@ func (current *call) newRecord() ledger.Record {
 }
 
 // acquireUnits decides a call that consumes free units, or makes it wait.
-<<<<<<< HEAD
-func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
-	now, units := allocator.now.Monotonic, current.getUnits()
-	if units <= pool.getSpareUnits() {
-		allocator.consumeUnits(pool, current)
-		return
-	}
-	// Counting only proven refusals would hide the demand during an invalidation, and cause the next.
-	allocator.getProof(pool).RecordShortage(now, units)
-	// With a decrement waiting, this request may be its match.
-	if pool.proof.ProvesSoldOut(now, current.arrivedAt, units) && (len(pool.decrements) == 0 || !allocator.canPark(pool, current)) {
-		failpoint.Count("refusal_from_held_lease")
-		allocator.refuse(current)
-	} else if waiter := allocator.parkCall(pool, current); waiter != nil {
-		waiter.priority = pool.rights.TakePriority(allocator.now.WallMillis)
-		pool.waiters = append(pool.waiters, waiter)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (allocator *Allocator) acquireUnits(pool *pool, current *call) {
-	now, units := allocator.now.Monotonic, current.getUnits()
-	if units <= pool.rights.Account.GetFree() {
-		allocator.consumeUnits(pool, current)
-		return
-	}
-	// Counting only proven refusals would hide the demand during an invalidation, and cause the next.
-	allocator.getProof(pool).RecordShortage(now, units)
-	// With a decrement waiting, this request may be its match.
-	if pool.proof.ProvesSoldOut(now, current.arrivedAt, units) && (len(pool.decrements) == 0 || !allocator.canPark(pool, current)) {
-		failpoint.Count("refusal_from_held_lease")
-		allocator.refuse(current)
-	} else if waiter := allocator.parkCall(pool, current); waiter != nil {
-		pool.waiters = append(pool.waiters, waiter)
-=======
 func (decider *decider) acquireUnits(pool *pool, current *call) {
 	switch units := current.getUnits(); {
 	case units <= pool.rights.Account.GetFree():
@@ -170,7 +120,6 @@ func (decider *decider) acquireUnits(pool *pool, current *call) {
 		if parked := decider.calls.parkCall(pool, current); parked != nil {
 			pool.waiters = append(pool.waiters, &waiter{call: parked})
 		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
@@ -214,15 +163,9 @@ func (decider *decider) consumeUnits(pool *pool, current *call) {
 		decider.completeDecision(current, &record, false)
 	default:
 		failpoint.Count("unforced_deletion_acquired_all_units")
-<<<<<<< HEAD
-		if !allocator.rejectFencedDeletion(current) {
-			allocator.startDeletion(pool, current)
+		if !decider.lifecycle.rejectFencedDeletion(current) {
+			decider.lifecycle.startDeletion(pool, current)
 		}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		allocator.startDeletion(pool, current)
-=======
-		decider.lifecycle.startDeletion(pool, current)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
@@ -12,8 +13,8 @@ import (
 // releaser applies decrements without breaking a floor.
 type releaser struct {
 	*leader
-	decider      *decider
-	handoffCount uint64
+	decider       *decider
+	lastHandoffID uint64
 }
 
 type stage uint8
@@ -34,12 +35,10 @@ type decrement struct {
 	record ledger.Record
 	// cart replaces record if the grant has several items.
 	cart *cartRelease
-	// hasOwnSlot is set if the item of a cart waits in another pool than the one whose slot its call holds.
-	hasOwnSlot bool
 	// foreign is set if the grant's id is homed at another shard.
 	foreign *foreignRelease
 
-	// lateness is how long the decrement had been due when call arrived.
+	// lateness is how long an expiry had been due when it started at its home shard.
 	lateness time.Duration
 
 	stage stage
@@ -72,9 +71,21 @@ func (decrement *decrement) getAge(now time.Duration) time.Duration {
 	return now - decrement.call.arrivedAt
 }
 
-// isMatchable reports whether a request at this shard can take the decrement's units. Minted ones are spread over the sites.
+// getRemainingPause returns how much longer waiting requests may postpone the decrement's invalidation.
+func (decrement *decrement) getRemainingPause(now time.Duration) time.Duration {
+	return timing.MaxInvalidationPause - decrement.lateness - decrement.getAge(now)
+}
+
+func (decrement *decrement) getRecord() *ledger.Record {
+	if decrement.cart != nil {
+		return &decrement.cart.record
+	}
+	return &decrement.record
+}
+
+// isMatchable reports whether a request at this shard can take the decrement's units. Those of a limit increase are spread over the sites.
 func (decrement *decrement) isMatchable() bool {
-	return !decrement.isMint() && !decrement.isCountOnly()
+	return !decrement.isIncrease() && !decrement.isCountOnly()
 }
 
 // getNeededSlack returns the units by which the decrement is lowering the floors.
@@ -91,13 +102,7 @@ func (releaser *releaser) getMinCount(pool *pool) int64 {
 	if failpoint.IsEnabled("count_below_zero") {
 		return minCount
 	}
-<<<<<<< HEAD
-	if allocator.mayOverdraw(pool) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if allocator.isOrigin(pool) {
-=======
-	if releaser.isOrigin(pool) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	if releaser.mayOverdraw(pool) {
 		return minCount
 	}
 	return max(minCount, 0)
@@ -124,65 +129,29 @@ func (releaser *releaser) fitsInSlack(pool *pool, units int64, operation protoco
 			return true
 		}
 	}
+	if operation == protocol.OperationIncreaseLimit && pool.proof.AreRaisesPaused(releaser.now.Monotonic) {
+		return false
+	}
 	return units <= pool.rights.Account.GetCount()-releaser.getMinCount(pool)-pool.neededSlack
 }
 
 // startDecrement applies a decrement at once if nothing forbids it, and makes it wait otherwise.
-<<<<<<< HEAD
-func (allocator *Allocator) startDecrement(pool *pool, planned *decrement, current *call) {
-	slack := pool.rights.Account.GetCount() - allocator.getMinCount(pool) - pool.neededSlack
-	if current.request.Operation == protocol.OperationMint && pool.proof.AreRaisesPaused(allocator.now.Monotonic) {
-		slack = 0
-	}
-	if failpoint.IsEnabled("raise_ignores_floor") && current.request.Operation == protocol.OperationMint {
-		slack = planned.units
-	}
-	if failpoint.IsEnabled("release_ignores_floor") && current.request.Operation == protocol.OperationRelease {
-		slack = planned.units
-	}
-	if planned.units <= slack {
-		allocator.applyDecrement(pool, planned, current)
-	} else if parked := allocator.parkCall(pool, current); parked != nil {
-		allocator.addDecrement(pool, &decrement{call: parked, units: planned.units, record: planned.record})
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (allocator *Allocator) startDecrement(pool *pool, planned *decrement, current *call) {
-	slack := pool.rights.Account.GetCount() - allocator.getMinCount(pool) - pool.neededSlack
-	if failpoint.IsEnabled("raise_ignores_floor") && current.request.Operation == protocol.OperationMint {
-		slack = planned.units
-	}
-	if failpoint.IsEnabled("release_ignores_floor") && current.request.Operation == protocol.OperationRelease {
-		slack = planned.units
-	}
-	if planned.units <= slack {
-		allocator.applyDecrement(pool, planned, current)
-	} else if parked := allocator.parkCall(pool, current); parked != nil {
-		allocator.addDecrement(pool, &decrement{call: parked, units: planned.units, record: planned.record})
-=======
 func (releaser *releaser) startDecrement(pool *pool, planned *decrement, current *call) {
 	if releaser.fitsInSlack(pool, planned.units, current.request.Operation) {
 		releaser.applyDecrement(pool, planned, current)
 	} else if parked := releaser.calls.parkCall(pool, current); parked != nil {
 		releaser.addDecrement(pool, &decrement{call: parked, units: planned.units, record: planned.record})
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
-<<<<<<< HEAD
-func (allocator *Allocator) addDecrement(pool *pool, added *decrement) {
-	if added.call.request.Operation == protocol.OperationExpire {
-		added.lateness = -allocator.getTimeToExpiry(&added.record)
-	}
-	allocator.getProof(pool)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (allocator *Allocator) addDecrement(pool *pool, added *decrement) {
-	allocator.getProof(pool)
-=======
 func (releaser *releaser) addDecrement(pool *pool, added *decrement) {
-	releaser.pools.getProof(pool)
-	if added.hasOwnSlot = added.call.slotOwner != pool; added.hasOwnSlot {
-		releaser.calls.slots.selectTable(added.call).TakeSlot(pool)
+	if added.call.request.Operation == protocol.OperationExpire {
+		added.lateness = -releaser.getTimeToExpiry(added.getRecord())
 	}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	releaser.pools.getProof(pool)
+	if added.cart != nil {
+		releaser.addWaitingItem(pool, added)
+	}
 	pool.decrements = append(pool.decrements, added)
 }
 
@@ -258,12 +227,15 @@ func (releaser *releaser) completeRelease(current *call, release ledger.ReleaseR
 // failDecrements ends the decrements that were waiting when the pool was deleted.
 func (releaser *releaser) failDecrements(pool *pool) {
 	for _, decrement := range pool.decrements {
-		if decrement.stage == stageHandedOff {
+		if decrement.handoff != nil {
 			releaser.ledger.EndHandoff(decrement.call.request.ID, decrement.handoff)
 		}
-		if decrement.cart != nil { // The other items are still returned.
+		switch {
+		case decrement.cart != nil: // The other items are still returned.
 			releaser.applyToRecordOnly(pool, decrement)
-		} else {
+		case decrement.handoff != nil: // Its target may have applied it, so a refusal could be false.
+			releaser.calls.completeWithCode(decrement.call, protocol.CodeTimeout)
+		default:
 			releaser.calls.completeWithCode(decrement.call, protocol.CodePoolNotFound)
 		}
 	}

@@ -13,8 +13,10 @@ import (
 
 // advanceDeletedPool ends everything that waits for a deleted pool, and leaves only its tombstone. It returns the next deadline.
 func (allocator *Allocator) advanceDeletedPool(pool *pool) time.Duration {
+	allocator.lifecycle.joinWaitingDeletions(pool)
 	allocator.decider.failWaiters(pool, protocol.CodePoolNotFound)
 	allocator.releaser.failDecrements(pool)
+	allocator.releaser.discardDetachedHandoffs(pool)
 	pool.proof = nil // Its leases stay true, because no unit of this shard can be granted any more.
 	pool.rights.Account.Purge()
 	wakeAt := min(allocator.lifecycle.advanceCreation(pool), allocator.lifecycle.advanceDeletion(pool),

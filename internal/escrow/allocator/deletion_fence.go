@@ -9,7 +9,7 @@ import (
 
 // The origin's part of "Delayed deletions" in spec/adjustments.md.
 
-// maxFenceTimes bounds Allocator.fenceAdvancedAt, whose pools need not exist.
+// maxFenceTimes bounds poolLifecycle.fenceAdvancedAt, whose pools need not exist.
 const maxFenceTimes = 4096
 
 type deletionKey struct {
@@ -17,44 +17,44 @@ type deletionKey struct {
 	force bool
 }
 
-func (allocator *Allocator) executeFenceDeletion(current *call) {
+func (lifecycle *poolLifecycle) executeFenceDeletion(current *call) {
 	request := &current.request
 	key := deletionKey{strings.Clone(request.Pool), request.Query.Force}
 	if request.Query.Rejection != 0 {
-		allocator.ledger.AdvanceDeletionFence(request)
-		if len(allocator.fenceAdvancedAt) == maxFenceTimes {
-			clear(allocator.fenceAdvancedAt)
-			allocator.fenceTimesClearedAt = allocator.now.Monotonic
+		lifecycle.ledger.AdvanceDeletionFence(request)
+		if len(lifecycle.fenceAdvancedAt) == maxFenceTimes {
+			clear(lifecycle.fenceAdvancedAt)
+			lifecycle.fenceTimesClearedAt = lifecycle.now.Monotonic
 		}
-		allocator.fenceAdvancedAt[key] = allocator.now.Monotonic
+		lifecycle.fenceAdvancedAt[key] = lifecycle.now.Monotonic
 	}
-	response := protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{AgeMillis: allocator.getFenceAge(key).Milliseconds()}}
-	if allocator.ledger.GetPool(request.Pool).IsDeleted() {
+	response := protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{AgeMillis: lifecycle.getFenceAge(key).Milliseconds()}}
+	if lifecycle.ledger.GetPool(request.Pool).IsDeleted() {
 		response.Code = protocol.CodePoolDeleted
 	}
 	var err error
-	if response.Claim, err = allocator.ledger.GetDeletionFence(request); !allocator.failOn(err) {
-		allocator.completeCall(current, &response)
+	if response.Claim, err = lifecycle.ledger.GetDeletionFence(request); !lifecycle.recordError(err) {
+		lifecycle.calls.completeCall(current, &response)
 	}
 }
 
 // getFenceAge returns a lower bound of the time since the fence last advanced.
-func (allocator *Allocator) getFenceAge(key deletionKey) time.Duration {
-	return allocator.now.Monotonic - max(allocator.fenceAdvancedAt[key], allocator.fenceTimesClearedAt)
+func (lifecycle *poolLifecycle) getFenceAge(key deletionKey) time.Duration {
+	return lifecycle.now.Monotonic - max(lifecycle.fenceAdvancedAt[key], lifecycle.fenceTimesClearedAt)
 }
 
 // rejectFencedDeletion reports whether the deletion must not start, and has then completed the call.
-func (allocator *Allocator) rejectFencedDeletion(current *call) bool {
+func (lifecycle *poolLifecycle) rejectFencedDeletion(current *call) bool {
 	request := &current.request
-	if account := allocator.ledger.GetPool(request.Pool); request.Query.Claim == 0 || account == nil || account.IsDeleted() {
+	if account := lifecycle.ledger.GetPool(request.Pool); request.Query.Claim == 0 || account == nil || account.IsDeleted() {
 		return false
 	}
-	fence, err := allocator.ledger.GetDeletionFence(request)
-	if allocator.failOn(err) {
+	fence, err := lifecycle.ledger.GetDeletionFence(request)
+	if lifecycle.recordError(err) {
 		return true
 	}
 	if fence != request.Query.Claim {
-		allocator.completeWithCode(current, protocol.CodeCancelled)
+		lifecycle.calls.completeWithCode(current, protocol.CodeCancelled)
 	}
 	return fence != request.Query.Claim
 }

@@ -26,11 +26,11 @@ func (decrement *decrement) isCountOnly() bool {
 }
 
 // rerouteHandoffs routes a release again for as long as its handoff's target is cut off.
-func (allocator *Allocator) rerouteHandoffs(pool *pool) {
+func (releaser *releaser) rerouteHandoffs(pool *pool) {
 	for _, current := range pool.decrements {
 		switch row := current.handoff; {
 		case row == nil || row.IsCountOnly():
-		case pool.rights.Account.IsDeleted() || !allocator.isCutOff(pool, topology.ShardID(row.Target)):
+		case !releaser.isCutOff(pool, topology.ShardID(row.Target)):
 			current.stage = stageHandedOff
 		case current.stage == stageHandedOff:
 			current.stage = stageSearching
@@ -39,45 +39,53 @@ func (allocator *Allocator) rerouteHandoffs(pool *pool) {
 }
 
 // repeatDetachedHandoffs returns the next deadline, so it must follow the steps that detach a handoff.
-func (allocator *Allocator) repeatDetachedHandoffs(pool *pool) time.Duration {
+func (releaser *releaser) repeatDetachedHandoffs(pool *pool) time.Duration {
 	if len(pool.detachedHandoffs) == 0 {
 		return deadline.Never
 	}
 	for _, detached := range pool.detachedHandoffs {
-		allocator.repeatHandoff(pool, &detached.row, &detached.timer, protocol.Handoff{Kind: protocol.HandoffCancel})
+		releaser.repeatHandoff(pool, &detached.row, &detached.timer, protocol.Handoff{Kind: protocol.HandoffCancel})
 	}
-	return retry.GetNextTick(allocator.now.Monotonic)
+	return retry.GetNextTick(releaser.now.Monotonic)
 }
 
 // isCutOff reports whether target and its site's broker are unreachable. Beside a serving broker, a stopped member
 // usually prevents no sold_out, whereas a detached handoff would.
-func (allocator *Allocator) isCutOff(pool *pool, target topology.ShardID) bool {
-	if !allocator.outbox.IsSuspected(target) {
+func (releaser *releaser) isCutOff(pool *pool, target topology.ShardID) bool {
+	if !releaser.outbox.IsSuspected(target) {
 		return false
 	}
-	broker := allocator.Cluster.GetBroker(pool.name, target.GetSiteIndex())
-	allocator.outbox.ProbeShard(broker)
-	return !allocator.outbox.IsReachable(target) && !allocator.outbox.IsReachable(broker)
+	broker := releaser.Cluster.GetBroker(pool.name, target.GetSiteIndex())
+	releaser.outbox.ProbeShard(broker)
+	return !releaser.outbox.IsReachable(target) && !releaser.outbox.IsReachable(broker)
 }
 
 // applyCountOnly completes a release whose handoff stays unanswered, with this shard's own count.
-func (allocator *Allocator) applyCountOnly(pool *pool, current *decrement) {
+func (releaser *releaser) applyCountOnly(pool *pool, current *decrement) {
 	failpoint.Count("count_only_release_at_home")
 	pool.rights.Account.LowerCount(current.units)
-	allocator.detachHandoff(pool, current.handoff)
-	allocator.finishHandedOffRelease(pool, current)
+	releaser.detachHandoff(pool, current.handoff)
+	releaser.finishHandedOffRelease(pool, current)
 }
 
-func (allocator *Allocator) detachHandoff(pool *pool, row *ledger.HandoffRow) {
+func (releaser *releaser) detachHandoff(pool *pool, row *ledger.HandoffRow) {
 	pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: pool.rights.Account.DetachHandoff(row)})
 }
 
-func (allocator *Allocator) settleDetachedHandoff(pool *pool, response *protocol.Handoff) {
+func (releaser *releaser) settleDetachedHandoff(pool *pool, response *protocol.Handoff) {
 	index := slices.IndexFunc(pool.detachedHandoffs, func(detached *detachedHandoff) bool { return detached.row.ID == response.ID })
 	if index < 0 {
 		return
 	}
 	pool.rights.Account.SettleHandoff(&pool.detachedHandoffs[index].row, response.Kind == protocol.HandoffApplied)
-	pool.rights.Account.SettledAt = allocator.now.Monotonic
+	pool.rights.Account.SettledAt = releaser.now.Monotonic
 	pool.detachedHandoffs = slices.Delete(pool.detachedHandoffs, index, index+1)
+}
+
+// discardDetachedHandoffs follows a deletion, after which it does not matter which shard frees the units.
+func (releaser *releaser) discardDetachedHandoffs(pool *pool) {
+	for _, detached := range pool.detachedHandoffs {
+		releaser.ledger.DeleteDetachedHandoff(&detached.row)
+	}
+	pool.detachedHandoffs = nil
 }

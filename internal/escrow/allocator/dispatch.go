@@ -14,6 +14,7 @@ func (allocator *Allocator) Execute(now Time, caller Caller, request *protocol.R
 		allocator.Network.Respond(allocator.shard, caller, &protocol.Response{Code: protocol.CodeOverloaded})
 		return
 	}
+	allocator.expiries.expireLateHolds()
 	current := &call{caller: caller, request: *request, arrivedAt: now.Monotonic}
 	if !allocator.loader.deferCall(request.ID, current) {
 		allocator.dispatch(current)
@@ -39,6 +40,8 @@ func (allocator *Allocator) dispatch(current *call) {
 		if pool, needsAllUnits := allocator.lifecycle.executeDelete(current); needsAllUnits {
 			allocator.decider.acquireUnits(pool, current)
 		}
+	case protocol.OperationFenceDeletion:
+		allocator.lifecycle.executeFenceDeletion(current)
 	case protocol.OperationOpenPool, protocol.OperationClosePool:
 		allocator.sales.executeSaleCall(current)
 	case protocol.OperationReadPools:
@@ -59,7 +62,7 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	}
 	from, term, monotonic := envelope.From, envelope.Term, now.Monotonic
 	for index := range envelope.Transfers {
-		if allocator.handleTransfer(from, &envelope.Transfers[index]); allocator.IsHalted() {
+		if allocator.handleTransfer(from, &envelope.Transfers[index]); !allocator.IsServing() {
 			return
 		}
 	}
@@ -100,6 +103,7 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 			allocator.releaser.handleHandoff(from, handoff)
 		}
 	}
+	allocator.dispatchResumedCalls() // Before a later call on one of their ids, or its expiry, can overtake them.
 }
 
 func (allocator *Allocator) handleTransfer(from topology.ShardID, transfer *protocol.Transfer) {
@@ -113,6 +117,7 @@ func (allocator *Allocator) handleTransfer(from topology.ShardID, transfer *prot
 	if err != nil {
 		allocator.haltShard(fmt.Sprintf("transfer from shard=%s: %v", allocator.Cluster.FormatShard(from), err))
 	} else if credited > 0 {
+		pool.rights.Account.CreditedAt = allocator.now.Monotonic
 		allocator.decider.grantWaiters(pool) // Before newer requests can take the units.
 	}
 }
@@ -141,5 +146,31 @@ func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *prot
 		allocator.raiser.handleDecreaseQuery(pool, from, *notice)
 	case protocol.PoolNoticeDecreasesConfirmed:
 		allocator.raiser.handleDecreasesConfirmed(pool, from, notice)
+	default:
+		if allocator.admitMessage(from, notice.Pool) != nil {
+			allocator.handleCounterNotice(pool, from, *notice)
+		}
+	}
+}
+
+// handleCounterNotice handles the notices that need the counters of a pool, which a deleted one lacks.
+func (allocator *Allocator) handleCounterNotice(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
+	switch notice.Kind {
+	case protocol.PoolNoticeOverdraftRequest:
+		allocator.releaser.handleOverdraftRequest(pool, from)
+	case protocol.PoolNoticeOverdraftGrant:
+		allocator.releaser.handleOverdraftGrant(pool)
+	case protocol.PoolNoticeSpareCountQuery:
+		notice.Kind, notice.Units = protocol.PoolNoticeSpareCountReport, allocator.releaser.getSpareCount(pool)
+		allocator.sendPoolNotice(from, notice)
+	case protocol.PoolNoticeSpareCountReport:
+		if pool.countPoll != nil {
+			pool.countPoll.spareCounts[from.GetSiteIndex()] = notice.Units
+		}
+	case protocol.PoolNoticeUnitsQuery:
+		allocator.prover.HandleUnitsQuery(pool.name, pool.rights.Account, from)
+	case protocol.PoolNoticeUnitsReport:
+		allocator.pools.getProof(pool).HandleUnitsReport(allocator.now.Monotonic, from, notice.Units)
+	default:
 	}
 }

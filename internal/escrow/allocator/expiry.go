@@ -18,14 +18,10 @@ const (
 	maxPacedLateness      = 750 * time.Millisecond
 	maxExpiriesPerAdvance = 128
 	unpacedExpiryInterval = time.Microsecond
-<<<<<<< HEAD
 	// expiriesPerRequest exceeds the one hold that a request can add.
 	expiriesPerRequest = 2
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	// holdsPerSweep is the number of rows that one step checks for holds of deleted pools.
 	holdsPerSweep = 256
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	// expiryPollInterval bounds the effect of a wall-clock jump on the next expiry.
 	expiryPollInterval = 250 * time.Millisecond
 )
@@ -48,36 +44,28 @@ func (expiries *expiryScheduler) expireHolds() {
 	if expiries.getExpiryLateness() < maxPacedLateness {
 		count, interval = pacedExpiryCount, expiryInterval
 	}
-<<<<<<< HEAD
-	allocator.nextExpiriesAt = now.Monotonic + interval
-	allocator.expireDueHolds(count)
+	expiries.nextExpiriesAt = now.Monotonic + interval
+	expiries.expireDueHolds(count)
 }
 
-// expireLateHolds precedes each request. A turn admits any number of requests, whose holds would otherwise outrun the
-// expiries of the turns.
-func (allocator *Allocator) expireLateHolds() {
-	if allocator.hasScheduledExpiry() && allocator.getExpiryLateness() >= maxPacedLateness {
-		allocator.expireDueHolds(expiriesPerRequest)
+// expireLateHolds precedes each request. An iteration admits any number of requests, whose holds would otherwise outrun
+// the expiries of the iterations.
+func (expiries *expiryScheduler) expireLateHolds() {
+	if expiries.canStartExpiry() && expiries.getExpiryLateness() >= maxPacedLateness {
+		expiries.expireDueHolds(expiriesPerRequest)
 	}
 }
 
-func (allocator *Allocator) expireDueHolds(count int) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	allocator.nextExpiriesAt = now.Monotonic + interval
-=======
-	expiries.nextExpiriesAt = now.Monotonic + interval
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+func (expiries *expiryScheduler) canStartExpiry() bool {
+	return min(expiries.ledger.GetEarliestExpiry(), expiries.postponedExpiries.GetEarliest()) != deadline.Never && expiries.loader.callCount < maxLoadingCalls/2
+}
+
+func (expiries *expiryScheduler) expireDueHolds(count int) {
 	for range count {
-<<<<<<< HEAD
-		id, isDue := allocator.postponedExpiries.PopDue(allocator.now.Monotonic)
+		id, isDue := expiries.postponedExpiries.PopDue(expiries.now.Monotonic)
 		if !isDue {
-			id, isDue = allocator.ledger.PopDueHold(allocator.now.WallMillis)
+			id, isDue = expiries.ledger.PopDueHold(expiries.now.WallMillis)
 		}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		id, isDue := allocator.ledger.PopDueHold(now.WallMillis)
-=======
-		id, isDue := expiries.ledger.PopDueHold(now.WallMillis)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		if !isDue {
 			return
 		}
@@ -124,33 +112,13 @@ func (current *call) isScheduledExpiry() bool {
 }
 
 // getExpiryLateness is negative until the earliest hold is due.
-<<<<<<< HEAD
-func (allocator *Allocator) getExpiryLateness() time.Duration {
-	return max(time.Duration(allocator.now.WallMillis)*time.Millisecond-allocator.ledger.GetEarliestExpiry(),
-		allocator.now.Monotonic-allocator.postponedExpiries.GetEarliest())
-}
-
-func (allocator *Allocator) hasScheduledExpiry() bool {
-	return min(allocator.ledger.GetEarliestExpiry(), allocator.postponedExpiries.GetEarliest()) != deadline.Never
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (allocator *Allocator) getExpiryLateness() time.Duration {
-	return time.Duration(allocator.now.WallMillis)*time.Millisecond - allocator.ledger.GetEarliestExpiry()
-=======
 func (expiries *expiryScheduler) getExpiryLateness() time.Duration {
-	return time.Duration(expiries.now.WallMillis)*time.Millisecond - expiries.ledger.GetEarliestExpiry()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	return max(time.Duration(expiries.now.WallMillis)*time.Millisecond-expiries.ledger.GetEarliestExpiry(),
+		expiries.now.Monotonic-expiries.postponedExpiries.GetEarliest())
 }
 
-<<<<<<< HEAD
-func (allocator *Allocator) getExpiryDeadline() time.Duration {
-	if !allocator.hasScheduledExpiry() || !allocator.outbox.hasRoom(maxExpiryBacklog) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (allocator *Allocator) getExpiryDeadline() time.Duration {
-	if allocator.ledger.GetEarliestExpiry() == deadline.Never || !allocator.outbox.hasRoom(maxExpiryBacklog) {
-=======
 func (expiries *expiryScheduler) getExpiryDeadline() time.Duration {
-	if expiries.ledger.GetEarliestExpiry() == deadline.Never || !expiries.outbox.hasRoom(maxExpiryBacklog) || expiries.loader.callCount >= maxLoadingCalls/2 {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	if !expiries.canStartExpiry() || !expiries.outbox.hasRoom(maxExpiryBacklog) {
 		return deadline.Never
 	}
 	return max(expiries.nextExpiriesAt, expiries.now.Monotonic+min(-expiries.getExpiryLateness(), expiryPollInterval))

@@ -23,7 +23,6 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 		return
 	}
 	isHeld := record.State == protocol.StateHeld
-	isOverdue := isHeld && record.GetExpiryMillis() <= editor.now.WallMillis
 	switch {
 	case !found && operation == protocol.OperationCancel && !pathname.IsSafe(id):
 		editor.calls.completeWithCode(current, protocol.CodeUnsafeName)
@@ -37,12 +36,12 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 	case !found || record.IsAdjustment:
 		editor.calls.completeWithCode(current, protocol.CodeGrantNotFound)
 	case operation == protocol.OperationExpire:
-		if isOverdue {
+		if remaining := editor.getTimeToExpiry(&record); remaining <= 0 {
 			editor.releaser.releaseUnits(current, &record, record.Remaining)
-		} else { // The clock went back while this expiry waited, which allows an extension.
-			editor.ledger.AddHold(id, &record)
+		} else {
+			editor.postponedExpiries.Set(id, editor.now.Monotonic+remaining)
 		}
-	case isOverdue:
+	case isHeld && editor.now.Monotonic+editor.getTimeToExpiry(&record) <= current.arrivedAt: // It may have waited behind a release.
 		editor.expireOnDemand(current)
 	case operation == protocol.OperationConfirm:
 		editor.executeConfirm(current, &record)

@@ -2,7 +2,9 @@ package allocator
 
 import (
 	"fmt"
+	"time"
 
+	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
@@ -25,12 +27,17 @@ type leader struct {
 	pools  *poolTable
 	// err is the first storage error. Nothing gets a response after it.
 	err error
+
+	termStartedAt time.Duration
+	// postponedExpiries holds the ids that are due only because of wallJumps.
+	postponedExpiries deadline.Queue[string]
+	wallJumps         []wallJump
 }
 
 func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {
 	shard, outbox := config.Log.GetShard(), newOutbox(config, loaded)
 	created := &leader{
-		Config: config, shard: shard, now: now, ledger: loaded, outbox: outbox,
+		Config: config, shard: shard, now: now, ledger: loaded, outbox: outbox, termStartedAt: now.Monotonic,
 		tree:   &broker.Tree{Cluster: config.getServingCluster(), Shard: shard, Peers: outbox, Counters: config.Counters},
 		leases: lease.NewLeader(now.Monotonic, config.Cluster, outbox, shard, config.Log.GetTerm()),
 	}
@@ -39,13 +46,6 @@ func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {
 	created.loader = &recordLoader{leader: created, callsByID: map[string][]*call{}}
 	created.pools = &poolTable{leader: created, byName: map[string]*pool{}}
 	return created
-}
-
-// setTime must start every entry point, so that no step relies on a lease from before a suspend.
-func (leader *leader) setTime(now Time) {
-	leader.now = now
-	leader.ledger.SetTime(now.WallMillis)
-	leader.leases.ObserveClocks(now.Monotonic, now.WallMillis)
 }
 
 // recordError records a storage error, and reports whether there was one.

@@ -45,54 +45,30 @@ func (releaser *releaser) applyDecrements(pool *pool) bool {
 		neededSlack += current.getNeededSlack()
 	}
 	for index, current := range pool.decrements {
-<<<<<<< HEAD
 		reservedSlack := neededSlack
 		if current.stage == stageInvalidating {
 			reservedSlack = olderSlack
 		}
-		if current.stage == stageHandedOff || current.stage == stageSearching && current.isMint() && pool.proof.AreRaisesPaused(allocator.now.Monotonic) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		if current.stage == stageHandedOff || allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+olderSlack) {
-=======
-		if current.stage == stageHandedOff || releaser.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+olderSlack) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		if current.stage == stageHandedOff || current.stage == stageSearching && current.isIncrease() && pool.proof.AreRaisesPaused(releaser.now.Monotonic) {
 			continue
 		}
-		if allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+reservedSlack) {
+		if releaser.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+reservedSlack) {
 			neededSlack -= current.getNeededSlack()
 			continue
 		}
-<<<<<<< HEAD
 		olderSlack += current.getNeededSlack()
 		if !current.isMatchable() || len(requests.requests) == 0 {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		if current.isMint() || len(requests.requests) == 0 {
-=======
-		if current.isIncrease() || len(requests.requests) == 0 {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			continue
 		}
 		if group = append(group, current); len(group) == maxGroupSize {
-<<<<<<< HEAD
-			if !allocator.applyGroup(pool, group, requests, minCount+neededSlack) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-			if !allocator.applyGroup(pool, group, requests, minCount) {
-=======
-			if !releaser.applyGroup(pool, group, requests, minCount) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+			if !releaser.applyGroup(pool, group, requests, minCount+neededSlack) {
 				requests = matching{}
 			}
 			group = group[:0]
 		}
 	}
 	if len(group) > 1 {
-<<<<<<< HEAD
-		allocator.applyGroup(pool, group, requests, minCount+neededSlack)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		allocator.applyGroup(pool, group, requests, minCount)
-=======
-		releaser.applyGroup(pool, group, requests, minCount)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		releaser.applyGroup(pool, group, requests, minCount+neededSlack)
 	}
 	pool.dropCompletedCalls()
 	return len(pool.decrements) < decrementCount
@@ -109,18 +85,8 @@ func (releaser *releaser) applyGroup(pool *pool, group []*decrement, requests ma
 		if failpoint.IsEnabled("match_leaves_units") {
 			minUnits = 1
 		}
-<<<<<<< HEAD
 		if len(requests.requests) > 0 && group[0].isMatchable() {
-			matched = requests.TakeMatch(minUnits, units+pool.getSpareUnits())
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		// Minted units are spread over the sites, so no request can be their match.
-		if len(requests.requests) > 0 && !group[0].isMint() {
 			matched = requests.TakeMatch(minUnits, units+pool.rights.Account.GetFree())
-=======
-		// The units of a limit increase are spread over the sites, so no request can be their match.
-		if len(requests.requests) > 0 && !group[0].isIncrease() {
-			matched = requests.TakeMatch(minUnits, units+pool.rights.Account.GetFree())
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 		if len(matched) == 0 {
 			return false
@@ -128,17 +94,11 @@ func (releaser *releaser) applyGroup(pool *pool, group []*decrement, requests ma
 		releaser.Counters.MatchedReleases += uint64(len(group))
 	}
 	for _, current := range group {
-<<<<<<< HEAD
 		if current.handoff != nil {
-			allocator.applyCountOnly(pool, current)
+			releaser.applyCountOnly(pool, current)
 		} else {
-			allocator.applyDecrement(pool, current, current.call)
+			releaser.applyDecrement(pool, current, current.call)
 		}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		allocator.applyDecrement(pool, current, current.call)
-=======
-		releaser.applyDecrement(pool, current, current.call)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	for _, index := range matched {
 		releaser.decider.consumeUnits(pool, requests.requests[index].call)
@@ -167,19 +127,9 @@ func (releaser *releaser) reserveWaiters(pool *pool) {
 			}
 			current.uncoveredUnits -= units
 		}
-<<<<<<< HEAD
-		pool.neededSlack += current.getNeededSlack()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		if current.stage == stageInvalidating {
-			pool.neededSlack += current.uncoveredUnits
+		if pool.neededSlack += current.getNeededSlack(); current.stage == stageInvalidating && current.isCartItem() {
+			itemCount++
 		}
-=======
-		if current.stage == stageInvalidating {
-			if pool.neededSlack += current.uncoveredUnits; current.isCartItem() {
-				itemCount++
-			}
-		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	pool.planBulkRelease(now, itemCount)
 }

@@ -48,35 +48,12 @@ func (shard *singleShard) GetRows() *rowtable.Table                       { retu
 func (*singleShard) GetShard() topology.ShardID                           { return 0 }
 func (shard *singleShard) GetTerm() uint64                                { return shard.term }
 func (shard *singleShard) GetOpenBatchSize() int                          { return shard.openBatchSize }
-<<<<<<< HEAD
-func (shard *singleShard) CanPropose(time.Duration) bool                  { return !shard.isStalled }
-func (*singleShard) GetLeaderTerm(topology.ShardID) uint64                { return 1 }
-func (shard *singleShard) GetProposedCount() uint64                       { return shard.batchCount }
-func (shard *singleShard) GetCommittedCount() uint64                      { return shard.batchCount }
-func (*singleShard) IsReachable(topology.ShardID) bool                    { return true }
-func (*singleShard) HasResponded(topology.ShardID) bool                   { return true }
-func (*singleShard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (shard *singleShard) GetRows() *rowtable.Table                { return shard.rows }
-func (*singleShard) GetShard() topology.ShardID                    { return 0 }
-func (shard *singleShard) GetTerm() uint64                         { return shard.term }
-func (shard *singleShard) GetOpenBatchSize() int                   { return shard.openBatchSize }
-func (shard *singleShard) CanPropose(time.Duration) bool           { return !shard.isStalled }
-func (*singleShard) GetLeaderTerm(topology.ShardID) uint64         { return 1 }
-func (shard *singleShard) GetProposedCount() uint64                { return shard.batchCount }
-func (shard *singleShard) GetCommittedCount() uint64               { return shard.batchCount }
-func (*singleShard) IsReachable(topology.ShardID) bool             { return true }
-func (*singleShard) IsSuspected(topology.ShardID) bool             { return false }
-func (*singleShard) FindServingShard(int) (topology.ShardID, bool) { return 0, false }
-func (*singleShard) ProbeShard(topology.ShardID)                   {}
-=======
 func (shard *singleShard) CanPropose() bool                               { return !shard.isStalled }
 func (*singleShard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
 func (*singleShard) GetLeaderTerm(topology.ShardID) uint64                { return 1 }
 func (shard *singleShard) GetProposedCount() uint64                       { return shard.batchCount }
 func (shard *singleShard) GetCommittedCount() uint64                      { return shard.batchCount }
 func (*singleShard) IsReachable(topology.ShardID) bool                    { return true }
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (*singleShard) IsSuspected(topology.ShardID) bool                    { return false }
 func (*singleShard) FindServingShard(int) (topology.ShardID, bool)        { return 0, false }
 func (*singleShard) ProbeShard(topology.ShardID)                          {}

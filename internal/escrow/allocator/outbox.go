@@ -134,7 +134,7 @@ func (outbox *outbox) flush(now time.Duration) {
 	outbox.sendEnvelopes(outbox.immediate.takeEnvelopes())
 	needsBatch := outbox.needsBatch()
 	switch {
-	case needsBatch && outbox.Log.CanPropose():
+	case needsBatch && outbox.Log.CanPropose(now):
 		outbox.ledger.Flush()
 		outbox.Log.Propose()
 		outbox.needsNewEntry, outbox.lastProposedAt = false, now

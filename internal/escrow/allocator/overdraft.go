@@ -5,6 +5,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
@@ -22,46 +23,46 @@ type overdraft struct {
 }
 
 // mayOverdraw reports whether the shard's count may be negative.
-func (allocator *Allocator) mayOverdraw(pool *pool) bool {
-	return allocator.isOrigin(pool) || pool.rights.Account.HasOverdraft(allocator.shard.GetSiteIndex())
+func (releaser *releaser) mayOverdraw(pool *pool) bool {
+	return releaser.isOrigin(pool) || pool.rights.Account.HasOverdraft(releaser.shard.GetSiteIndex())
 }
 
 // recordOverdraftNeed makes a broker request an overdraft, under later leaders too.
-func (allocator *Allocator) recordOverdraftNeed(pool *pool) {
-	if pool.rights.IsPrimary() && !allocator.mayOverdraw(pool) && protocol.MakeSiteSet(allocator.shard.GetSiteIndex()) != 0 {
+func (releaser *releaser) recordOverdraftNeed(pool *pool) {
+	if pool.rights.IsPrimary() && !releaser.mayOverdraw(pool) && protocol.MakeSiteSet(releaser.shard.GetSiteIndex()) != 0 {
 		pool.rights.Account.SaveOverdraftNeed()
 	}
 }
 
 // requestOverdraft repeats a broker's request until the origin grants it, and returns the next deadline.
-func (allocator *Allocator) requestOverdraft(pool *pool) time.Duration {
+func (releaser *releaser) requestOverdraft(pool *pool) time.Duration {
 	if account := pool.rights.Account; account == nil || !account.GetRow().NeedsOverdraft {
 		return deadline.Never
 	}
-	now, origin := allocator.now.Monotonic, allocator.Cluster.GetOrigin(pool.name)
-	if allocator.outbox.IsReachable(origin) && pool.overdraft.timer.GetDueTime(now, retry.Interval, allocator.outbox, origin) <= now {
-		pool.overdraft.timer.RecordSend(now, allocator.outbox.GetLeaderTerm(origin))
-		allocator.sendPoolNotice(origin, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeOverdraftRequest})
+	now, origin := releaser.now.Monotonic, releaser.Cluster.GetOrigin(pool.name)
+	if releaser.outbox.IsReachable(origin) && pool.overdraft.timer.GetDueTime(now, timing.RetryInterval, releaser.outbox, origin) <= now {
+		pool.overdraft.timer.RecordSend(now, releaser.outbox.GetLeaderTerm(origin))
+		releaser.sendPoolNotice(origin, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeOverdraftRequest})
 	}
-	return deadline.AlignUp(now+1, retry.Interval)
+	return deadline.AlignUp(now+1, timing.RetryInterval)
 }
 
-func (allocator *Allocator) handleOverdraftRequest(pool *pool, from topology.ShardID) {
-	account, now := pool.rights.Account, allocator.now.Monotonic
+func (releaser *releaser) handleOverdraftRequest(pool *pool, from topology.ShardID) {
+	account, now := pool.rights.Account, releaser.now.Monotonic
 	if account == nil {
 		return
 	}
 	if !account.HasOverdraft(from.GetSiteIndex()) || pool.overdraft.grantAt == 0 {
 		account.AddOverdraft(from.GetSiteIndex())
-		pool.overdraft.grantAt = now + lease.ConfirmationDuration + lease.Duration
+		pool.overdraft.grantAt = now + lease.ConfirmationDuration + timing.LeaseDuration
 	}
 	if now >= pool.overdraft.grantAt {
-		allocator.sendPoolNotice(from, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeOverdraftGrant})
+		releaser.sendPoolNotice(from, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeOverdraftGrant})
 	}
 }
 
-func (allocator *Allocator) handleOverdraftGrant(pool *pool) {
+func (releaser *releaser) handleOverdraftGrant(pool *pool) {
 	if pool.rights.Account != nil {
-		pool.rights.Account.AddOverdraft(allocator.shard.GetSiteIndex())
+		pool.rights.Account.AddOverdraft(releaser.shard.GetSiteIndex())
 	}
 }

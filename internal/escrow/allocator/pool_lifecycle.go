@@ -17,7 +17,16 @@ import (
 const distributionTimeout = 2 * time.Second
 
 // poolLifecycle takes a pool from absent to created, deleting and deleted, and tells the other shards.
-type poolLifecycle struct{ *leader }
+type poolLifecycle struct {
+	*leader
+	// fenceAdvancedAt holds the time of the last refusal of each deletion that a node has reported since fenceTimesClearedAt.
+	fenceAdvancedAt     map[deletionKey]time.Duration
+	fenceTimesClearedAt time.Duration
+}
+
+func newPoolLifecycle(leader *leader) *poolLifecycle {
+	return &poolLifecycle{leader: leader, fenceAdvancedAt: map[deletionKey]time.Duration{}, fenceTimesClearedAt: leader.now.Monotonic}
+}
 
 func (lifecycle *poolLifecycle) executeCreate(current *call) {
 	request, query := &current.request, cmp.Or(current.request.Query, &protocol.Query{})
@@ -73,18 +82,13 @@ func (lifecycle *poolLifecycle) advanceCreation(pool *pool) time.Duration {
 func (lifecycle *poolLifecycle) executeDelete(current *call) (_ *pool, needsAllUnits bool) {
 	pool := lifecycle.pools.touchPool(current.request.Pool)
 	switch account := pool.rights.Account; {
+	case lifecycle.rejectFencedDeletion(current):
 	case slices.ContainsFunc(pool.waiters, func(waiter *waiter) bool { return waiter.caller == current.caller }):
 		// An earlier copy of this call is waiting, and its response serves both.
 	case account == nil || (account.IsDeleted() && !account.GetRow().IsDeleting):
 		// An earlier copy of this call may be what deleted the pool.
-<<<<<<< HEAD:internal/escrow/allocator/origin.go
-		code := cmp.Or(allocator.ledger.GetAnswer(current.caller), protocol.CodePoolNotFound)
-		allocator.completeCall(current, &protocol.Response{Code: code, Replayed: account != nil && code == protocol.CodePoolNotFound})
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/escrow/allocator/origin.go
-		allocator.completeWithCode(current, cmp.Or(allocator.ledger.GetAnswer(current.caller), protocol.CodePoolNotFound))
-=======
-		lifecycle.calls.completeWithCode(current, cmp.Or(lifecycle.ledger.GetResult(current.caller).Code, protocol.CodePoolNotFound))
->>>>>>> 57ca07e (Keep the unreleased feature work in history):internal/escrow/allocator/pool_lifecycle.go
+		code := cmp.Or(lifecycle.ledger.GetResult(current.caller).Code, protocol.CodePoolNotFound)
+		lifecycle.calls.completeCall(current, &protocol.Response{Code: code, Replayed: account != nil && code == protocol.CodePoolNotFound})
 	case account.IsDeleted() || current.request.Query.Force:
 		lifecycle.startDeletion(pool, current)
 	default:
@@ -100,6 +104,15 @@ func (lifecycle *poolLifecycle) startDeletion(pool *pool, current *call) {
 	lifecycle.ledger.SaveResult(current.caller, ledger.Result{Code: protocol.CodeOK})
 	if parked := lifecycle.calls.parkCall(pool, current); parked != nil {
 		pool.deleters = append(pool.deleters, parked)
+	}
+}
+
+// joinWaitingDeletions gives unforced deletions the response of a forced one. Other shards can sell until that has finished.
+func (lifecycle *poolLifecycle) joinWaitingDeletions(pool *pool) {
+	for _, waiter := range pool.waiters {
+		if waiter.isParked && waiter.request.Operation == protocol.OperationDeletePool {
+			lifecycle.startDeletion(pool, waiter.call)
+		}
 	}
 }
 
@@ -129,100 +142,9 @@ func (lifecycle *poolLifecycle) advanceDeletion(pool *pool) time.Duration {
 	return lifecycle.repeatBroadcast(pool.tombstone, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeDelete})
 }
 
-<<<<<<< HEAD:internal/escrow/allocator/origin.go
-func (allocator *Allocator) sendPoolNotice(to topology.ShardID, notice protocol.PoolNotice) {
-	envelope := allocator.outbox.GetDurableEnvelope(to)
-	envelope.PoolNotices = append(envelope.PoolNotices, notice)
-}
-
-func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *protocol.PoolNotice) {
-	pool, reply := allocator.touchPool(notice.Pool), *notice
-	switch notice.Kind {
-	case protocol.PoolNoticeQuery:
-		reply.Kind = protocol.PoolNoticeExists
-		if pool.rights.Account == nil || pool.rights.Account.IsDeleted() {
-			reply.Kind = protocol.PoolNoticeAbsent
-			allocator.outbox.RequireNewEntry()
-		}
-		allocator.sendPoolNotice(from, reply)
-	case protocol.PoolNoticeUnknown:
-		pool.isUnknownAtBroker = true
-	case protocol.PoolNoticeExists:
-		pool.isKnownToExist = true
-	case protocol.PoolNoticeAbsent:
-		if notice.QueryTerm == allocator.Log.GetTerm() {
-			allocator.failAbsentWaiters(pool, notice.QueriedAt)
-		}
-	case protocol.PoolNoticeDelete:
-		allocator.openAccount(pool, 0)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/escrow/allocator/origin.go
-func (allocator *Allocator) sendPoolNotice(to topology.ShardID, notice protocol.PoolNotice) {
-	envelope := allocator.outbox.GetDurableEnvelope(to)
-	envelope.PoolNotices = append(envelope.PoolNotices, notice)
-}
-
-func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *protocol.PoolNotice) {
-	pool, reply := allocator.touchPool(notice.Pool), *notice
-	switch notice.Kind {
-	case protocol.PoolNoticeQuery:
-		reply.Kind = protocol.PoolNoticeExists
-		if pool.rights.Account == nil || pool.rights.Account.IsDeleted() {
-			reply.Kind = protocol.PoolNoticeAbsent
-			allocator.outbox.RequireNewEntry()
-		}
-		allocator.sendPoolNotice(from, reply)
-	case protocol.PoolNoticeExists:
-		pool.isKnownToExist = true
-	case protocol.PoolNoticeAbsent:
-		if notice.QueryTerm == allocator.Log.GetTerm() {
-			allocator.failAbsentWaiters(pool, notice.QueriedAt)
-		}
-	case protocol.PoolNoticeDelete:
-		allocator.openAccount(pool, 0)
-=======
 func (lifecycle *poolLifecycle) handleTombstone(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
 	if lifecycle.pools.openAccount(pool, 0); !pool.rights.Account.IsDeleted() { // The origin must keep spreading its own.
->>>>>>> 57ca07e (Keep the unreleased feature work in history):internal/escrow/allocator/pool_lifecycle.go
 		pool.rights.Account.SetDeleted(false)
-<<<<<<< HEAD:internal/escrow/allocator/origin.go
-		reply.Kind = protocol.PoolNoticeDeleteAck
-		allocator.sendPoolNotice(from, reply)
-	case protocol.PoolNoticeDeleteAck:
-		if pool.tombstone != nil {
-			pool.tombstone.recordReply(from)
-		}
-	case protocol.PoolNoticeBurnQuery:
-		allocator.handleBurnQuery(pool, from, reply)
-	case protocol.PoolNoticeBurnsConfirmed:
-		allocator.handleBurnsConfirmed(pool, from, notice)
-	case protocol.PoolNoticeOverdraftRequest:
-		allocator.handleOverdraftRequest(pool, from)
-	case protocol.PoolNoticeOverdraftGrant:
-		allocator.handleOverdraftGrant(pool)
-	case protocol.PoolNoticeSpareCountQuery:
-		reply.Kind, reply.Units = protocol.PoolNoticeSpareCountReport, allocator.getSpareCount(pool)
-		allocator.sendPoolNotice(from, reply)
-	case protocol.PoolNoticeSpareCountReport:
-		if pool.countPoll != nil {
-			pool.countPoll.spareCounts[from.GetSiteIndex()] = notice.Units
-		}
-	case protocol.PoolNoticeUnitsQuery:
-		allocator.prover.HandleUnitsQuery(pool.name, pool.rights.Account, from)
-	case protocol.PoolNoticeUnitsReport:
-		allocator.getProof(pool).HandleUnitsReport(allocator.now.Monotonic, from, notice.Units)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history):internal/escrow/allocator/origin.go
-		reply.Kind = protocol.PoolNoticeDeleteAck
-		allocator.sendPoolNotice(from, reply)
-	case protocol.PoolNoticeDeleteAck:
-		if pool.tombstone != nil {
-			pool.tombstone.recordReply(from)
-		}
-	case protocol.PoolNoticeBurnQuery:
-		allocator.handleBurnQuery(pool, from, reply)
-	case protocol.PoolNoticeBurnsConfirmed:
-		allocator.handleBurnsConfirmed(pool, from, notice)
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history):internal/escrow/allocator/pool_lifecycle.go
 	}
 	notice.Kind = protocol.PoolNoticeDeleteAck
 	lifecycle.sendPoolNotice(from, notice)

@@ -25,9 +25,9 @@ func (raiser *limitRaiser) executeUnclaim(current *call) {
 		raiser.ledger.Unclaim(id, claim)
 	}
 	if isRevocable(query.Rejection) {
-		allocator.ledger.SaveRefusal(&protocol.Request{
+		raiser.ledger.SaveRefusal(&protocol.Request{
 			Operation: protocol.OperationAdjust, ID: id, Pool: current.request.Pool, Quantity: current.request.Quantity,
-		}, query.Rejection)
+		}, ledger.Result{Code: query.Rejection})
 	}
 	// A late copy of the first step must not claim the id again.
 	raiser.ledger.SaveResult(Caller{Node: current.caller.Node, CallID: query.ClaimCallID}, ledger.Result{Code: protocol.CodeIDConflict})
@@ -43,40 +43,18 @@ func (raiser *limitRaiser) executeIncrease(current *call) {
 	}
 	pool := raiser.pools.touchPool(request.Pool)
 	switch account := pool.rights.Account; {
-<<<<<<< HEAD
-	case isMinted && account.IsDeleted():
-		allocator.completeWithCode(current, protocol.CodePoolDeleted)
-	case isMinted:
-		allocator.finishMint(current, true)
-	case isDecided: // An earlier disk format rejected the claim without saving the refusal.
-		allocator.completeWithCode(current, protocol.CodeCancelled)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	case isMinted && account.IsDeleted():
-		allocator.completeWithCode(current, protocol.CodePoolDeleted)
-	case isMinted:
-		allocator.finishMint(current, true)
-=======
 	case isApplied && account.IsDeleted():
 		raiser.calls.completeWithCode(current, protocol.CodePoolDeleted)
 	case isApplied:
 		raiser.decider.completeIncrease(current, true)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	case isDecided: // An earlier disk format rejected the claim without saving the refusal.
+		raiser.calls.completeWithCode(current, protocol.CodeCancelled)
 	case account == nil || account.IsDeleted():
 		raiser.rejectIncrease(current, protocol.CodePoolNotFound)
 	case pool.getMinLimit(current)+request.Quantity > protocol.MaxUnits:
 		raiser.rejectIncrease(current, protocol.CodeLimitTooLarge)
 	case account.GetKnownLimit()+request.Quantity > protocol.MaxUnits:
-<<<<<<< HEAD
-		allocator.awaitBurnPoll(pool, current)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		allocator.awaitBurnPoll(pool, current)
-	case isDecided:
-		allocator.completeWithCode(current, protocol.CodeCancelled)
-=======
 		raiser.awaitDecreasePoll(pool, current)
-	case isDecided:
-		raiser.calls.completeWithCode(current, protocol.CodeCancelled)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	default:
 		raiser.reserveIncrease(pool, current)
 	}

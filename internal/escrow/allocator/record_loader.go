@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
@@ -34,9 +35,9 @@ type recordLoader struct {
 	readCount            int
 }
 
-// deferCall reports whether it has taken over the call, which is then dispatched once the record of id is cached.
+// deferCall reports whether it has taken over the call, which is then dispatched once the records of id are cached.
 func (loader *recordLoader) deferCall(id string, current *call) bool {
-	if id == "" || loader.Records == nil || (loader.callCount == 0 || loader.callsByID[id] == nil) && loader.Records.IsRecordCached(id) {
+	if id == "" || loader.Records == nil || (loader.callCount == 0 || loader.callsByID[id] == nil) && loader.areRecordsCached(id) {
 		return false
 	}
 	if loader.callCount >= maxLoadingCalls && !current.isInternal {
@@ -53,12 +54,17 @@ func (loader *recordLoader) deferCall(id string, current *call) bool {
 	return true
 }
 
+func (loader *recordLoader) areRecordsCached(id string) bool {
+	return loader.Records.IsRecordCached(id) && loader.Records.IsRecordCached(ledger.GetRefusalMarkerKey(id))
+}
+
 func (loader *recordLoader) startReads() {
 	for loader.readCount < maxRecordReads && len(loader.queuedIDs) > 0 {
 		id := loader.queuedIDs[0]
 		loader.queuedIDs = loader.queuedIDs[1:]
 		loader.readCount++
-		loader.Records.ReadRecordVersions([]string{id}, func(map[string][]recordlog.Record, error) { // An error ends the term.
+		keys := []string{id, ledger.GetRefusalMarkerKey(id), ledger.GetRefusalKey(&loader.callsByID[id][0].request)}
+		loader.Records.ReadRecordVersions(keys, func(map[string][]recordlog.Record, error) { // An error ends the term.
 			loader.loadedIDs = append(loader.loadedIDs, id)
 			loader.readCount--
 		})
@@ -88,4 +94,6 @@ func (loader *recordLoader) redirectCalls() {
 			}
 		}
 	}
+	clear(loader.callsByID)
+	loader.queuedIDs, loader.callCount = nil, 0
 }

@@ -3,6 +3,7 @@ package allocator
 import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
 // An attempt that waited in a paused node is identical to a new request. A refusal is therefore saved for the request's
@@ -10,8 +11,8 @@ import (
 
 func (current *call) isWriteWithID() bool {
 	switch current.request.Operation {
-	case protocol.OperationGrant, protocol.OperationAdjust, protocol.OperationMint,
-		protocol.OperationConfirm, protocol.OperationRelease, protocol.OperationCancel:
+	case protocol.OperationGrant, protocol.OperationAdjust, protocol.OperationIncreaseLimit,
+		protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel:
 		return !current.isInternal
 	default:
 		return false
@@ -19,31 +20,34 @@ func (current *call) isWriteWithID() bool {
 }
 
 // replayRefusal reports whether it has completed the call with a saved refusal.
-func (allocator *Allocator) replayRefusal(current *call) bool {
-	if !current.isWriteWithID() || failpoint.IsEnabled("late_duplicate_takes_effect") {
+func (calls *callTable) replayRefusal(current *call) bool {
+	if !current.isWriteWithID() {
 		return false
 	}
-	code, isClosed, err := allocator.ledger.GetRefusal(&current.request)
-	if allocator.failOn(err) {
+	saved, isIDClosed, err := calls.ledger.GetRefusal(&current.request)
+	if calls.recordError(err) {
 		return true
 	}
-	if current.isClosed = isClosed; code != 0 {
+	if current.isIDClosed = isIDClosed; saved.Code != 0 {
 		failpoint.Count("late_duplicate_of_rejected_call")
-		allocator.completeCall(current, &protocol.Response{Code: code, Replayed: true})
+		calls.completeCall(current, &protocol.Response{Code: saved.Code, Replayed: true, Grant: protocol.Grant{Pool: saved.Pool}})
 	}
-	return code != 0
+	return saved.Code != 0
 }
 
 // saveRefusal saves a response that no record of an outcome implies. A deletion has no id, so its code is saved for the
-// copies of its call, and a fence stops its other attempts.
-func (allocator *Allocator) saveRefusal(current *call, response *protocol.Response) {
-	switch code := response.Code; {
-	case response.Replayed || !isRevocable(code) && code != protocol.CodeReleaseExceedsGrant:
-	case allocator.ledger.GetAnswer(current.caller) != 0: // The code is for the copies of this call alone.
-	case current.request.Operation == protocol.OperationDeletePool:
-		allocator.ledger.SaveAnswer(current.caller, code)
-		allocator.ledger.AdvanceDeletionFence(&current.request)
+// copies of its call, and a fence stops its other attempts. The id of an open or close call has no home shard.
+func (calls *callTable) saveRefusal(current *call, response *protocol.Response) {
+	result, operation := ledger.Result{Code: response.Code, Pool: response.Grant.Pool}, current.request.Operation
+	switch {
+	case response.Replayed || !isRevocable(result.Code) && result.Code != protocol.CodeReleaseExceedsGrant:
+	case calls.ledger.GetResult(current.caller).Code != 0: // The code is for the copies of this call alone.
+	case operation == protocol.OperationDeletePool:
+		calls.ledger.SaveResult(current.caller, result)
+		calls.ledger.AdvanceDeletionFence(&current.request)
+	case operation == protocol.OperationOpenPool || operation == protocol.OperationClosePool:
+		calls.ledger.SaveResult(current.caller, result)
 	case current.isWriteWithID():
-		allocator.ledger.SaveRefusal(&current.request, code)
+		calls.ledger.SaveRefusal(&current.request, result)
 	}
 }

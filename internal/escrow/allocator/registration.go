@@ -25,10 +25,13 @@ type registration struct {
 	// to serve in the order of their versions.
 	laterShards []recordedIncarnation
 	// conflict is a conflicting incarnation that a registered shard has received. Either side may be on the wrong disks, so it halts
-	// the shard only for this term.
+	// the shard only until a later leader has the confirmation of the sender.
 	conflict             string
 	nextRegistrationAt   time.Duration
 	hasLoggedMapConflict bool
+	// haltBatch holds the halt that this term has found. It is 0 for a halt of an earlier term.
+	haltBatch       uint64
+	isHaltCommitted bool
 }
 
 // listRegistrars returns the shard half-way around the own site's ring, and one in every other site. An added shard needs
@@ -57,11 +60,16 @@ func (registration *registration) startRegistration() {
 		registration.ledger.SetIdentity(identity)
 	}
 	registration.nextRegistrationAt = deadline.Never
-	if identity.HaltReason != "" {
-		registration.logHalt()
-	} else if !identity.IsRegistered {
+	switch {
+	case identity.HaltReason != "":
+		registration.reportCommittedHalt()
+	case !identity.IsRegistered:
 		registration.includeInMap(registration.shard)
 		registration.pendingRegistrars, registration.nextRegistrationAt = listRegistrars(registration.Cluster, registration.shard), registration.now.Monotonic
+	case len(identity.Disputers) > 0:
+		registration.conflict = fmt.Sprintf("another incarnation has served: shard=%s knew another one; correct the data directories",
+			registration.Cluster.FormatShard(identity.Disputers[0]))
+		registration.pendingRegistrars, registration.nextRegistrationAt = slices.Clone(identity.Disputers), registration.now.Monotonic
 	}
 }
 
@@ -71,7 +79,7 @@ func (registration *registration) advanceRegistration() {
 	}
 	if len(registration.pendingRegistrars) == 0 {
 		identity := registration.ledger.GetIdentity()
-		identity.IsRegistered, registration.nextRegistrationAt = true, deadline.Never
+		identity.IsRegistered, identity.Disputers, registration.conflict, registration.nextRegistrationAt = true, nil, "", deadline.Never
 		registration.ledger.SetIdentity(identity)
 		for _, recorded := range registration.laterShards {
 			registration.reportIncarnation(recorded)
@@ -148,9 +156,10 @@ func (registration *registration) handleConflictingIncarnation(envelope *protoco
 	if !identity.IsRegistered {
 		registration.haltShard("every copy was lost: " + conflict)
 	} else if registration.IsServing() {
+		identity.Disputers = []topology.ShardID{envelope.From}
+		registration.ledger.SetIdentity(identity)
 		registration.conflict = "another incarnation has served: " + conflict + "; correct the data directories, and restart this node"
-		registration.logHalt()
-		registration.calls.redirectParkedCalls()
+		registration.beginHalt()
 	}
 }
 
@@ -166,28 +175,42 @@ func (registration *registration) haltShard(reason string) {
 	}
 	identity.HaltReason, registration.nextRegistrationAt = reason, deadline.Never
 	registration.ledger.SetIdentity(identity)
-	registration.logHalt()
-	registration.calls.redirectParkedCalls()
+	registration.beginHalt()
 }
 
-func (registration *registration) logHalt() {
+// beginHalt follows the write of a halt to the identity row.
+func (registration *registration) beginHalt() {
+	registration.haltBatch = registration.outbox.GetWriteBatch()
+	registration.calls.redirectParkedCalls()
+	registration.loader.redirectCalls()
+}
+
+// reportCommittedHalt waits for haltBatch. To a deposed leader its successor's work looks like lost state, and only
+// that commit proves that there is no successor.
+func (registration *registration) reportCommittedHalt() {
+	if registration.isHaltCommitted || registration.getHaltReason() == "" || registration.Log.GetCommittedCount() < registration.haltBatch {
+		return
+	}
+	registration.isHaltCommitted = true
 	registration.Logger.Error("shard is halted because it has lost committed state",
 		"shard", registration.Cluster.FormatShard(registration.shard), "reason", registration.getHaltReason())
 }
 
 // IsServing reports whether the shard executes requests.
 func (registration *registration) IsServing() bool {
-	return registration.ledger.GetIdentity().IsRegistered && !registration.IsHalted()
+	return registration.ledger.GetIdentity().IsRegistered && registration.getHaltReason() == ""
 }
 
 // IsHalted reports whether the shard has found that it lacks committed state.
-func (registration *registration) IsHalted() bool { return registration.getHaltReason() != "" }
+func (registration *registration) IsHalted() bool { return registration.isHaltCommitted }
 
 // GetProblem says why the shard does not execute requests, or returns "".
 func (registration *registration) GetProblem() string {
 	switch identity := registration.ledger.GetIdentity(); {
 	case registration.IsHalted():
 		return "halted: " + registration.getHaltReason()
+	case registration.getHaltReason() != "":
+		return "waiting for a commit to confirm this node's leadership"
 	case !identity.IsRegistered:
 		return fmt.Sprintf("new shard is waiting for registrarCount=%d other shards to register it", len(registration.pendingRegistrars))
 	default:

@@ -48,23 +48,21 @@ func (reporter *reporter) executeReadPools(current *call) {
 	}
 	report.Pools = make([]protocol.PoolCounters, len(accounts))
 	for index, account := range accounts {
-<<<<<<< HEAD
-		counters := account.GetCounters(query.IncludeLinks)
-		counters.KnownLimit = account.DescribeLimit(allocator.shard)
-		counters.HasRecentCredit = allocator.now.Monotonic-max(account.CreditedAt, allocator.termStartedAt) < protocol.RecentCreditInterval
-		counters.HadDetachedHandoff = counters.HasDetachedHandoff ||
-			account.GetRow().DetachedCount > 0 && allocator.now.Monotonic-max(account.SettledAt, allocator.termStartedAt) < protocol.RecentCreditInterval
-		report.Pools[index] = counters
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		report.Pools[index] = account.GetCounters(query.IncludeLinks)
-=======
-		report.Pools[index] = account.GetCounters(query.IncludeLinks)
-		if pool := reporter.pools.byName[account.Name]; pool != nil {
-			report.Pools[index].AttemptRate = float32(pool.rights.GetAttemptRate(reporter.now.Monotonic))
-		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		report.Pools[index] = reporter.describePool(account, query.IncludeLinks)
 	}
 	reporter.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
+}
+
+func (reporter *reporter) describePool(account *ledger.Pool, includeLinks bool) protocol.PoolCounters {
+	now, counters := reporter.now.Monotonic, account.GetCounters(includeLinks)
+	counters.KnownLimit = account.DescribeLimit(reporter.shard)
+	counters.HasRecentCredit = now-max(account.CreditedAt, reporter.termStartedAt) < protocol.RecentCreditInterval
+	counters.HadDetachedHandoff = counters.HasDetachedHandoff ||
+		account.GetRow().DetachedCount > 0 && now-max(account.SettledAt, reporter.termStartedAt) < protocol.RecentCreditInterval
+	if pool := reporter.pools.byName[account.Name]; pool != nil {
+		counters.AttemptRate = float32(pool.rights.GetAttemptRate(now))
+	}
+	return counters
 }
 
 // executeListGrants walks the pool's list of granted ids from the newest. Its cost depends on the

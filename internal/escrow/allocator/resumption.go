@@ -41,12 +41,15 @@ func (releaser *releaser) resumeReleases() {
 		return
 	}
 	for _, loaded := range releaser.ledger.GetLoadedHandoffs() {
+		row, pool := &loaded.Row, releaser.pools.touchPool(loaded.Row.Pool)
+		if row.IsDetached() {
+			pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: *row})
+			continue
+		}
 		record, _, err := releaser.ledger.GetRecord(loaded.GrantID)
 		if releaser.recordError(err) {
 			return
 		}
-		row := &loaded.Row
-		pool := releaser.pools.touchPool(row.Pool)
 		resumed := releaser.parkResumedCall(pool, protocol.Request{Operation: row.Operation, ID: loaded.GrantID, ReleaseID: row.ReleaseID, Quantity: row.Quantity})
 		releaser.addDecrement(pool, &decrement{call: resumed, units: row.Units, record: record, stage: stageHandedOff, handoff: row})
 	}
