@@ -142,8 +142,8 @@ func TestDuplicateHandoffGetsTheSavedDecision(t *testing.T) {
 // The evidence of a halt can be a later leader's work, until a commit shows that there is none.
 func TestHaltIsReportedOnlyAfterItsCommit(t *testing.T) {
 	for name, evidence := range map[string]protocol.Envelope{
-		"transfer": {Transfers: []protocol.Transfer{{Pool: showPool, CreatedLimit: 1, Sent: 1, Received: 1}}},
-		"pin":      {PinnedIncarnation: 2},
+		"transfer": {Transfers: []protocol.Transfer{{Pool: testPool, CreatedLimit: 1, Sent: 1, Received: 1}}},
+		"pin":      {RecordedIncarnation: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shard := newBrokerShard(t, 1)
@@ -154,7 +154,7 @@ func TestHaltIsReportedOnlyAfterItsCommit(t *testing.T) {
 				t.Errorf("isServing=%t isHalted=%t problem=%q before the commit", allocator.IsServing(), allocator.IsHalted(), allocator.GetProblem())
 			}
 			shard.isQuorumLost = false
-			if shard.runTurns(1); allocator.IsServing() || !allocator.IsHalted() || !strings.HasPrefix(allocator.GetProblem(), "halted") {
+			if shard.runIterations(1); allocator.IsServing() || !allocator.IsHalted() || !strings.HasPrefix(allocator.GetProblem(), "halted") {
 				t.Errorf("isServing=%t isHalted=%t problem=%q after the commit", allocator.IsServing(), allocator.IsHalted(), allocator.GetProblem())
 			}
 		})

@@ -6,20 +6,21 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
 
 func TestHoldsCannotOutrunExpiry(t *testing.T) {
 	const holdsPerTurn, turnMillis, maxLateness = 1000, 20, 2 * maxPacedLateness
 	shard := newSingleShard(t)
-	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: protocol.MaxUnits})
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: protocol.MaxUnits})
 	for index := range 150 * holdsPerTurn {
-		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: showPool, Quantity: 1, TTLMillis: 1})
+		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: testPool, Quantity: 1, TTLMillis: 1})
 		if index%holdsPerTurn == 0 {
 			shard.now.Monotonic, shard.now.WallMillis = shard.now.Monotonic+turnMillis*time.Millisecond, shard.now.WallMillis+turnMillis
-			shard.runTurns(1)
+			shard.runIterations(1)
 		}
 	}
-	if lateness := shard.allocator.getExpiryLateness(); lateness > maxLateness {
+	if lateness := shard.allocator.expiries.getExpiryLateness(); lateness > maxLateness {
 		t.Errorf("lateness=%v, expected at most %v", lateness, maxLateness)
 	}
 }
@@ -39,7 +40,7 @@ func TestWaitingRequestPausesExpiriesOnce(t *testing.T) {
 	if linked.runFor(step); account.GetRow().Held != holdCount {
 		t.Fatalf("held=%d, expected %d", account.GetRow().Held, holdCount)
 	}
-	for range (maxInvalidationPause + 2*time.Second) / step {
+	for range (timing.MaxInvalidationPause + 2*time.Second) / step {
 		request := protocol.LeaseRequest{Pool: linkedPool, RequestedAt: linked.now.Monotonic, Shortage: protocol.Shortage{Quantity: 1, RequestsPause: true}}
 		origin.allocator.Receive(linked.now, &protocol.Envelope{
 			From: remoteBroker.id, Term: 1, Incarnation: remoteBroker.allocator.ledger.GetIdentity().Incarnation, LeaseRequests: []protocol.LeaseRequest{request},

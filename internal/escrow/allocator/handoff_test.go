@@ -12,7 +12,7 @@ import (
 func TestHandoffIDsDifferInRepeatedTerm(t *testing.T) {
 	first, second := newSingleShard(t), newSingleShard(t)
 	second.allocator.Random = rand.New(rand.NewPCG(1, 2))
-	if id := first.allocator.takeHandoffID(); id == second.allocator.takeHandoffID() {
+	if id := first.allocator.releaser.takeHandoffID(); id == second.allocator.releaser.takeHandoffID() {
 		t.Errorf("two leaders of term=%d have both used id=%d", first.term, id)
 	}
 }
@@ -33,12 +33,12 @@ func TestRejectionFromThirdSiteNeedsResponseOfNextTarget(t *testing.T) {
 		ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1}, {Name: "iad", ShardCount: 1}, {Name: "sin", ShardCount: 1}},
 	}, home)
 	allocator, rejecter, nextTarget := home.allocator, topology.MakeShardID(1, 0), topology.MakeShardID(2, 0)
-	pool := allocator.touchPool(showPool)
+	pool := allocator.pools.touchPool(testPool)
 	release := &decrement{units: 1, call: &call{request: protocol.Request{Operation: protocol.OperationRelease, ID: "order"}}}
-	allocator.addDecrement(pool, release)
+	allocator.releaser.addDecrement(pool, release)
 	for index, expectedStage := range []stage{stageSearching, stageHandedOff} {
-		allocator.handOff(pool, release, rejecter)
-		allocator.handleHandoff(rejecter, &protocol.Handoff{Pool: showPool, Kind: protocol.HandoffRejected, ID: release.handoff.ID, NextTarget: nextTarget})
+		allocator.releaser.handOff(pool, release, rejecter)
+		allocator.releaser.handleHandoff(rejecter, &protocol.Handoff{Pool: testPool, Kind: protocol.HandoffRejected, ID: release.handoff.ID, NextTarget: nextTarget})
 		if release.stage != expectedStage {
 			t.Fatalf("stage=%d after the rejection of index=%d, expected %d", release.stage, index, expectedStage)
 		}

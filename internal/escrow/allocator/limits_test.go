@@ -94,14 +94,14 @@ func TestParkedCallsOfOnePoolLeaveRoomForOthers(t *testing.T) {
 func TestOpenHoldsAreBounded(t *testing.T) {
 	const expectedCount = 2_000_000
 	shard := newSingleShard(t)
-	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: protocol.MaxUnits})
-	shard.runTurns(1)
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: protocol.MaxUnits})
+	shard.runIterations(1)
 	makeHold := func(id string) protocol.Request {
-		return protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: showPool, Quantity: 1, TTLMillis: 86_400_000}
+		return protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: testPool, Quantity: 1, TTLMillis: 86_400_000}
 	}
 	for index := range expectedCount {
 		if shard.execute(makeHold(fmt.Sprint(index))); index%1000 == 999 {
-			shard.runTurns(1)
+			shard.runIterations(1)
 		}
 	}
 	for _, step := range []struct {
@@ -110,25 +110,25 @@ func TestOpenHoldsAreBounded(t *testing.T) {
 	}{
 		{makeHold("excess"), protocol.CodeOverloaded},
 		{makeHold("0"), protocol.CodeOK},
-		{protocol.Request{Operation: protocol.OperationGrant, ID: "permanent", Pool: showPool, Quantity: 1}, protocol.CodeOK},
+		{protocol.Request{Operation: protocol.OperationGrant, ID: "permanent", Pool: testPool, Quantity: 1}, protocol.CodeOK},
 		{protocol.Request{Operation: protocol.OperationConfirm, ID: "0"}, protocol.CodeOK},
 		{makeHold("excess"), protocol.CodeOK},
 		{makeHold("next"), protocol.CodeOverloaded},
 		{protocol.Request{Operation: protocol.OperationCreatePool, Pool: "other", Quantity: 1}, protocol.CodeOK},
 		{protocol.Request{Operation: protocol.OperationGrant, ID: "other", Pool: "other", Quantity: 1, TTLMillis: 3_600_000}, protocol.CodeOK},
-		{protocol.Request{Operation: protocol.OperationDeletePool, Pool: showPool, Query: &protocol.Query{Force: true}}, protocol.CodeOK},
+		{protocol.Request{Operation: protocol.OperationDeletePool, Pool: testPool, Query: &protocol.Query{Force: true}}, protocol.CodeOK},
 	} {
-		clear(shard.answerCounts)
+		clear(shard.responseCounts)
 		shard.execute(step.request)
-		if shard.runTurns(1); shard.answerCounts[step.expected] != 1 {
-			t.Errorf("request=%+v got answerCounts=%v, expected code=%d", step.request, shard.answerCounts, step.expected)
+		if shard.runIterations(1); shard.responseCounts[step.expected] != 1 {
+			t.Errorf("request=%+v got responseCounts=%v, expected code=%d", step.request, shard.responseCounts, step.expected)
 		}
 	}
 	for range 3 * expectedCount / pacedExpiryCount {
 		shard.now.Monotonic += expiryInterval
-		shard.runTurns(1)
+		shard.runIterations(1)
 	}
-	if holdCount := shard.allocator.ledger.CountHolds(); holdCount != 1 || shard.allocator.ledger.IsSweepingHolds() {
+	if holdCount := shard.allocator.ledger.CountHolds(); holdCount != 1 || shard.allocator.ledger.HasStaleHolds() {
 		t.Errorf("holdCount=%d after the deletion, expected only the other pool's hold", holdCount)
 	}
 }

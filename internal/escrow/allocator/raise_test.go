@@ -9,11 +9,11 @@ import (
 func TestIDIsNotGrantedAfterItsCancelConflictedWithARaise(t *testing.T) {
 	const id = "shared"
 	shard := newSingleShard(t)
-	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 10})
-	shard.execute(protocol.Request{Operation: protocol.OperationAdjust, ID: id, Pool: showPool, Quantity: protocol.MaxUnits})
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: 10})
+	shard.execute(protocol.Request{Operation: protocol.OperationAdjust, ID: id, Pool: testPool, Quantity: protocol.MaxUnits})
 	shard.execute(protocol.Request{Operation: protocol.OperationCancel, ID: id})
 	shard.execute(protocol.Request{Operation: protocol.OperationUnclaim, ID: id, Query: &protocol.Query{}})
-	shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: showPool, Quantity: 1})
+	shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: testPool, Quantity: 1})
 	if record, _, err := shard.allocator.ledger.GetRecord(id); record.Outcome != protocol.OutcomeCancelled || err != nil {
 		t.Errorf("record=%+v err=%v, expected outcome cancelled", record, err)
 	}

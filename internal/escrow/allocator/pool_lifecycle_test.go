@@ -36,7 +36,7 @@ func TestMemberOfSlowBrokerDoesNotQueryOrigin(t *testing.T) {
 	remoteBroker.sendDelay = time.Second
 	member := linked.getShard(linked.cluster.GetPoolShard(linkedPool, remoteBroker.id.GetSiteIndex(), 1))
 	member.requestUnits(1)
-	if linked.runFor(remoteBroker.sendDelay / 2); member.allocator.getPool(linkedPool).queryTimer.IsRunning() {
+	if linked.runFor(remoteBroker.sendDelay / 2); member.allocator.pools.getPool(linkedPool).queryTimer.IsRunning() {
 		t.Error("the member has queried the origin, although its broker knows the pool")
 	}
 }
@@ -50,7 +50,7 @@ func TestRefusedDeletionsUseBoundedMemory(t *testing.T) {
 			Operation: protocol.OperationFenceDeletion, Pool: fmt.Sprint(index), Query: &protocol.Query{Rejection: protocol.CodePoolNotFound},
 		})
 	}
-	if count, age := len(origin.allocator.fenceAdvancedAt), origin.allocator.getFenceAge(deletionKey{pool: "0"}); count > maxFenceTimes || age != 0 {
+	if count, age := len(origin.allocator.lifecycle.fenceAdvancedAt), origin.allocator.lifecycle.getFenceAge(deletionKey{pool: "0"}); count > maxFenceTimes || age != 0 {
 		t.Errorf("count=%d age=%v, expected at most %d times, and no fence older than its refusal", count, age, maxFenceTimes)
 	}
 }
