@@ -47,6 +47,7 @@ func (server *Server) handleAuditPage(exchange *Exchange) {
 	if page.IsOverloaded {
 		server.rejectExcessRead(exchange)
 		return
+	}
 	document := api.AuditList{Complete: page.Complete, NextCursor: formatCursor(page.NextCursor)}
 	for index := range page.Audits {
 		document.Audits = append(document.Audits, makeAuditDocument(cluster, &page.Audits[index]))

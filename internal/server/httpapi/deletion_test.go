@@ -26,7 +26,7 @@ func TestAbandonedDeletionIsNotSubmitted(t *testing.T) {
 	callerLeft := make(chan struct{})
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
 		<-callerLeft
-		return answerSuccess(request)
+		return respondWithSuccess(request)
 	})
 	conn, err := net.Dial("tcp", fixture.address)
 	if err != nil {
@@ -43,7 +43,7 @@ func TestAbandonedDeletionIsNotSubmitted(t *testing.T) {
 }
 
 func TestRefusalOfADeletionReachesTheOrigin(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	fixture.sendCall("DELETE /v1/pools/show", "").assertContains(t, http.StatusConflict, "pool_in_use")
 	if !slices.ContainsFunc(fixture.takeRequests(), func(request protocol.Request) bool {
 		return request.Operation == protocol.OperationFenceDeletion && request.Query.Rejection == protocol.CodePoolInUse
@@ -80,7 +80,7 @@ func (origin *fencingOrigin) respond(request protocol.Request) protocol.Response
 	defer origin.mutex.Unlock()
 	switch {
 	case request.Operation == protocol.OperationGetGrant:
-		return answerSuccess(request)
+		return respondWithSuccess(request)
 	case !isDeletion(request):
 		if request.Query.Rejection != 0 {
 			origin.refusalCount, origin.refusedAt = origin.refusalCount+1, time.Now()
@@ -148,7 +148,7 @@ func TestSlowDeletionSucceedsAfterAnEarlierRefusal(t *testing.T) {
 
 func TestAuditThatMayLackAReleaseRefusesNoDeletion(t *testing.T) {
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
-		response := answerSuccess(request)
+		response := respondWithSuccess(request)
 		if request.Operation == protocol.OperationReadPools {
 			for index := range response.Report.Pools {
 				response.Report.Pools[index].HadDetachedHandoff = true

@@ -13,7 +13,7 @@ import (
 func TestExportOutlastsASlowReader(t *testing.T) {
 	t.Parallel()
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
-		response := answerSuccess(request)
+		response := respondWithSuccess(request)
 		if request.Operation == protocol.OperationListGrants { // Together these exceed the buffers of a socket.
 			response.Report.Grants = slices.Repeat(response.Report.Grants, 50_000)
 		}

@@ -99,7 +99,7 @@ func TestDescriptionListsExactlyTheQueryParameters(t *testing.T) {
 // Each of these bodies used to be ignored or truncated, and the release then returned every unit.
 func TestBodyOfUnknownLengthIsRejected(t *testing.T) {
 	const body = `{"id":"refund","quantity":1}`
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for request, expectedStatus := range map[string]string{
 		"HTTP/1.1\r\nTransfer-Encoding: identity\r\n\r\n" + body:                         "400",
 		"HTTP/1.1\r\ntransfer-encoding:IDENTITY\r\nContent-Length: 0\r\n\r\n" + body:     "400",
@@ -122,7 +122,7 @@ func TestBodyOfUnknownLengthIsRejected(t *testing.T) {
 }
 
 func TestEmptyQueryParameterIsRejected(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for _, query := range []string{"cursor=", "limit=", "prefix=a&cursor"} {
 		fixture.sendCall("GET /v1/audits?"+query, "").assertContains(t, 400, "0 bytes")
 	}
@@ -130,7 +130,7 @@ func TestEmptyQueryParameterIsRejected(t *testing.T) {
 
 // An intermediary that gets a reset while it still writes the request reports its own error instead of the response.
 func TestUnreadableRequestGetsItsResponseWithoutAReset(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for header, expectedStatus := range map[string]string{
 		"Cookie: " + strings.Repeat("a", 2*maxHeaderSize): "431",
 		"Content-Length: many":                            "400",
@@ -145,7 +145,7 @@ func TestUnreadableRequestGetsItsResponseWithoutAReset(t *testing.T) {
 
 // A client takes 400 as proof that no attempt of its call took effect, and retries 408.
 func TestTruncatedRequestIsNeverInvalid(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	const header = "POST /v1/grants HTTP/1.1\r\nHost: localhost\r\n"
 	for _, request := range []string{
 		fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", header, len(validGrant), validGrant),

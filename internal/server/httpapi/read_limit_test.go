@@ -19,7 +19,7 @@ func TestExportsInProgressAreBounded(t *testing.T) {
 	var isEndless atomic.Bool
 	isEndless.Store(true)
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
-		response := answerSuccess(request)
+		response := respondWithSuccess(request)
 		if request.Operation == protocol.OperationListGrants && isEndless.Load() {
 			if request.Query.Cursor != "" {
 				time.Sleep(100 * time.Millisecond)
@@ -33,7 +33,7 @@ func TestExportsInProgressAreBounded(t *testing.T) {
 	}
 	fixture.sendCall("HEAD /v1/pools/show/grants", "").assertContains(t, 503, "")
 	isEndless.Store(false)
-	waitUntil(t, "an export is admitted again", func() bool { return fixture.sendCall("GET /v1/pools/show/grants", "").status == http.StatusOK })
+	apitest.WaitUntil(t, "an export is admitted again", func() bool { return fixture.sendCall("GET /v1/pools/show/grants", "").status == http.StatusOK })
 }
 
 func TestListReadersShareOneResponse(t *testing.T) {

@@ -68,7 +68,7 @@ func TestInvalidFrameClosesStreamWithItsStatus(t *testing.T) {
 }
 
 func TestFrameLengthWithItsTopBitSetClosesStreamWithItsStatus(t *testing.T) {
-	stream := startFixture(t, answerSuccess).openStream("")
+	stream := startFixture(t, respondWithSuccess).openStream("")
 	if _, err := stream.socket.Write([]byte("\x81\xff\x80\x00\x00\x00\x00\x00\x00\x01mask")); err != nil {
 		t.Fatal(err)
 	}
