@@ -11,6 +11,10 @@ The first version assumed that a file's owner is in its group, as another review
 A third found that the group bits of a file with an ACL are its mask, so such a file must keep its owner.
 A fourth found that a file without an ACL inherited its directory's default, which is now removed, and that an ACL can exclude a group from a file that others may read.
 
+That last rule refused too much: any ACL stopped the edit of a file that everyone may read, even the entry that lets the editor write it. A test reproduced that.
+The entries are now read. The owner or group may change unless an entry without read permission could then apply to them. Looking up the members of each excluded
+group would refuse less, but a container's users are not listed on its host.
+
 **Cost.** An operator needs root to replace another user's private file.
 
-**Tests.** `TestEditIsRefusedIfAReaderWouldLoseAccess`, which needs root, and `TestEditKeepsTheACL` fail without the fix.
+**Tests.** `TestEditIsRefusedIfAReaderWouldLoseAccess`, which needs root, `TestPublicFileWithAnACLChangesItsOwnerUnlessAnEntryExcludesReaders` and `TestEditKeepsTheACL` fail without the fix.

@@ -4,4 +4,4 @@ package config
 
 import "os"
 
-func copyACL(string, *os.File) (hasACL bool, err error) { return false, nil }
+func copyACL(string, *os.File) ([]aclEntry, error) { return nil, nil }

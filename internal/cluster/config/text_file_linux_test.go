@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"os"
 	"runtime"
@@ -100,4 +101,40 @@ func TestEditKeepsTheACL(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestPublicFileWithAnACLChangesItsOwnerUnlessAnEntryExcludesReaders(t *testing.T) {
+	const ownerTag, userTag, owningGroupTag, groupTag, maskTag, otherTag = 0x01, 0x02, 0x04, 0x08, 0x10, 0x20
+	for name, test := range map[string]struct {
+		userID, excludedTag uint32
+		isRefused           bool
+	}{
+		"every entry can read":  {editorID, 0, false},
+		"excluded other user":   {ownerID + 1, userTag, false},
+		"excluded former owner": {ownerID, userTag, true},
+		"excluded owning group": {editorID, owningGroupTag, true},
+		"excluded named group":  {editorID, groupTag, true},
+		"mask without read":     {editorID, maskTag, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			t.Setenv("TMPDIR", ".")
+			acl := binary.LittleEndian.AppendUint32(nil, 2)
+			for _, tag := range []uint32{ownerTag, userTag, owningGroupTag, groupTag, maskTag, otherTag} {
+				permissions := uint32(unix.R_OK | unix.W_OK)
+				if tag == test.excludedTag {
+					permissions = unix.W_OK
+				}
+				acl = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(acl, tag|permissions<<16), test.userID)
+			}
+			if err := errors.Join(os.Chmod(".", 0o777), os.WriteFile(editedName, nil, 0o600),
+				unix.Setxattr(editedName, "system.posix_acl_access", acl, 0), os.Chown(editedName, ownerID, ownerID)); err != nil {
+				t.Skipf("the test needs root, and a file system with ACLs: %v", err)
+			}
+			err := replaceAsMemberOf(nil)
+			if content, _ := os.ReadFile(editedName); (err != nil) != test.isRefused || (len(content) == 0) != test.isRefused {
+				t.Errorf("got err=%v and content=%q, expected isRefused=%t", err, content, test.isRefused)
+			}
+		})
+	}
 }

@@ -46,7 +46,7 @@ func decodeTOML(path string, content []byte, target any) error {
 }
 
 func decodeStrictly(content []byte, target any) error {
-	text, err := decodeText(content)
+	text, err := DecodeText(content)
 	if err != nil {
 		return err
 	}

@@ -11,9 +11,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"time"
 
@@ -31,8 +28,6 @@ const (
 
 	certificateBlockType = "CERTIFICATE"
 )
-
-var pemBlockStart = regexp.MustCompile(`(?m)^-----BEGIN`)
 
 // Authority signs node certificates. Nodes never need its private key.
 type Authority struct {
@@ -144,14 +139,6 @@ func (authority *Authority) VerifyCertificate(path, nodeName string) error {
 	return err
 }
 
-func loadKeyPair(path string) (tls.Certificate, error) {
-	content, err := readPEMText(path)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	return tls.X509KeyPair(content, content)
-}
-
 func writeKeyPair(path string, template *x509.Certificate, validity time.Duration, issuer *Authority) error {
 	content, err := generateKeyPair(template, validity, issuer)
 	if err != nil {
@@ -180,84 +167,4 @@ func generateKeyPair(template *x509.Certificate, validity time.Duration, issuer 
 		return nil, err
 	}
 	return encodePEM(&pem.Block{Type: certificateBlockType, Bytes: certificate}, &pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), nil
-}
-
-func writeCertificates(path string, certificates []*x509.Certificate) error {
-	var blocks []*pem.Block
-	for _, certificate := range certificates {
-		blocks = append(blocks, &pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})
-	}
-	return writePEM(path, 0o644, encodePEM(blocks...))
-}
-
-func encodePEM(blocks ...*pem.Block) (content []byte) {
-	for _, block := range blocks {
-		content = append(content, pem.EncodeToMemory(block)...)
-	}
-	return content
-}
-
-func writePEM(path string, mode os.FileMode, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
-	}
-	return config.ReplaceFile(path, content, mode)
-}
-
-// LoadClientAuthorities reads a client's CA file, and refuses a truncated one. It may be a system's bundle, so unlike a
-// node's it may hold certificates that Go cannot parse.
-func LoadClientAuthorities(path string) (*x509.CertPool, error) {
-	blocks, err := readPEMBlocks(path)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(encodePEM(blocks...)) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return pool, nil
-}
-
-// readPEMText also removes the byte order marks of concatenated files, each of which would hide the block after it.
-func readPEMText(path string) ([]byte, error) {
-	content, err := config.ReadText(path)
-	return bytes.ReplaceAll(content, []byte("\ufeff"), []byte("\n")), err
-}
-
-func readPEMBlocks(path string) (blocks []*pem.Block, err error) {
-	content, err := readPEMText(path)
-	if err != nil {
-		return nil, err
-	}
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		blocks = append(blocks, block)
-	}
-	// pem.Decode skips a malformed block without an error.
-	if blockCount := len(pemBlockStart.FindAllIndex(content, -1)); blockCount > len(blocks) {
-		return nil, fmt.Errorf("%s is truncated or malformed: %d of its %d PEM blocks are complete", path, len(blocks), blockCount)
-	}
-	if len(blocks) == 0 {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return blocks, nil
-}
-
-func readCertificates(path string) (certificates []*x509.Certificate, err error) {
-	blocks, err := readPEMBlocks(path)
-	for _, block := range blocks {
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("%s: PEM block of type=%q: %w", path, block.Type, err)
-		}
-		certificates = append(certificates, certificate)
-	}
-	return certificates, err
-}
-
-func buildPool(certificates []*x509.Certificate) *x509.CertPool {
-	pool := x509.NewCertPool()
-	for _, certificate := range certificates {
-		pool.AddCert(certificate)
-	}
-	return pool
 }
