@@ -8,28 +8,32 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
+// A scan of six slow pages outlasts scanWaitTimeout, so the first response is an empty page.
 func TestPagesOfOneListShareOneScan(t *testing.T) {
 	runOnCluster(t, 1, func(t *testing.T, cluster *testCluster) {
-		for index := range sitePageSize + 1 {
-			cluster.setCounters(0, protocol.PoolCounters{Pool: fmt.Sprint("pool-", index)})
+		const poolCount = 6 * testPageSize
+		addPool := func(index int) { cluster.setCounters(0, protocol.PoolCounters{Pool: fmt.Sprint("pool-", index)}) }
+		for index := range poolCount {
+			addPool(index)
 		}
+		cluster.slowDownShard(scanWaitTimeout / 4)
 		aggregator := cluster.aggregators[0]
 		secondPage := &protocol.Query{Cursor: aggregator.ReadSite(&protocol.Query{}).Report.NextCursor}
+		time.Sleep(scanWaitTimeout)
 		cluster.takeRequestCount()
 		// The view dates every page by its first request, so a later page needs no newer scan.
-		for _, pause := range []time.Duration{2 * maxAggregatorAge, 2 * remoteTimeout} {
-			time.Sleep(pause)
-			poolCount := len(aggregator.ReadSite(secondPage).Report.Pools)
-			if hasScanned := cluster.takeRequestCount() > 0; poolCount != 1 || hasScanned {
-				t.Errorf("pause=%v: poolCount=%d hasScanned=%t, expected 1 pool and no scan", pause, poolCount, hasScanned)
-			}
+		time.Sleep(2 * maxAggregatorAge)
+		listedCount := len(aggregator.ReadSite(secondPage).Report.Pools)
+		if hasScanned := cluster.takeRequestCount() > 0; listedCount != poolCount || hasScanned {
+			t.Errorf("listedCount=%d hasScanned=%t, expected %d pools and no scan", listedCount, hasScanned, poolCount)
 		}
 		successor := NewAggregator(cluster.makeBackend(0), 0)
 		successor.ReadSite(&protocol.Query{})
-		time.Sleep(2 * maxAggregatorAge)
-		cluster.setCounters(0, protocol.PoolCounters{Pool: "pool-new"})
-		if poolCount := len(successor.ReadSite(secondPage).Report.Pools); poolCount != 2 {
-			t.Errorf("poolCount=%d for the cursor of another aggregator, expected 2 from a new scan", poolCount)
+		time.Sleep(scanWaitTimeout)
+		addPool(poolCount)
+		report := successor.ReadSite(&protocol.Query{Cursor: successor.ReadSite(secondPage).Report.NextCursor}).Report
+		if len(report.Pools) != poolCount+1 {
+			t.Errorf("listedCount=%d for the cursor of another aggregator, expected %d from a new scan", len(report.Pools), poolCount+1)
 		}
 	})
 }

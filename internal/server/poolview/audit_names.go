@@ -5,8 +5,11 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// readNames returns the undeleted pools of a range. It bypasses the list caches, which keep an incomplete list after a heal.
+// readNames returns the undeleted pools of a range. It accepts no cached incomplete list, which outlives a heal.
 func (view *View) readNames(names nameRange) (list poolList) {
+	if cached := view.list.findCompleteList(names); cached != nil {
+		return cached.poolList
+	}
 	isOverloaded := false
 	isMapCurrent := view.backend.ReadAllShards(func(cluster *topology.Cluster) {
 		selectors := view.getReaders(cluster).selectors

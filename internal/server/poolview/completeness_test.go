@@ -29,7 +29,7 @@ func TestNewPoolIsNeverCompleteWithoutItsLimit(t *testing.T) {
 			})
 			go view.GetDistributions([]string{"show"})
 			for range 20 {
-				statuses, _ := view.ListPools()
+				statuses := slices.Concat(view.ListPools(PoolFilter{}).Pools, view.ListPools(PoolFilter{Names: []string{"show"}}).Pools)
 				for _, distribution := range view.GetDistributions([]string{"show"}) {
 					statuses = append(statuses, distribution.PoolStatus)
 				}
@@ -98,7 +98,8 @@ func TestAuditPageIsCompleteAtOnceAfterAHeal(t *testing.T) {
 		cluster.createPool("show", 10)
 		view, failed := New(cluster.makeBackend(0)), cluster.selectRemoteShard("show", 0)
 		cluster.setUnreachable(failed, true)
-		view.ListPools()
+		view.ListPools(PoolFilter{})
+		view.ListPools(PoolFilter{Limit: 1})
 		cluster.setUnreachable(failed, false)
 		if page := view.AuditPools("", "", 1); !page.Complete {
 			t.Errorf("got page=%+v", page)
@@ -130,7 +131,7 @@ func TestIncompleteStatusShowsUnitsThatASilentShardHasFreed(t *testing.T) {
 			})
 			cluster.setCounters(silent, protocol.PoolCounters{Pool: "show", Allocated: -5})
 			cluster.setUnreachable(silent, true)
-			if status := read(New(cluster.makeBackend(0))); status != (PoolStatus{Name: "show", Limit: 10, Allocated: 7, Available: 3}) {
+			if status := read(New(cluster.makeBackend(0))); status != (PoolStatus{Name: "show", Limit: 10, Allocated: 7, UnverifiedExcess: 5, Available: 3}) {
 				t.Errorf("%s: got status=%+v, expected allocated=7 and available=3", name, status)
 			}
 		})
@@ -180,7 +181,7 @@ func TestStatusExceedsTheLimitOnlyForAProvenOversell(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 				cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{Pool: "show", Limit: 10, Allocated: 10})
 				cluster.setCounters(cluster.selectRemoteShard("show", 0), protocol.PoolCounters{Pool: "show", Allocated: 3, HasRecentCredit: hasRecentCredit})
-				if status := read(New(cluster.makeBackend(0))); status != (PoolStatus{Name: "show", Limit: 10, Allocated: allocated, Complete: true}) {
+				if status := read(New(cluster.makeBackend(0))); status != (PoolStatus{Name: "show", Limit: 10, Allocated: allocated, UnverifiedExcess: 13 - allocated, Complete: true}) {
 					t.Errorf("%s, has_recent_credit=%t: got status=%+v, expected allocated=%d", name, hasRecentCredit, status, allocated)
 				}
 			})
@@ -202,8 +203,18 @@ func TestSlowListShowsNoFalseOversell(t *testing.T) {
 				time.Sleep(900 * time.Millisecond)
 			}
 		}
-		if pools, complete := New(cluster.makeBackend(0)).ListPools(); !complete || pools[len(pools)-1].Allocated != 10 {
-			t.Errorf("got complete=%t and status=%+v, expected allocated=10", complete, pools[len(pools)-1])
+		if page := New(cluster.makeBackend(0)).ListPools(PoolFilter{}); !page.Complete || page.Pools[len(page.Pools)-1].Allocated != 10 {
+			t.Errorf("got complete=%t and status=%+v, expected allocated=10", page.Complete, page.Pools[len(page.Pools)-1])
+		}
+	})
+}
+
+func TestFirstAuditPageNamesPoolsWithoutTheirAggregator(t *testing.T) {
+	runOnCluster(t, 6, func(t *testing.T, cluster *testCluster) {
+		cluster.setCounters(topology.MakeShardID(1, 0), protocol.PoolCounters{Pool: "show", Allocated: 2})
+		cluster.setUnreachable(topology.MakeShardID(1, 5), true)
+		if page := New(cluster.makeBackend(0)).AuditPools("sh", "", 1); page.Complete || len(page.Audits) != 1 {
+			t.Errorf("got page=%+v, expected one incomplete audit", page)
 		}
 	})
 }

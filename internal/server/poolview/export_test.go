@@ -11,13 +11,13 @@ import (
 // The commands wait 30 s for the next grant.
 func TestPartialExportPassesTimeoutsAmongShardsWithoutGrants(t *testing.T) {
 	runOnCluster(t, 200, func(t *testing.T, cluster *testCluster) {
-		export := &Export{allowPartial: true, backend: &apitest.Backend{Cluster: cluster.layout, Answer: func(request protocol.Request) protocol.Response {
+		export := &Export{allowPartial: true, backend: NewMapTracker(&apitest.Backend{Cluster: cluster.layout, Respond: func(request protocol.Request) protocol.Response {
 			if request.Query.Shard.GetIndex()%10 == 0 {
 				time.Sleep(2 * remoteTimeout)
 				return protocol.Response{Code: protocol.CodeTimeout}
 			}
 			return protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{}}
-		}}}
+		}}, 0)}
 		for siteIndex := range cluster.layout.Sites {
 			export.pending = append(export.pending, makeRequests(protocol.OperationListGrants, listSiteShards(cluster.layout, siteIndex), protocol.Query{})...)
 		}

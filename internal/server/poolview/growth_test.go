@@ -94,3 +94,34 @@ func TestOldConfigurationMakesReadsIncomplete(t *testing.T) {
 		}
 	})
 }
+
+// Only the added shard knows the pool, as after its origin has lost it.
+func TestAuditPageReadsTheNamesOfAddedShards(t *testing.T) {
+	runWithAddedShard(t, func(t *testing.T, cluster *testCluster, added topology.ShardID) {
+		cluster.sellAtAddedShard(added)
+		cluster.setCounters(added, protocol.PoolCounters{Pool: "lost", Allocated: 2})
+		if page := New(cluster.makeBackend(0)).AuditPools("lost", "", 5); !page.Complete || len(page.Audits) != 1 || page.Audits[0].Balanced {
+			t.Errorf("got page=%+v, expected one unbalanced audit", page)
+		}
+	})
+}
+
+func TestPolledStatusShowsOversellAndDetachedHandoffOfAddedShard(t *testing.T) {
+	runWithAddedShard(t, func(t *testing.T, cluster *testCluster, added topology.ShardID) {
+		view := New(cluster.makeBackend(0))
+		checkReads(t, view, 0)
+		cluster.sellAtAddedShard(added)
+		for isDetached, expected := range map[bool]PoolStatus{
+			false: {Name: "show", Limit: 10, Allocated: 13, Complete: true},
+			true:  {Name: "show", Limit: 10, UnverifiedExcess: 13, Available: 10},
+		} {
+			cluster.setCounters(added, protocol.PoolCounters{Pool: "show", Allocated: 13, HadDetachedHandoff: isDetached})
+			time.Sleep(maxStaleness + time.Millisecond)
+			for name, read := range readers {
+				if status := read(view); status != expected {
+					t.Errorf("%s: got status=%+v, expected %+v", name, status, expected)
+				}
+			}
+		}
+	})
+}

@@ -15,22 +15,22 @@ func (cluster *testCluster) cutOriginSite(pool string) {
 }
 
 func TestIncompleteReadHasLastKnownLimit(t *testing.T) {
-	makeBurns := func(shard topology.ShardID, units int64) []protocol.UnconfirmedBurns {
-		return []protocol.UnconfirmedBurns{{Total: protocol.BurnTotal{Shard: shard, Units: uint64(units)}, Units: units}}
+	makeDecreases := func(shard topology.ShardID, units int64) []protocol.UnconfirmedDecreases {
+		return []protocol.UnconfirmedDecreases{{Total: protocol.DecreaseTotal{Shard: shard, Units: uint64(units)}, Units: units}}
 	}
-	afterBurn := protocol.KnownLimit{Version: 1, Limit: 590, IncludedBurns: []protocol.BurnTotal{{Shard: 1, Units: 10}}}
+	afterDecrease := protocol.KnownLimit{Version: 1, Limit: 590, IncludedDecreases: []protocol.DecreaseTotal{{Shard: 1, Units: 10}}}
 	for name, test := range map[string]struct {
 		known    []protocol.KnownLimit
 		expected int64
 	}{
 		"never adjusted":       {[]protocol.KnownLimit{{Limit: 600}, {Limit: 600}}, 600},
 		"newer and lower":      {[]protocol.KnownLimit{{Version: 1, Limit: 700}, {Version: 2, Limit: 500}, {Limit: 600}}, 500},
-		"unreported decreases": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: makeBurns(1, 10)}, {Limit: 600, UnconfirmedBurns: makeBurns(2, 20)}}, 570},
-		"reported decrease":    {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: makeBurns(1, 10)}, afterBurn}, 590},
+		"unreported decreases": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedDecreases: makeDecreases(1, 10)}, {Limit: 600, UnconfirmedDecreases: makeDecreases(2, 20)}}, 570},
+		"reported decrease":    {[]protocol.KnownLimit{{Limit: 600, UnconfirmedDecreases: makeDecreases(1, 10)}, afterDecrease}, 590},
 		"decrease that returned through a third shard": {
-			[]protocol.KnownLimit{{Version: 1, Limit: 590, IncludedBurns: afterBurn.IncludedBurns, UnconfirmedBurns: makeBurns(1, 10)}}, 590,
+			[]protocol.KnownLimit{{Version: 1, Limit: 590, IncludedDecreases: afterDecrease.IncludedDecreases, UnconfirmedDecreases: makeDecreases(1, 10)}}, 590,
 		},
-		"unreported decrease beside a newer version": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedBurns: makeBurns(2, 20)}, afterBurn}, 570},
+		"unreported decrease beside a newer version": {[]protocol.KnownLimit{{Limit: 600, UnconfirmedDecreases: makeDecreases(2, 20)}, afterDecrease}, 570},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {

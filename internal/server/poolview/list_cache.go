@@ -108,6 +108,16 @@ func (cache *listCache) waitForList(names nameRange, calledAt, invalidatedAt tim
 	}
 }
 
+// findCompleteList returns a complete list that is at most maxAge stale, or nil. It starts no scan.
+func (cache *listCache) findCompleteList(names nameRange) *listScan {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if list := cache.finished[names]; list != nil && list.complete && list.startedAt.After(cache.invalidatedAt) && time.Since(list.readAt) <= cache.maxAge {
+		return list
+	}
+	return nil
+}
+
 func (cache *listCache) runScan(names nameRange, scan *listScan) {
 	if scan.isOverloaded = !cache.scanLimit.admitRead(MaxAuditPageSize); !scan.isOverloaded {
 		cache.mutex.Lock()

@@ -128,6 +128,10 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		Sale:        sum.Sale.Merge(counters.Sale),
 		AttemptRate: sum.AttemptRate + counters.AttemptRate,
 		KnownLimit:  sum.KnownLimit.Merge(counters.KnownLimit),
+
+		HasRecentCredit:    sum.HasRecentCredit || counters.HasRecentCredit,
+		HasDetachedHandoff: sum.HasDetachedHandoff || counters.HasDetachedHandoff,
+		HadDetachedHandoff: sum.HadDetachedHandoff || counters.HadDetachedHandoff,
 	}
 }
 
