@@ -123,16 +123,8 @@ var failpoints = []entry{
 	{"later_run_ignored", "replication/shard", "TestWatermarkOfAFormerMachineIsNoProof"},
 	{"membership_without_runs", "replication/shard", "TestMembershipNamesTheRunsOfItsMembers"},
 	{"evidence_ignored", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
-<<<<<<< HEAD
 	{"recovery_without_witnesses", "replication/shard", "TestFormerFoundersFormNoSecondGroup"},
 	{"witnesses_not_awaited", "testing/sim", "TestRestoredSiteWithStaleWitnesses"},
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	{"recovery_without_witnesses", "replication/shard", "TestFormerFoundersFormNoSecondGroup"},
-	{"witnesses_not_awaited", "testing/sim", "TestRevertedMoveSellsNothing"},
-=======
-	{"recovery_without_witnesses", "replication/shard", "TestFormerVotersFormNoSecondGroup"},
-	{"witnesses_not_awaited", "testing/sim", "TestRevertedMoveSellsNothing"},
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"empty_witness_counted", "testing/sim", "TestSiteRestoredAfterWitnessReplacementSellsNothing"},
 	{"disk_not_marked", "replication/shard", "TestTwoDamagedDisksElectNoLaggingVoter"},

@@ -60,7 +60,7 @@ func (call *Call) closesID() bool {
 // mayPreventGrant reports whether the attempts of one request can have cancelled or closed its id by the time end.
 func mayPreventGrant(retries []Call, end time.Duration) bool {
 	first := &retries[0]
-	return first.Start <= end && (first.Operation == OperationCancel || (first.Operation == OperationConfirm || first.Operation == OperationRelease) &&
+	return first.Start <= end && (first.Operation == OperationCancel || slices.Contains([]Operation{OperationConfirm, OperationRelease, OperationExtend}, first.Operation) &&
 		!slices.ContainsFunc(retries, func(call Call) bool { return call.Result.IsFinal() && !call.closesID() }))
 }
 

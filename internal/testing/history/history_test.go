@@ -103,11 +103,11 @@ func TestCheck(t *testing.T) {
 		{name: "new conflict long after a rejected raise", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultUnavailable), makeGrant(1, 8, 30, 40, ResultIDConflict)}, expected: NoUnexpectedStatus},
 		{name: "granted after its cancel was refused", calls: []Call{rejectedRaise, makeCall(OperationCancel, 1, 0, 5, ResultIDConflict), granted}, expected: OneOutcome},
 		{name: "cancelled beside a confirm that found an outcome", calls: []Call{
-			makeCall(OperationConfirm, 1, 0, 5, ResultUnanswered), makeGrant(1, 8, 10, 20, ResultCancelled), makeCall(OperationConfirm, 1, 0, 30, ResultCancelled),
+			makeCall(OperationConfirm, 1, 0, 5, ResultNoResponse), makeGrant(1, 8, 10, 20, ResultCancelled), makeCall(OperationConfirm, 1, 0, 30, ResultCancelled),
 		}, expected: OneOutcome},
 
 		{name: "granted after its conflict", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultIDConflict), granted}, expected: OneOutcome},
-		{name: "granted after pool_not_found", calls: []Call{makeGrant(1, 8, -9, 0, ResultUnanswered), makeGrant(1, 8, -5, -4, ResultPoolNotFound), makeRead(StateConfirmed, 8, 50)}, expected: NothingLost},
+		{name: "granted after pool_not_found", calls: []Call{makeGrant(1, 8, -9, 0, ResultNoResponse), makeGrant(1, 8, -5, -4, ResultPoolNotFound), makeRead(StateConfirmed, 8, 50)}, expected: NothingLost},
 		{name: "replay of pool_not_found", calls: []Call{makeGrant(1, 8, -5, -4, ResultPoolNotFound), replayedAbsence}},
 		{name: "replay of pool_not_found without an original", calls: []Call{replayedAbsence}, expected: NothingLost},
 		{name: "other parameters after pool_not_found", calls: []Call{makeGrant(1, 7, -5, -4, ResultPoolNotFound), granted}},

@@ -31,19 +31,9 @@ func (summarizer *Summarizer) Add(calls []Call) {
 		case call.isLifecycle():
 			pool := summarizer.summary.getPool(call.Pool)
 			pool.Lifecycle = append(pool.Lifecycle, *call)
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		} else if call.isClaim() && call.Result == ResultPoolNotFound {
-			pool := summarizer.summary.getPool(call.Pool)
-			pool.Absences = append(pool.Absences, *call)
-=======
-		case call.isClaim() && call.Result == ResultPoolNotFound:
-			pool := summarizer.summary.getPool(call.Pool)
-			pool.Absences = append(pool.Absences, *call)
 		case call.Result == ResultPoolClosed:
 			evidence := &summarizer.summary.getPool(call.Pool).Sale
 			evidence.Closed = append(evidence.Closed, summarizer.summary.Options.makeInterval(call.Start, call.End))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 	}
 	for idCalls := range groupByID(calls) {
@@ -168,7 +158,6 @@ func (summarizer *Summarizer) checkRetries(idCalls, retries []Call, first *Call)
 	}
 }
 
-<<<<<<< HEAD
 // addPoolAbsences records the times at which a claim's pool was reported as absent. A replay repeats what an earlier
 // attempt found. So can a raise without being marked, because its origin saves the refusal before its home does.
 func (summarizer *Summarizer) addPoolAbsences(retries []Call) {
@@ -183,12 +172,7 @@ func (summarizer *Summarizer) addPoolAbsences(retries []Call) {
 	}
 }
 
-// hasEffect reports whether a saved answer changed the state of its id.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// hasEffect reports whether a saved answer changed the state of its id.
-=======
 // hasEffect reports whether a saved response changed the state of its id.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (call *Call) hasEffect() bool {
 	return call.Result != ResultCancelled && (call.isClaim() || call.Operation == OperationExtend || call.Released > 0)
 }
@@ -207,46 +191,12 @@ func hasConflictingCall(idCalls []Call, call *Call, firstStart time.Duration) bo
 	return slices.ContainsFunc(idCalls, func(other Call) bool {
 		isRelated := other.Operation == OperationAdjust ||
 			call.isClaim() && (other.isClaim() || other.Operation == OperationCancel && call.Operation == OperationAdjust) ||
-<<<<<<< HEAD
-			call.Operation == OperationRelease && other.Operation == OperationRelease && other.ReleaseID == call.ReleaseID
-		return isRelated && other.Start <= call.End && (!other.isRejected() || other.End >= firstStart) && compareRequests(&other, call) != 0
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-			call.Operation == OperationRelease && other.Operation == OperationRelease && other.ReleaseID == call.ReleaseID
-		return isRelated && mayConflict(&other, call)
-=======
 			(call.Operation == OperationRelease || call.Operation == OperationExtend) && other.Operation == call.Operation && other.ReleaseID == call.ReleaseID
-		return isRelated && mayConflict(&other, call)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		return isRelated && other.Start <= call.End && (!other.isRejected() || other.End >= firstStart) && compareRequests(&other, call) != 0
 	})
-}
-
-<<<<<<< HEAD
-// addAbsences records the not-found answers that only the absence of claim's pool can explain.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func hasConflictingRaise(idCalls []Call, call *Call) bool {
-	return slices.ContainsFunc(idCalls, func(other Call) bool {
-		return other.Operation == OperationAdjust && other.Quantity > 0 && mayConflict(&other, call)
-	})
-}
-
-func mayConflict(other, call *Call) bool {
-	return other.Start <= call.End && (!other.isRejected() || other.End >= call.Start) && compareRequests(other, call) != 0
-}
-
-// addAbsences records the not-found answers that only the absence of claim's pool can explain.
-=======
-func hasConflictingRaise(idCalls []Call, call *Call) bool {
-	return slices.ContainsFunc(idCalls, func(other Call) bool {
-		return other.Operation == OperationAdjust && other.Quantity > 0 && mayConflict(&other, call)
-	})
-}
-
-func mayConflict(other, call *Call) bool {
-	return other.Start <= call.End && (!other.isRejected() || other.End >= call.Start) && compareRequests(other, call) != 0
 }
 
 // addAbsences records the not-found responses that only the absence of claim's pool can explain.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (summarizer *Summarizer) addAbsences(calls []Call, claim *Call, outcome Result, decidedBy time.Duration) {
 	for _, call := range calls {
 		mustExist := claim.Operation == OperationGrant && (outcome == ResultOK || call.Operation == OperationRead)

@@ -22,24 +22,14 @@ const maxLimit = 1<<53 - 1
 // Porcupine requires: apply copies what it changes.
 type model struct {
 	// used holds, per pool, the allocated units minus the limit adjustments.
-<<<<<<< HEAD
-	used     map[uint32]int64
-	ids      map[uint64]modelID
-	releases map[releaseKey]modelRelease
-	// refusals is keyed by a call that has only the fields of a request.
-	refusals map[Call]Result
-	// closedIDs holds the ids for which a confirm, a release or a cancel has found no grant.
-	closedIDs map[uint64]bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	used     map[uint32]int64
-	ids      map[uint64]modelID
-	releases map[releaseKey]modelRelease
-=======
 	used       map[uint32]int64
 	ids        map[uint64]modelID
 	releases   map[releaseKey]modelRelease
 	extensions map[releaseKey]modelExtension
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// refusals is keyed by a call that has only the fields of a request.
+	refusals map[Call]Result
+	// closedIDs holds the ids for which a confirm, a release, an extension or a cancel has found no grant.
+	closedIDs map[uint64]bool
 }
 
 type modelID struct {
@@ -70,14 +60,8 @@ type modelExtension struct {
 }
 
 func (state model) isEqual(other model) bool {
-<<<<<<< HEAD
-	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases) &&
+	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases) && maps.Equal(state.extensions, other.extensions) &&
 		maps.Equal(state.refusals, other.refusals) && maps.Equal(state.closedIDs, other.closedIDs)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases)
-=======
-	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases) && maps.Equal(state.extensions, other.extensions)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 func copyWithEntry[K comparable, V any](original map[K]V, key K, value V) map[K]V {
@@ -89,8 +73,7 @@ func copyWithEntry[K comparable, V any](original map[K]V, key K, value V) map[K]
 
 // apply executes a request on pools with the given limits, and returns the call with its response.
 func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
-<<<<<<< HEAD
-	key := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID}
+	key := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID, IfHeld: request.IfHeld}
 	call := key
 	if refusal, found := state.refusals[key]; found {
 		call.Result, call.Replayed = refusal, true
@@ -106,11 +89,6 @@ func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
 }
 
 func (state model) applyUnrefused(limits map[uint32]int64, call Call) (model, Call) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	call := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID, Result: ResultOK}
-=======
-	call := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID, IfHeld: request.IfHeld, Result: ResultOK}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	id, found := state.ids[call.ID]
 	switch {
 	case call.isClaim():

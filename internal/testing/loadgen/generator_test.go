@@ -110,17 +110,9 @@ func TestBusyNodeGetsNoSecondTries(t *testing.T) {
 			time.Sleep(2 * tryTimeout)
 		}
 	}))
-<<<<<<< HEAD
 	generator.config.TryTimeout = tryTimeout
 	generator.SendTraffic(100 * tryTimeout)
-	// The node falls silent after the last attempt, so the last slow tries are repeated.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	generator.SendTraffic(5 * time.Second)
-	// The node falls silent after the last attempt, so the last slow tries are repeated.
-=======
-	generator.SendTraffic(5 * time.Second)
 	// The node stops responding after the last attempt, so the last slow tries are repeated.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	if attemptCount := int64(len(generator.config.Plan.Attempts)); tryCount.Load()-attemptCount > attemptCount/12 {
 		t.Errorf("tries=%d for attempts=%d, of which a tenth were slow", tryCount.Load(), attemptCount)
 	}

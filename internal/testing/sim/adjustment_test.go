@@ -67,7 +67,7 @@ func TestOverlappingRepeatOfARefusedRaiseIsAReplay(t *testing.T) {
 		for _, home := range scenario.GetCluster().ListShards() {
 			raise := protocol.Request{Operation: protocol.OperationAdjust, ID: scenario.MakeHomedID(home), Pool: pool, Quantity: protocol.MaxUnits}
 			first, second := scenario.SubmitUntilFinal(0, raise, nil), scenario.SubmitUntilFinal(1, raise, nil)
-			scenario.WaitForAnswers(first, second)
+			scenario.WaitForResponses(first, second)
 			scenario.require(first.Response.Code != protocol.CodeOK && first.Response.Code == second.Response.Code, "%v and %v, expected one refusal", first, second)
 			scenario.require(first.Response.Replayed != second.Response.Replayed, "%v and %v, expected one replay", first, second)
 		}

@@ -204,7 +204,7 @@ func TestConfirmBehindWaitingReleasePrecedesExpiry(t *testing.T) {
 		confirm = scenario.submitAtHome(request, nil)
 		scenario.RunFor(10 * time.Millisecond)
 	}
-	scenario.WaitForAnswers(confirm)
+	scenario.WaitForResponses(confirm)
 	scenario.require(confirm.End > dueAt && confirm.Response.Code == protocol.CodeOK, "%v, expected a success after dueAt=%v", confirm, dueAt)
 	scenario.expectState(id, protocol.StateConfirmed, 3)
 	scenario.finish()

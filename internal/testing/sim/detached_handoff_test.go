@@ -38,13 +38,13 @@ func TestHandoffInFlightEndsDuringCut(t *testing.T) {
 			}
 			id := resale.MakeHomedID(resale.home)
 			resale.expectCode(protocol.CodeOK, homeSite, makeHold(id, 1, 2*time.Second))
-			resale.startBuyers(5 * time.Millisecond)
+			resale.startRequests(5 * time.Millisecond)
 			if !isExpiry {
 				expectedState = protocol.StateReleased
 				resale.Schedule(1200*time.Millisecond, func() { resale.submitAtHome(makeRelease(id, "", 0), nil) })
 			}
 			resale.waitForHandoff(isApplied)
-			resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+			resale.Partition(resale.ListSiteNodes(resale.requestSite))
 			resale.isStopped = true
 			restartLeader := func() {
 				leader := resale.GetLeader(resale.home)
@@ -63,7 +63,7 @@ func TestHandoffInFlightEndsDuringCut(t *testing.T) {
 			resale.expectDetachedHandoff(resale.home, true, true)
 			for siteIndex := range resale.GetCluster().Sites {
 				buyer := resale.submitAtHome(makeGrant(resale.MakeID(siteIndex), 1), nil)
-				resale.WaitForAnswers(buyer)
+				resale.WaitForResponses(buyer)
 				resale.require(buyer.Response.Code == protocol.CodeRightsUnreachable, "%v, expected rights_unreachable", buyer)
 			}
 
@@ -71,9 +71,9 @@ func TestHandoffInFlightEndsDuringCut(t *testing.T) {
 			resale.RunFor(progressDelay)
 			resale.expectDetachedHandoff(resale.home, false, true)
 			if len(resale.stopBuyers()) == 0 {
-				resale.expectCode(protocol.CodeOK, resale.buyerSite, makeGrant(resale.MakeID(resale.buyerSite), 1))
+				resale.expectCode(protocol.CodeOK, resale.requestSite, makeGrant(resale.MakeID(resale.requestSite), 1))
 			}
-			resale.expectCode(protocol.CodeSoldOut, resale.buyerSite, makeGrant(resale.MakeID(resale.buyerSite), 1))
+			resale.expectCode(protocol.CodeSoldOut, resale.requestSite, makeGrant(resale.MakeID(resale.requestSite), 1))
 			resale.expectUnits(1, 0)
 			resale.RunFor(protocol.RecentCreditInterval)
 			resale.expectDetachedHandoff(resale.home, false, false)
@@ -88,19 +88,19 @@ func TestIdlePoolSettlesDetachedHandoff(t *testing.T) {
 		const roundTrip = 80 * time.Millisecond
 		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 1)
 		origin := scenario.GetCluster().GetOrigin(showPool)
-		resale := &resale{scenario: scenario, home: origin, buyerSite: 1 - origin.GetSiteIndex()}
+		resale := &resale{scenario: scenario, home: origin, requestSite: 1 - origin.GetSiteIndex()}
 		id := resale.grantAll(origin, 1)[0].Request.ID
 		resale.RunFor(idleTime)
 		resale.runArrivals(5*time.Millisecond, 5*time.Second, func() *Call {
-			return resale.submitAtHome(makeGrant(resale.MakeID(resale.buyerSite), 1), nil)
+			return resale.submitAtHome(makeGrant(resale.MakeID(resale.requestSite), 1), nil)
 		})
 		release := resale.submitAtHome(makeRelease(id, "", 0), nil)
 		resale.waitForHandoff(false)
-		resale.Partition(resale.ListSiteNodes(resale.buyerSite))
-		for _, node := range resale.ListSiteNodes(resale.buyerSite) {
+		resale.Partition(resale.ListSiteNodes(resale.requestSite))
+		for _, node := range resale.ListSiteNodes(resale.requestSite) {
 			resale.Kill(node)
 		}
-		resale.WaitForAnswers(release)
+		resale.WaitForResponses(release)
 		resale.expectDetachedHandoff(origin, true, true)
 		resale.RunFor(idleTime)
 		resale.Heal()
@@ -113,11 +113,11 @@ func TestIdlePoolSettlesDetachedHandoff(t *testing.T) {
 func TestIDOfHandoffInFlightIsNotFoundAfterForcedDeletion(t *testing.T) {
 	resale := newResale(t, 1)
 	id := resale.grantAll(resale.home, 1)[0].Request.ID
-	resale.startBuyers(5 * time.Millisecond)
+	resale.startRequests(5 * time.Millisecond)
 	resale.RunFor(time.Second)
 	resale.submitAtHome(makeRelease(id, "", 0), nil)
 	resale.waitForHandoff(false)
-	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+	resale.Partition(resale.ListSiteNodes(resale.requestSite))
 	resale.isStopped = true
 	resale.submitOnce(resale.GetLeader(resale.home), makeDeletion(true))
 	read := resale.submitOnce(resale.GetLeader(resale.home), protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
@@ -141,7 +141,7 @@ func TestHandoffInFlightEndsWhileItsBrokerIsStopped(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{5, 5}}, 1)
 	cluster := scenario.GetCluster()
 	release := scenario.stopBrokerDuringHandoff(cluster.GetBroker(showPool, 1-cluster.GetOrigin(showPool).GetSiteIndex()))
-	scenario.WaitForAnswers(release)
+	scenario.WaitForResponses(release)
 	scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
 	scenario.expectState(release.Request.ID, protocol.StateReleased, 0)
 	scenario.finish()

@@ -213,7 +213,7 @@ func TestReplacedDirectoriesReturnAfterAllLatestOnes(t *testing.T) {
 			restoreLatest[index]()
 		}
 		scenario.startNodes(nodes)
-		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetHost().IsHalted(3) })
+		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetReplicaManager().IsHalted(3) })
 		scenario.RunFor(time.Second)
 		for _, id := range nodes {
 			for _, shard := range scenario.listSiteShards(0) {
@@ -240,16 +240,8 @@ func TestIdleShardResumesAfterAllLatestDirectoriesReturn(t *testing.T) {
 		for _, restore := range restoreLatest {
 			restore()
 		}
-<<<<<<< HEAD
 		scenario.startNodes(nodes)
-		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetHost().IsHalted(3) })
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		scenario.startNodes(scenario.ListSiteNodes(0))
-		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetHost().IsHalted(3) })
-=======
-		scenario.startNodes(scenario.ListSiteNodes(0))
 		scenario.pollUntil("shard 3 has halted", progressDelay, func() bool { return scenario.nodes[4].process.engine.GetReplicaManager().IsHalted(3) })
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		restoreReplaced()
 		scenario.Start(4)
 		for range 2 {

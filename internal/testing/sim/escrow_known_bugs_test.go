@@ -16,10 +16,10 @@ func TestKnownBugReleaseWaitsIfACutPrecedesTheOverdraft(t *testing.T) {
 		const seatCount = 10
 		resale := newResale(t, seatCount)
 		grants := resale.resellAll(seatCount)
-		resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+		resale.Partition(resale.ListSiteNodes(resale.requestSite))
 		for _, grant := range grants {
 			release := resale.submitAtHome(makeRelease(grant.Request.ID, "", 0), nil)
-			resale.WaitForAnswers(release)
+			resale.WaitForResponses(release)
 			resale.require(release.Response.Released == 1, "%v, expected released=1", release)
 		}
 	})
@@ -31,7 +31,7 @@ func TestKnownBugHandoffEndsWithoutReachableCount(t *testing.T) {
 		scenario := newScenario(t, Config{ShardCounts: []int{5}}, 1)
 		id := scenario.stopBrokerDuringHandoff(scenario.GetCluster().GetOrigin(showPool)).Request.ID
 		read := scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGetGrant, ID: id}, nil)
-		scenario.WaitForAnswers(read)
+		scenario.WaitForResponses(read)
 		scenario.require(read.Response.Code == protocol.CodeOK, "%v, expected the grant's state", read)
 	})
 }
@@ -42,7 +42,7 @@ func TestKnownBugReleasePassesStoppedOriginOfOnlySite(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected released=1", func(t *testing.T) {
 		scenario, holds := newStoppedOrigin(t, Config{ShardCounts: []int{5}}, 1, time.Hour)
 		release := scenario.submitAtHome(makeRelease(holds[0].Request.ID, "", 0), nil)
-		scenario.WaitForAnswers(release)
+		scenario.WaitForResponses(release)
 		scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
 	})
 }
@@ -57,7 +57,7 @@ func TestKnownBugHealthySiteReleasesAfterLendingItsCount(t *testing.T) {
 		for index := range 5 {
 			if account := scenario.committed.getShard(topology.MakeShardID(healthySite, index)).ledger.GetPool(showPool); account != nil && account.GetRow().LastGrantID != "" {
 				release := scenario.submitAtHome(makeRelease(account.GetRow().LastGrantID, "", 0), nil)
-				scenario.WaitForAnswers(release)
+				scenario.WaitForResponses(release)
 				scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
 			}
 		}
@@ -115,7 +115,7 @@ func TestKnownBugSoldOutPoolRefusesBesideStoppedBroker(t *testing.T) {
 		scenario, id, broker := newReportedHold(t, time.Hour)
 		scenario.stopShard(broker)
 		call := scenario.submitAtHome(makeGrant(scenario.MakeHomedID(scenario.getHome(id)), 1), nil)
-		scenario.WaitForAnswers(call)
+		scenario.WaitForResponses(call)
 		scenario.require(call.Response.Code == protocol.CodeSoldOut, "%v, expected sold_out", call)
 	})
 }

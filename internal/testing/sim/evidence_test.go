@@ -54,7 +54,7 @@ func TestReadPassesReleaseThatHasNoTarget(t *testing.T) {
 	scenario.submitAtHome(makeRelease(id, "", 0), nil)
 	scenario.RunFor(time.Second)
 	read := scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGetGrant, ID: id}, nil)
-	scenario.WaitForAnswers(read)
+	scenario.WaitForResponses(read)
 	scenario.require(read.Response.Code == protocol.CodeOK && read.Response.Grant.Remaining == 10, "%v, expected remaining=10", read)
 	scenario.finish()
 }
@@ -71,7 +71,7 @@ func TestNewUnitsAreNotSentToLongStoppedShard(t *testing.T) {
 		scenario.RunFor(idleTime)
 		scenario.expectCode(protocol.CodeOK, 0, request)
 		call := scenario.submitAtHome(makeGrant(scenario.MakeHomedID(origin), limit), nil)
-		scenario.WaitForAnswers(call)
+		scenario.WaitForResponses(call)
 		scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected a grant of all new units", call)
 	}
 	scenario.finish()

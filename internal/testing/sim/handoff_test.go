@@ -142,33 +142,11 @@ func TestMassReleaseAtShardsWithMoreGrantsThanCount(t *testing.T) {
 
 func TestRetriesOfLockedIDDoNotBlockShard(t *testing.T) {
 	const retryCount, otherPool = 5000, "other"
-<<<<<<< HEAD
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{5}}, 1)
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: otherPool, Quantity: 3000})
 	id := scenario.stopBrokerDuringHandoff(scenario.GetCluster().GetOrigin(showPool)).Request.ID
 	home := scenario.getHome(id)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	resale := newResale(t, 1)
-	id, homeSite := resale.grantAll(resale.home, 1)[0].Request.ID, resale.home.GetSiteIndex()
-	resale.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: otherPool, Quantity: 3000})
-	resale.startBuyers(5 * time.Millisecond)
-	resale.RunFor(time.Second)
-	resale.SubmitUntilFinal(homeSite, makeRelease(id, "", 0), nil)
-	resale.waitForHandoff(false)
-	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
-	resale.isStopped = true
-=======
-	resale := newResale(t, 1)
-	id, homeSite := resale.grantAll(resale.home, 1)[0].Request.ID, resale.home.GetSiteIndex()
-	resale.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: otherPool, Quantity: 3000})
-	resale.startRequests(5 * time.Millisecond)
-	resale.RunFor(time.Second)
-	resale.SubmitUntilFinal(homeSite, makeRelease(id, "", 0), nil)
-	resale.waitForHandoff(false)
-	resale.Partition(resale.ListSiteNodes(resale.requestSite))
-	resale.isStopped = true
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 
 	hold := makeHold(scenario.MakeHomedID(home), 1, 500*time.Millisecond)
 	hold.Pool = otherPool
@@ -177,22 +155,10 @@ func TestRetriesOfLockedIDDoNotBlockShard(t *testing.T) {
 	for range retryCount {
 		retries = append(retries, scenario.Submit(scenario.GetLeader(home), makeRelease(id, "", 0), nil))
 	}
-<<<<<<< HEAD
 	scenario.RunFor(2500 * time.Millisecond)
 	scenario.require(scenario.GetTotals(otherPool).Held == 0, "the hold in pool=%q has not expired", otherPool)
-	// The router's own timeout would answer too, but would leave the calls queued at the shard.
-	scenario.WaitForAnswers(retries...)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	resale.RunFor(2500 * time.Millisecond)
-	resale.require(resale.GetTotals(otherPool).Held == 0, "the hold in pool=%q has not expired", otherPool)
-	// The router's own timeout would answer too, but would leave the calls queued at the shard.
-	resale.WaitForAnswers(retries...)
-=======
-	resale.RunFor(2500 * time.Millisecond)
-	resale.require(resale.GetTotals(otherPool).Held == 0, "the hold in pool=%q has not expired", otherPool)
 	// The router's own timeout would respond too, but would leave the calls queued at the shard.
-	resale.WaitForResponses(retries...)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	scenario.WaitForResponses(retries...)
 	for _, retry := range retries {
 		code := retry.Response.Code
 		scenario.require(code == protocol.CodeRightsUnreachable || code == protocol.CodeOverloaded, "%v, expected the shard's own 503", retry)
@@ -269,8 +235,8 @@ func TestReleasesAndExpiriesPassStoppedOrigin(t *testing.T) {
 		}
 		scenario.RunFor(holds[unitsPerSite-1].End + ttl + progressDelay - scenario.GetTime())
 		scenario.expectUnits(unitsPerSite*int64(siteCount-1), 0)
-		buyerSite := (scenario.GetCluster().GetOrigin(showPool).GetSiteIndex() + 1) % siteCount
-		scenario.expectCode(protocol.CodeOK, buyerSite, makeGrant(scenario.MakeID(buyerSite), unitsPerSite))
+		requestSite := (scenario.GetCluster().GetOrigin(showPool).GetSiteIndex() + 1) % siteCount
+		scenario.expectCode(protocol.CodeOK, requestSite, makeGrant(scenario.MakeID(requestSite), unitsPerSite))
 		scenario.finish()
 	})
 }

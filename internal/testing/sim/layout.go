@@ -62,13 +62,6 @@ func (simulator *Simulator) AddSpare(siteIndex int) {
 	id := topology.MakeNodeID(siteIndex, len(simulator.cluster.Sites[siteIndex].Nodes))
 	simulator.recordFault("add spare", id)
 	simulator.editSite(siteIndex, simulator.config.appendNode)
-<<<<<<< HEAD
-	simulator.addNode(id)
-	simulator.nodes[id].isAdded = true
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	simulator.addNode(id)
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Drain makes a node give up its replicas.
@@ -111,13 +104,14 @@ func (simulator *Simulator) editCluster(edit func(*topology.Cluster)) {
 		}
 	}
 	simulator.cluster = &edited
-	simulator.addMissingNodes()
+	simulator.addMissingNodes(true)
 }
 
-func (simulator *Simulator) addMissingNodes() {
+func (simulator *Simulator) addMissingNodes(isAdded bool) {
 	for _, id := range simulator.cluster.ListNodes() {
 		if simulator.nodes[id] == nil {
 			simulator.addNode(id)
+			simulator.nodes[id].isAdded = isAdded
 		}
 	}
 }

@@ -33,7 +33,7 @@ func TestLeaderLookupDoesNotGrowWithTheSite(t *testing.T) {
 			scenario.RunFor(12 * time.Second)
 			for _, caller := range []topology.NodeID{nodes[8], topology.MakeNodeID(1, 2)} {
 				call := scenario.Submit(caller, protocol.Request{Operation: protocol.OperationGetGrant, ID: scenario.MakeHomedID(moved)}, nil)
-				scenario.WaitForAnswers(call)
+				scenario.WaitForResponses(call)
 				scenario.require(call.IsFinal(), "%v, expected a final answer", call)
 			}
 			scenario.finish()

@@ -39,16 +39,8 @@ func TestMassExpiryOnSlowDisksCommits(t *testing.T) {
 	scenario.expectUnits(0, 0)
 }
 
-<<<<<<< HEAD
-// blockedPool is one site of two nodes. The holds of showPool at buyerShard are overdue, but the pool's origin has
+// blockedPool is one site of two nodes. The holds of showPool at requestShard are overdue, but the pool's origin has
 // their count and is down, so their expiries wait until heal is called.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// blockedPool is two sites of one node each, with a cut between them. The holds of showPool at buyerShard are
-// overdue, but took units that were released beyond the cut, so their expiries wait until heal is called.
-=======
-// blockedPool is two sites of one node each, with a cut between them. The holds of showPool at requestShard are
-// overdue, but took units that were released beyond the cut, so their expiries wait until heal is called.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 type blockedPool struct {
 	*scenario
 	requestShard topology.ShardID
@@ -59,45 +51,15 @@ type blockedPool struct {
 func newBlockedPool(t *testing.T, holdCount int) *blockedPool {
 	scenario := newScenario(t, Config{ShardCounts: []int{2}, ReplicaCount: 1}, int64(holdCount))
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: healthyPool, Quantity: 30000})
-<<<<<<< HEAD
 	originNode := scenario.GetCluster().GetOrigin(showPool).GetPreferredNode()
-	blocked := &blockedPool{scenario: scenario, buyerShard: scenario.GetCluster().GetPoolShard(showPool, 0, 1), heal: func() { scenario.Start(originNode) }}
+	blocked := &blockedPool{scenario: scenario, requestShard: scenario.GetCluster().GetPoolShard(showPool, 0, 1), heal: func() { scenario.Start(originNode) }}
 	for range holdCount {
-		blocked.holds = append(blocked.holds, scenario.submitAtHome(makeHold(scenario.MakeHomedID(blocked.buyerShard), 1, 15*time.Second), nil))
+		blocked.holds = append(blocked.holds, scenario.submitAtHome(makeHold(scenario.MakeHomedID(blocked.requestShard), 1, 15*time.Second), nil))
 		scenario.RunFor(time.Millisecond)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	origin := scenario.GetCluster().GetOrigin(showPool)
-	buyerSite := 1 - origin.GetSiteIndex()
-	blocked := &blockedPool{scenario: scenario, buyerShard: topology.MakeShardID(buyerSite, 0)}
-	submitHolds := func(groupCount int) {
-		for range groupCount {
-			for range 12 {
-				blocked.holds = append(blocked.holds, scenario.Submit(scenario.GetLeader(blocked.buyerShard), makeHold(scenario.MakeID(buyerSite), 1, 15*time.Second), nil))
-			}
-			scenario.RunFor(10 * time.Millisecond)
-		}
-=======
-	origin := scenario.GetCluster().GetOrigin(showPool)
-	requestSite := 1 - origin.GetSiteIndex()
-	blocked := &blockedPool{scenario: scenario, requestShard: topology.MakeShardID(requestSite, 0)}
-	submitHolds := func(groupCount int) {
-		for range groupCount {
-			for range 12 {
-				blocked.holds = append(blocked.holds, scenario.Submit(scenario.GetLeader(blocked.requestShard), makeHold(scenario.MakeID(requestSite), 1, 15*time.Second), nil))
-			}
-			scenario.RunFor(10 * time.Millisecond)
-		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
-	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(blocked.buyerShard), 1))
+	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(blocked.requestShard), 1))
 	scenario.RunFor(time.Second)
-<<<<<<< HEAD
 	scenario.Kill(originNode)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	blocked.holds, blocked.heal = selectCalls(blocked.holds, protocol.CodeOK), scenario.Partition(scenario.ListSiteNodes(buyerSite))
-=======
-	blocked.holds, blocked.heal = selectCalls(blocked.holds, protocol.CodeOK), scenario.Partition(scenario.ListSiteNodes(requestSite))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	scenario.RunFor(20 * time.Second)
 	scenario.expectUnits(int64(holdCount), int64(holdCount))
 	return blocked
@@ -151,13 +113,13 @@ func TestManyBlockedPoolsLeaveExpirySlots(t *testing.T) {
 				}
 				scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: limit})
 				if limit > holdCount {
-					scenario.WaitForAnswers(submitHold(localMember, holdCount, firstTTL-5*time.Second))
+					scenario.WaitForResponses(submitHold(localMember, holdCount, firstTTL-5*time.Second))
 				}
 				var calls []*Call
 				for range holdCount + 1 { // The refusal of the last moves the count.
 					calls = append(calls, submitHold(home, 1, dueAt))
 				}
-				scenario.WaitForAnswers(calls...)
+				scenario.WaitForResponses(calls...)
 				scenario.require(scenario.GetTotals(pool).Held == limit, "totals=%+v, expected held=%d", scenario.GetTotals(pool), limit)
 			}
 			scenario.Kill(stopped.GetPreferredNode())

@@ -61,14 +61,14 @@ func upgradeAndReplay(t *testing.T, format int, seed uint64) {
 		for index, stored := range responses {
 			calls = append(calls, scenario.SubmitUntilFinal(index%2, stored.Request, nil))
 		}
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		for index, call := range calls {
 			actual, expected := call.Response, responses[index].Response
 			actual.Width, expected.Width = 0, 0
 			scenario.require(actual == expected, "%v has response=%+v, expected %+v", call, actual, expected)
 		}
 		for _, node := range nodes {
-			scenario.require(scenario.nodes[node].process.engine.GetHost().GetCounters().Rebuilds == 0, "node %s found damage", formatID(node))
+			scenario.require(scenario.nodes[node].process.engine.GetReplicaManager().GetCounters().Rebuilds == 0, "node %s found damage", formatID(node))
 			scenario.Crash(node)
 		}
 		scenario.startNodes(nodes)

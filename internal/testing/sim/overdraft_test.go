@@ -11,11 +11,11 @@ import (
 func (resale *resale) resellAll(seatCount int) []*Call {
 	resale.t.Helper()
 	grants := resale.grantAll(resale.home, seatCount)
-	resale.startBuyers(2 * time.Millisecond)
+	resale.startRequests(2 * time.Millisecond)
 	resale.RunFor(time.Second)
 	resale.releaseAll(grants)
 	grants = resale.stopBuyers()
-	count := resale.committed.getShard(resale.GetCluster().GetBroker(showPool, resale.buyerSite)).ledger.GetPool(showPool).GetCount()
+	count := resale.committed.getShard(resale.GetCluster().GetBroker(showPool, resale.requestSite)).ledger.GetPool(showPool).GetCount()
 	resale.require(len(grants) == seatCount && count < int64(seatCount), "grantCount=%d and count=%d, expected resales", len(grants), count)
 	return grants
 }
@@ -36,12 +36,12 @@ func TestResoldUnitsAreReleasedDuringCut(t *testing.T) {
 				resale.submitAtHome(makeGrant(resale.MakeShardID(origin), 1), nil)
 			})
 			resale.RunFor(cutDelay)
-			resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+			resale.Partition(resale.ListSiteNodes(resale.requestSite))
 			var releases []*Call
 			for _, grant := range grants {
 				releases = append(releases, resale.submitAtHome(makeRelease(grant.Request.ID, "", 0), nil))
 			}
-			resale.WaitForAnswers(releases...)
+			resale.WaitForResponses(releases...)
 			if cutDelay == overdraftTime {
 				resale.require(len(selectCalls(releases, protocol.CodeOK)) == seatCount, "releases=%v, expected ok for each", releases)
 			}
@@ -56,13 +56,13 @@ func TestOverdraftRequestSurvivesFailover(t *testing.T) {
 	resale := newResale(t, seatCount)
 	grants := resale.resellAll(seatCount)
 	// The first cut outlasts the leases, so that only the overdraft request makes the next leader resume the pool.
-	heal := resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+	heal := resale.Partition(resale.ListSiteNodes(resale.requestSite))
 	resale.RunFor(idleTime)
-	resale.Kill(resale.GetLeader(resale.GetCluster().GetBroker(showPool, resale.buyerSite)))
+	resale.Kill(resale.GetLeader(resale.GetCluster().GetBroker(showPool, resale.requestSite)))
 	resale.RunFor(2 * time.Second)
 	heal()
 	resale.RunFor(5 * time.Second)
-	resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+	resale.Partition(resale.ListSiteNodes(resale.requestSite))
 	for _, grant := range grants {
 		release := resale.submitOnce(resale.GetLeader(resale.getHome(grant.Request.ID)), makeRelease(grant.Request.ID, "", 0))
 		resale.require(release.Response.Code == protocol.CodeOK, "%v, expected ok", release)

@@ -30,7 +30,7 @@ func checkOverloadResponses(t *testing.T, seed uint64, turnDuration time.Duratio
 	for range 5 {
 		runSecond(8)
 	}
-	scenario.WaitForAnswers(calls...)
+	scenario.WaitForResponses(calls...)
 	for _, call := range calls {
 		code := call.Response.Code
 		scenario.require(code == protocol.CodeOK || code == protocol.CodeOverloaded, "%v, expected ok or overloaded", call)

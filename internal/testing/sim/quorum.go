@@ -72,40 +72,23 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 
 // canConfirmDisks reports whether voters without proof can reach enough nodes that have been in contact with their
 // shard: half of the other sites in full, or all of their nodes but one. In a cluster of one site, it takes most of
-<<<<<<< HEAD
 // the nodes that are not voters, or all of them, unless those that had contact have lost their disks or been drained.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// the nodes that are not voters, or all of them with or without that contact.
-=======
-// the nodes that are not voters, or all of them with or without that contact. Sites that were added after the shard do not count.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+// Sites that were added after the shard do not count.
 func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 	sites := simulator.cluster.LimitToMapVersion(simulator.cluster.GetShardMapVersion(id)).Sites
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
-<<<<<<< HEAD
 		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.canHaveCurrentRecord(id) }
 		others := slices.DeleteFunc(simulator.listUndrainedNodes(id.GetSiteIndex()), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
 		drainedCount := simulator.countNodes(voters, func(node *node) bool { return simulator.cluster.GetNode(node.id).Drained })
 		if 2*drainedCount > len(voters) && len(others) > 0 && 2*simulator.countNodes(others, (*node).isAvailable) <= len(others) {
 			return true // The nodes that are down may have replaced these voters.
 		}
-		if len(simulator.cluster.Sites) == 1 {
+		if len(sites) == 1 {
 			confirmingCount, areAllAvailable := simulator.countNodes(others, canConfirm), simulator.countNodes(others, (*node).isAvailable) == len(others)
 			mayHaveLostRecord := simulator.countNodes(others, func(node *node) bool { return node.hasReplacedDisk || node.isCorrupted }) > 0 ||
 				len(simulator.listUndrainedNodes(0)) < len(simulator.ListSiteNodes(0))
 			return len(others) > 0 && 2*confirmingCount <= len(others) && (!areAllAvailable || confirmingCount == 0 && mayHaveLostRecord) ||
 				simulator.needsStoppedWitnessAfterDrains(id, voters, canConfirm)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.isInformed(id, 0) }
-		if len(simulator.cluster.Sites) == 1 {
-			others := slices.DeleteFunc(simulator.listUndrainedNodes(0), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
-			return simulator.countNodes(others, (*node).isAvailable) < len(others) && 2*simulator.countNodes(others, canConfirm) <= len(others)
-=======
-		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.isInformed(id, 0) }
-		if len(sites) == 1 {
-			others := slices.DeleteFunc(simulator.listUndrainedNodes(0), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
-			return simulator.countNodes(others, (*node).isAvailable) < len(others) && 2*simulator.countNodes(others, canConfirm) <= len(others)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 		var fullWeight, totalWeight, confirmingCount, missingCount int
 		for siteIndex := range sites {

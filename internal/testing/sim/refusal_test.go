@@ -39,7 +39,7 @@ func TestDelayedAttemptGetsTheRefusalOfItsRetry(t *testing.T) {
 			scenario.expectCode(test.refusal, 0, test.write)
 			scenario.expectCode(test.nextCode, 0, test.next)
 			scenario.Resume(pausedNode)
-			scenario.WaitForAnswers(delayed)
+			scenario.WaitForResponses(delayed)
 			scenario.require(!delayed.IsFinal() || delayed.Response.Code == test.refusal, "%v, expected %s", delayed, codeNames[test.refusal])
 			repeat := scenario.expectCode(test.refusal, 1, test.write)
 			scenario.require(repeat.Response.Replayed, "%v, expected a replay", repeat)
@@ -99,7 +99,7 @@ func TestWaitingDeletionIsFencedByALaterRefusal(t *testing.T) {
 	waiting := scenario.Submit(origin, protocol.Request{Operation: protocol.OperationDeletePool, Pool: showPool, Query: &protocol.Query{Claim: 1}}, nil)
 	scenario.RunFor(5 * time.Millisecond) // It is gathering the units of the other sites.
 	scenario.submitOnce(origin, protocol.Request{Operation: protocol.OperationFenceDeletion, Pool: showPool, Query: &protocol.Query{Rejection: protocol.CodePoolInUse}})
-	scenario.WaitForAnswers(waiting)
+	scenario.WaitForResponses(waiting)
 	scenario.require(waiting.Response.Code == protocol.CodeCancelled, "%v, expected cancelled", waiting)
 	scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), 1))
 }

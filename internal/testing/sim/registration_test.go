@@ -38,14 +38,8 @@ func TestRecordedIncarnationsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T)
 		scenario.RunFor(2 * time.Second)
 	}
 	problem := scenario.GetStatus(nodes[0]).Replicas[0].Problem
-<<<<<<< HEAD
-	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a pin", problem)
-	scenario.require(len(scenario.haltRecords) > 0, "no node logged the halt")
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a pin", problem)
-=======
 	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a recorded incarnation", problem)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	scenario.require(len(scenario.haltRecords) > 0, "no node logged the halt")
 
 	for _, restore := range restores {
 		restore()
@@ -66,14 +60,8 @@ func TestIncarnationOfARecreatedClusterDoesNotHaltTheOriginalForGood(t *testing.
 	conflictingReport := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, RecordedIncarnation: 2}
 	scenario.network.sendPacket(topology.MakeNodeID(1, 0), leader, &protocol.Packet{Envelopes: []protocol.Envelope{conflictingReport}})
 	scenario.RunFor(time.Second)
-<<<<<<< HEAD
-	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the pin did not halt the shard")
-	scenario.require(len(scenario.haltRecords) == 1, "haltRecords=%q, expected one", scenario.haltRecords)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the pin did not halt the shard")
-=======
 	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the recorded incarnation did not halt the shard")
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	scenario.require(len(scenario.haltRecords) == 1, "haltRecords=%q, expected one", scenario.haltRecords)
 	scenario.Kill(leader)
 	scenario.Start(leader)
 	scenario.expectCode(protocol.CodeOK, 0, grant.Request)

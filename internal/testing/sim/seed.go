@@ -22,14 +22,10 @@ type runPlan struct {
 	healthyDuration time.Duration
 	// hasOutage ends the faults with some nodes down, instead of a workload on a healthy cluster.
 	hasOutage bool
-<<<<<<< HEAD
 	// permitsHalts is set if the faults can remove committed state from all voters of a shard.
 	permitsHalts bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	// hasSales opens and closes pools. Other runs keep every pool at its limit throughout.
 	hasSales bool
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	// maxLimits holds the magnitudes from which each pool's limit is drawn.
 	maxLimits []int64
 	// cartProbability is the part of the grant requests that have a list of items.

@@ -332,30 +332,6 @@ func (run *sequenceRun) vouchForLatestDisks() {
 	}
 }
 
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (run *sequenceRun) startAndFindHalt(ids []topology.NodeID) (hasHaltedShard bool) {
-	for _, id := range ids {
-		run.Start(id)
-	}
-	run.RunFor(progressDelay)
-	return run.countNodes(ids, func(node *node) bool {
-		return node.process != nil && slices.ContainsFunc(node.process.engine.GetHost().GetStatus(), func(status shard.ReplicaStatus) bool { return status.IsHalted })
-	}) > 0
-}
-
-=======
-func (run *sequenceRun) startAndFindHalt(ids []topology.NodeID) (hasHaltedShard bool) {
-	for _, id := range ids {
-		run.Start(id)
-	}
-	run.RunFor(progressDelay)
-	return run.countNodes(ids, func(node *node) bool {
-		return node.process != nil && slices.ContainsFunc(node.process.engine.GetReplicaManager().GetStatus(), func(status shard.ReplicaStatus) bool { return status.IsHalted })
-	}) > 0
-}
-
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 // keepLatestDisk is BackUpDisk for a directory that is set aside, so that it is as intact afterwards as it is now.
 func (run *sequenceRun) keepLatestDisk(node *node) (restore func()) {
 	restoreFiles, bootCount := run.BackUpDisk(node.id), node.bootCount

@@ -86,7 +86,7 @@ func New(config Config) *Simulator {
 		tracer: newTracer(config.Trace), progressFrom: deadline.Never, statistics: Statistics{},
 	}
 	simulator.network = newNetwork(simulator)
-	simulator.addMissingNodes()
+	simulator.addMissingNodes(false)
 	simulator.CreateShards()
 	return simulator
 }

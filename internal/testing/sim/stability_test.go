@@ -81,13 +81,7 @@ func TestSlownessCreatesNoPackets(t *testing.T) {
 			scenario := newScenario(t, Config{ShardCounts: []int{12, 12, 12}}, 1)
 			scenario.startSkewedSale(40, test.limit)
 			scenario.RunFor(3 * time.Second)
-<<<<<<< HEAD
 			// A shorter baseline would add its own sampling error to the highest ratio of 36 nodes.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-			healthy := scenario.countPackets(healthyDuration)
-			t.Logf("healthy for %v: %v", healthyDuration, healthy.byKind)
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			healthy := scenario.countPackets(test.windowDuration)
 			t.Logf("healthy for %v: %v", test.windowDuration, healthy.byKind)
 			scenario.network.drawQueueingDelay = func(from, to topology.NodeID) time.Duration {

@@ -107,7 +107,7 @@ func TestNoRequestStarves(t *testing.T) {
 			submitLarge(scenario.drawSite())
 		})
 		scenario.RunFor(duration)
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		maxWait := 600*time.Millisecond + 2*scenario.config.MaxRoundTrip
 		for _, call := range calls {
 			scenario.require(call.GetWait() <= maxWait, "%v, expected a response within maxWait=%v", call, maxWait)
@@ -142,7 +142,7 @@ func TestGatheringDoesNotHideShortage(t *testing.T) {
 			})
 		}
 		scenario.RunFor(duration)
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		for _, call := range calls {
 			scenario.require(call.IsFinal() || call.Response.Code == protocol.CodeRightsUnreachable, "%v, expected a decision", call)
 		}
@@ -190,7 +190,7 @@ func TestNoRequestStarvesDuringCut(t *testing.T) {
 		covered := scenario.submitAtHome(makeGrant(scenario.drawIDSource(drawConnectedSite())(), reachableUnits*drawUniform[int64](random, 1, 6)/10), nil)
 		scenario.RunFor(duration / 2)
 		isFinished = true
-		scenario.WaitForAnswers(append(smallCalls, covered)...)
+		scenario.WaitForResponses(append(smallCalls, covered)...)
 		scenario.require(covered.Response.Code == protocol.CodeOK, "%v, although reachableUnits=%d", covered, countReachableUnits())
 		for _, call := range smallCalls {
 			scenario.require(call.Response.Code == protocol.CodeOK && call.GetWait() < maxSmallWait, "%v, expected a grant within %v", call, maxSmallWait)
@@ -239,7 +239,7 @@ func TestShortageDuringCutIsNoTimeout(t *testing.T) {
 			calls = append(calls, scenario.submitAtHome(makeGrant(scenario.MakeID(drawUniform(random, 1, 2)), drawUniform[int64](random, 1, 4)), nil))
 		})
 		scenario.RunFor(duration)
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		timeouts := selectCalls(calls, protocol.CodeTimeout)
 		scenario.require(len(timeouts) == 0, "timeouts=%v, expected rights_unreachable", timeouts)
 		scenario.finish()
@@ -267,7 +267,7 @@ func countTimeoutsUnderExcessDemand(t *testing.T, seed uint64, minRoundTrip, max
 		}))
 	})
 	scenario.RunFor(duration)
-	scenario.WaitForAnswers(calls...)
+	scenario.WaitForResponses(calls...)
 	scenario.RunFor(5 * time.Second)
 	scenario.finish()
 	return len(selectCalls(calls, protocol.CodeTimeout))
@@ -345,7 +345,7 @@ func TestExcessDemandDuringCutIsNoTimeout(t *testing.T) {
 			})
 			scenario.RunFor(phaseDuration)
 		}
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		timeoutCount := len(selectCalls(calls, protocol.CodeTimeout))
 		scenario.require(timeoutCount == 0, "timeoutCount=%d, expected rights_unreachable", timeoutCount)
 	})

@@ -52,44 +52,6 @@ func TestSoldOutPoolsOfEarlierFormatsOpenWhole(t *testing.T) {
 	}
 }
 
-<<<<<<< HEAD
-// No witness has a record of a shard of format 1 before its first leader reports.
-func TestRestartsDuringTheUpgradeFromFormat1NeedNoVouch(t *testing.T) {
-	t.Parallel()
-	archive, err := zip.OpenReader("testdata/sold-out-format-1.zip")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer archive.Close()
-	scenario := &scenario{Simulator: New(Config{ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true, Trace: openTrace(t)}), t: t}
-	nodes := scenario.GetCluster().ListNodes()
-	for _, node := range nodes {
-		scenario.Kill(node)
-		scenario.nodes[node].fs = loadArchivedDisk(t, archive, scenario.GetCluster().GetNode(node).Name)
-	}
-	for _, stopNode := range []func(*Simulator, topology.NodeID){(*Simulator).Kill, (*Simulator).Crash} {
-		scenario.startNodes(founders)
-		scenario.RunFor(2 * time.Second)
-		scenario.stopAndBackUp(stopNode, founders)
-	}
-	scenario.startNodes(nodes)
-	scenario.WaitUntil("shard 0 has a leader", progressDelay, func() bool { return scenario.hasLeadership(0) })
-	scenario.require(scenario.hasLeadership(0), "shard 0 has no leader")
-}
-
-func TestPowerLossBeforeTheFirstReportNeedsNoVouch(t *testing.T) {
-	t.Parallel()
-	scenario := &scenario{Simulator: New(Config{ShardCounts: []int{3, 3}, Trace: openTrace(t)}), t: t}
-	scenario.WaitUntil("shard 0 has committed", progressDelay, func() bool { return scenario.getGroup(0).status.AppliedIndex > 0 })
-	heal := scenario.Partition(founders)
-	scenario.RunFor(time.Second)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
-	heal()
-	scenario.startNodes(founders)
-	scenario.WaitUntilReady()
-	scenario.finish()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 // verifyStoredPool cancels every stored id, after which exactly the limit must be for sale.
 func (scenario *scenario) verifyStoredPool(pool storedPool) {
 	const orderCount, resaleCount = 300, 900
@@ -131,5 +93,41 @@ func (scenario *scenario) deleteStoredPool(pool storedPool) {
 	scenario.waitForCompaction()
 	after := scenario.countRecords()
 	scenario.require(after < before*2/3, "recordCount=%d of %d remains after the deletion of pool=%q", after, before, pool.name)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+}
+
+// No witness has a record of a shard of format 1 before its first leader reports.
+func TestRestartsDuringTheUpgradeFromFormat1NeedNoVouch(t *testing.T) {
+	t.Parallel()
+	archive, err := zip.OpenReader("testdata/sold-out-format-1.zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	scenario := &scenario{Simulator: New(Config{ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true, Trace: openTrace(t)}), t: t}
+	nodes := scenario.GetCluster().ListNodes()
+	for _, node := range nodes {
+		scenario.Kill(node)
+		scenario.nodes[node].fs = loadArchivedDisk(t, archive, scenario.GetCluster().GetNode(node).Name)
+	}
+	for _, stopNode := range []func(*Simulator, topology.NodeID){(*Simulator).Kill, (*Simulator).Crash} {
+		scenario.startNodes(founders)
+		scenario.RunFor(2 * time.Second)
+		scenario.stopAndBackUp(stopNode, founders)
+	}
+	scenario.startNodes(nodes)
+	scenario.WaitUntil("shard 0 has a leader", progressDelay, func() bool { return scenario.hasLeadership(0) })
+	scenario.require(scenario.hasLeadership(0), "shard 0 has no leader")
+}
+
+func TestPowerLossBeforeTheFirstReportNeedsNoVouch(t *testing.T) {
+	t.Parallel()
+	scenario := &scenario{Simulator: New(Config{ShardCounts: []int{3, 3}, Trace: openTrace(t)}), t: t}
+	scenario.WaitUntil("shard 0 has committed", progressDelay, func() bool { return scenario.getGroup(0).status.AppliedIndex > 0 })
+	heal := scenario.Partition(founders)
+	scenario.RunFor(time.Second)
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	heal()
+	scenario.startNodes(founders)
+	scenario.WaitUntilReady()
+	scenario.finish()
 }
