@@ -57,11 +57,14 @@ type callResult struct {
 
 // retryHTTP retries attempt at baseURL, or at one node after another if that is "".
 // attempt must send its request with requestContext. It sets isUnavailable if it returns a 503 as its result.
-func (client *Client) retryHTTP(ctx context.Context, isRead bool, baseURL string,
+func (client *Client) retryHTTP(ctx context.Context, isRead bool, baseURL, path string,
 	attempt func(requestContext context.Context, baseURL string, attemptCount int) (isUnavailable bool, err error),
 ) error {
-	route := httpRoute{client: client}
-	return client.retry(ctx, isRead, client.httpRetries, func(attemptCount int) (sendCount int, err error) {
+	route, queue := httpRoute{client: client}, client.httpRetries
+	if strings.HasPrefix(path, eventsPath) {
+		queue = client.eventRetries
+	}
+	return client.retry(ctx, isRead, queue, func(attemptCount int) (sendCount int, err error) {
 		requestContext := countSends(ctx, &sendCount)
 		if baseURL != "" {
 			_, err = attempt(requestContext, baseURL, attemptCount)
@@ -79,12 +82,12 @@ func (client *Client) retryHTTP(ctx context.Context, isRead bool, baseURL string
 }
 
 func (client *Client) executeCall(ctx context.Context, call call) (result callResult, err error) {
-	err = client.retryHTTP(ctx, call.method == http.MethodGet, call.baseURL, func(requestContext context.Context, baseURL string, attemptCount int) (_ bool, err error) {
+	err = client.retryHTTP(ctx, call.method == http.MethodGet, call.baseURL, call.path, func(requestContext context.Context, baseURL string, attemptCount int) (_ bool, err error) {
 		attemptContext, cancel := context.WithTimeout(requestContext, getWaitTime(call.path)+doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
 		defer cancel()
 		defer context.AfterFunc(client.lifetime, cancel)()
 		if call.minTimeout > 0 {
-			defer client.startProbes(ctx, baseURL, attemptCount, cancel)()
+			defer client.startProbes(ctx, baseURL, getWaitTime(call.path), attemptCount, cancel)()
 		}
 		result, err = client.exchangeJSON(attemptContext, baseURL, call)
 		return false, err
@@ -128,7 +131,7 @@ func (client *Client) SendRequest(ctx context.Context, method, target string, he
 	isRead := method == http.MethodGet || target == "/v1/ids"
 	var refusal *http.Response
 	var refusalErr error
-	response, err := client.openResponse(ctx, isRead, clusterWideTimeout+minCallTimeout+getWaitTime(target), func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
+	response, err := client.openResponse(ctx, isRead, target, clusterWideTimeout+minCallTimeout, func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error) {
 		request, err := client.makeRequest(ctx, method, baseURL+target, header, body)
 		if err != nil {
 			return nil, err
@@ -169,15 +172,15 @@ func bufferRefusal(response *http.Response) (*http.Response, error) {
 }
 
 // openResponse retries send, and times out only the wait for the header, because a body may take minutes.
-func (client *Client) openResponse(ctx context.Context, isRead bool, minTimeout time.Duration,
+func (client *Client) openResponse(ctx context.Context, isRead bool, path string, minTimeout time.Duration,
 	send func(ctx context.Context, baseURL string, attemptCount int) (*http.Response, error),
 ) (response *http.Response, err error) {
-	err = client.retryHTTP(ctx, isRead, "", func(requestContext context.Context, baseURL string, attemptCount int) (_ bool, err error) {
+	err = client.retryHTTP(ctx, isRead, "", path, func(requestContext context.Context, baseURL string, attemptCount int) (_ bool, err error) {
 		attemptContext, cancel := context.WithCancel(requestContext)
 		stopWatching := context.AfterFunc(client.lifetime, cancel)
 		release := func() { stopWatching(); cancel() }
-		defer time.AfterFunc(doubleUpTo(minTimeout, max(minTimeout, maxCallTimeout), attemptCount), cancel).Stop()
-		defer client.startProbes(ctx, baseURL, attemptCount, cancel)()
+		defer time.AfterFunc(getWaitTime(path)+doubleUpTo(minTimeout, maxCallTimeout, attemptCount), cancel).Stop()
+		defer client.startProbes(ctx, baseURL, getWaitTime(path), attemptCount, cancel)()
 		if response, err = send(attemptContext, baseURL, attemptCount); err != nil { //nolint:bodyclose // The caller closes it.
 			release()
 			return false, err

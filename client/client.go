@@ -69,7 +69,8 @@ type Client struct {
 	dialSocket      func(ctx context.Context, network, address string) (net.Conn, error)
 	httpTarget      atomic.Pointer[httpTarget]
 	httpFallback    atomic.Pointer[httpTarget]
-	httpRetries     *retryQueue
+	// eventRetries has no limit, because a retried long poll would keep its slot for up to a minute.
+	httpRetries, eventRetries *retryQueue
 
 	// lifetime ends at Close.
 	lifetime    context.Context
@@ -102,7 +103,8 @@ func newClient(config Config, endpoints []string) *Client {
 		client.connections, client.ownsConnections = NewConnectionPool(config.TLS), true
 	}
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
-	client.httpRetries, client.dialSocket = newRetryQueue(1), config.DialStream
+	client.httpRetries, client.eventRetries, client.dialSocket = newRetryQueue(1), newRetryQueue(1), config.DialStream
+	client.eventRetries.removeLimit()
 	return client
 }
 

@@ -13,8 +13,9 @@ import (
 
 const (
 	// maxHTTPConnections is per node, for the calls that do not use a stream.
-	maxHTTPConnections = 96
-	httpIdleTimeout    = 50 * time.Second
+	maxHTTPConnections      = 96
+	maxIdleEventConnections = 256
+	httpIdleTimeout         = 50 * time.Second
 )
 
 // ConnectionPool holds a replaceable TLS configuration, and the connections of the calls that do not use a stream.
@@ -30,6 +31,8 @@ type transportSet struct {
 	tlsConfig *tls.Config
 	// exports has its own connections, because their readers may keep them for minutes.
 	calls, exports *http.Transport
+	// events has no limit, since each long poll keeps a connection, and one that waited for another would get its events late.
+	events *http.Transport
 	// probes has its own connections, so that a probe never waits for a call to free one.
 	probes *http.Transport
 }
@@ -47,7 +50,9 @@ func newTransportSet(config *tls.Config) *transportSet {
 		DialContext: (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext, TLSClientConfig: config, TLSHandshakeTimeout: nodeConnectionTimeout,
 		MaxConnsPerHost: maxHTTPConnections, MaxIdleConnsPerHost: maxHTTPConnections, IdleConnTimeout: httpIdleTimeout, DisableCompression: true,
 	}
-	return &transportSet{tlsConfig: config, calls: transport, exports: transport.Clone(), probes: transport.Clone()}
+	events := transport.Clone()
+	events.MaxConnsPerHost, events.MaxIdleConnsPerHost = 0, maxIdleEventConnections
+	return &transportSet{tlsConfig: config, calls: transport, events: events, exports: transport.Clone(), probes: transport.Clone()}
 }
 
 func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, error) {
@@ -56,6 +61,8 @@ func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, 
 	sender := http.Client{Transport: transports.calls, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	if request.Method == http.MethodGet && strings.HasSuffix(request.URL.EscapedPath(), exportSuffix) {
 		sender.Transport = transports.exports
+	} else if strings.HasSuffix(request.URL.EscapedPath(), eventsPath) {
+		sender.Transport = transports.events
 	}
 	return sender.Do(request.WithContext(pool.measureHandshakes(request.Context())))
 }
@@ -83,6 +90,7 @@ func (pool *ConnectionPool) CloseIdleConnections() { pool.current.Load().closeId
 func (transports *transportSet) closeIdleConnections() {
 	transports.calls.CloseIdleConnections()
 	transports.exports.CloseIdleConnections()
+	transports.events.CloseIdleConnections()
 	transports.probes.CloseIdleConnections()
 }
 

@@ -75,7 +75,7 @@ func TestCallsPassANodeWithAnUntrustedCertificate(t *testing.T) {
 	listeners := []net.Listener{apitest.Listen(t, cluster.GetNode(0)), apitest.Listen(t, cluster.GetNode(1))}
 	config := client.Config{Token: trusted.ReadToken(t, credentials.RoleAdmin), TLS: trusted.TLS}
 	for index, created := range []apitest.Credentials{apitest.CreateCredentials(t), trusted} {
-		backend := &apitest.Backend{Cluster: cluster, Node: topology.MakeNodeID(0, index), Answer: apitest.RespondWithSuccess}
+		backend := &apitest.Backend{Cluster: cluster, Node: topology.MakeNodeID(0, index), Respond: apitest.RespondWithSuccess}
 		apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler), Credentials: created.Store}), listeners[index])
 		config.Endpoints = append(config.Endpoints, "https://"+listeners[index].Addr().String())
 	}

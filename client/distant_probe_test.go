@@ -63,7 +63,7 @@ func checkProbeAfterHandshake(t *testing.T, handshakeDuration, callTimeout time.
 			return nil, net.ErrClosed
 		}
 		transports.probes.DialContext = transports.calls.DialContext
-		client.readLayout(t.Context(), "https://127.0.0.1", callTimeout)
+		client.requestLayout(t.Context(), "https://127.0.0.1", callTimeout)
 		time.Sleep(handshakeDuration)
 		if err := client.probeNode(t.Context(), "https://127.0.0.1", minProbeTimeout); !errors.Is(err, expected) {
 			t.Errorf("handshakeDuration=%v, callTimeout=%v: got err=%v, expected %v", handshakeDuration, callTimeout, err, expected)
@@ -83,7 +83,7 @@ func TestKnownBugProbeCancelsTheFirstAttemptAtADistantNode(t *testing.T) {
 				time.Sleep(roundTrip)
 				return nil, net.ErrClosed // Only a timeout cancels an attempt.
 			}
-			stopProbes := client.startProbes(t.Context(), "https://127.0.0.1", 0, func() {
+			stopProbes := client.startProbes(t.Context(), "https://127.0.0.1", 0, 0, func() {
 				t.Errorf("roundTrip=%v: a probe cancelled the attempt", roundTrip)
 			})
 			time.Sleep(2 * roundTrip)

@@ -41,7 +41,8 @@ var (
 	ErrIDConflict = &Error{Code: "id_conflict"}
 	// ErrReleaseExceedsGrant means that the quantity is more than remains.
 	ErrReleaseExceedsGrant = &Error{Code: "release_exceeds_grant"}
-	// ErrGrantNotFound means that the id has no outcome yet.
+	// ErrGrantNotFound means that the id has no outcome yet, or that its pools were deleted. A write that gets it
+	// closes an unused id, whose grant then gets ErrCancelled.
 	ErrGrantNotFound = &Error{Code: "grant_not_found"}
 	// ErrPoolNotFound means that the pool was never created, or was deleted.
 	ErrPoolNotFound = &Error{Code: "pool_not_found"}
@@ -51,7 +52,7 @@ var (
 	ErrPoolDeleted = &Error{Code: "pool_deleted"}
 	// ErrPoolInUse means that the pool has allocated units.
 	ErrPoolInUse = &Error{Code: "pool_in_use"}
-	// ErrInvalidRequest means that a parameter is invalid. Nothing was saved.
+	// ErrInvalidRequest means that a parameter is invalid. It is saved only for an excessive raise of a limit.
 	ErrInvalidRequest = &Error{Code: "invalid_request"}
 	// ErrUnauthorized means that the token is missing or unknown.
 	ErrUnauthorized = &Error{Code: "unauthorized"}
@@ -66,7 +67,7 @@ var ErrPoolClosed = &Error{Code: "pool_closed"}
 var (
 	// ErrUnavailable matches every 503. Except for ErrRightsUnreachable the client retries them,
 	// and returns the last one together with the context's error. After an undecided attempt of a write, it
-	// also replaces every error that would mean that nothing changed, unless that attempt must get it too.
+	// also replaces every refusal that the attempt could contradict, and then has the Reason "timeout".
 	ErrUnavailable = &Error{Code: "unavailable"}
 	// ErrRightsUnreachable means that the reachable shards have too few units, and the others may
 	// have more. That lasts as long as a split does, so the caller decides whether to wait.

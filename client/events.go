@@ -10,6 +10,8 @@ import (
 	"time"
 )
 
+const eventsPath = "/v1/events"
+
 // EventQuery selects a page of one site's event feed.
 type EventQuery struct {
 	// Site defaults to GetPreferredSite.
@@ -25,12 +27,15 @@ type EventQuery struct {
 // ReadEvents returns the events that follow query.Cursor. A consumer that stores NextCursor in the same transaction
 // as the page's effects sees each event exactly once.
 func (client *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
-	parameters := url.Values{"site": {cmp.Or(query.Site, client.GetPreferredSite())}, "cursor": {query.Cursor}, "wait_ms": {strconv.FormatInt(query.WaitTime.Milliseconds(), 10)}}
+	parameters := url.Values{"site": {cmp.Or(query.Site, client.GetPreferredSite())}, "wait_ms": {strconv.FormatInt(query.WaitTime.Milliseconds(), 10)}}
+	if query.Cursor != "" {
+		parameters.Set("cursor", query.Cursor)
+	}
 	if query.Limit != 0 {
 		parameters.Set("limit", strconv.Itoa(query.Limit))
 	}
 	var page EventPage
-	_, err := client.executeCall(ctx, call{method: http.MethodGet, path: "/v1/events?" + parameters.Encode(), output: &page, minTimeout: clusterWideTimeout})
+	_, err := client.executeCall(ctx, call{method: http.MethodGet, path: eventsPath + "?" + parameters.Encode(), output: &page, minTimeout: clusterWideTimeout})
 	if err != nil {
 		return EventPage{NextCursor: query.Cursor}, err
 	}

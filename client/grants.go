@@ -77,7 +77,7 @@ type Grant struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// Replayed is set if an earlier request saved this response. That may be an attempt of the same call.
 	Replayed bool `json:"replayed,omitzero"`
-	// CurrentState is set by Confirm and Extend. It differs from State if the grant has changed since the replayed call.
+	// CurrentState is set by Grant, Confirm and Extend. It differs from State if the grant has changed since the replayed call.
 	CurrentState State `json:"grant_state,omitzero"`
 }
 
@@ -138,6 +138,7 @@ func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, e
 	if request.TTL != 0 {
 		grant.State = StateHeld
 	}
+	grant.CurrentState = cmp.Or(grant.CurrentState, grant.State)
 	return grant, nil
 }
 

@@ -115,7 +115,7 @@ func TestForwarderIsABalancerOfTheOwnSiteWhileThatIsUsable(t *testing.T) {
 		link.isOpen.Store(true)
 	}
 	for _, expected := range client.endpoints {
-		for _, shard := range client.router.shards[0] {
+		for _, shard := range client.router.table.Load().shards[0] {
 			if link := client.router.selectLink(&itemCall{shard: shard}); link.url != expected {
 				t.Errorf("shard=%d: got url=%s, expected %s", shard.index, link.url, expected)
 			}

@@ -41,7 +41,9 @@ func (client *Client) FindPools(ctx context.Context, filter PoolFilter) (PoolLis
 	list := PoolList{Pools: []Pool{}, Complete: true, NextCursor: filter.Cursor}
 	for {
 		var page PoolList
-		query.Set("cursor", list.NextCursor)
+		if list.NextCursor != "" {
+			query.Set("cursor", list.NextCursor)
+		}
 		if _, err := client.executeCall(ctx, call{method: http.MethodGet, path: "/v1/pools?" + query.Encode(), output: &page, minTimeout: clusterWideTimeout}); err != nil {
 			return PoolList{}, err
 		}

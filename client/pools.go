@@ -147,7 +147,7 @@ func (client *Client) FindGrants(ctx context.Context, filter GrantFilter) iter.S
 	}
 	path := formatPoolTarget(filter.Pool, exportSuffix, parameters...)
 	return func(yield func(Grant, error) bool) {
-		response, err := client.openResponse(ctx, true, maxCallTimeout, func(ctx context.Context, baseURL string, _ int) (*http.Response, error) {
+		response, err := client.openResponse(ctx, true, path, maxCallTimeout, func(ctx context.Context, baseURL string, _ int) (*http.Response, error) {
 			return client.sendChecked(ctx, http.MethodGet, baseURL+path, contentTypeJSONLines, nil, nil)
 		})
 		if err == nil {

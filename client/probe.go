@@ -15,15 +15,18 @@ const (
 	probeInterval = minResponseTimeout
 	// minProbeTimeout doubles with each attempt, so that a call to distant or slow nodes ends too.
 	minProbeTimeout = 500 * time.Millisecond
+	// maxProbesPerWait keeps many idle long polls from loading their node with probes.
+	maxProbesPerWait = 8
 )
 
 // startProbes calls cancelAttempt if the node at baseURL leaves a probe without a response, until stop is called.
-func (client *Client) startProbes(ctx context.Context, baseURL string, attemptCount int, cancelAttempt context.CancelFunc) (stop func()) {
+// waitTime is that of a long poll, or 0.
+func (client *Client) startProbes(ctx context.Context, baseURL string, waitTime time.Duration, attemptCount int, cancelAttempt context.CancelFunc) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	go func() {
 		for {
 			select {
-			case <-time.After(probeInterval):
+			case <-time.After(max(probeInterval, waitTime/maxProbesPerWait)):
 			case <-ctx.Done():
 				return
 			}

@@ -123,7 +123,7 @@ func (queue *retryQueue) shouldShed(ctx context.Context) bool {
 
 func (queue *retryQueue) getWaiterLimit() int64 { return waitersPerSlot * int64(queue.maxExtraSlots) }
 
-// removeLimit gives every present and future call a slot, so that it finds the client closed.
+// removeLimit gives every present and future call a slot.
 func (queue *retryQueue) removeLimit() {
 	queue.updateSlots(func() { queue.usedSlotCount = math.MinInt / 2 })
 }

@@ -27,7 +27,7 @@ func TestRemoteWriteLeavesASilentLocalSite(t *testing.T) {
 	for _, link := range router.table.Load().siteLinks[0] {
 		link.isOpen.Store(true)
 	}
-	call := &itemCall{shard: router.shards[1][0]}
+	call := &itemCall{shard: router.table.Load().shards[1][0]}
 	for ; router.selectLink(call).url != "http://iad-0"; call.attemptCount++ {
 		if call.attemptCount == siteCandidateCount {
 			t.Fatalf("after attemptCount=%d timeouts, expected the link to the shard's leader", call.attemptCount)

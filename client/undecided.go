@@ -7,9 +7,10 @@ import (
 	"slices"
 )
 
-// permanentRefusals hold for every copy of a write, whenever it runs. ErrPoolNotFound and ErrPoolDeleted do not: a
-// repeat also gets them if an earlier copy took effect before the pool's deletion.
-var permanentRefusals = []*Error{ErrSoldOut, ErrCancelled, ErrExpired, ErrReleased, ErrIDConflict, ErrReleaseExceedsGrant, ErrGrantNotFound, ErrPoolExists}
+// permanentRefusals hold for every copy of a write, whenever it runs. ErrPoolNotFound, ErrPoolDeleted, ErrGrantNotFound
+// and ErrIDConflict do not: a repeat can get them if an earlier copy took effect before its pool's deletion, which frees
+// the pool's ids. ErrPoolClosed is not saved, so a delayed copy can be granted once the pool opens.
+var permanentRefusals = []*Error{ErrSoldOut, ErrCancelled, ErrExpired, ErrReleased, ErrConfirmed, ErrReleaseExceedsGrant, ErrPoolExists}
 
 // isPermanentRefusal reports whether problem proves that no copy of a write took or can take effect. ErrInvalidRequest
 // does only if a shard has saved it, since an intermediary may have corrupted the retry.
@@ -18,14 +19,14 @@ func isPermanentRefusal(problem *Error) bool {
 }
 
 // maskRefusal converts the result of a write that has an earlier, undecided attempt. That attempt may have taken effect,
-// or may wait in a paused node, so an error that means "nothing changed" becomes ErrUnavailable.
+// or may wait in a paused node, so a refusal that it could contradict becomes ErrUnavailable.
 func maskRefusal(err error) error {
 	problem, isProblem := errors.AsType[*Error](err)
 	isUnknown := errors.Is(err, ErrUnavailable) || isProblem && isEndpointMisconfigured(err)
 	if err == nil || isUnknown || isProblem && isPermanentRefusal(problem) {
 		return err
 	}
-	masked := makeUnavailableError("", "an earlier attempt may take or have taken effect, and its retry failed: %v", err)
+	masked := makeUnavailableError("timeout", "an earlier attempt may take or have taken effect, and its retry failed: %v", err)
 	masked.maskedRefusal = problem
 	return masked
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -41,6 +42,11 @@ func callRelease(ctx context.Context, connection *client.Client) error {
 	return err
 }
 
+func callExtend(ctx context.Context, connection *client.Client) error {
+	_, err := connection.Extend(ctx, client.ExtendRequest{GrantID: "a", ID: "e", TTL: time.Minute})
+	return err
+}
+
 func TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent(t *testing.T) {
 	for name, test := range map[string]struct {
 		call                callFunc
@@ -48,13 +54,16 @@ func TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent(t *testing.T) {
 		first, afterTimeout error
 	}{
 		"Grant without a pool":        {callGrant, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
-		"Grant with a conflict":       {callGrant, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
-		"Release with a conflict":     {callRelease, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
-		"AdjustPool with a conflict":  {callAdjustPool, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
+		"Grant with a conflict":       {callGrant, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
+		"Release with a conflict":     {callRelease, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
+		"AdjustPool with a conflict":  {callAdjustPool, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
 		"CreatePool of another limit": {callCreatePool, protocol.CodePoolExists, client.ErrPoolExists, client.ErrPoolExists},
 		"CreatePool, since deleted":   {callCreatePool, protocol.CodePoolDeleted, client.ErrPoolDeleted, client.ErrUnavailable},
 		"Grant sold out":              {callGrant, protocol.CodeSoldOut, client.ErrSoldOut, client.ErrSoldOut},
-		"Release without a grant":     {callRelease, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrGrantNotFound},
+		"Release without a grant":     {callRelease, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable},
+		"Grant of a closed pool":      {callGrant, protocol.CodePoolClosed, client.ErrPoolClosed, client.ErrUnavailable},
+		"Extend without a grant":      {callExtend, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable},
+		"Extend after a confirm":      {callExtend, protocol.CodeConfirmed, client.ErrConfirmed, client.ErrConfirmed},
 		"Release of too much":         {callRelease, protocol.CodeReleaseExceedsGrant, client.ErrReleaseExceedsGrant, client.ErrReleaseExceedsGrant},
 		"GetGrant":                    {callGetGrant, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrGrantNotFound},
 		"AdjustPool without a pool":   {callAdjustPool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},

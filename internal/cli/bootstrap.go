@@ -24,6 +24,8 @@ const (
 	// bootstrapChecksumSuffix names a separate file, because earlier commands compare the whole record with the id.
 	bootstrapChecksumSuffix = ".checksum"
 	bootstrapPollInterval   = 200 * time.Millisecond
+	// bootstrapStepTimeout is too short for a reboot, before which the nodes' watermarks refuse an unmounted directory.
+	bootstrapStepTimeout = 3 * time.Second
 )
 
 func addBootstrapCommand(group *cobra.Command, flags *remoteFlags) {
@@ -37,8 +39,9 @@ func addBootstrapCommand(group *cobra.Command, flags *remoteFlags) {
 The command waits up to --timeout for every node of the configuration, and returns when all shards have been created. It needs to
 reach only one node. On a cluster that has been bootstrapped it changes nothing.
 
-It records its success in the file "` + bootstrapRecordName + `" beside --config, and from then on only waits for the shards. Where it
-has no such record, it would create a second, empty cluster if every data directory were unmounted, so run it once.`
+It records its success in the file "` + bootstrapRecordName + `" beside --config, and from then on creates only added shards, once
+all initial ones serve. Where it has no such record, it would create a second, empty cluster if every data directory were
+unmounted, so run it once.`
 	command.Flags().StringVar(&configPath, "config", config.FileName, "cluster configuration file, beside which the success is recorded")
 	command.PreRun = func(*cobra.Command, []string) { flags.waitsForStart = true }
 }
@@ -53,10 +56,7 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	case err != nil:
 		return status, err
 	case isRecorded:
-		if status, err = waitForShards(ctx, remote); err != nil {
-			err = fmt.Errorf("file=%q shows that the cluster exists, so no shard was created; mount the data directories, or delete the file if the cluster is new: %w", recordPath, err)
-		}
-		return status, err
+		return createAddedShards(ctx, remote, cluster, recordPath)
 	}
 	if status, err = remote.Bootstrap(ctx); err != nil {
 		return status, err
@@ -95,8 +95,38 @@ func mayRecordCluster(recordPath, clusterID string) (bool, error) {
 	return recordedID == strings.TrimSpace(clusterID) || strings.TrimSpace(string(checksum)) != formatIDChecksum(recordedID), err
 }
 
-// waitForShards returns the shards that do not serve, once there are none or ctx has ended.
-func waitForShards(ctx context.Context, remote *remote) (status client.BootstrapStatus, err error) {
+// createAddedShards asks for creations only while every initial shard serves, so that none of those can be created again.
+// That delays nothing, because an added shard serves only once all older ones have registered it.
+func createAddedShards(ctx context.Context, remote *remote, cluster client.Cluster, recordPath string) (client.BootstrapStatus, error) {
+	isAdded := map[string]bool{}
+	for _, shard := range cluster.Shards {
+		if shard.MapVersion > 0 {
+			isAdded[fmt.Sprintf("%s/%d", shard.Site, shard.Index)] = true
+		}
+	}
+	var addedStatus client.BootstrapStatus
+	for {
+		switch status, err := waitForInitialShards(ctx, remote, isAdded); {
+		case err != nil && len(addedStatus.Pending) > 0:
+			return addedStatus, err
+		case err != nil:
+			return status, fmt.Errorf("file=%q shows that the cluster exists, so no shard was created; mount the data directories, or delete the file if the cluster is new: %w", recordPath, err)
+		case len(isAdded) == 0:
+			return status, nil
+		}
+		stepContext, cancel := context.WithTimeout(ctx, bootstrapStepTimeout)
+		status, err := remote.Bootstrap(stepContext)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return status, err
+		}
+		if len(status.Pending) > 0 {
+			addedStatus = status
+		}
+	}
+}
+
+// waitForInitialShards returns the initial shards that do not serve, once there are none or ctx has ended.
+func waitForInitialShards(ctx context.Context, remote *remote, isAdded map[string]bool) (status client.BootstrapStatus, err error) {
 	for {
 		cluster, err := remote.GetClusterStatus(ctx)
 		if err != nil {
@@ -104,7 +134,7 @@ func waitForShards(ctx context.Context, remote *remote) (status client.Bootstrap
 		}
 		status.Pending = nil
 		for _, shard := range cluster.Shards {
-			if !shard.IsServing() {
+			if !shard.IsServing() && !isAdded[shard.Name] {
 				status.Pending = append(status.Pending, api.PendingShard{Shard: shard.Name, Problem: shard.State})
 			}
 		}

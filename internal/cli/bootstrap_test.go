@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/escrowd/escrowd/internal/testing/devcluster"
 )
 
 // startInProcessNode runs a `serve` command line until stop is called.
@@ -91,4 +93,29 @@ func TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap(t *testing.T) {
 	if _, err := mayRecordCluster("link", clusterID); err == nil {
 		t.Error("a dangling symbolic link has err=nil, expected an error")
 	}
+}
+
+func TestRecordedBootstrapCreatesOnlyAddedShards(t *testing.T) {
+	basePort, err := devcluster.FindFreePorts(4)
+	requireNoError(t, err)
+	firstLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
+	secondLine := firstLine + " --node fra-1 --data-dir second"
+	t.Setenv("ESCROWD_URL", fmt.Sprint("http://127.0.0.1:", basePort))
+	stopFirst := startInProcessNode(t, firstLine)
+	checkCommandLine(t, "cluster bootstrap", false, "")
+	checkCommandLine(t, "pool create show 10", false, "")
+	checkCommandLine(t, "node add --shard fra 127.0.0.1", false, "")
+	stopFirst()
+
+	stopFirst = startInProcessNode(t, firstLine+" --data-dir unmounted --watermark-dir "+t.TempDir())
+	stopSecond := startInProcessNode(t, secondLine+"-unmounted --watermark-dir "+t.TempDir())
+	checkCommandLine(t, "cluster bootstrap --timeout 2s", true, "no shard was created")
+	checkCommandLine(t, "pool create show 10 --timeout 1s", true, "")
+	stopFirst()
+	stopSecond()
+
+	startInProcessNode(t, firstLine)
+	startInProcessNode(t, secondLine)
+	checkCommandLine(t, "cluster bootstrap", false, "Every shard has been created")
+	checkCommandLine(t, "grant create show 10 --id @fra/1:a", false, "granted")
 }

@@ -45,6 +45,8 @@ func TestConcurrentEditsAreAllSaved(t *testing.T) {
 		{"token issue shop-%d", "token list", "shop-", concurrentCommandCount},
 		{"token revoke shop-%d", "token list", "shop-", 0},
 		{"node add fra host-%d", "config check", "spare", concurrentCommandCount},
+		{"node add --shard fra shard-host-%d", "config check", "added", concurrentCommandCount},
+		{"site add site%[1]d=x%[1]d,y%[1]d,z%[1]d", "config check", "added", 4 * concurrentCommandCount},
 		{"cert issue fra-0 --shared-name name-%d", "cluster.toml", "name-", concurrentCommandCount},
 		{"cert new-ca --ca-key private/ca-%d.pem", "credentials/ca.pem", "BEGIN", concurrentCommandCount + 1},
 	} {

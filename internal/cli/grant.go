@@ -51,7 +51,7 @@ func newGrantCommand() *cobra.Command {
 		if extension.TTL <= 0 {
 			return fmt.Errorf("--ttl=%s must be positive", extension.TTL)
 		}
-		extension.GrantID, extension.ID = arguments[0], remote.resolveID(ctx, extension.ID)
+		extension.GrantID, extension.ID = arguments[0], remote.resolveScopedID(extension.ID)
 		return remote.printGrant(remote.Extend(ctx, extension))
 	})
 	extend.Flags().DurationVar(&extension.TTL, "ttl", 0, "how long from now the hold lasts at least (required)")
@@ -99,7 +99,7 @@ func releaseUnits(ctx context.Context, remote *remote, request client.ReleaseReq
 		if request.Quantity <= 0 {
 			return fmt.Errorf("--quantity=%d must be positive; omit it to release all that remains", request.Quantity)
 		}
-		request.ID = remote.resolveID(ctx, request.ID)
+		request.ID = remote.resolveScopedID(request.ID)
 	}
 	release, err := remote.Release(ctx, request)
 	if err != nil {

@@ -138,3 +138,12 @@ func TestAddedShardsAndSitesAreLegalSuccessors(t *testing.T) {
 		t.Errorf("layout=%q: expected 1 spare and 6 added nodes", layout)
 	}
 }
+
+func TestAddedShardsTakeTheHostLabelOfOneMachine(t *testing.T) {
+	t.Chdir(t.TempDir())
+	checkCommandLine(t, "init --dir . fra=a,b,c", false, "")
+	checkCommandLine(t, "node add --shard fra d e --host-label large", true, "names one machine")
+	if output := checkCommandLine(t, "node add --shard fra d d --host-label large", false, ""); strings.Count(output, "Its host label is large.") != 2 {
+		t.Errorf("output=%q: expected the label on both nodes", output)
+	}
+}

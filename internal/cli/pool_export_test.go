@@ -14,7 +14,7 @@ func TestExportTimeoutLimitsOnlySilence(t *testing.T) {
 	const pageCount, pageDelay = 30, 100 * time.Millisecond
 	cluster := apitest.NewCluster(1, "fra", "iad")
 	listener := apitest.Listen(t, &cluster.Sites[0].Nodes[0])
-	backend := &apitest.Backend{Cluster: cluster, Answer: func(request protocol.Request) protocol.Response {
+	backend := &apitest.Backend{Cluster: cluster, Respond: func(request protocol.Request) protocol.Response {
 		response := apitest.RespondWithSuccess(request)
 		switch {
 		case request.Operation != protocol.OperationListGrants:

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"net/http"
 	"net/http/httptrace"
 	"os"
 	"strconv"
@@ -230,32 +229,6 @@ func printJSONLine(output io.Writer, document any) error {
 		_, err = output.Write(append(line, '\n'))
 	}
 	return err
-}
-
-// resolveID returns id, or else a new one. It prints a new id first, so that a call whose outcome is
-// unknown can be repeated.
-func (remote *remote) resolveID(ctx context.Context, id string) string {
-	if id == "" {
-		id = remote.requestID(ctx)
-		remote.command.PrintErrf("using --id %s\n", id)
-	}
-	return id
-}
-
-// requestID asks a node, which knows better than a new client which shards serve. The command's own call reports any failure.
-func (remote *remote) requestID(ctx context.Context) string {
-	response, err := remote.SendRequest(ctx, http.MethodPost, "/v1/ids", nil, []byte("{}"))
-	if err != nil {
-		return remote.NewID()
-	}
-	defer response.Body.Close()
-	var document struct {
-		IDs []string `json:"ids"`
-	}
-	if json.UnmarshalRead(response.Body, &document) != nil || len(document.IDs) != 1 {
-		return remote.NewID()
-	}
-	return document.IDs[0]
 }
 
 func parseUnits(name, argument string) (int64, error) {

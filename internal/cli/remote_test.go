@@ -121,7 +121,7 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 		{"pool audit split", exitUnavailable, "iad/0 false"},
 		{"pool export split --timeout 300ms", exitUnavailable, ""},
 		{"pool close later", exitUnavailable, "pending_sites=iad"},
-		{"pool open later --id first --json", 0, `{"id":"first","pool":"later","open":true,"replayed":true}`},
+		{"pool open later --id first --json", 0, `{"id":"first","pool":"later","open":false,"replayed":true}`},
 		{"grant create later 1", exitClosed, "pool_closed"},
 		{"grant create split 10", exitUnavailable, "rights_unreachable"},
 		{"grant create split 1 --id @fra:kept", 0, "granted"},
@@ -186,7 +186,7 @@ func TestExitCodesOfSecuredNodeWithLeakedUnit(t *testing.T) {
 
 // A scripted node makes ids of its own shard, which a new client would choose once in 16 times.
 func TestCommandTakesItsIDFromANode(t *testing.T) {
-	backend := &apitest.Backend{Cluster: apitest.NewCluster(16, "fra"), Node: 5, Answer: apitest.RespondWithSuccess}
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(16, "fra"), Node: 5, Respond: apitest.RespondWithSuccess}
 	listener := apitest.Listen(t, backend.Cluster.GetNode(backend.Node))
 	for _, id := range backend.Cluster.ListNodes() {
 		backend.Cluster.GetNode(id).ClientAddress = listener.Addr().String()

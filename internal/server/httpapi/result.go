@@ -24,9 +24,9 @@ func (front *Frontend) MakeRejectionResult(code, reason, detail string) (result 
 	return Result{}, false
 }
 
-// MakeUnreachableResult returns 503 home_unreachable, which leaves the call's outcome unknown.
-func MakeUnreachableResult(detail string) Result {
-	return refusals[protocol.CodeHomeUnreachable].problem.makeResult(detail)
+// MakeUndecidedResult returns the 503 of code, which leaves the call's outcome unknown.
+func MakeUndecidedResult(code protocol.Code, detail string) Result {
+	return refusals[code].problem.makeResult(detail)
 }
 
 func (problem *Problem) makeResult(detail string) Result {

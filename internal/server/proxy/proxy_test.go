@@ -102,7 +102,7 @@ func TestPartialExportOutlastsTheLossOfALargeSite(t *testing.T) {
 func checkPartialExportPassesLostSite(t *testing.T, failureDelay time.Duration) {
 	const shardCount = 200
 	cluster, listener := apitest.NewCluster(shardCount, "fra", "nyc", "sin"), apitest.Listen(t, &topology.Node{})
-	node := serveBackend(t, &apitest.Backend{Cluster: cluster, Answer: func(request protocol.Request) protocol.Response {
+	node := serveBackend(t, &apitest.Backend{Cluster: cluster, Respond: func(request protocol.Request) protocol.Response {
 		if request.Operation == protocol.OperationListGrants && request.Query.Shard.GetSiteIndex() == 1 {
 			time.Sleep(failureDelay)
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}

@@ -36,6 +36,8 @@ type relay struct {
 	*httpapi.Frontend
 	config        relayConfig
 	handleMonitor fasthttp.RequestHandler
+	// eventSlots has an element for each read of the feed in progress.
+	eventSlots chan struct{}
 	// lifetime ends when Shutdown starts.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -48,6 +50,7 @@ func newRelay(config relayConfig) *relay {
 	relay := &relay{config: config, handleMonitor: fasthttpadaptor.NewFastHTTPHandler(config.Monitor)}
 	relay.lifetime, relay.endLifetime = context.WithCancel(context.Background())
 	relay.Frontend = httpapi.NewFrontend(relay.handleRequest, func(*httpapi.Problem) {}, config.Logger)
+	relay.eventSlots = make(chan struct{}, min(maxEventReads, relay.GetConnectionLimit()/connectionsPerEventRead))
 	relay.RegisterMetrics(config.Registry)
 	return relay
 }
@@ -62,7 +65,9 @@ func selectRelayHandler(route *httpapi.Route) relayHandler {
 		return (*relay).handleIDs
 	case "/v1/batch":
 		return (*relay).handleBatch
-	case "/v1/events", "/v1/audits", "/v1/cluster", "/v1/cluster/status":
+	case "/v1/events":
+		return (*relay).handleEvents
+	case "/v1/audits", "/v1/cluster", "/v1/cluster/status":
 		return (*relay).relayRequest
 	}
 	if strings.HasPrefix(route.Pattern, "/v1/pools") {

@@ -26,8 +26,18 @@ var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authen
 
 // relayRequest sends the call to a node over HTTP, and copies the response.
 func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Route, upstream *upstream) {
-	if route.Method == http.MethodDelete && relay.RejectAbandonedDeletion(exchange) {
-		return
+	ctx, cancel := context.WithCancel(context.Background())
+	defer exchange.RunAfterResponse(cancel)
+	if route.Method == http.MethodDelete {
+		if relay.RejectAbandonedDeletion(exchange) {
+			return
+		}
+		defer watchCaller(exchange.GetSocket(), callerPollInterval, cancel)()
+	}
+	waitTime, _ := exchange.ParseWaitTime() // The node rejects an invalid value.
+	if waitTime > 0 {                       // A long poll must neither delay a shutdown nor outlast its caller.
+		defer context.AfterFunc(relay.lifetime, cancel)()
+		defer watchCaller(exchange.GetSocket(), eventCallerPollInterval, cancel)()
 	}
 	header := http.Header{}
 	for _, name := range []string{"Accept", "Idempotency-Key"} {
@@ -35,15 +45,7 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 			header.Set(name, string(value))
 		}
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	waitTime, _ := exchange.ParseWaitTime() // The node rejects an invalid value.
 	timer := time.AfterFunc(relayTimeout+waitTime, cancel)
-	if waitTime > 0 { // A long poll must not delay a shutdown.
-		defer context.AfterFunc(relay.lifetime, cancel)()
-	}
-	if route.Method == http.MethodDelete {
-		defer watchCaller(exchange.GetSocket(), cancel)()
-	}
 	// The transport may still read the request body after an early response.
 	response, err := upstream.SendRequest(ctx, route.Method, exchange.FormatTarget(route), header, exchange.CloneBody())
 	if err != nil {
@@ -59,11 +61,11 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 }
 
 // watchCaller calls handleClose once the caller has closed socket, unless stop is called first. A node can tell that a
-// deletion was abandoned only if the relay closes its own connection, and sends no further attempt.
-func watchCaller(socket *rawio.Conn, handleClose func()) (stop func()) {
+// call was abandoned only if the relay closes its own connection, and sends no further attempt.
+func watchCaller(socket *rawio.Conn, interval time.Duration, handleClose func()) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
-		for ; ctx.Err() == nil; time.Sleep(callerPollInterval) {
+		for ; ctx.Err() == nil; time.Sleep(interval) {
 			if socket.HasPeerClosed() {
 				handleClose()
 				return

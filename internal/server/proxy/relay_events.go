@@ -1,0 +1,31 @@
+package proxy
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/server/httpapi"
+)
+
+const (
+	// maxEventReads bounds the reads of the feed in progress, each of which holds a connection of its caller and one to a node.
+	maxEventReads = 256
+	// connectionsPerEventRead lowers that bound where descriptors are few. Grant calls can hold three quarters of the connections.
+	connectionsPerEventRead = 8
+	// eventCallerPollInterval also bounds the rate at which abandoned reads make the proxy reconnect to a node.
+	eventCallerPollInterval = 500 * time.Millisecond
+)
+
+// handleEvents relays a read of the feed, unless readers hold all the connections that they may.
+func (relay *relay) handleEvents(exchange *httpapi.Exchange, route *httpapi.Route, upstream *upstream) {
+	select {
+	case relay.eventSlots <- struct{}{}:
+		defer exchange.RunAfterResponse(func() { <-relay.eventSlots })
+	default:
+		err := makeOverloadError("the proxy has reached limit=%d of reads of the event feed in progress", cap(relay.eventSlots))
+		upstream.proxy.recordResult("request", "", err)
+		exchange.WriteResult(relay.convertUpstreamError(convertClientError(err)))
+		exchange.GetRequestCtx().SetConnectionClose() // Refused readers must not fill the connection limit either.
+		return
+	}
+	relay.relayRequest(exchange, route, upstream)
+}
