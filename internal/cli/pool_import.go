@@ -30,7 +30,7 @@ type poolImport struct {
 func addPoolImportCommand(group *cobra.Command, flags *remoteFlags) {
 	importer := &poolImport{flags: flags}
 	command := &cobra.Command{
-		Use: "import FILE.csv", Short: "Create the pools of a CSV file with the columns name, limit and optionally opens_at",
+		Use: "import FILE.csv", Short: "Create the pools of a CSV file with the columns name, limit and optionally opens_at and time_zone",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			table, err := importer.readFile(arguments[0])
@@ -46,19 +46,17 @@ func addPoolImportCommand(group *cobra.Command, flags *remoteFlags) {
 		},
 	}
 	command.Flags().BoolVar(&importer.isDryRun, "dry-run", false, "check the file, and print the pools that would be created")
-	command.Flags().StringVar(&importer.timeZone, "time-zone", "", "zone of the times that have no offset, such as Europe/Berlin")
-	command.Flags().StringVar(&importer.options.DateOrder, "date-order", "", "dmy or mdy, for dates such as 01/03/2027")
+	command.Flags().StringVar(&importer.timeZone, "time-zone", "", "zone of the times that have no offset or time_zone, such as Europe/Berlin")
+	command.Flags().StringVar(&importer.options.DateOrder, "date-order", "", "dmy, mdy or ymd, for dates such as 01/03/2027")
+	command.Flags().StringVar(&importer.options.DecimalSeparator, "decimal-separator", "", `"." or ",", for limits such as 60,000 and 60.000`)
 	command.Flags().BoolVar(&importer.allowsSimilarity, "allow-similar-names", false, "accept names that differ only by spaces or Unicode form")
 	group.AddCommand(command)
 }
 
 func (importer *poolImport) readFile(path string) (table poolcsv.Table, err error) {
-	if order := importer.options.DateOrder; order != "" && order != "dmy" && order != "mdy" {
-		return table, fmt.Errorf("--date-order=%q must be dmy or mdy", order)
-	}
 	if importer.timeZone != "" {
-		if importer.options.Location, err = time.LoadLocation(importer.timeZone); err != nil {
-			return table, fmt.Errorf("--time-zone: %w", err)
+		if importer.options.Location, err = poolcsv.LoadLocation("--time-zone", importer.timeZone); err != nil {
+			return table, err
 		}
 	}
 	file, err := os.Open(path)
@@ -101,10 +99,15 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 		existingNames = append(existingNames, pool.Name)
 	}
 	var differingRows []poolcsv.Row
+	var conflicts []error
 	for _, row := range rows {
 		if index, found := slices.BinarySearch(existingNames, row.Name); !found {
 			newRows = append(newRows, row)
-		} else if pool := list.Pools[index]; pool.Limit != row.Limit || !pool.OpensAt.Equal(row.OpensAt) {
+		} else if pool := list.Pools[index]; row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open {
+			// A repeated creation compares opens_at only if it has one.
+			conflicts = append(conflicts, fmt.Errorf("line %d: %w: name=%q opens at %s, but its opens_at is empty: restore the time, or run `escrowd pool open` first",
+				row.Line, client.ErrPoolExists, row.Name, formatOpeningTime(pool.OpensAt)))
+		} else if pool.Limit != row.Limit || !pool.OpensAt.Equal(row.OpensAt) {
 			differingRows = append(differingRows, row)
 		}
 	}
@@ -112,7 +115,7 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 	if _, err = importer.createPools(remote, differingRows); !importer.allowsSimilarity {
 		err = errors.Join(err, poolcsv.CheckSimilarNames(newRows, existingNames))
 	}
-	return newRows, err
+	return newRows, errors.Join(poolcsv.JoinErrors(conflicts), err)
 }
 
 // createPools applies --timeout to each row. It continues after a conflict, and stops after any other error.

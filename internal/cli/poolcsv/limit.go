@@ -4,32 +4,32 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
-	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// limitPatterns are the forms of an integer with a decimal point and with a decimal comma. The first group has its digits.
-// A fraction has at most two digits, so that no text has a different reading in each.
-var limitPatterns = []*regexp.Regexp{
-	regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[,'’\p{Zs}]\d{3})+|[1-9]\d?(?:,\d\d)+,\d{3})(?:\.00?)?$`),
-	regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[.'’\p{Zs}]\d{3})+)(?:,00?)?$`),
+// spacedDigitsPattern is the integers whose grouping has neither a point nor a comma.
+const spacedDigitsPattern = `\d+|[1-9]\d{0,2}(?:['’\p{Zs}]\d{3})+`
+
+// limitPatterns holds the form of an integer for each decimal separator. The first group has its digits.
+var limitPatterns = map[string]*regexp.Regexp{
+	".": regexp.MustCompile(`^(` + spacedDigitsPattern + `|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d?(?:,\d\d)+,\d{3})(?:\.0+)?$`),
+	",": regexp.MustCompile(`^(` + spacedDigitsPattern + `|[1-9]\d{0,2}(?:\.\d{3})+)(?:,0+)?$`),
 }
 
 var (
-	ambiguousLimitPattern = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
+	// ambiguousLimitPattern has one point or comma, which may begin a fraction or a group of digits.
+	ambiguousLimitPattern = regexp.MustCompile(`^(?:` + spacedDigitsPattern + `)[.,]\d{3,}$`)
 	nonDigitPattern       = regexp.MustCompile(`\D`)
 )
 
-// parseLimit accepts digit grouping and a fraction of zeros. In "60,000" and "60.000" the separator could also be the decimal
-// one. The delimiter settles that, since spreadsheets use semicolons exactly where the comma is taken.
-func parseLimit(text string, delimiter rune) (int64, error) {
-	isGrouping := delimiter == ',' && strings.Contains(text, ",") || delimiter == ';' && strings.Contains(text, ".")
-	if ambiguousLimitPattern.MatchString(text) && !isGrouping {
-		return 0, fmt.Errorf("limit=%q is ambiguous: write it without separators", text)
+// parseLimit accepts digit grouping and a fraction of zeros.
+func (options Options) parseLimit(text string) (int64, error) {
+	if options.DecimalSeparator == "" && ambiguousLimitPattern.MatchString(text) {
+		return 0, fmt.Errorf(`limit=%.80q is ambiguous: write the integer without separators, or pass --decimal-separator "." or ","`, text)
 	}
-	for _, pattern := range limitPatterns {
-		if match := pattern.FindStringSubmatch(text); match != nil {
+	for separator, pattern := range limitPatterns {
+		if match := pattern.FindStringSubmatch(text); match != nil && (options.DecimalSeparator == "" || options.DecimalSeparator == separator) {
 			if limit, err := strconv.ParseInt(nonDigitPattern.ReplaceAllString(match[1], ""), 10, 64); err == nil && limit <= protocol.MaxUnits {
 				return limit, nil
 			}

@@ -2,6 +2,7 @@ package poolcsv
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/pathname"
 )
+
+var totalNamePattern = regexp.MustCompile(`(?i)^(grand |sub)?(totals?|sum):?$`)
 
 func checkName(name string) error {
 	switch {

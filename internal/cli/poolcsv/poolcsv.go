@@ -3,11 +3,9 @@ package poolcsv
 
 import (
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,16 +17,17 @@ import (
 
 const (
 	maxFileSize    = 32 << 20
-	maxTitleRows   = 50
 	maxShownErrors = 50
 )
 
-// Options resolves the times that a file leaves open.
+// Options resolves the values that a file leaves ambiguous.
 type Options struct {
-	// Location, unless it is nil, applies to times without an offset.
+	// Location, unless it is nil, applies to times without an offset or a time_zone.
 	Location *time.Location
-	// DateOrder is "dmy", "mdy" or "".
+	// DateOrder is "dmy", "mdy", "ymd" or "".
 	DateOrder string
+	// DecimalSeparator is ".", "," or "".
+	DecimalSeparator string
 }
 
 // Row is one pool. OpensAt is zero if its cell is empty.
@@ -45,21 +44,14 @@ type Table struct {
 	Warnings []string
 }
 
-// tableReader is positioned after the header. opensAtIndex is -1 if there is no such column.
-type tableReader struct {
-	*csv.Reader
-	options                             Options
-	header                              []string
-	nameIndex, limitIndex, opensAtIndex int
-}
-
-var (
-	timeLikePattern  = regexp.MustCompile(`\d:\d\d|\d[-/.]\d\d?[-/.]\d`)
-	totalNamePattern = regexp.MustCompile(`(?i)^(grand |sub)?(totals?|sum):?$`)
-)
-
 // ReadTable reads UTF-8, or UTF-16 with a byte order mark. Its error names the line of each invalid row.
 func ReadTable(source io.Reader, options Options) (Table, error) {
+	if options.DateOrder != "" && dateLayoutsByOrder[options.DateOrder] == nil {
+		return Table{}, fmt.Errorf("--date-order=%q must be dmy, mdy or ymd", options.DateOrder)
+	}
+	if options.DecimalSeparator != "" && limitPatterns[options.DecimalSeparator] == nil {
+		return Table{}, fmt.Errorf(`--decimal-separator=%q must be "." or ","`, options.DecimalSeparator)
+	}
 	content, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
 	if err != nil {
 		return Table{}, err
@@ -67,64 +59,33 @@ func ReadTable(source io.Reader, options Options) (Table, error) {
 	if len(content) > maxFileSize {
 		return Table{}, fmt.Errorf("the file exceeds %d MiB: split it", maxFileSize>>20)
 	}
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))
-	for _, delimiter := range ",;\t|" {
-		reader := &tableReader{Reader: csv.NewReader(strings.NewReader(text)), options: options}
-		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
-		if reader.findHeader() {
-			return reader.readRows()
-		}
+	reader, err := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
+	if err != nil {
+		return Table{}, err
 	}
-	return Table{}, fmt.Errorf("none of the first %d rows is a header with the columns name and limit: expected a CSV file", maxTitleRows)
+	return (&rowParser{reader, options, map[string]*time.Location{}}).readRows()
 }
 
-func normalizeColumnName(name string) string {
-	return strings.ToLower(strings.NewReplacer("_", "", "-", "").Replace(foldName(name)))
+type rowParser struct {
+	*tableReader
+	options Options
+	// locations caches LoadLocation, which reads a file.
+	locations map[string]*time.Location
 }
 
-func (reader *tableReader) findHeader() bool {
-	for range maxTitleRows {
-		reader.header, _ = reader.Read() // A title need not be valid CSV.
-		findColumn := func(name string) int {
-			return slices.IndexFunc(reader.header, func(cell string) bool { return normalizeColumnName(cell) == name })
-		}
-		reader.nameIndex, reader.limitIndex, reader.opensAtIndex = findColumn("name"), findColumn("limit"), findColumn("opensat")
-		if reader.nameIndex >= 0 && reader.limitIndex >= 0 {
-			return true
-		}
-	}
-	return false
-}
-
-func (reader *tableReader) isIgnored(index int) bool {
-	return index != reader.nameIndex && index != reader.limitIndex && index != reader.opensAtIndex
-}
-
-func (reader *tableReader) checkHeader() (warnings []string, err error) {
-	for index, cell := range reader.header {
-		switch name := normalizeColumnName(cell); {
-		case !reader.isIgnored(index) || name == "":
-		case name == "name" || name == "limit" || name == "opensat":
-			return nil, fmt.Errorf("the header has column=%q twice", cell)
-		default:
-			warnings = append(warnings, fmt.Sprintf("column=%.80q is ignored", cell))
-		}
-	}
-	return warnings, nil
-}
-
-func (reader *tableReader) readRows() (table Table, err error) {
-	if table.Warnings, err = reader.checkHeader(); err != nil {
+func (parser *rowParser) readRows() (table Table, err error) {
+	if table.Warnings, err = parser.checkHeader(); err != nil {
 		return Table{}, err
 	}
 	var errs []error
 	lineByName := map[string]int{}
 	for {
-		cells, err := reader.Read()
+		startOffset := parser.InputOffset()
+		cells, err := parser.Read()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			errs = append(errs, err)
+			errs = append(errs, fmt.Errorf(`%w: put quotes around the whole value, and write a quote inside it as ""`, err))
 			continue
 		}
 		for index := range cells {
@@ -133,8 +94,8 @@ func (reader *tableReader) readRows() (table Table, err error) {
 		if cmp.Or(cells...) == "" {
 			continue
 		}
-		row, err := reader.parseRow(cells)
-		if row.Line, _ = reader.FieldPos(0); err == nil && lineByName[row.Name] != 0 {
+		row, err := parser.parseRow(cells, parser.text[startOffset:parser.InputOffset()])
+		if row.Line, _ = parser.FieldPos(0); err == nil && lineByName[row.Name] != 0 {
 			err = fmt.Errorf("name=%q is also on line %d, apart from any spaces around it", row.Name, lineByName[row.Name])
 		}
 		if err != nil {
@@ -152,32 +113,30 @@ func (reader *tableReader) readRows() (table Table, err error) {
 	return table, nil
 }
 
-func (reader *tableReader) parseRow(cells []string) (row Row, err error) {
-	for index, cell := range cells {
-		switch {
-		case cell == "" || !reader.isIgnored(index):
-		case index >= len(reader.header):
-			return row, fmt.Errorf("value=%.80q is beyond the header's %d columns: put quotes around a value that contains %q", cell, len(reader.header), reader.Comma)
-		case reader.opensAtIndex < 0 && (timeLikePattern.MatchString(cell) || strings.Contains(strings.ToLower(reader.header[index]), "open")):
-			// Ignoring a misnamed opens_at would put the pool on sale at once.
-			return row, fmt.Errorf("column=%.80q with value=%.80q may be an opening time: rename it to opens_at, or add an empty opens_at column", reader.header[index], cell)
-		}
+func (parser *rowParser) parseRow(cells []string, rowText string) (row Row, err error) {
+	if err := parser.checkLayout(cells, rowText); err != nil {
+		return row, err
 	}
-	getCell := func(index int) string {
-		if index < 0 || index >= len(cells) {
-			return ""
-		}
-		return cells[index]
-	}
-	row.Name = getCell(reader.nameIndex)
+	row.Name = parser.getCell(cells, nameColumn)
 	var limitErr, timeErr error
-	row.Limit, limitErr = parseLimit(getCell(reader.limitIndex), reader.Comma)
-	if text := getCell(reader.opensAtIndex); text != "" {
-		if row.OpensAt, timeErr = reader.options.parseTime(text); timeErr != nil {
-			timeErr = fmt.Errorf("opens_at=%.80q %w", text, timeErr)
+	row.Limit, limitErr = parser.options.parseLimit(parser.getCell(cells, limitColumn))
+	row.OpensAt, timeErr = parser.parseOpeningTime(parser.getCell(cells, opensAtColumn), parser.getCell(cells, timeZoneColumn))
+	return row, cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr)
+}
+
+func (parser *rowParser) parseOpeningTime(text, zoneName string) (opensAt time.Time, err error) {
+	if zoneName != "" && parser.locations[zoneName] == nil {
+		if parser.locations[zoneName], err = LoadLocation("time_zone", zoneName); err != nil {
+			return opensAt, err
 		}
 	}
-	return row, cmp.Or(checkName(row.Name), limitErr, timeErr)
+	if text == "" {
+		return opensAt, nil
+	}
+	if opensAt, err = parser.options.parseTime(text, parser.locations[zoneName]); err != nil {
+		return opensAt, fmt.Errorf("opens_at=%.80q %w", text, err)
+	}
+	return opensAt, nil
 }
 
 // JoinErrors is errors.Join of the first few errors, and counts the rest.

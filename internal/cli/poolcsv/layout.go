@@ -1,0 +1,146 @@
+package poolcsv
+
+import (
+	"encoding/csv"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const maxTitleRows = 50
+
+// Normalized names of the columns that are read.
+const (
+	nameColumn     = "name"
+	limitColumn    = "limit"
+	opensAtColumn  = "opensat"
+	timeZoneColumn = "timezone"
+)
+
+var (
+	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn}
+
+	numberLikePattern = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
+	timeLikePattern   = regexp.MustCompile(`\d:\d\d|\d[-/.]\d\d?[-/.]\d`)
+	zoneLikePattern   = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP][SD]T|[CEW]ES?T|BST)\b`)
+	zoneColumnPattern = regexp.MustCompile(`^tz|timezone|utc`)
+)
+
+// tableReader checks that each line and cell of a file has one reading.
+type tableReader struct {
+	*csv.Reader
+	text string
+	// header has the cells as written, and columns their normalized names.
+	header, columns []string
+	// title is the text above the header.
+	title string
+}
+
+// findHeader returns a reader that is positioned after the header.
+func findHeader(text string) (*tableReader, error) {
+	for _, delimiter := range ",;\t|" {
+		reader := &tableReader{Reader: csv.NewReader(strings.NewReader(text)), text: text}
+		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+		for range maxTitleRows {
+			reader.title, reader.columns = text[:reader.InputOffset()], nil
+			var err error
+			if reader.header, err = reader.Read(); err != nil {
+				continue // A title need not be valid CSV.
+			}
+			for _, cell := range reader.header {
+				reader.columns = append(reader.columns, strings.ToLower(columnPunctuationRemover.Replace(foldName(cell))))
+			}
+			if reader.hasColumn(nameColumn) && reader.hasColumn(limitColumn) {
+				return reader, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("none of the first %d rows is a header with the columns name and limit: expected a CSV file", maxTitleRows)
+}
+
+var columnPunctuationRemover = strings.NewReplacer("_", "", "-", "")
+
+func (reader *tableReader) hasColumn(column string) bool {
+	return slices.Contains(reader.columns, column)
+}
+
+func isIgnored(column string) bool { return !slices.Contains(knownColumns, column) }
+
+// getCell returns "" if the row or the file lacks the column.
+func (reader *tableReader) getCell(cells []string, column string) string {
+	if index := slices.Index(reader.columns, column); index >= 0 && index < len(cells) {
+		return cells[index]
+	}
+	return ""
+}
+
+// findPoolLines returns the lines of text that by themselves have a name and a numeric limit, and their indexes.
+func (reader *tableReader) findPoolLines(text string) (indexes []int, lines []string) {
+	for index, line := range strings.Split(text, "\n") {
+		cells := strings.Split(line, string(reader.Comma))
+		if len(cells) < 2 {
+			continue
+		}
+		lineReader := csv.NewReader(strings.NewReader(line))
+		lineReader.Comma, lineReader.TrimLeadingSpace = reader.Comma, reader.TrimLeadingSpace
+		if unquoted, err := lineReader.Read(); err == nil {
+			cells = unquoted
+		}
+		if reader.getCell(cells, nameColumn) != "" && numberLikePattern.MatchString(reader.getCell(cells, limitColumn)) {
+			indexes, lines = append(indexes, index), append(lines, line)
+		}
+	}
+	return indexes, lines
+}
+
+func (reader *tableReader) checkHeader() (warnings []string, err error) {
+	if indexes, lines := reader.findPoolLines(reader.title); len(lines) > 0 {
+		return nil, fmt.Errorf("line %d: row=%.80q is above the header: move it below the header, or remove it", indexes[0]+1, lines[0])
+	}
+	for index, column := range reader.columns {
+		switch {
+		case column == "":
+		case isIgnored(column):
+			warnings = append(warnings, fmt.Sprintf("column=%.80q is ignored", reader.header[index]))
+		case slices.Index(reader.columns, column) != index:
+			return nil, fmt.Errorf("the header has column=%q twice", reader.header[index])
+		}
+	}
+	return warnings, nil
+}
+
+// checkLayout rejects a row whose cells may have shifted, or that a stray quote has merged with the next. rowText is its source.
+func (reader *tableReader) checkLayout(cells []string, rowText string) error {
+	if rowText = strings.Trim(rowText, "\n"); strings.Contains(rowText, "\n") {
+		if _, lines := reader.findPoolLines(rowText); len(lines) > 1 {
+			return fmt.Errorf("a quoted value continues into row=%.80q: remove the stray quote or the line break", lines[1])
+		}
+	}
+	// A short row is safe only if every column is parsed, so that a shifted cell would be invalid.
+	if len(cells) > len(reader.columns) || len(cells) < len(reader.columns) && slices.ContainsFunc(reader.columns, isIgnored) {
+		return fmt.Errorf("row=%.80q has %d cells, and the header has %d: write one cell per column, with quotes around a value that contains %q",
+			rowText, len(cells), len(reader.columns), reader.Comma)
+	}
+	for index := len(cells) - 1; reader.columns[index] == ""; index-- {
+		if cells[index] != "" {
+			return fmt.Errorf("value=%.80q is beyond the last named column: name its column, or put quotes around a value that contains %q", cells[index], reader.Comma)
+		}
+	}
+	return nil
+}
+
+// checkIgnoredCells rejects what may be a misnamed opens_at or time_zone, since ignoring it would open the sale at another time.
+func (reader *tableReader) checkIgnoredCells(cells []string) error {
+	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && reader.getCell(cells, opensAtColumn) != ""
+	for index, cell := range cells {
+		switch column := reader.columns[index]; {
+		case cell == "" || !isIgnored(column):
+		case lacksTime && (timeLikePattern.MatchString(cell) || strings.Contains(column, "open")):
+			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: rename it to opens_at, or add an empty opens_at column", reader.header[index], cell)
+		case lacksZone && (zoneLikePattern.MatchString(cell) || zoneColumnPattern.MatchString(column)):
+			return fmt.Errorf("column=%.80q with value=%.80q may be a time zone: rename it to time_zone, or add an empty time_zone column", reader.header[index], cell)
+		}
+	}
+	return nil
+}
