@@ -21,7 +21,7 @@ var equivalentFiles = map[string]string{
 	"BOM and CRLF":       "\ufeff" + strings.ReplaceAll(plainFile, "\n", "\r\n"),
 	"CR":                 strings.ReplaceAll(plainFile, "\n", "\r"),
 	"German":             "sep=;\nTour \"27;;\n;;\nName;Limit;Opens At\nKöln;60.000,00;01.03.2027 10:00\n;;\nb;5,00;\n",
-	"American":           "notes,OPENS_AT,limit,name\n\"a\nb\",3/1/27 10:00\u202fAM,\"60,000.00\",Köln\n,,5,b,,",
+	"American":           "notes,OPENS_AT,limit,name\n\"a\nb\",3/1/27 10:00\u202fAM,\"60,000.00\",Köln\n,,5,b",
 	"time_zone":          "name,limit,opens_at,Time Zone\nKöln,60000,2027-03-01 03:00,America/Chicago\nb,5,,UTC\n",
 	"empty time_zone":    "name,limit,opens_at,time_zone\nKöln,60000,2027-03-01 10:00,\nb,5\n",
 	"unnamed columns":    ",name,limit,opens_at,\n0,Köln,60000,2027-03-01 10:00,\n1,b,5,,\n",
