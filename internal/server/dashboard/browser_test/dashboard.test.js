@@ -97,13 +97,7 @@ describe("a dev cluster", () => {
   it("shows a pool's name as text, and its rights by site", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await page.getByLabel("Filter pools by name").fill("<IMG");
-<<<<<<< HEAD
-    await waitForText(page, "#pools-scope", /^1 of 1 pool,/);
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-    await waitForText(page, "#pools-scope", "Busiest 1 of 1 pool,");
-=======
     await waitForText(page, "#pools-scope", /^1 pool,/);
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
     await waitUntil("each site holds a third", async () =>
       (await page.locator("#pools tr:last-child > *").allTextContents()).join("|") === `${markupName}|on sale|0|900|0|0|900||300|300|300`);
     assert.equal(await page.locator("#pools img").count(), 0);
@@ -267,13 +261,13 @@ describe("a dev cluster", () => {
     for (const node of ["sfo-0", "sfo-1"]) await runFault("kill", node);
     const page = await openPage(test, cluster.urls[4]);
     try {
-      await waitForText(page, "#shards-scope", "3 without a leader");
-      await waitForText(page, "#problems li:first-child", "sfo/0 has stopped");
+      await waitForText(page, "#findings .bad h2", "3 of 9 shards stopped selling");
+      await waitForText(page, "#findings li:first-child strong", "sfo/0, sfo/1, sfo/2");
       await runFault("kill", "sfo-2");
       await waitForText(page, '[data-link="sfo fra"]', "no report");
       await page.getByLabel("Filter pools by name").fill("hidden");
       await waitUntil("the allocated units and those of sfo are unknown", async () =>
-        /^hidden\|\|[^|]+\|unknown\|unknown\|.*\|unknown$/.test((await page.locator("#pools tr:last-child > *").allTextContents()).join("|")));
+        /^hidden(\|[^|]+){3}\|unknown\|unknown\|.*\|unknown$/.test((await page.locator("#pools tr:last-child > *").allTextContents()).join("|")));
     } finally {
       await runFault("kill", "sfo-2").catch(() => {}); // It may be dead already.
       for (const node of ["sfo-0", "sfo-1", "sfo-2"]) await runFault("start", node);

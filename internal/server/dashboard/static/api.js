@@ -6,12 +6,7 @@
 const tokenKey = "token";
 const requestTimeoutMillis = 5000;
 
-<<<<<<< HEAD
 /** The node has refused a request. After any other error, the request may still take effect. */
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
-/** The node has responded, and has not executed the request. */
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 export class RefusalError extends Error {}
 
 /** The node needs a token, or another one. */
@@ -42,18 +37,10 @@ export async function sendRequest(path, options = {}) {
     signal: AbortSignal.timeout(requestTimeoutMillis),
   });
   if (response.status === 401) throw new UnauthorizedError("The token is not valid.");
-<<<<<<< HEAD
   if (response.ok) return response;
   // A load balancer's error page has no detail, and does not say whether a node got the request.
   if (!response.headers.get("Content-Type")?.startsWith("application/problem+json")) throw new Error(`HTTP status ${response.status}`);
   throw new (response.status < 500 ? RefusalError : Error)((await response.json()).detail);
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-  if (!response.ok) throw new Error((await response.json()).detail);
-  return response;
-=======
-  if (!response.ok) throw new RefusalError((await response.json()).detail);
-  return response;
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 /**

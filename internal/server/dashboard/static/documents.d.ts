@@ -8,15 +8,6 @@ export interface Overview {
   rates: { granted: number; sold_out: number; unavailable: number; closed: number };
   p50: Wait | null;
   p99: Wait | null;
-<<<<<<< HEAD
-  problems: { shard: string; node: string; text: string; leaderless: boolean }[];
-  problem_count: number;
-  leaderless_shard_count: number;
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-  problems: { shard: string; node: string; text: string }[];
-  problem_count: number;
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 export interface Wait {

@@ -109,26 +109,3 @@ function describeLinks({ direct, relayed, unreachable, rtt_ms: roundTripMillis }
   if (unreachable > 0) return direct > 0 ? { label: `${formatCount(unreachable, "path")} down`, tone: "warning" } : { label: "down", tone: "bad" };
   return roundTripMillis > 0 ? { label: formatMillis(roundTripMillis), tone: "good" } : { label: "idle", tone: "neutral" };
 }
-<<<<<<< HEAD
-
-/** @param {Overview} overview */
-function renderProblems({ sites, problems, problem_count: problemCount, leaderless_shard_count: leaderlessCount }) {
-  const shards = formatCount(sites.reduce((sum, site) => sum + site.shard_count, 0), "shard");
-  const omission = problemCount > problems.length ? `; the first ${problems.length} are listed` : "";
-  renderChildren("shards-scope", leaderlessCount > 0 ? createElement("strong", { class: "leaderless" }, `${leaderlessCount} without a leader. `) : "",
-    `${problemCount === 0 ? "No problems" : formatCount(problemCount, "problem")} in ${shards}${omission}`);
-  renderChildren("problems", ...problems.map(({ shard, node, text, leaderless }) =>
-    createElement("li", {}, createElement("strong", { class: leaderless && "leaderless" }, node ? `${shard} on ${node}` : shard), ` ${text}`)));
-}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-
-/** @param {Overview} overview */
-function renderProblems({ sites, problems, problem_count: problemCount }) {
-  const shards = formatCount(sites.reduce((sum, site) => sum + site.shard_count, 0), "shard");
-  const omission = problemCount > problems.length ? `; the first ${problems.length} are listed` : "";
-  renderChildren("shards-scope", `${problemCount === 0 ? "No problems" : formatCount(problemCount, "problem")} in ${shards}${omission}`);
-  renderChildren("problems", ...problems.map(({ shard, node, text }) =>
-    createElement("li", {}, createElement("strong", {}, node ? `${shard} on ${node}` : shard), ` ${text}`)));
-}
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)

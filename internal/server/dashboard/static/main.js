@@ -3,14 +3,8 @@
 import { RefusalError, UnauthorizedError, hasToken, sendFault, sendRequest, setToken } from "./api.js";
 import { renderCharts } from "./charts.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
-<<<<<<< HEAD
-import { isReporting, renderHealth } from "./health.js";
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-import { renderHealth } from "./health.js";
-=======
 import { renderFindings, renderUnknownFindings } from "./findings.js";
-import { renderHealth } from "./health.js";
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+import { isReporting, renderHealth } from "./health.js";
 import { renderPools } from "./pools.js";
 
 /** @import {ClusterNode, Fault, Overview} from "./documents.js" */
@@ -36,7 +30,6 @@ let faultErrorTime = 0;
  * @type {Set<string>}
  */
 const pausedNodes = new Set();
-let isFaultUndecided = false;
 
 async function refreshOverview() {
   const overview = /** @type {Overview} */ (await (await sendRequest("/dashboard/overview")).json());
@@ -45,7 +38,6 @@ async function refreshOverview() {
   if (isFirst) selectPage(0);
   renderCharts(overview);
   renderHealth(overview);
-  if (isFaultUndecided && getElement("content").classList.contains("stale")) clearFaultError(); // The page shows the outcome now.
   renderChildren("connection-error");
   if (performance.now() - faultErrorTime > faultErrorDurationMillis) renderChildren("fault-error");
   setStale(false);
@@ -54,26 +46,12 @@ async function refreshOverview() {
 
 async function refreshPools() {
   if (!latestOverview) return;
-<<<<<<< HEAD
-  const response = await sendRequest(`/dashboard/pools?${new URLSearchParams({ filter: filterInput.value })}`);
-  renderPools(await response.json(), latestOverview);
-  renderChildren("pools-error");
-  getElement("pools").classList.remove("stale");
-}
-
-/** @param {Error} error */
-function showPoolsError(error) {
-  getElement("pools").classList.add("stale");
-  renderChildren("pools-error", `Cannot read the pools (${error.message}). Their figures are frozen.`);
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-  const response = await sendRequest(`/dashboard/pools?${new URLSearchParams({ filter: filterInput.value })}`);
-  renderPools(await response.json(), latestOverview);
-=======
   const query = formatPoolQuery();
   const listing = await (await sendRequest(`/dashboard/pools?${query}`)).json();
   if (query !== formatPoolQuery()) return;
   pageIndex = listing.page;
   renderPools(listing, latestOverview);
+  renderChildren("pools-error");
   getElement("pools").classList.remove("stale");
 }
 
@@ -91,40 +69,22 @@ function selectPage(index) {
 /** @param {Error} error */
 function showPoolsError(error) {
   getElement("pools").classList.add("stale");
-  renderChildren("pools-scope", `The figures are frozen (${error.message})`);
+  renderChildren("pools-error", `Cannot read the pools (${error.message}). Their figures are frozen.`);
 }
 
 async function refreshFindings() {
   renderFindings(await (await sendRequest("/v1/cluster/status")).json());
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 /**
  * Keeps at most one request in flight, and sends none from a background tab.
  * @param {() => Promise<void>} refresh
  * @param {(error: Error) => void} showError
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
  * @param {number} intervalMillis
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
  */
-<<<<<<< HEAD
-async function pollForever(refresh, showError) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-async function pollForever(refresh) {
-=======
 async function pollForever(refresh, showError, intervalMillis) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
   for (;;) {
-<<<<<<< HEAD
-    const interval = new Promise((resolve) => setTimeout(resolve, pollIntervalMillis));
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-    const interval = new Promise((resolve) => setTimeout(resolve, pollIntervalMillis));
-    if (!document.hidden && getElement("sign-in").hidden) await refresh().catch(showPollError);
-=======
     const interval = new Promise((resolve) => setTimeout(resolve, intervalMillis));
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
     if (!document.hidden && getElement("sign-in").hidden) {
       await refresh().catch((error) => error instanceof UnauthorizedError ? requestToken(hasToken() ? error.message : "") : showError(error));
     }
@@ -143,17 +103,7 @@ function setStale(isStale) {
 }
 
 /** @param {Error} error */
-<<<<<<< HEAD
 function showOverviewError(error) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-function showPollError(error) {
-  if (error instanceof UnauthorizedError) {
-    requestToken(hasToken() ? error.message : "");
-    return;
-  }
-=======
-function showPollError(error) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
   const links = listAlternativeNodes().slice(0, maxAlternativeCount).map((node) => createElement("a", { href: node.url }, node.name));
   setStale(true);
   renderChildren("connection-error", `Cannot read from ${latestOverview?.node ?? "this node"} (${error.message}). `,
@@ -176,14 +126,9 @@ function requestToken(reason) {
   tokenInput.focus();
 }
 
-function clearFaultError() {
-  isFaultUndecided = false;
-  renderChildren("fault-error");
-}
-
 /** @param {Fault} fault */
 async function applyFault(fault) {
-  clearFaultError();
+  renderChildren("fault-error");
   const [nodeName] = fault.nodes ?? [];
   if (fault.action === "pause" && nodeName === latestOverview?.node) {
     pauseServingNode(fault);
@@ -194,15 +139,6 @@ async function applyFault(fault) {
     setTimeout(() => pausedNodes.delete(nodeName), reportLifetimeMillis);
   }
   if (fault.action === "resume") pausedNodes.delete(nodeName);
-<<<<<<< HEAD
-  await sendFault(fault).catch((error) => {
-    isFaultUndecided = !(error instanceof RefusalError);
-    renderChildren("fault-error", isFaultUndecided ?
-      `Outcome unknown: the ${fault.action} may still take effect (${error.message})` : `Cannot ${fault.action}: ${error.message}`);
-  });
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-  await sendFault(fault).catch((error) => renderChildren("fault-error", `Cannot ${fault.action}: ${error.message}`));
-=======
   await sendFault(fault).catch((error) => showFaultError(error instanceof RefusalError ? `Cannot ${fault.action}: ${error.message}` :
     `Outcome unknown: the ${fault.action} may still happen when ${latestOverview?.node} responds again.`));
 }
@@ -211,7 +147,6 @@ async function applyFault(fault) {
 function showFaultError(text) {
   faultErrorTime = performance.now();
   renderChildren("fault-error", text);
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 /**
@@ -248,14 +183,6 @@ filterInput.addEventListener("input", () => selectPage(0));
 getElement("previous-page").addEventListener("click", () => selectPage(Math.max(pageIndex - 1, 0)));
 getElement("next-page").addEventListener("click", () => selectPage(pageIndex + 1));
 
-<<<<<<< HEAD
-pollForever(refreshOverview, showOverviewError);
-pollForever(refreshPools, showPoolsError);
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-pollForever(refreshOverview);
-pollForever(refreshPools);
-=======
-pollForever(refreshOverview, showPollError, pollIntervalMillis);
+pollForever(refreshOverview, showOverviewError, pollIntervalMillis);
 pollForever(refreshPools, showPoolsError, pollIntervalMillis);
 pollForever(refreshFindings, renderUnknownFindings, statusIntervalMillis);
->>>>>>> 57ca07e (Keep the unreleased feature work in history)

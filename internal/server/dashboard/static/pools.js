@@ -12,24 +12,10 @@ const openingFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: 
  * @param {Overview} overview
  */
 export function renderPools(listing, overview) {
-<<<<<<< HEAD
-  const scope = listing.total_count === 0 ? ["No pools"] :
-    [`${listing.pools.length} of ${formatCount(listing.match_count, "pool")}, ranked by sales ${formatInteger(listing.scan_age_s)} s ago`];
-  if (!listing.scan_complete || listing.pools.some((pool) => !pool.complete)) {
-    scope.push(`${overview.node} cannot read every shard: ~ marks old or partial figures`);
-  }
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-  const scope = listing.total_count === 0 ? ["No pools"] :
-    [`Busiest ${listing.pools.length} of ${formatCount(listing.match_count, "pool")}, ranked ${formatInteger(listing.scan_age_s)} s ago`];
-  if (!listing.scan_complete || listing.pools.some((pool) => !pool.complete)) {
-    scope.push(`${overview.node} cannot read every shard: ~ marks old or partial figures`);
-  }
-=======
   const scope = [`${formatCount(listing.match_count, "pool")}, the most requested first`];
   if (listing.scan_age_s > maxUnmentionedAgeSeconds) scope.push(`Idle pools were listed ${formatInteger(listing.scan_age_s)} s ago`);
   if (listing.pools.some((pool) => !pool.complete)) scope.push(`${overview.node} cannot read every shard: ~ marks old or partial figures`);
   else if (!listing.scan_complete) scope.push("Idle pools may be missing");
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
   renderChildren("pools-scope", scope.join(". "));
   renderChildren("page", `${formatInteger(listing.page + 1)} of ${formatInteger(listing.page_count)}`);
   getElement("previous-page").toggleAttribute("disabled", listing.page === 0);
@@ -49,27 +35,11 @@ export function renderPools(listing, overview) {
  * @returns {Element}
  */
 function createRow(pool) {
-<<<<<<< HEAD
-  // A site that has never been read counts as 0, in the sums too.
-  const siteUnits = pool.sites.map((site) => site.complete || site.free > 0 ? site.free : null);
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
   const { label, tone } = describeState(pool);
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+  // A site that has never been read counts as 0, in the sums too.
+  const [allocated, held] = pool.sites.every((site) => site.complete || site.free > 0) ? [pool.allocated, pool.held] : [0, 0];
   return createElement("tr", {},
-<<<<<<< HEAD
     createElement("th", { scope: "row" }, createElement("bdi", {}, formatName(pool.name))),
-    createElement("td", {}, createBar(pool)),
-    createCell(pool.complete || pool.limit > 0 ? pool.limit : null, pool.complete),
-    ...[pool.allocated, pool.held].map((value) => createCell(siteUnits.includes(null) ? null : value, pool.complete)),
-    ...pool.sites.map((site, index) => createCell(siteUnits[index], site.complete)));
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-    createElement("th", { scope: "row", title: pool.name }, createElement("bdi", {}, pool.name)),
-    createElement("td", {}, createBar(pool)),
-    ...[pool.limit, pool.allocated, pool.held].map((value) => createCell(value, pool.complete)),
-    ...pool.sites.map((site) => createCell(site.free, site.complete)));
-=======
-    createElement("th", { scope: "row" }, createElement("bdi", {}, pool.name)),
     createElement("td", { class: `state ${tone}` }, label),
     createCell("Requests/s", Math.round(pool.request_rate), pool.complete),
     createCell("Left", pool.available, pool.complete, "≥\u00a0"),
@@ -78,11 +48,9 @@ function createRow(pool) {
     createCell("Limit", pool.limit, pool.complete),
     createElement("td", { class: "units" }, createBar(pool)),
     ...pool.sites.map((site) => createCell(false, site.free, site.complete)));
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 /**
-<<<<<<< HEAD
  * Quotes and escapes a name with spaces or invisible characters that could make it look like another.
  * @param {string} name
  * @returns {string}
@@ -93,10 +61,6 @@ function formatName(name) {
 }
 
 /**
- * @param {number | null} value null if it is unknown.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
- * @param {number} value
-=======
  * @param {Pool} pool
  * @returns {{label: string, tone: string}}
  */
@@ -109,22 +73,13 @@ function describeState(pool) {
 /**
  * @param {string | false} label A narrow screen shows only the cells that have one.
  * @param {number} value
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
  * @param {boolean} isComplete
  * @param {string} mark
  * @returns {Element}
  */
-<<<<<<< HEAD
-function createCell(value, isComplete) {
-  return createElement("td", { class: !isComplete && "incomplete" }, value === null ? "unknown" : `${isComplete ? "" : "~"}${formatInteger(value)}`);
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-function createCell(value, isComplete) {
-  return createElement("td", { class: !isComplete && "incomplete" }, `${isComplete ? "" : "~"}${formatInteger(value)}`);
-=======
 function createCell(label, value, isComplete, mark = "~") {
   const partialText = value === 0 ? "unknown" : mark + formatInteger(value);
   return createElement("td", { class: !isComplete && "incomplete", "data-label": label }, isComplete ? formatInteger(value) : partialText);
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 /**
