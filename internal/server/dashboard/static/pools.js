@@ -43,8 +43,8 @@ function createRow(pool) {
     createElement("td", { class: `state ${tone}` }, label),
     createCell("Requests/s", Math.round(pool.request_rate), pool.complete),
     createCell("Left", pool.available, pool.complete, "≥\u00a0"),
-    createCell("Confirmed", pool.allocated - pool.held, pool.complete),
-    createCell("Held", pool.held, pool.complete),
+    createCell("Confirmed", allocated - held, pool.complete),
+    createCell("Held", held, pool.complete),
     createCell("Limit", pool.limit, pool.complete),
     createElement("td", { class: "units" }, createBar(pool)),
     ...pool.sites.map((site) => createCell(false, site.free, site.complete)));
