@@ -24,10 +24,11 @@ func TestIncompleteAuditIsNeitherALeakNorAPass(t *testing.T) {
 		isOriginDown                  bool
 		expectedLine, expectedVerdict string
 	}{
-		"brief outage":     {failedReadCount: 1, freePerShard: 5, expectedLine: "ok    no leaked unit", expectedVerdict: "PASS"},
-		"one shard down":   {failedReadCount: 1000, freePerShard: 5, expectedLine: "?     no leaked unit: not checked for 1 pools", expectedVerdict: "FAIL"},
-		"every shard down": {failedReadCount: 1000, isOriginDown: true, expectedLine: "?     no leaked unit: not checked for 1 pools", expectedVerdict: "FAIL"},
-		"leak":             {freePerShard: 4, expectedLine: "FAIL  no leaked unit", expectedVerdict: "FAIL"},
+		"brief outage":               {failedReadCount: 1, freePerShard: 5, expectedLine: "ok    no leaked unit", expectedVerdict: "PASS"},
+		"one shard down":             {failedReadCount: 1000, freePerShard: 5, expectedLine: "?     no leaked unit: not checked for 1 pools", expectedVerdict: "FAIL"},
+		"every shard down":           {failedReadCount: 1000, isOriginDown: true, expectedLine: "?     no leaked unit: not checked for 1 pools", expectedVerdict: "FAIL"},
+		"no evidence against a loss": {failedReadCount: 1000, freePerShard: 5, expectedLine: "?     nothing acknowledged lost: not checked for 1 pools", expectedVerdict: "FAIL"},
+		"leak":                       {freePerShard: 4, expectedLine: "FAIL  no leaked unit", expectedVerdict: "FAIL"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -61,6 +62,7 @@ func TestIncompleteAuditIsNeitherALeakNorAPass(t *testing.T) {
 				t.Fatalf("got err=%v and problems=%q", err, record.Problems)
 			}
 			summary := summarizeCreations([]workload.IdealPool{{Limit: limit}}, history.Options{})
+			summary.Verdict.IDCount = 1
 			report := Report{Problems: record.Problems, History: summary.Check(record.Audits)}
 			report.Passed = report.GetError() == nil
 			var output strings.Builder

@@ -103,11 +103,13 @@ func (run *Run) SendPart(ctx context.Context) (*Record, error) {
 	}
 
 	run.Observer.ReportEvent("reading every id back")
-	if err := run.generator.ReadBack(ctx, run.DrainTimeout); err != nil {
+	unverifiedIDCount, err := run.generator.ReadBack(ctx, run.DrainTimeout)
+	if err != nil {
 		record.Problems = append(record.Problems, err.Error())
 	}
 	record.Problems = append(record.Problems, run.Cluster.listExitedNodes()...)
 	record.Summary = run.summarizeHistory(plan)
+	record.Summary.Verdict.UnverifiedIDCount = unverifiedIDCount
 	return record, ctx.Err()
 }
 

@@ -178,6 +178,9 @@ type SecondReport struct {
 // GetError describes why the run failed, or returns nil.
 func (report *Report) GetError() error {
 	err := report.History.GetError()
+	if report.History.IDCount == 0 {
+		err = errors.Join(err, errors.New("nothing was checked: the history has id_count=0"))
+	}
 	for _, problem := range report.Problems {
 		err = errors.Join(err, errors.New(problem))
 	}

@@ -138,8 +138,10 @@ func (report *Report) WriteVerdict(output io.Writer) error {
 	for _, promise := range history.Promises {
 		if violations, found := report.History.Violations[promise]; found {
 			fmt.Fprintf(output, "  FAIL  %s: %d violations\n", promise, violations.Count)
-		} else if count := report.History.IncompleteAuditCount; count > 0 && promise == history.NoLeak {
-			fmt.Fprintf(output, "  ?     %s: not checked for %d pools, whose audits did not reach every shard\n", promise, count)
+		} else if report.History.IDCount == 0 {
+			fmt.Fprintf(output, "  ?     %s: not checked, since the history has no id\n", promise)
+		} else if missing := report.History.ListMissingEvidence(promise); len(missing) > 0 {
+			fmt.Fprintf(output, "  ?     %s: not checked for %s\n", promise, strings.Join(missing, ", and for "))
 		} else {
 			fmt.Fprintf(output, "  ok    %s\n", promise)
 		}

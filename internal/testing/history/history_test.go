@@ -114,6 +114,11 @@ func TestCheck(t *testing.T) {
 		{name: "granted after a release found no grant", calls: []Call{makeCall(OperationRelease, 1, 0, 5, ResultGrantNotFound), granted}, expected: OneOutcome},
 		{name: "cancelled after a confirm found no grant", calls: []Call{makeCall(OperationConfirm, 1, 0, 5, ResultGrantNotFound), makeGrant(1, 8, 10, 20, ResultCancelled)}},
 		{name: "cancelled after a read found no grant", calls: []Call{makeCall(OperationRead, 1, 0, 5, ResultGrantNotFound), makeGrant(1, 8, 10, 20, ResultCancelled)}, expected: OneOutcome},
+		{name: "cancelled after an extension found no grant", calls: []Call{makeCall(OperationExtend, 1, 0, 5, ResultGrantNotFound), makeGrant(1, 8, 10, 20, ResultCancelled)}},
+		{name: "granted after an extension found no grant", calls: []Call{makeCall(OperationExtend, 1, 0, 5, ResultGrantNotFound), granted}, expected: OneOutcome},
+		{name: "granted by a delayed copy after pool_closed", calls: []Call{
+			{Operation: OperationClose, ReleaseID: 1, Start: 2}, makeGrant(1, 8, 5, 6, ResultPoolClosed), makeRead(StateConfirmed, 8, 50),
+		}},
 		{name: "raise after its refusal", calls: []Call{makeCall(OperationAdjust, 1, 5, 5, ResultLimitTooLarge), makeCall(OperationAdjust, 1, 5, 30, ResultOK)}, expected: OneOutcome},
 	}
 	for _, testCase := range testCases {

@@ -32,6 +32,8 @@ type Verdict struct {
 	IDCount   int64 `json:"ids"`
 	// UndecidedIDCount counts ids whose outcome no response revealed. They weaken the checks.
 	UndecidedIDCount int64 `json:"undecided_ids"`
+	// UnverifiedIDCount counts ids that the recorder failed to read back after the run. The recorder sets it.
+	UnverifiedIDCount int64 `json:"unverified_ids"`
 	// RefusedUnits sums, over pools, the most units that were free throughout a false sold_out.
 	RefusedUnits int64 `json:"refused_units"`
 	// IncompleteAuditCount counts audits that omit a shard. They show neither a leak nor its absence.
@@ -61,7 +63,23 @@ func (verdict *Verdict) GetError() error {
 	if count := verdict.IncompleteAuditCount; count > 0 {
 		err = errors.Join(err, fmt.Errorf("the check is incomplete: the audits of pool_count=%d pools did not reach every shard", count))
 	}
+	if count := verdict.UnverifiedIDCount; count > 0 {
+		err = errors.Join(err, fmt.Errorf("the check is incomplete: id_count=%d ids were not read back", count))
+	}
 	return err
+}
+
+// ListMissingEvidence describes the ids and pools in which a violation of promise would have gone undetected.
+func (verdict *Verdict) ListMissingEvidence(promise Promise) (descriptions []string) {
+	// These compare a response with a later one. The checks of pools need only the outcome of each id.
+	needsReadBack := promise == OneOutcome || promise == NothingLost || promise == ReleaseOnce
+	if count := verdict.UnverifiedIDCount; count > 0 && (needsReadBack || verdict.UndecidedIDCount > 0 && promise != NoUnexpectedStatus) {
+		descriptions = append(descriptions, fmt.Sprintf("%d ids, which were not read back", count))
+	}
+	if count := verdict.IncompleteAuditCount; count > 0 && (promise == NoLeak || promise == NothingLost) {
+		descriptions = append(descriptions, fmt.Sprintf("%d pools, whose audits did not reach every shard", count))
+	}
+	return descriptions
 }
 
 func (verdict *Verdict) reportViolation(promise Promise, format string, arguments ...any) {

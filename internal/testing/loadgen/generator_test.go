@@ -166,8 +166,8 @@ func TestReadBackFindsLostResponses(t *testing.T) {
 	for _, isForgetful := range []bool{false, true} {
 		generator := startGenerator(t, 200, 0.1, (&mockSite{isForgetful: isForgetful}).handleRequest)
 		generator.SendTraffic(5 * time.Second)
-		if err := generator.ReadBack(t.Context(), time.Second); err != nil {
-			t.Fatal(err)
+		if unverifiedIDCount, err := generator.ReadBack(t.Context(), time.Second); err != nil || unverifiedIDCount != 0 {
+			t.Fatalf("unverifiedIDCount=%d err=%v", unverifiedIDCount, err)
 		}
 		summarizer := history.NewSummarizer(history.Options{})
 		for _, calls := range generator.ListCalls() {

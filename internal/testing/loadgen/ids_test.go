@@ -24,7 +24,7 @@ func TestAttemptKeepsItsFirstIDAndCountsTheWaitForIt(t *testing.T) {
 	})
 	generator.config.IDKind = IDsAdaptive
 	shortestWait := generator.SendTraffic(5 * time.Second).Ordinary.GetPercentile(1)
-	if err := generator.ReadBack(t.Context(), time.Second); err != nil {
+	if _, err := generator.ReadBack(t.Context(), time.Second); err != nil {
 		t.Fatal(err)
 	}
 	usedCount := 0

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -30,17 +32,22 @@ type replay struct {
 
 // ReadBack sends every grant, extension, release and confirm of the run again, and adds the responses to the
 // history. That shows whether each acknowledged response survived, and decides the requests without one. It
-// fails if a batch stays undecided for timeout.
-func (generator *Generator) ReadBack(ctx context.Context, timeout time.Duration) error {
+// fails if a batch stays undecided for timeout, and then counts the ids that it has not read back in full.
+func (generator *Generator) ReadBack(ctx context.Context, timeout time.Duration) (unverifiedIDCount int64, err error) {
 	// The traffic's connections closed with its context.
 	driver := newHTTPDriver(generator.config.Target)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readBackConcurrency)
 	batches := map[replayTarget][]replay{}
+	var verifiedIDCount atomic.Int64
 	flushBatch := func(target replayTarget) {
 		batch := batches[target]
 		delete(batches, target)
-		group.Go(func() error { return generator.replayUntilDecided(ctx, driver, target, batch, timeout) })
+		group.Go(func() error {
+			undecided, err := generator.replayUntilDecided(ctx, driver, target, batch, timeout)
+			verifiedIDCount.Add(countAttempts(batch) - countAttempts(undecided))
+			return err
+		})
 	}
 	for index := 0; index < len(generator.config.Plan.Attempts) && ctx.Err() == nil; index++ {
 		attempt, target := &generator.config.Plan.Attempts[index], generator.selectReplayTarget(index)
@@ -62,7 +69,13 @@ func (generator *Generator) ReadBack(ctx context.Context, timeout time.Duration)
 	for target := range batches {
 		flushBatch(target)
 	}
-	return group.Wait()
+	err = group.Wait()
+	return int64(len(generator.config.Plan.Attempts)) - verifiedIDCount.Load(), err
+}
+
+// countAttempts requires that the replays of an attempt are adjacent.
+func countAttempts(batch []replay) int64 {
+	return int64(len(slices.CompactFunc(slices.Clone(batch), func(left, right replay) bool { return left.attemptIndex == right.attemptIndex })))
 }
 
 // replayTarget is the node that gets a batch.
@@ -78,7 +91,7 @@ func (generator *Generator) selectReplayTarget(attemptIndex int) replayTarget {
 	return replayTarget{generator.config.Plan.Attempts[attemptIndex].Site, home.GetIndex()}
 }
 
-func (generator *Generator) replayUntilDecided(ctx context.Context, driver *httpDriver, target replayTarget, batch []replay, timeout time.Duration) error {
+func (generator *Generator) replayUntilDecided(ctx context.Context, driver *httpDriver, target replayTarget, batch []replay, timeout time.Duration) (undecided []replay, err error) {
 	for giveUpAt := time.Now().Add(timeout); len(batch) > 0; {
 		var reason string
 		if batch, reason = generator.replayBatch(ctx, driver, target, batch); len(batch) == 0 {
@@ -87,15 +100,15 @@ func (generator *Generator) replayUntilDecided(ctx context.Context, driver *http
 		target.nodeIndex = rand.IntN(len(driver.pools[target.site]))
 		if time.Now().After(giveUpAt) {
 			id := generator.getID(batch[0].attemptIndex)
-			return fmt.Errorf("read back: %v of id=%s is undecided after timeout=%v: %s", batch[0].operation, id, timeout, reason)
+			return batch, fmt.Errorf("read back: %v of id=%s is undecided after timeout=%v: %s", batch[0].operation, id, timeout, reason)
 		}
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return batch, ctx.Err()
 		case <-time.After(readBackBackoff):
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // replayBatch sends one batch. It returns the undecided items, and the reason for one of them.
