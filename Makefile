@@ -2,13 +2,17 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './build/*' -not -path './node_modules/*'))
 
-.PHONY: build test promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
+.PHONY: build test test-long promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
 
 test:
 	go test ./...
+
+# Runs every test, with the sweeps and slow tests that `go test ./...` samples or skips.
+test-long:
+	ESCROWD_LONG_TESTS=1 go test -count 1 -timeout 2h ./...
 
 # Checks that each failpoint fails its test, and that each rare path is reached.
 test-failpoints:

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // coresPerProcess is above 1 because a process that runs seeds uses every core.
@@ -131,7 +133,7 @@ func (runner runner) runTest(ctx context.Context, entry entry, counterDirectory 
 	}
 	command.Dir = runner.getPackageDirectory(entry)
 	command.Env = append(command.Environ(),
-		"ESCROWD_FAILPOINT="+entry.name, "ESCROWD_COUNTER_DIRECTORY="+counterDirectory, "RAPID_NOFAILFILE=true")
+		"ESCROWD_FAILPOINT="+entry.name, "ESCROWD_COUNTER_DIRECTORY="+counterDirectory, "RAPID_NOFAILFILE=true", longtest.Variable+"=1")
 	return command.CombinedOutput()
 }
 
