@@ -15,7 +15,7 @@ import (
 func (pool *Pool) SetDeleted(isDeleting bool) {
 	if !pool.row.IsDeleted || pool.row.IsDeleting != isDeleting {
 		row := pool.editRow()
-		row.IsDeleted, row.IsDeleting = true, isDeleting
+		row.IsDeleted, row.IsDeleting, row.NeedsOverdraft = true, isDeleting, false
 		pool.deleteSaleRow()
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
-// Records of formats 1 and 2 hold states, and no changes. Their events follow from those states.
+// Records of formats 1 to 5 hold states, and no changes. Their events follow from those states.
 
 // maxLookupsPerPage bounds the index lookups that a page needs on the event loop.
 const maxLookupsPerPage = 256

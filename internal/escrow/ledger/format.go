@@ -7,18 +7,10 @@ import (
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:replace protocol.Operation with:uint8
-<<<<<<< HEAD
-//msgp:tuple LeaseHolder AnswerRow Record ReleaseRecord
-//msgp:vartuple Identity PoolRow LinkRow HandoffRow
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-//msgp:tuple HandoffRow Identity LeaseHolder AnswerRow Record ReleaseRecord
-//msgp:vartuple PoolRow LinkRow
-=======
 //msgp:vartuple HandoffRow Identity LeaseHolder ResultRow Record ReleaseRecord
 //msgp:vartuple Item ExtensionRecord CartReleaseRow ItemHandoff
 //msgp:replace protocol.Code with:uint8
 //msgp:vartuple PoolRow LinkRow DeletionRow
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.SiteSet with:uint64
 //msgp:replace protocol.State with:uint8
@@ -26,60 +18,24 @@ import (
 //msgp:limit arrays:1048576
 
 // formatVersion covers every key and value in this file.
-const formatVersion = 5
+const formatVersion = 6
 
 // Row keys start with one of these bytes.
 const (
-<<<<<<< HEAD
-	identityRowPrefix = "i"
-	pinRowPrefix      = "k" // + big-endian peer: that peer's incarnation
-	poolRowPrefix     = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
-	linkRowPrefix     = "l" // + big-endian peer + pool name: LinkRow
-	handoffRowPrefix  = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
-	holdRowPrefix     = "h" // + id: expiry in Unix milliseconds
-	answerRowPrefix   = "a" // + big-endian slot: AnswerRow
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	identityRowPrefix = "i"
-	pinRowPrefix      = "k" // + big-endian peer: that peer's incarnation
-	poolRowPrefix     = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
-	linkRowPrefix     = "l" // + big-endian peer + pool name: LinkRow
-	handoffRowPrefix  = "o" // + grant id: HandoffRow
-	holdRowPrefix     = "h" // + id: expiry in Unix milliseconds
-	answerRowPrefix   = "a" // + big-endian slot: AnswerRow
-=======
 	identityRowPrefix    = "i"
 	incarnationRowPrefix = "k" // + big-endian peer: that peer's incarnation
 	poolRowPrefix        = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
 	linkRowPrefix        = "l" // + big-endian peer + pool name: LinkRow
-	handoffRowPrefix     = "o" // + grant id: HandoffRow
+	handoffRowPrefix     = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
 	cartReleaseRowPrefix = "r" // + grant id: CartReleaseRow
-	holdRowPrefix        = "h" // + id: expiry in Unix milliseconds, and from format 3 on the pool name unless it is a cart
+	holdRowPrefix        = "h" // + id: expiry in Unix milliseconds, and from format 6 on the pool name unless it is a cart
 	deletionRowPrefix    = "d" // DeletionRow
 	saleRowPrefix        = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale
 	resultRowPrefix      = "a" // + big-endian slot: ResultRow
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // A Record is stored under its id, where an empty value means none. Ids have no control characters, so these keys cannot collide.
 const (
-<<<<<<< HEAD
-	releaseRecordPrefix = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
-	handoffRecordPrefix = "\x03" // + big-endian home shard and handoff id: whether it was applied
-	mintRecordPrefix    = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if minted
-	unclaimRecordPrefix = "\x0e" // + id: the number of its rejected claims
-	answerRecordPrefix  = "\x11" // + big-endian node and call id: the code of an overwritten AnswerRow
-	rangeRecordPrefix   = "\x12" // + big-endian node and index of a callRange that has such records: no value
-	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
-	refusalRecordPrefix = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	releaseRecordPrefix = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
-	handoffRecordPrefix = "\x03" // + big-endian home shard and handoff id: whether it was applied
-	mintRecordPrefix    = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if minted
-	unclaimRecordPrefix = "\x0e" // + id: the number of its rejected claims
-	answerRecordPrefix  = "\x11" // + big-endian node and call id: the code of an overwritten AnswerRow
-	rangeRecordPrefix   = "\x12" // + big-endian node and index of a callRange that has such records: no value
-	confirmRecordPrefix = "\x0c" // + grant id, once a confirm was refused: no value
-=======
 	releaseRecordPrefix   = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
 	extensionRecordPrefix = "\x04" // + grant id + "\x00" + extension id: ExtensionRecord
 	itemEventRecordPrefix = "\x05" // + grant id: no body, only the event of one item of a cart
@@ -89,7 +45,7 @@ const (
 	resultRecordPrefix    = "\x11" // + big-endian node and call id: the code and then the pool of an overwritten ResultRow
 	rangeRecordPrefix     = "\x12" // + big-endian node and index of a callRange that has such records: no value
 	confirmRecordPrefix   = "\x0c" // + grant id, once a confirm was refused: no value
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	refusalRecordPrefix   = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code
 )
 
 // Identity tells a shard apart from one that was created again after losing every copy.
@@ -100,16 +56,15 @@ type Identity struct {
 	IsRegistered bool
 	// HaltReason is set, permanently, when the shard finds that it has lost committed state.
 	HaltReason string
-<<<<<<< HEAD
 	// Disputers know another incarnation of this registered shard. It serves again once they confirm this one.
 	Disputers []topology.ShardID
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
+
+	// Format 5 ends here.
+
 	// MapVersion is the newest version of the cluster map with a shard that may serve: see spec/growth.md.
 	MapVersion uint32
 	// MapHash identifies that version's map.
 	MapHash uint64
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // PoolRow is a shard's durable part of a pool, links aside.
@@ -144,16 +99,15 @@ type PoolRow struct {
 
 	// LeaseHolders is sorted by shard.
 	LeaseHolders []LeaseHolder
-<<<<<<< HEAD
 
 	// Format 3 ends here.
 
 	// OverdraftSites holds, at the origin, the sites whose floors every bound must include. At another broker it holds
 	// that broker's site, once its count may be negative.
 	OverdraftSites protocol.SiteSet
-	// IncludedBurns is the burns outside the origin that are part of LimitChange. It is replaced, and never modified.
+	// IncludedDecreases is the decreases outside the origin that are part of LimitChange. It is replaced, and never modified.
 	// It is empty beside a LimitVersion from an earlier format.
-	IncludedBurns []protocol.BurnTotal
+	IncludedDecreases []protocol.DecreaseTotal
 	// NeedsOverdraft is set at a broker until the origin has granted its overdraft.
 	NeedsOverdraft bool
 	// CountOffset is the units of the handoffs that were settled here, less those of the count-only releases applied here.
@@ -161,8 +115,9 @@ type PoolRow struct {
 	// DetachedCount and SettledCount are cumulative numbers of this shard's handoffs.
 	DetachedCount uint64
 	SettledCount  uint64
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
+
+	// Format 5 ends here.
+
 	// IsPurged is set once a deleted pool has no counters and no other rows but holds.
 	IsPurged bool
 }
@@ -172,7 +127,6 @@ type DeletionRow struct {
 	// Generation counts the purged pools.
 	Generation    uint64
 	HasStaleHolds bool
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.
@@ -243,9 +197,9 @@ type Record struct {
 	IsCancelled     bool
 	PreviousGrantID string
 
-	// Format 2 ends here.
+	// Format 5 ends here.
 
-	// PredatesHeaders is set if the id was decided under format 1 or 2.
+	// PredatesHeaders is set if the id was decided under one of the formats 1 to 5.
 	PredatesHeaders bool
 	// ExtendedUntilMillis replaces ExpiresAtMillis as the expiry, unless it is 0.
 	ExtendedUntilMillis int64
@@ -271,7 +225,7 @@ type ReleaseRecord struct {
 	Released  int64
 	Remaining int64
 
-	// Format 2 ends here.
+	// Format 5 ends here.
 
 	// Pool is the requested item of a cart, or "" for all.
 	Pool string
@@ -316,13 +270,7 @@ type HandoffRow struct {
 	MayPublish bool // Unused since format 3.
 	Pool       string
 	Units      int64
-<<<<<<< HEAD
-	// These are the request that the release answers. A detached handoff has none.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// These are the request that the release answers.
-=======
-	// These are the request that started the release.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// These are the request that started the release. A detached handoff has none.
 	Operation protocol.Operation
 	ReleaseID string
 	Quantity  int64

@@ -385,7 +385,6 @@ func (z *HandoffRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-<<<<<<< HEAD
 		z.PreviousID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PreviousID")
@@ -402,20 +401,6 @@ func (z *HandoffRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		z.Operation = protocol.Operation(zb0002)
-	}
-	z.ReleaseID, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ReleaseID")
-		return
-	}
-	z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quantity")
-		return
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -437,30 +422,18 @@ func (z *HandoffRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
-	// array header, size 5
-	o = append(o, 0x95)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// array header, size 4
-	o = append(o, 0x94)
-=======
-	// array header, size 6
-	o = append(o, 0x96)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt(o, z.FormatVersion)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.IsRegistered)
 	o = msgp.AppendString(o, z.HaltReason)
-<<<<<<< HEAD
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Disputers)))
 	for za0001 := range z.Disputers {
 		o = msgp.AppendUint32(o, uint32(z.Disputers[za0001]))
 	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	o = msgp.AppendUint32(o, z.MapVersion)
 	o = msgp.AppendUint64(o, z.MapHash)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -505,7 +478,6 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-<<<<<<< HEAD
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -531,31 +503,10 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Disputers[za0001] = topology.ShardID(zb0003)
 			}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.FormatVersion, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FormatVersion")
-		return
-	}
-	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.IsRegistered, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsRegistered")
-		return
-	}
-	z.HaltReason, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HaltReason")
-		return
-=======
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.MapVersion, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "MapVersion")
@@ -568,7 +519,6 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "MapHash")
 			return
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -587,12 +537,7 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Identity) Msgsize() (s int) {
-<<<<<<< HEAD
-	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason) + msgp.ArrayHeaderSize + (len(z.Disputers) * (msgp.Uint32Size))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason)
-=======
-	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason) + msgp.ArrayHeaderSize + (len(z.Disputers) * (msgp.Uint32Size)) + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -744,7 +689,6 @@ func (z *ItemHandoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ItemHandoff) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.IntSize + msgp.Int64Size
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -969,16 +913,8 @@ func (z *LinkRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// array header, size 12
-	o = append(o, 0x9c)
-=======
-	// array header, size 13
-	o = append(o, 0x9d)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -997,13 +933,12 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.LeaseHolders[za0001].Shard))
 		o = msgp.AppendUint64(o, z.LeaseHolders[za0001].Term)
 	}
-<<<<<<< HEAD
 	o = msgp.AppendUint64(o, uint64(z.OverdraftSites))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedBurns)))
-	for za0002 := range z.IncludedBurns {
-		o, err = z.IncludedBurns[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedDecreases)))
+	for za0002 := range z.IncludedDecreases {
+		o, err = z.IncludedDecreases[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "IncludedBurns", za0002)
+			err = msgp.WrapError(err, "IncludedDecreases", za0002)
 			return
 		}
 	}
@@ -1011,10 +946,7 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.CountOffset)
 	o = msgp.AppendUint64(o, z.DetachedCount)
 	o = msgp.AppendUint64(o, z.SettledCount)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	o = msgp.AppendBool(o, z.IsPurged)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return
 }
 
@@ -1170,7 +1102,6 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-<<<<<<< HEAD
 		{
 			var zb0005 uint64
 			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1186,22 +1117,22 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0006 uint32
 		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IncludedBurns")
+			err = msgp.WrapError(err, "IncludedDecreases")
 			return
 		}
 		if zb0006 > z95d4eaf5limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.IncludedBurns) >= int(zb0006) {
-			z.IncludedBurns = (z.IncludedBurns)[:zb0006]
+		if cap(z.IncludedDecreases) >= int(zb0006) {
+			z.IncludedDecreases = (z.IncludedDecreases)[:zb0006]
 		} else {
-			z.IncludedBurns = make([]protocol.BurnTotal, zb0006)
+			z.IncludedDecreases = make([]protocol.DecreaseTotal, zb0006)
 		}
-		for za0002 := range z.IncludedBurns {
-			bts, err = z.IncludedBurns[za0002].UnmarshalMsg(bts)
+		for za0002 := range z.IncludedDecreases {
+			bts, err = z.IncludedDecreases[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "IncludedBurns", za0002)
+				err = msgp.WrapError(err, "IncludedDecreases", za0002)
 				return
 			}
 		}
@@ -1235,12 +1166,14 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.SettledCount, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SettledCount")
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.IsPurged, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsPurged")
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1260,17 +1193,11 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolRow) Msgsize() (s int) {
-<<<<<<< HEAD
 	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.IncludedBurns {
-		s += z.IncludedBurns[za0002].Msgsize()
+	for za0002 := range z.IncludedDecreases {
+		s += z.IncludedDecreases[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size))
-=======
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.LastGrantID) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LeaseHolders) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.BoolSize
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -82,13 +82,12 @@ func (pool *Pool) ApplyHandoff(key string, units int64, isCountOnly bool) {
 	} else {
 		pool.freeUnits(units)
 	}
-	pool.ledger.store.PutRecord(key, msgp.AppendBool(nil, true))
+	pool.ledger.putPoolRecord(key, pool.Name, msgp.AppendBool(nil, true))
 }
 
 func (pool *Pool) freeUnits(units int64) {
 	pool.addFree(units)
 	pool.editRow().Allocated -= units
-<<<<<<< HEAD
 }
 
 // LowerCount applies a count-only release: no sold-out proof counts its units any more, but it creates no rights.
@@ -132,12 +131,7 @@ func (pool *Pool) SettleHandoff(detached *HandoffRow, isApplied bool) {
 	row := pool.editRow()
 	row.CountOffset += detached.Units
 	row.SettledCount++
-	pool.ledger.EndHandoff(detached.getDetachedKey())
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	pool.ledger.store.PutRecord(key, msgp.AppendBool(nil, true))
-=======
-	pool.ledger.putPoolRecord(key, pool.Name, msgp.AppendBool(nil, true))
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	pool.ledger.EndHandoff(detached.getDetachedKey(), detached)
 }
 
 // RejectHandoff ensures that an undecided handoff is never applied.

@@ -19,6 +19,7 @@ func (record *Record) GetExpiryMillis() int64 {
 func (ledger *Ledger) AddHold(id string, record *Record) {
 	entry := makeHoldEntry(id, record)
 	ledger.holds.Insert(entry)
+	delete(ledger.poppedHolds, entry.Key)
 	ledger.buffer = append(msgp.AppendInt64(ledger.buffer[:0], entry.Rank), record.Pool...)
 	ledger.store.PutRow(entry.Key, ledger.buffer)
 }
@@ -31,8 +32,12 @@ func makeHoldEntry(id string, record *Record) rowtable.Entry {
 func (ledger *Ledger) RemoveHold(id string, record *Record) {
 	entry := makeHoldEntry(id, record)
 	ledger.holds.Delete(entry)
+	delete(ledger.poppedHolds, entry.Key)
 	ledger.store.DeleteRow(entry.Key)
 }
+
+// CountHolds returns the number of holds that have a row, including those whose expiry waits.
+func (ledger *Ledger) CountHolds() int { return ledger.holds.CountEntries() + len(ledger.poppedHolds) }
 
 // GetEarliestExpiry returns the next expiry as time since the Unix epoch, or deadline.Never.
 func (ledger *Ledger) GetEarliestExpiry() time.Duration {
@@ -49,6 +54,7 @@ func (ledger *Ledger) PopDueHold(wallMillis int64) (id string, isDue bool) {
 		return "", false
 	}
 	entry, _ := ledger.holds.PopFirst()
+	ledger.poppedHolds[entry.Key] = struct{}{}
 	return entry.Key[len(holdRowPrefix):], true
 }
 

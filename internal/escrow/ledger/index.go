@@ -32,12 +32,7 @@ func RankRow(key, value string) (ranks rowtable.Ranks) {
 		}
 	case strings.HasPrefix(key, poolRowPrefix):
 		if row, err := decodePoolRow(value); err == nil {
-<<<<<<< HEAD
-			if row.IsLeased || row.IsDeleting || row.NeedsOverdraft || row.needsUpgrade() {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-			if row.IsLeased || row.IsDeleting || row.needsUpgrade() {
-=======
-			if row.IsLeased || row.IsDeleted && !row.isFinal() || row.needsUpgrade() {
+			if row.IsLeased || row.IsDeleted && !row.isFinal() || row.NeedsOverdraft || row.needsUpgrade() {
 				ranks[unfinishedIndex] = rankPool(getPoolName(key))
 			}
 			return ranks
@@ -45,7 +40,6 @@ func RankRow(key, value string) (ranks rowtable.Ranks) {
 	case strings.HasPrefix(key, saleRowPrefix):
 		if row, err := decodeSaleRow(value); err == nil {
 			if row.isAnnouncing {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 				ranks[unfinishedIndex] = rankPool(getPoolName(key))
 			}
 			return ranks

@@ -36,7 +36,6 @@ type Ledger struct {
 	holds rowtable.Index
 	// poppedHolds is the set of the row keys that were popped and not yet removed.
 	poppedHolds map[string]struct{}
-	sweep       holdSweep
 	// unfinishedRows is what remains of a copy of unfinishedIndex.
 	unfinishedRows rowtable.Index
 	results        resultTable
@@ -57,13 +56,8 @@ type Ledger struct {
 func Load(store Store) (*Ledger, error) {
 	rows := store.GetRows()
 	ledger := &Ledger{
-<<<<<<< HEAD
-		store: store, pins: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{}, poppedHolds: map[string]struct{}{},
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		store: store, pins: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
-=======
-		store: store, incarnations: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{}, cartReleases: map[string]*CartReleaseRow{},
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		store: store, incarnations: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
+		poppedHolds: map[string]struct{}{}, cartReleases: map[string]*CartReleaseRow{},
 		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
 	}
 	var firstErr error

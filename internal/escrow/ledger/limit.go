@@ -21,18 +21,18 @@ func (pool *Pool) AdjustAtOrigin(delta int64) {
 }
 
 func (pool *Pool) addLimitVersion(delta int64) {
-	var includedBurns []protocol.BurnTotal
+	var includedDecreases []protocol.DecreaseTotal
 	for _, link := range pool.links {
-		if link.row.BurnsReceived != 0 {
-			includedBurns = append(includedBurns, protocol.BurnTotal{Shard: link.Peer, Units: link.row.BurnsReceived})
+		if link.row.DecreasesReceived != 0 {
+			includedDecreases = append(includedDecreases, protocol.DecreaseTotal{Shard: link.Peer, Units: link.row.DecreasesReceived})
 		}
 	}
-	pool.setLimitVersion(pool.row.LimitVersion+1, pool.row.LimitChange+delta, includedBurns)
+	pool.setLimitVersion(pool.row.LimitVersion+1, pool.row.LimitChange+delta, includedDecreases)
 }
 
-func (pool *Pool) setLimitVersion(version uint64, change int64, includedBurns []protocol.BurnTotal) {
+func (pool *Pool) setLimitVersion(version uint64, change int64, includedDecreases []protocol.DecreaseTotal) {
 	row := pool.editRow()
-	row.LimitVersion, row.LimitChange, row.IncludedBurns = version, change, includedBurns
+	row.LimitVersion, row.LimitChange, row.IncludedDecreases = version, change, includedDecreases
 	for _, link := range pool.GetLinks() {
 		link.editRow().IsPeerLimitStale = true
 	}
@@ -47,16 +47,8 @@ func (link *Link) DecreaseLimit(units int64) {
 // GetLimitReport returns what the peer needs to know about the limit.
 func (link *Link) GetLimitReport() protocol.LimitReport {
 	return protocol.LimitReport{
-<<<<<<< HEAD
-		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange, IncludedBurns: link.pool.row.IncludedBurns,
-		BurnsSent: link.row.BurnsSent, BurnsReceived: link.row.BurnsReceived, CountedBurns: link.row.CountedBurns,
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange,
-		BurnsSent: link.row.BurnsSent, BurnsReceived: link.row.BurnsReceived, CountedBurns: link.row.CountedBurns,
-=======
-		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange,
+		Version: link.pool.row.LimitVersion, Change: link.pool.row.LimitChange, IncludedDecreases: link.pool.row.IncludedDecreases,
 		DecreasesSent: link.row.DecreasesSent, DecreasesReceived: link.row.DecreasesReceived, CountedDecreases: link.row.CountedDecreases,
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
@@ -72,7 +64,7 @@ func (link *Link) MergeLimitReport(report *protocol.LimitReport) error {
 		link.editRow().DecreasesConfirmed = report.DecreasesReceived
 	}
 	if report.Version > pool.row.LimitVersion {
-		pool.setLimitVersion(report.Version, report.Change, slices.Clone(report.IncludedBurns))
+		pool.setLimitVersion(report.Version, report.Change, slices.Clone(report.IncludedDecreases))
 	}
 	if isStale := report.Version < pool.row.LimitVersion; isStale != link.row.IsPeerLimitStale {
 		link.editRow().IsPeerLimitStale = isStale
@@ -106,11 +98,11 @@ func (row *LinkRow) getBalance() int64 { return int64(row.Received-row.Sent) - r
 
 // DescribeLimit returns what this shard, which is shard, knows of the whole pool's limit.
 func (pool *Pool) DescribeLimit(shard topology.ShardID) protocol.KnownLimit {
-	known := protocol.KnownLimit{Version: pool.row.LimitVersion, Limit: pool.GetKnownLimit(), IncludedBurns: pool.row.IncludedBurns}
+	known := protocol.KnownLimit{Version: pool.row.LimitVersion, Limit: pool.GetKnownLimit(), IncludedDecreases: pool.row.IncludedDecreases}
 	for _, link := range pool.links {
-		if units := link.row.getUnconfirmedBurns(); units != 0 {
-			total := protocol.BurnTotal{Shard: shard, Units: link.row.BurnsSent}
-			known.UnconfirmedBurns = append(known.UnconfirmedBurns, protocol.UnconfirmedBurns{Total: total, Units: units})
+		if units := link.row.getUnconfirmedDecreases(); units != 0 {
+			total := protocol.DecreaseTotal{Shard: shard, Units: link.row.DecreasesSent}
+			known.UnconfirmedDecreases = append(known.UnconfirmedDecreases, protocol.UnconfirmedDecreases{Total: total, Units: units})
 		}
 	}
 	return known
@@ -119,15 +111,7 @@ func (pool *Pool) DescribeLimit(shard topology.ShardID) protocol.KnownLimit {
 // addLimitCounters completes counters, whose Limit is the row's.
 func (pool *Pool) addLimitCounters(counters *protocol.PoolCounters) {
 	for _, link := range pool.links {
-<<<<<<< HEAD
-		counters.Burned += link.row.getBurned()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		counters.Burned += link.row.getBurned()
-		counters.KnownLimit.UnconfirmedBurns += link.row.getUnconfirmedBurns()
-=======
 		counters.Decreased += link.row.getDecreased()
-		counters.KnownLimit.UnconfirmedDecreases += link.row.getUnconfirmedDecreases()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	counters.Limit -= counters.Decreased
 }

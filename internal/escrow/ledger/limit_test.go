@@ -98,7 +98,7 @@ func TestKnownLimitCountsEachDecreaseOnce(t *testing.T) {
 				if adjustments[shard] -= units; shard == origin {
 					getPool(origin).AdjustAtOrigin(-units)
 				} else {
-					getPool(shard).OpenLink(origin).Burn(units)
+					getPool(shard).OpenLink(origin).DecreaseLimit(units)
 				}
 			},
 			"deliver": func(t *rapid.T) {
@@ -115,7 +115,7 @@ func TestKnownLimitCountsEachDecreaseOnce(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				account := getPool(origin)
-				versions[account.GetRow().LimitVersion] = [3]int64{adjustments[origin], -int64(account.GetTotals(1).BurnsReceived), -int64(account.GetTotals(2).BurnsReceived)}
+				versions[account.GetRow().LimitVersion] = [3]int64{adjustments[origin], -int64(account.GetTotals(1).DecreasesReceived), -int64(account.GetTotals(2).DecreasesReceived)}
 				for _, responders := range [][]topology.ShardID{{0}, {1}, {2}, {0, 1}, {1, 2}, {2, 1}, {2, 0, 1}} {
 					var known protocol.KnownLimit
 					for _, shard := range responders {

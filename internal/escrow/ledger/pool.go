@@ -64,14 +64,8 @@ func (pool *Pool) IsDeleted() bool { return pool != nil && pool.row.IsDeleted }
 func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	counters := protocol.PoolCounters{
 		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held,
-<<<<<<< HEAD
-		Free: pool.free, ReportedCount: pool.reportedCount + pool.row.CountOffset, Deleted: pool.row.IsDeleted,
+		Free: pool.free, ReportedCount: pool.reportedCount + pool.row.CountOffset, Deleted: pool.row.IsDeleted, Sale: pool.GetSale().GetStatus(),
 		HasOverdraft: pool.row.OverdraftSites != 0, HasDetachedHandoff: pool.row.DetachedCount > pool.row.SettledCount,
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		Free: pool.free, ReportedCount: pool.reportedCount, Deleted: pool.row.IsDeleted,
-=======
-		Free: pool.free, ReportedCount: pool.reportedCount, Deleted: pool.row.IsDeleted, Sale: pool.GetSale().GetStatus(),
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	if failpoint.IsEnabled("held_counted_twice") {
 		counters.Held *= 2
@@ -98,7 +92,6 @@ func (pool *Pool) SetLeased(isLeased bool, holders []LeaseHolder) {
 	row.IsLeased, row.LeaseHolders = isLeased, holders
 }
 
-<<<<<<< HEAD
 // HasOverdraft reports whether PoolRow.OverdraftSites holds a site. A nil pool has none.
 func (pool *Pool) HasOverdraft(siteIndex int) bool {
 	return pool != nil && pool.row.OverdraftSites&protocol.MakeSiteSet(siteIndex) != 0
@@ -117,24 +110,6 @@ func (pool *Pool) SaveOverdraftNeed() {
 	}
 }
 
-// SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.
-func (pool *Pool) SetDeleted(isDeleting bool) {
-	row := pool.editRow()
-	if !row.IsDeleted && row.Held > 0 {
-		pool.ledger.sweep.isCurrent = false
-	}
-	row.IsDeleted, row.IsDeleting, row.NeedsOverdraft = true, isDeleting, false
-}
-
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.
-func (pool *Pool) SetDeleted(isDeleting bool) {
-	row := pool.editRow()
-	row.IsDeleted, row.IsDeleting = true, isDeleting
-}
-
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 // addFree is the only guard that conservation needs at run time.
 func (pool *Pool) addFree(units int64) {
 	if pool.free+units < 0 {

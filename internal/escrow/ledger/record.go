@@ -96,43 +96,6 @@ func (pool *Pool) Release(id string, record *Record, units int64, eventType prot
 	pool.ledger.putChange(id, record, change{eventType, releaseID, pool.Name, units})
 }
 
-<<<<<<< HEAD
-func makeHoldEntry(id string, record *Record) rowtable.Entry {
-	return rowtable.Entry{Rank: record.ExpiresAtMillis, Key: holdRowPrefix + id}
-}
-
-// RemoveHold takes an id out of the expiry index.
-func (ledger *Ledger) RemoveHold(id string, record *Record) {
-	entry := makeHoldEntry(id, record)
-	ledger.holds.Delete(entry)
-	delete(ledger.poppedHolds, entry.Key)
-	ledger.store.DeleteRow(entry.Key)
-}
-
-// CountHolds returns the number of holds that have a row, including those whose expiry waits.
-func (ledger *Ledger) CountHolds() int { return ledger.holds.CountEntries() + len(ledger.poppedHolds) }
-
-// GetEarliestExpiry returns the next expiry as time since the Unix epoch, or deadline.Never.
-func (ledger *Ledger) GetEarliestExpiry() time.Duration {
-	if entry, found := ledger.holds.GetFirst(); found {
-		return time.Duration(entry.Rank) * time.Millisecond
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func makeHoldEntry(id string, record *Record) rowtable.Entry {
-	return rowtable.Entry{Rank: record.ExpiresAtMillis, Key: holdRowPrefix + id}
-}
-
-// RemoveHold takes an id out of the expiry index.
-func (ledger *Ledger) RemoveHold(id string, record *Record) {
-	entry := makeHoldEntry(id, record)
-	ledger.holds.Delete(entry)
-	ledger.store.DeleteRow(entry.Key)
-}
-
-// GetEarliestExpiry returns the next expiry as time since the Unix epoch, or deadline.Never.
-func (ledger *Ledger) GetEarliestExpiry() time.Duration {
-	if entry, found := ledger.holds.GetFirst(); found {
-		return time.Duration(entry.Rank) * time.Millisecond
-=======
 func (pool *Pool) returnUnits(id string, record *Record, units int64) {
 	if item, _ := record.FindItem(pool.Name); units <= 0 || units > item.Remaining {
 		panic(fmt.Sprintf("id=%q: release of units=%d with remaining=%d", id, units, item.Remaining))
@@ -149,50 +112,12 @@ func (pool *Pool) returnUnits(id string, record *Record, units int64) {
 		if record.Items[index].Pool == pool.Name {
 			record.Items[index].Remaining -= units
 		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 }
 
-<<<<<<< HEAD
-// PopDueHold returns a hold that is due at wallMillis, once. Its row stays until it is released, so
-// a new leader finds it again.
-func (ledger *Ledger) PopDueHold(wallMillis int64) (id string, isDue bool) {
-	if ledger.GetEarliestExpiry() > time.Duration(wallMillis)*time.Millisecond {
-		return "", false
-	}
-	entry, _ := ledger.holds.PopFirst()
-	ledger.poppedHolds[entry.Key] = struct{}{}
-	return entry.Key[len(holdRowPrefix):], true
-}
-
-// GetRelease returns the saved answer to a release id.
-func (ledger *Ledger) GetRelease(grantID, releaseID string) (release ReleaseRecord, found bool, err error) {
-	value, found, err := ledger.store.GetRecord(getReleaseKey(grantID, releaseID))
-	if found {
-		_, err = release.UnmarshalMsg(value)
-	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// PopDueHold returns a hold that is due at wallMillis, once. Its row stays until it is released, so
-// a new leader finds it again.
-func (ledger *Ledger) PopDueHold(wallMillis int64) (id string, isDue bool) {
-	if ledger.GetEarliestExpiry() > time.Duration(wallMillis)*time.Millisecond {
-		return "", false
-	}
-	entry, _ := ledger.holds.PopFirst()
-	return entry.Key[len(holdRowPrefix):], true
-}
-
-// GetRelease returns the saved answer to a release id.
-func (ledger *Ledger) GetRelease(grantID, releaseID string) (release ReleaseRecord, found bool, err error) {
-	value, found, err := ledger.store.GetRecord(getReleaseKey(grantID, releaseID))
-	if found {
-		_, err = release.UnmarshalMsg(value)
-	}
-=======
 // GetRelease returns the saved result of a release id.
 func (ledger *Ledger) GetRelease(grantID, releaseID string, grant *Record) (release ReleaseRecord, found bool, err error) {
 	found, err = ledger.decodeDependentRecord(getReleaseKey(grantID, releaseID), grant, &release)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	return release, found, err
 }
 

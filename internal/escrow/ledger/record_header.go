@@ -24,7 +24,7 @@ const (
 
 // recordHeader is a decoded header. Its slices are parts of the value.
 type recordHeader struct {
-	// isPresent is false in records of formats 1 and 2, and in those that belong to no pool or id.
+	// isPresent is false in records of formats 1 to 5, and in those that belong to no pool or id.
 	isPresent bool
 	// isPermanent keeps the record after the deletion of its pools.
 	isPermanent bool
