@@ -72,8 +72,8 @@ type holdSweep struct {
 // HasStaleHolds reports whether SweepHolds has work left.
 func (ledger *Ledger) HasStaleHolds() bool { return ledger.deletions.HasStaleHolds }
 
-// SweepHolds looks at the next rowCount holds, and removes those of deleted pools. A hold whose row names no pool is
-// removed when it is due.
+// SweepHolds looks at the next rowCount holds, and removes those whose pools are all deleted. It reads the record
+// of a hold whose first pool is deleted, or whose row is from before format 6 and names none.
 func (ledger *Ledger) SweepHolds(rowCount int) error {
 	if readDeletionRow(ledger.rows).Generation < ledger.sweep.generation {
 		return nil
@@ -88,7 +88,7 @@ func (ledger *Ledger) SweepHolds(rowCount int) error {
 			return nil
 		}
 		expiryMillis, pool, _ := msgp.ReadInt64Bytes([]byte(value))
-		if !ledger.isPoolDeleted(pool) {
+		if len(pool) > 0 && !ledger.isPoolDeleted(pool) {
 			continue
 		}
 		// The open batch may have given the id to a hold of another pool.

@@ -28,7 +28,7 @@ const (
 	linkRowPrefix        = "l" // + big-endian peer + pool name: LinkRow
 	handoffRowPrefix     = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
 	cartReleaseRowPrefix = "r" // + grant id: CartReleaseRow
-	holdRowPrefix        = "h" // + id: expiry in Unix milliseconds, and from format 6 on the pool name unless it is a cart
+	holdRowPrefix        = "h" // + id: expiry in Unix milliseconds, and from format 6 on the name of its first pool
 	deletionRowPrefix    = "d" // DeletionRow
 	saleRowPrefix        = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale
 	resultRowPrefix      = "a" // + big-endian slot: ResultRow
@@ -45,7 +45,7 @@ const (
 	resultRecordPrefix    = "\x11" // + big-endian node and call id: the code and then the pool of an overwritten ResultRow
 	rangeRecordPrefix     = "\x12" // + big-endian node and index of a callRange that has such records: no value
 	confirmRecordPrefix   = "\x0c" // + grant id, once a confirm was refused: no value
-	refusalRecordPrefix   = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code
+	refusalRecordPrefix   = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code and then its pool
 )
 
 // Identity tells a shard apart from one that was created again after losing every copy.
@@ -257,10 +257,12 @@ type CartReleaseRow struct {
 
 // ItemHandoff replaces a HandoffRow for an item of a cart, which would repeat the grant's id and the pool's name.
 type ItemHandoff struct {
-	ID        uint64
-	Target    uint32
-	ItemIndex int
-	Units     int64
+	ID             uint64
+	Target         uint32
+	ItemIndex      int
+	Units          int64
+	PreviousID     uint64
+	PreviousTarget uint32
 }
 
 // HandoffRow is a release whose fate another shard decides. It locks the grant's id, unless it is detached.

@@ -624,12 +624,14 @@ func (z *Item) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ItemHandoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint32(o, z.Target)
 	o = msgp.AppendInt(o, z.ItemIndex)
 	o = msgp.AppendInt64(o, z.Units)
+	o = msgp.AppendUint64(o, z.PreviousID)
+	o = msgp.AppendUint32(o, z.PreviousTarget)
 	return
 }
 
@@ -674,6 +676,22 @@ func (z *ItemHandoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PreviousID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PreviousTarget, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousTarget")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -688,7 +706,7 @@ func (z *ItemHandoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ItemHandoff) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.IntSize + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -28,15 +28,18 @@ func (ledger *Ledger) BeginHandoff(grantID string, row *HandoffRow) {
 
 // BeginItemHandoff is BeginHandoff for an item of a cart. It must follow BeginCartRelease.
 func (ledger *Ledger) BeginItemHandoff(grantID string, record *Record, row *HandoffRow) {
-	release := ledger.editCartRelease(grantID)
-	release.Handoffs = append(release.Handoffs, ItemHandoff{ID: row.ID, Target: row.Target, ItemIndex: record.findItemIndex(row.Pool), Units: row.Units})
+	release, itemIndex := ledger.editCartRelease(grantID), record.findItemIndex(row.Pool)
+	release.Handoffs = slices.DeleteFunc(release.Handoffs, func(handoff ItemHandoff) bool { return handoff.ItemIndex == itemIndex })
+	release.Handoffs = append(release.Handoffs, ItemHandoff{
+		ID: row.ID, Target: row.Target, ItemIndex: itemIndex, Units: row.Units, PreviousID: row.PreviousID, PreviousTarget: row.PreviousTarget,
+	})
 }
 
 // FindHandoff returns the handoff of record's item of pool, without the request's fields, or nil.
 func (row *CartReleaseRow) FindHandoff(record *Record, pool string) *HandoffRow {
 	for _, handoff := range row.Handoffs {
 		if handoff.ItemIndex == record.findItemIndex(pool) {
-			return &HandoffRow{ID: handoff.ID, Target: handoff.Target, Pool: pool, Units: handoff.Units}
+			return &HandoffRow{ID: handoff.ID, Target: handoff.Target, Pool: pool, Units: handoff.Units, PreviousID: handoff.PreviousID, PreviousTarget: handoff.PreviousTarget}
 		}
 	}
 	return nil
@@ -131,7 +134,12 @@ func (pool *Pool) SettleHandoff(detached *HandoffRow, isApplied bool) {
 	row := pool.editRow()
 	row.CountOffset += detached.Units
 	row.SettledCount++
-	pool.ledger.EndHandoff(detached.getDetachedKey(), detached)
+	pool.ledger.DeleteDetachedHandoff(detached)
+}
+
+// DeleteDetachedHandoff forgets a detached handoff that is settled, or whose pool is deleted.
+func (ledger *Ledger) DeleteDetachedHandoff(detached *HandoffRow) {
+	ledger.store.DeleteRow(handoffRowPrefix + detached.getDetachedKey())
 }
 
 // RejectHandoff ensures that an undecided handoff is never applied.

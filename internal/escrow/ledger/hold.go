@@ -20,7 +20,11 @@ func (ledger *Ledger) AddHold(id string, record *Record) {
 	entry := makeHoldEntry(id, record)
 	ledger.holds.Insert(entry)
 	delete(ledger.poppedHolds, entry.Key)
-	ledger.buffer = append(msgp.AppendInt64(ledger.buffer[:0], entry.Rank), record.Pool...)
+	firstPool := record.Pool
+	if record.IsCart() {
+		firstPool = record.Items[0].Pool
+	}
+	ledger.buffer = append(msgp.AppendInt64(ledger.buffer[:0], entry.Rank), firstPool...)
 	ledger.store.PutRow(entry.Key, ledger.buffer)
 }
 

@@ -8,37 +8,55 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// GetRefusal returns the code that SaveRefusal has saved for a request with these parameters, or 0, and whether the
+// GetRefusal returns what SaveRefusal has saved for a request with these parameters, or the zero Result, and whether the
 // request's id is closed. An id without refusals costs one lookup.
-func (ledger *Ledger) GetRefusal(request *protocol.Request) (code protocol.Code, isClosed bool, err error) {
-	value, found, err := ledger.store.GetRecord(refusalRecordPrefix + request.ID)
+func (ledger *Ledger) GetRefusal(request *protocol.Request) (refusal Result, isClosed bool, err error) {
+	value, found, err := ledger.store.GetRecord(GetRefusalMarkerKey(request.ID))
 	if !found {
-		return 0, false, err
+		return refusal, false, err
 	}
 	if isClosed, _, err = msgp.ReadBoolBytes(value); err != nil {
-		return 0, false, err
+		return refusal, false, err
 	}
-	if value, found, err = ledger.store.GetRecord(getRefusalKey(request)); found {
-		code = protocol.Code(value[0])
+	if value, found, err = ledger.store.GetRecord(GetRefusalKey(request)); found {
+		refusal = decodeResult(value)
 	}
-	return code, isClosed, err
+	return refusal, isClosed, err
 }
 
-// SaveRefusal saves the code of a request that has none yet. CodeGrantNotFound, and any refusal of a cancel, also close the id:
-// it must never be granted, because the refused write could not follow. A read error saves nothing, and the store commits nothing after one.
-func (ledger *Ledger) SaveRefusal(request *protocol.Request, code protocol.Code) {
+// SaveRefusal saves the result of a request that has none yet. It outlives every pool. The refusal of a write to a grant
+// therefore closes the id: if that is unused, or a deletion makes it so, it must never be granted, because the refused
+// write could not follow. A read error saves nothing, and the store commits nothing after one.
+func (ledger *Ledger) SaveRefusal(request *protocol.Request, refusal Result) {
 	saved, isClosed, err := ledger.GetRefusal(request)
-	if err != nil || saved != 0 {
+	if err != nil || saved.Code != 0 {
 		return
 	}
-	isClosed = isClosed || code == protocol.CodeGrantNotFound || request.Operation == protocol.OperationCancel
-	ledger.store.PutRecord(refusalRecordPrefix+request.ID, msgp.AppendBool(nil, isClosed))
-	ledger.store.PutRecord(getRefusalKey(request), []byte{byte(code)})
+	switch request.Operation {
+	case protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel:
+		isClosed = true
+	default:
+	}
+	ledger.store.PutRecord(GetRefusalMarkerKey(request.ID), msgp.AppendBool(nil, isClosed))
+	ledger.store.PutRecord(GetRefusalKey(request), encodeResult(refusal))
 }
 
-func getRefusalKey(request *protocol.Request) string {
-	return fmt.Sprintf("%s%s\x00%d\x00%s\x00%s\x00%d\x00%d",
+// GetRefusalMarkerKey returns the key of the record that an id has if any of its requests was refused.
+func GetRefusalMarkerKey(id string) string { return refusalRecordPrefix + id }
+
+// GetRefusalKey returns the key of a request's refusal. The parameters of format 6 add to it only if they are set.
+func GetRefusalKey(request *protocol.Request) string {
+	key := fmt.Appendf(nil, "%s%s\x00%d\x00%s\x00%s\x00%d\x00%d",
 		refusalRecordPrefix, request.ID, uint8(request.Operation), request.Pool, request.ReleaseID, request.Quantity, request.TTLMillis)
+	if request.IfHeld {
+		key = append(key, "\x00held"...)
+	}
+	if request.Cart != nil {
+		for _, item := range request.Cart.Items {
+			key = fmt.Appendf(key, "\x00%s\x00%d", item.Pool, item.Quantity)
+		}
+	}
+	return string(key)
 }
 
 // GetDeletionFence returns 1 plus the number of refusals of the deletion with the Pool and Query.Force of request.

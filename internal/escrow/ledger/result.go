@@ -23,6 +23,10 @@ type Result struct {
 	Pool string
 }
 
+func encodeResult(result Result) []byte { return append([]byte{byte(result.Code)}, result.Pool...) }
+
+func decodeResult(value []byte) Result { return Result{protocol.Code(value[0]), string(value[1:])} }
+
 // resultTable is a ring of the latest results that no id records. Without it, a late copy of a call
 // that got "not found" could take effect once the pool or grant exists.
 type resultTable struct {

@@ -23,14 +23,14 @@ func (ledger *Ledger) archiveResult(key CallKey, result Result) {
 		ledger.store.PutRecord(getCallRecordKey(rangeRecordPrefix, key, index), nil)
 		ledger.results.ranges[key.Node] = callRange{index, true}
 	}
-	ledger.store.PutRecord(getCallRecordKey(resultRecordPrefix, key, key.CallID), append([]byte{byte(result.Code)}, result.Pool...))
+	ledger.store.PutRecord(getCallRecordKey(resultRecordPrefix, key, key.CallID), encodeResult(result))
 }
 
 // getArchivedResult ignores read errors: the store commits nothing after one, so no response can depend on the result.
 func (ledger *Ledger) getArchivedResult(key CallKey) Result {
 	if ledger.results.nextSequence > maxSavedResults && ledger.hasArchivedRange(key) {
 		if value, found, _ := ledger.store.GetRecord(getCallRecordKey(resultRecordPrefix, key, key.CallID)); found {
-			return Result{protocol.Code(value[0]), string(value[1:])}
+			return decodeResult(value)
 		}
 	}
 	return Result{}
