@@ -219,6 +219,7 @@ paths:
           in: query
           description: Only these pools. It can repeat. A pool that does not exist is omitted.
           schema: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Name"}}
+        - {name: deleted, in: query, description: "The deleted pools instead, whose names cannot be reused, with figures of 0. It excludes name.", schema: {type: boolean}}
         - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string}}
         - {name: limit, in: query, description: The most pools in the page., schema: {type: integer, minimum: 1, maximum: 10000}}
       responses:
@@ -799,6 +800,11 @@ components:
           allOf: [{$ref: "#/components/schemas/Units"}]
           description: The last known limit if complete is false.
         allocated: {$ref: "#/components/schemas/Units"}
+        unverified_excess:
+          allOf: [{$ref: "#/components/schemas/Units"}]
+          description: >-
+            The allocated units that the shards reported beyond allocated; absent if there are none. They are oversold, or were
+            counted twice while they moved, or a shard that does not respond has freed them. A complete audit tells which.
         held: {$ref: "#/components/schemas/Units"}
         available:
           allOf: [{$ref: "#/components/schemas/Units"}]

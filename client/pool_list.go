@@ -25,6 +25,8 @@ type PoolFilter struct {
 	Prefix string
 	// Names holds up to 1,000 names and 15 KB. A pool that does not exist is omitted.
 	Names []string
+	// Deleted selects the deleted pools instead, whose names cannot be reused. It excludes Names.
+	Deleted bool
 	// Limit is the size of a page, up to 10,000, or 0 for all the pages.
 	Limit  int
 	Cursor string
@@ -38,6 +40,9 @@ func (client *Client) ListPools(ctx context.Context) (PoolList, error) {
 // FindPools reads the status of the selected pools. With Names it is cheap enough to poll.
 func (client *Client) FindPools(ctx context.Context, filter PoolFilter) (PoolList, error) {
 	query := url.Values{"prefix": {filter.Prefix}, "name": filter.Names, "limit": {strconv.Itoa(cmp.Or(filter.Limit, poolPageSize))}}
+	if filter.Deleted {
+		query.Set("deleted", "true")
+	}
 	list := PoolList{Pools: []Pool{}, Complete: true, NextCursor: filter.Cursor}
 	for {
 		var page PoolList

@@ -28,7 +28,10 @@ type Pool struct {
 	Held int64 `json:"held"`
 	// Available counts only the units of the shards that respond, unless Complete is set.
 	Available int64 `json:"available"`
-	Open      bool  `json:"open"`
+	// UnverifiedExcess is the allocated units that the shards reported beyond Allocated. They are oversold, or were counted
+	// twice while they moved, or a shard that does not respond has freed them. A complete audit tells which.
+	UnverifiedExcess int64 `json:"unverified_excess,omitzero"`
+	Open             bool  `json:"open"`
 	// OpensAt is zero if the pool has none, or if a call has opened or closed it.
 	OpensAt time.Time `json:"opens_at,omitzero"`
 	// Complete is false if some shards' figures are missing or old.

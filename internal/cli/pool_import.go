@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,24 +87,36 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 	return remote.printResult(document, (&table{header: "CREATED\tEXISTING"}).addRow(document.Created, document.Existing))
 }
 
+// listAllPools fails if a pool may be missing.
+func listAllPools(ctx context.Context, remote *remote, filter client.PoolFilter) (pools []client.Pool, sortedNames []string, err error) {
+	list, err := remote.FindPools(ctx, filter)
+	if err = cmp.Or(err, requireComplete(list.Complete)); err != nil {
+		return nil, nil, fmt.Errorf("list the existing pools: %w", err)
+	}
+	for _, pool := range list.Pools {
+		sortedNames = append(sortedNames, pool.Name)
+	}
+	return list.Pools, sortedNames, nil
+}
+
 // selectNewRows checks the rows against the cluster's pools, and changes nothing.
 func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, rows []poolcsv.Row) (newRows []poolcsv.Row, err error) {
-	list, err := remote.ListPools(ctx)
+	pools, existingNames, err := listAllPools(ctx, remote, client.PoolFilter{})
 	if err != nil {
 		return nil, err
-	} else if !list.Complete {
-		return nil, fmt.Errorf("list the existing pools: %w", errIncomplete)
 	}
-	var existingNames []string
-	for _, pool := range list.Pools {
-		existingNames = append(existingNames, pool.Name)
+	_, deletedNames, err := listAllPools(ctx, remote, client.PoolFilter{Deleted: true})
+	if err != nil {
+		return nil, err
 	}
 	var differingRows []poolcsv.Row
 	var conflicts []error
 	for _, row := range rows {
-		if index, found := slices.BinarySearch(existingNames, row.Name); !found {
+		if _, isDeleted := slices.BinarySearch(deletedNames, row.Name); isDeleted {
+			conflicts = append(conflicts, fmt.Errorf("line %d: %w: name=%q cannot be reused: change the name, or remove the row", row.Line, client.ErrPoolDeleted, row.Name))
+		} else if index, found := slices.BinarySearch(existingNames, row.Name); !found {
 			newRows = append(newRows, row)
-		} else if pool := list.Pools[index]; row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open {
+		} else if pool := pools[index]; row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open {
 			// A repeated creation compares opens_at only if it has one.
 			conflicts = append(conflicts, fmt.Errorf("line %d: %w: name=%q opens at %s, but its opens_at is empty: restore the time, or run `escrowd pool open` first",
 				row.Line, client.ErrPoolExists, row.Name, formatOpeningTime(pool.OpensAt)))

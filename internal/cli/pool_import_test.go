@@ -30,7 +30,8 @@ func TestImportChecksEveryRowFirstAndIsRepeatable(t *testing.T) {
 		{makeImport("c,1\nd,many"), exitFailure, `line 3: limit="many"`},
 		{makeImport("c,1\nb,7"), exitRefused, "line 3: escrowd: pool_exists"},
 		{makeImport("c,1\nKo\u0308ln,10"), exitFailure, `from name="K\u00f6ln" of an existing pool`},
+		{makeImport("c,1\ngone,1"), exitRefused, "line 3: escrowd: pool_deleted"},
 		{"pool get c", exitNotFound, ""},
-		{makeImport("gone,1\nKo\u0308ln,10") + " --allow-similar-names", exitRefused, "created 1 of 2 new pools"},
+		{makeImport("Ko\u0308ln,10") + " --allow-similar-names", 0, "CREATED EXISTING 1 0"},
 	})
 }

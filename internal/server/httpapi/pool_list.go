@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -50,6 +51,12 @@ func (exchange *Exchange) parsePoolFilter() (filter poolview.PoolFilter, err err
 	filter = poolview.PoolFilter{Prefix: exchange.query.Get("prefix"), Names: exchange.query[repeatableQueryName]}
 	if filter.Cursor, err = parseCursor(exchange.query.Get("cursor")); err == nil && exchange.query.Has("limit") {
 		filter.Limit, err = exchange.parsePageSize(maxPoolPageSize)
+	}
+	if err == nil {
+		filter.SelectsDeleted, err = exchange.parseBooleanQuery("deleted")
+	}
+	if filter.SelectsDeleted && len(filter.Names) > 0 {
+		return filter, errors.New("query parameters deleted and name exclude each other")
 	}
 	if len(filter.Names) > maxFilterNames {
 		return filter, fmt.Errorf("query parameter name occurs %d times: expected at most %d", len(filter.Names), maxFilterNames)

@@ -124,6 +124,9 @@ func appendPoolStatus(output []byte, pool *poolview.PoolStatus) []byte {
 	output = appendString(append(output, `{"name":`...), pool.Name)
 	output = appendInteger(output, `,"limit":`, pool.Limit)
 	output = appendInteger(output, `,"allocated":`, pool.Allocated)
+	if pool.UnverifiedExcess > 0 {
+		output = appendInteger(output, `,"unverified_excess":`, pool.UnverifiedExcess)
+	}
 	output = appendInteger(output, `,"held":`, pool.Held)
 	output = appendInteger(output, `,"available":`, pool.Available)
 	output = appendOpeningTime(strconv.AppendBool(append(output, `,"open":`...), !pool.IsClosed), pool.OpensAtMillis)

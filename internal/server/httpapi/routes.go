@@ -51,7 +51,7 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/cancel", Role: credentials.RoleSell, parseCall: (*Exchange).parseCancelCall, HasBody: true},
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/extensions", Role: credentials.RoleSell, parseCall: (*Exchange).parseExtensionCall, HasBody: true},
 	{Method: http.MethodGet, Pattern: "/v1/grants/{id}", Role: credentials.RoleRead, parseCall: makeIDParser(protocol.OperationGetGrant)},
-	{Method: http.MethodGet, Pattern: "/v1/pools", Role: credentials.RoleRead, handle: (*Server).handleListPools, QueryNames: []string{"prefix", repeatableQueryName, "cursor", "limit"}},
+	{Method: http.MethodGet, Pattern: "/v1/pools", Role: credentials.RoleRead, handle: (*Server).handleListPools, QueryNames: []string{"prefix", repeatableQueryName, "deleted", "cursor", "limit"}},
 	{Method: http.MethodPut, Pattern: "/v1/pools/{pool}", Role: credentials.RoleAdmin, handle: (*Server).handleCreatePool, HasBody: true},
 	{Method: http.MethodDelete, Pattern: "/v1/pools/{pool}", Role: credentials.RoleAdmin, handle: (*Server).handleDeletePool, QueryNames: []string{"force"}},
 	{Method: http.MethodPost, Pattern: "/v1/pools/{pool}/adjustments", Role: credentials.RoleAdmin, handle: (*Server).handleAdjustment, HasBody: true},

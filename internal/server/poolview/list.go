@@ -20,6 +20,8 @@ type PoolFilter struct {
 	// Cursor is the lowest name of the page.
 	Cursor string
 	Limit  int
+	// SelectsDeleted selects the deleted pools instead, without their figures. Names must then be empty.
+	SelectsDeleted bool
 }
 
 // PoolPage holds pools, sorted by name.
@@ -54,13 +56,17 @@ func (view *View) EncodePools(filter PoolFilter, encode func(PoolPage) []byte) (
 }
 
 func (filter PoolFilter) getRange() nameRange {
-	return nameRange{prefix: filter.Prefix, cursor: filter.Cursor, limit: filter.Limit}
+	return nameRange{prefix: filter.Prefix, cursor: filter.Cursor, limit: filter.Limit, selectsDeleted: filter.SelectsDeleted}
 }
 
 func (scan *listScan) makePage() PoolPage {
 	page := PoolPage{Pools: make([]PoolStatus, len(scan.pools)), Complete: scan.complete, NextCursor: scan.nextCursor, IsOverloaded: scan.isOverloaded}
 	for index, sum := range scan.pools {
-		page.Pools[index] = makePoolStatus(sum, sum.Free, scan.complete, scan.endedAt.Sub(scan.readAt))
+		if sum.Deleted {
+			page.Pools[index] = PoolStatus{Name: sum.Pool, Complete: scan.complete, IsClosed: true}
+		} else {
+			page.Pools[index] = makePoolStatus(sum, sum.Free, scan.complete, scan.endedAt.Sub(scan.readAt))
+		}
 	}
 	return page
 }
@@ -147,7 +153,7 @@ func (view *View) scanCluster(cluster *topology.Cluster, names nameRange, force 
 	query := names.makeQuery(1)
 	query.Force = force
 	list := scanRange(sum, makeSiteRequests(cluster, query), names.limit, func(counters *protocol.PoolCounters) bool {
-		return !counters.Deleted && (names.selectsBusiest || !sum.lacksOrigin(counters.Pool))
+		return counters.Deleted == names.selectsDeleted && (names.selectsBusiest || !sum.lacksOrigin(counters.Pool))
 	})
 	if isOverloaded {
 		return poolList{isOverloaded: true}

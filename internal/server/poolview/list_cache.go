@@ -23,6 +23,7 @@ type nameRange struct {
 	limit          int
 	// selectsBusiest is that of protocol.Query. The sums then omit the shards at which a pool is not among the busiest.
 	selectsBusiest bool
+	selectsDeleted bool
 }
 
 // poolList is the result of one scan.

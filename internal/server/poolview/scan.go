@@ -67,5 +67,7 @@ func (names nameRange) makeShardRequests(cluster *topology.Cluster, siteIndex in
 
 // makeSiteRange returns the range of the one page that query requests from a site.
 func makeSiteRange(query *protocol.Query) nameRange {
-	return nameRange{query.Prefix, getCursorName(query.Cursor), min(cmp.Or(query.PageSize, sitePageSize), sitePageSize), query.SelectsBusiest}
+	return nameRange{
+		prefix: query.Prefix, cursor: getCursorName(query.Cursor), limit: min(cmp.Or(query.PageSize, sitePageSize), sitePageSize), selectsBusiest: query.SelectsBusiest,
+	}
 }
