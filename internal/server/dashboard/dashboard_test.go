@@ -160,17 +160,71 @@ func TestLargeClusterIsScannedRarely(t *testing.T) {
 	})
 }
 
-func TestPoolStaysFirstAfterItsRush(t *testing.T) {
+func TestIdlePoolsFollowBusyOnesInTheOrderOfTheirPeaks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var ranking poolRanking
-		ranking.rankPools(map[string]float64{"hot": 4000, "steady": 400})
-		for _, expected := range []string{"hot", "steady"} {
-			time.Sleep(time.Minute)
-			if names := ranking.rankPools(map[string]float64{"steady": 400}); names[0] != expected {
-				t.Errorf("got names=%q, expected %q first", names, expected)
+		expectNames := func(expected ...string) {
+			t.Helper()
+			if names := ranking.rankPools(map[string]float64{"steady": 4}); !slices.Equal(names, expected) {
+				t.Errorf("got names=%q, expected %q", names, expected)
 			}
 		}
+		ranking.rankPools(map[string]float64{"hot": 4000, "deleted": 90, "club": 10})
+		time.Sleep(time.Second)
+		expectNames("steady", "hot", "deleted", "club")
+		ranking.forgetPools([]string{"deleted"})
+		time.Sleep(time.Minute)
+		expectNames("steady", "hot", "club")
 	})
+}
+
+func TestSoldOutPoolRanksBeforeIdleOnesAfterASiteReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		soldOut := poolview.PoolStatus{Name: "sold-out", Limit: 10, Allocated: 10, Complete: true}
+		var page poolview.PoolPage
+		scanner := nameScanner{listPools: func(poolview.PoolFilter) poolview.PoolPage { return page }}
+		for _, page = range []poolview.PoolPage{
+			{Pools: []poolview.PoolStatus{{Name: "idle", Limit: 900}, soldOut}},
+			{Pools: []poolview.PoolStatus{{Name: "idle", Limit: 900, Allocated: 500, Complete: true}, soldOut}, Complete: true},
+			{IsOverloaded: true},
+		} {
+			scanner.getScan(1)
+			synctest.Wait()
+			if names := scanner.getScan(1).names; !slices.Equal(names, []string{"sold-out", "idle"}) {
+				t.Errorf("page=%+v: got names=%q, expected the sold-out one first", page, names)
+			}
+			time.Sleep(2 * minScanInterval)
+		}
+	})
+}
+
+// The first site's node has not loaded the second site yet.
+func TestOverviewMeasuresOldAndAddedSites(t *testing.T) {
+	cluster := apitest.NewCluster(1, "fra", "iad")
+	for siteIndex := range cluster.Sites {
+		node := &cluster.Sites[siteIndex].Nodes[0]
+		var requestCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(output http.ResponseWriter, _ *http.Request) {
+			_ = json.MarshalWrite(output, Report{Node: node.Name, Links: make([]LinkSummary, siteIndex+1), Counters: Counters{UptimeSeconds: float64(requestCount.Add(1))}})
+		}))
+		t.Cleanup(server.Close)
+		node.ClientAddress = server.Listener.Addr().String()
+	}
+	dashboard := New(Config{GetCluster: func() *topology.Cluster { return cluster }})
+	for startedAt := time.Now(); ; time.Sleep(minRoundInterval) {
+		if overview := dashboard.GetOverview("iad-0", ""); overview.MeasuredNodeCount == 2 {
+			return
+		} else if time.Since(startedAt) > fetchTimeout {
+			t.Fatalf("got overview=%+v, expected MeasuredNodeCount=2", overview)
+		}
+	}
+}
+
+func TestFilterIgnoresSurroundingSpaces(t *testing.T) {
+	names := selectNames([]string{"show-21"}, []string{"club", "show-2", "show-2 ", "show-21"}, "show-2 ")
+	if expected := []string{"show-2 ", "show-2", "show-21"}; !slices.Equal(names, expected) {
+		t.Errorf("got names=%q, expected %q", names, expected)
+	}
 }
 
 func TestExactMatchPrecedesBusierPools(t *testing.T) {

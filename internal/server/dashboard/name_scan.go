@@ -1,6 +1,8 @@
 package dashboard
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +18,7 @@ const (
 )
 
 type nameScan struct {
+	// names is ordered by the fraction sold, so that sold-out pools stay in view.
 	names      []string
 	endedAt    time.Time
 	isComplete bool
@@ -55,11 +58,18 @@ func (scanner *nameScanner) getScan(shardCount int) nameScan {
 func (scanner *nameScanner) runScan() {
 	page := scanner.listPools(poolview.PoolFilter{})
 	scan := nameScan{endedAt: time.Now(), isComplete: page.Complete}
+	getSoldFraction := func(pool poolview.PoolStatus) float64 { return float64(pool.Allocated) / float64(max(pool.Limit, 1)) }
+	slices.SortStableFunc(page.Pools, func(left, right poolview.PoolStatus) int {
+		return cmp.Compare(getSoldFraction(right), getSoldFraction(left))
+	})
 	for _, pool := range page.Pools {
 		scan.names = append(scan.names, pool.Name)
 	}
 	scanner.mutex.Lock()
 	defer scanner.mutex.Unlock()
+	if page.IsOverloaded {
+		scan.names = scanner.scan.names
+	}
 	close(scanner.scanDone)
 	scanner.scan, scanner.scanDone = scan, nil
 }

@@ -1,6 +1,8 @@
 package dashboard
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -8,7 +10,7 @@ import (
 
 const poolPageSize = 8
 
-// Pools holds one page of the pools whose names contain a filter: an exact match, then the busiest, then the rest by name.
+// Pools holds one page of the pools whose names contain a filter: an exact match, then the busiest, then the rest by the fraction sold.
 type Pools struct {
 	Pools []Pool `json:"pools"`
 	// Page counts from 0.
@@ -31,6 +33,8 @@ type Pool struct {
 	IsClosed      bool    `json:"closed"`
 	OpensAtMillis int64   `json:"opens_at_ms"`
 	IsComplete    bool    `json:"complete"`
+	// UnverifiedExcess is that of poolview.PoolStatus.
+	UnverifiedExcess int64 `json:"unverified_excess"`
 	// Sites is indexed by site.
 	Sites []PoolShare `json:"sites"`
 }
@@ -41,7 +45,7 @@ type PoolShare struct {
 	IsComplete bool  `json:"complete"`
 }
 
-// GetPools returns the page that is nearest to pageIndex. The filter ignores case.
+// GetPools returns the page that is nearest to pageIndex. The filter ignores case, and spaces around it.
 func (dashboard *Dashboard) GetPools(filter string, pageIndex int) Pools {
 	scan := dashboard.names.getScan(len(dashboard.config.GetCluster().ListShards()))
 	names := selectNames(dashboard.ranking.rankPools(dashboard.config.View.ListBusiestPools()), scan.names, filter)
@@ -51,33 +55,50 @@ func (dashboard *Dashboard) GetPools(filter string, pageIndex int) Pools {
 	}
 	document.Page = min(max(pageIndex, 0), document.PageCount-1)
 	names = names[document.Page*poolPageSize:]
-	for _, distribution := range dashboard.config.View.GetDistributions(names[:min(len(names), poolPageSize)]) {
+	names = names[:min(len(names), poolPageSize)]
+	for _, distribution := range dashboard.config.View.GetDistributions(names) {
 		pool := Pool{
 			Name: distribution.Name, Limit: distribution.Limit, Allocated: distribution.Allocated, Held: distribution.Held, Available: distribution.Available,
-			RequestRate: distribution.AttemptRate, IsClosed: distribution.IsClosed, OpensAtMillis: distribution.OpensAtMillis, IsComplete: distribution.Complete,
+			RequestRate: math.Round(distribution.AttemptRate), UnverifiedExcess: distribution.UnverifiedExcess,
+			IsClosed: distribution.IsClosed, OpensAtMillis: distribution.OpensAtMillis, IsComplete: distribution.Complete,
 		}
 		for _, site := range distribution.Sites {
 			pool.Sites = append(pool.Sites, PoolShare{site.Free, site.Complete})
 		}
 		document.Pools = append(document.Pools, pool)
 	}
+	dashboard.ranking.forgetPools(slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(document.Pools, func(pool Pool) bool { return pool.Name == name })
+	}))
+	// The rates that are shown come from a later reading than those that selected the page.
+	slices.SortStableFunc(document.Pools, func(left, right Pool) int {
+		return cmp.Or(cmp.Compare(rankMatch(left.Name, filter), rankMatch(right.Name, filter)), cmp.Compare(right.RequestRate, left.RequestRate))
+	})
 	return document
 }
 
-func selectNames(busiestNames, allNames []string, filter string) []string {
-	var exact, partial []string
-	lowerFilter, isSelected := strings.ToLower(filter), map[string]bool{}
+func selectNames(busiestNames, allNames []string, filter string) (names []string) {
+	substring, isSelected := strings.ToLower(strings.TrimSpace(filter)), map[string]bool{}
 	for index, name := range slices.Concat(busiestNames, allNames) {
-		switch lowerName := strings.ToLower(name); {
-		case isSelected[name]:
-		case lowerName == lowerFilter:
-			exact = append(exact, name)
-		case strings.Contains(lowerName, lowerFilter):
-			partial = append(partial, name)
+		if !isSelected[name] && strings.Contains(strings.ToLower(name), substring) {
+			names = append(names, name)
 		}
 		if index < len(busiestNames) {
 			isSelected[name] = true
 		}
 	}
-	return append(exact, partial...)
+	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(rankMatch(left, filter), rankMatch(right, filter)) })
+	return names
+}
+
+// rankMatch puts whole matches first, since no longer filter could select them.
+func rankMatch(name, filter string) int {
+	switch {
+	case name == filter:
+		return 0
+	case strings.EqualFold(name, strings.TrimSpace(filter)):
+		return 1
+	default:
+		return 2
+	}
 }

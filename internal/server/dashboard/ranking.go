@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// scoreHalfLife keeps rows from swapping with each reading, and keeps a pool first after its rush.
+	// scoreHalfLife keeps a pool first among the idle ones after its peak.
 	scoreHalfLife      = 30 * time.Second
 	maxRankedPoolCount = 1000
+	minScore           = 0.1
 )
 
 // poolRanking scores each pool with its decaying peak of requests per second.
@@ -22,20 +23,31 @@ type poolRanking struct {
 	updatedAt time.Time
 }
 
-// rankPools takes ownership of the current rates, and returns the busiest pool first.
+// rankPools orders pools by their current rates, and then by score.
 func (ranking *poolRanking) rankPools(rates map[string]float64) []string {
 	ranking.mutex.Lock()
 	defer ranking.mutex.Unlock()
 	decay := math.Exp2(-float64(time.Since(ranking.updatedAt)) / float64(scoreHalfLife))
+	scores := maps.Clone(rates)
 	for name, score := range ranking.scores {
-		rates[name] = max(rates[name], score*decay)
+		scores[name] = max(rates[name], score*decay)
 	}
-	names := slices.SortedFunc(maps.Keys(rates), func(left, right string) int {
-		return cmp.Or(cmp.Compare(rates[right], rates[left]), cmp.Compare(left, right))
+	names := slices.SortedFunc(maps.Keys(scores), func(left, right string) int {
+		return cmp.Or(cmp.Compare(math.Round(rates[right]), math.Round(rates[left])), cmp.Compare(scores[right], scores[left]), cmp.Compare(left, right))
 	})
 	for _, name := range names[min(len(names), maxRankedPoolCount):] {
-		delete(rates, name)
+		delete(scores, name)
 	}
-	ranking.scores, ranking.updatedAt = rates, time.Now()
+	maps.DeleteFunc(scores, func(_ string, score float64) bool { return score < minScore })
+	ranking.scores, ranking.updatedAt = scores, time.Now()
 	return names
+}
+
+// forgetPools keeps deleted pools from occupying rows until their scores have decayed.
+func (ranking *poolRanking) forgetPools(names []string) {
+	ranking.mutex.Lock()
+	defer ranking.mutex.Unlock()
+	for _, name := range names {
+		delete(ranking.scores, name)
+	}
 }

@@ -95,7 +95,7 @@ func (cache *reportCache) startRound(cluster *topology.Cluster, authorization st
 	round, endRound := context.WithTimeout(context.Background(), roundTimeout)
 	cache.roundStartedAt, cache.roundDone = now, round.Done()
 	var fetches sync.WaitGroup
-	for _, site := range cluster.Sites {
+	for siteIndex, site := range cluster.Sites {
 		for _, node := range site.Nodes {
 			if node.IsRemoved() {
 				continue
@@ -107,7 +107,7 @@ func (cache *reportCache) startRound(cluster *topology.Cluster, authorization st
 			source.requestedAt = now
 			fetches.Go(func() {
 				report, err := fetchReport(source.transport, cache.formatURL(&node)+ReportPath, authorization)
-				if err == nil && (report.Node != node.Name || len(report.Links) != len(cluster.Sites)) {
+				if err == nil && (report.Node != node.Name || len(report.Links) <= siteIndex) {
 					report, err = nil, fmt.Errorf("got a report of node=%q with site_count=%d", report.Node, len(report.Links))
 				}
 				cache.mutex.Lock()

@@ -82,6 +82,9 @@ describe("a dev cluster", () => {
   });
   after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
+  /** @param {string[]} words */
+  const runFault = (...words) => runFile(executable, ["fault", "--dir", cluster.directory, ...words]);
+
   it("shows the sales and waits of other nodes, and loads nothing from elsewhere", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await waitForText(page, "#sales-scope", "Sum of 9 of 9 nodes");
@@ -129,27 +132,91 @@ describe("a dev cluster", () => {
     assert.equal(await page.locator("#pools th[scope]").count(), 3);
   });
 
+  it("puts a selling pool before an idle one that sold more", async (test) => {
+    const page = await openPage(test, cluster.urls[5]);
+    /** @type {(pool: string, requestCount: number) => Promise<string[]>} */
+    const sellUntilShown = async (pool, requestCount) => {
+      assert.equal(await sendJSON("PUT", `${cluster.urls[0]}/v1/pools/${pool}`, { limit: 9_000_000 }), 201);
+      /** @type {string[][]} */
+      let rows = [];
+      await waitUntil(`only pool=${pool} has a request rate`, async () => {
+        const requests = Array.from({ length: requestCount }, () => ({ op: "grant", id: `@fra:${randomUUID()}`, pool, quantity: 1 }));
+        await sendJSON("POST", `${cluster.urls[0]}/v1/batch`, { requests });
+        rows = await page.locator("#pools tr + tr").evaluateAll((elements) => elements.map((row) => [...row.children].map((cell) => cell.textContent ?? "")));
+        return rows.filter(([, , rate]) => rate !== "0").map(([name]) => name).join() === pool;
+      });
+      return rows.map(([name]) => name);
+    };
+    await sellUntilShown("earlier-sale", 500);
+    const names = await sellUntilShown("later-sale", 2);
+    assert.equal(names[0], "later-sale");
+    assert.ok(names.includes("earlier-sale"));
+  });
+
+  it("labels every figure, and keeps it beside its name on a phone", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await waitForText(page, "#pools tr:first-child", /LeftConfirmed.*Left in fraLeft in iadLeft in sfo$/);
+    await page.setViewportSize({ width: 390, height: 844 });
+    const rightEdges = await page.locator("#pools :is(th[scope], [data-label])").evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().right));
+    assert.ok(rightEdges.length > 0 && rightEdges.every((edge) => edge > 0 && edge <= 390), `rightEdges=${rightEdges}`);
+  });
+
+  it("filters despite surrounding spaces, and by a very long text", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await page.getByLabel("Filter pools by name").fill(" show ");
+    await waitForText(page, "#pools-scope", /^1 pool,/);
+    await page.keyboard.insertText("€".repeat(20_000));
+    await waitForText(page, "#pools-scope", /^0 pools,/);
+  });
+
+  it("shows an oversell and an unverified excess", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await waitForText(page, "#pools th[scope]", /./);
+    const listing = await (await fetch(`${cluster.urls[0]}/dashboard/pools`)).json();
+    listing.pools = [{ allocated: 13 }, { allocated: 10, unverified_excess: 2 }].map((figures) => ({ ...listing.pools[0], limit: 10, ...figures }));
+    await page.route("**/dashboard/pools*", (route) => route.fulfill({ json: listing }));
+    await waitForText(page, "#pools", /oversold by 3.*unverified excess: 2/);
+  });
+
+  it("keeps an outage in view at any scroll position", async (test) => {
+    const page = await openPage(test, cluster.urls[2]);
+    await page.setViewportSize({ width: 1280, height: 800 });
+    await runFault("kill", "sfo-0", "sfo-1");
+    try {
+      await waitForText(page, "#findings h2", "stopped selling");
+      for (const top of [0, 200, 10_000]) {
+        await page.evaluate((top) => document.documentElement.scrollTo({ top }), top);
+        assert.ok(await page.getByText("stopped selling").evaluateAll((elements) =>
+          elements.map((element) => element.getBoundingClientRect()).some((box) => box.height > 0 && box.top >= 0 && box.bottom <= 800)), `top=${top}`);
+      }
+    } finally {
+      await runFault("start", "sfo-0", "sfo-1");
+    }
+    await waitForText(page, "#findings .good", "9 of 9 shards selling");
+    await page.locator("#outage").waitFor({ state: "hidden" });
+  });
+
   it("names the stopped shards and the nodes to start", async (test) => {
     const page = await openPage(test, cluster.urls[2]);
-    await runFile(executable, ["fault", "--dir", cluster.directory, "kill", "sfo-0", "sfo-1"]);
+    await runFault("kill", "sfo-0", "sfo-1");
     await waitForText(page, "#findings .bad h2", "3 of 9 shards stopped selling");
     await waitForText(page, "#findings li:first-child", /sfo\/0, sfo\/1, sfo\/2 .*sfo-0,sfo-1.*Start them/);
     await waitForText(page, "#pools td:last-child", /^(~[1-9]|unknown)/);
     assert.equal(await page.locator("#pools td").filter({ hasText: /^~0$/ }).count(), 0);
-    await runFile(executable, ["fault", "--dir", cluster.directory, "start", "sfo-0", "sfo-1"]);
+    await runFault("start", "sfo-0", "sfo-1");
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
   });
 
   it("does not guess the outcome of a fault while its node is paused", async (test) => {
     const page = await openPage(test, cluster.urls[4]);
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
-    await runFile(executable, ["fault", "--dir", cluster.directory, "pause", "iad-1"]);
+    await runFault("pause", "iad-1");
     await clickButton(page, "cut fra and sfo");
     await waitForText(page, "#fault-error", "Outcome unknown");
     await page.locator("[data-fault]:enabled").first().waitFor({ state: "detached" });
-    await runFile(executable, ["fault", "--dir", cluster.directory, "resume", "iad-1"]);
+    await runFault("resume", "iad-1");
     await page.locator("#fault-error").waitFor({ state: "hidden" });
-    await runFile(executable, ["fault", "--dir", cluster.directory, "heal"]);
+    await runFault("heal");
   });
 
   it("cuts a site off, marks its figures, and heals", async (test) => {
@@ -181,16 +248,13 @@ describe("a dev cluster", () => {
   it("offers other nodes while its own does not answer", async (test) => {
     const page = await openPage(test, cluster.urls[3]);
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
-    await runFile(executable, ["fault", "--dir", cluster.directory, "kill", "iad-0"]);
+    await runFault("kill", "iad-0");
     await waitForText(page, "#connection-error", "Cannot read from iad-0");
     await page.locator("#connection-error a").first().click();
     await waitForText(page, '[data-node="iad-0"]', "no report");
-    await runFile(executable, ["fault", "--dir", cluster.directory, "start", "iad-0"]);
+    await runFault("start", "iad-0");
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
   });
-
-  /** @param {string[]} words */
-  const runFault = (...words) => runFile(executable, ["fault", "--dir", cluster.directory, ...words]);
 
   it("does not call a fault refused while its node is paused", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
@@ -304,6 +368,19 @@ describe("a secured cluster", () => {
     [browser, cluster] = [await launchBrowser(), await startSecuredCluster()];
   });
   after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+  it("accepts a pasted header, and says why it rejects other text", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    for (const [text, selector, expected] of [
+      ["x".repeat(20_000), "#token-error", "20000 characters"],
+      ["tökén", "#token-error", "only ASCII"],
+      [`Bearer ${await cluster.readToken("read")}`, "#nodes-scope", "2 of 2 ready"],
+    ]) {
+      await page.getByPlaceholder("Token").fill(text);
+      await clickButton(page, "Sign in");
+      await waitForText(page, selector, expected);
+    }
+  });
 
   it("asks for a token, and has no fault buttons", async (test) => {
     const page = await openPage(test, cluster.urls[0]);

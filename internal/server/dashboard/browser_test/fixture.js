@@ -17,6 +17,7 @@ import { chromium } from "playwright-core";
 /** @typedef {{directory: string, urls: string[], stop: () => Promise<void>}} Cluster */
 
 export const timeoutMillis = 30_000;
+const firstPort = Number(process.env.ESCROWD_TEST_BASE_PORT ?? 28_500);
 export const runFile = promisify(execFile);
 export const executable = path.resolve(process.env.ESCROWD_BINARY ?? "bin/escrowd");
 
@@ -57,7 +58,7 @@ function isPortFree(port) {
  * @returns {Promise<number>}
  */
 async function findBasePort(portCount) {
-  for (let basePort = 28_500; basePort < 29_000; basePort += portCount) {
+  for (let basePort = firstPort; basePort < firstPort + 500; basePort += portCount) {
     const results = await Promise.all(Array.from({ length: portCount }, (_, offset) => isPortFree(basePort + offset)));
     if (!results.includes(false)) return basePort;
   }

@@ -53,6 +53,7 @@ export interface Pool {
   name: string;
   limit: number;
   allocated: number;
+  unverified_excess: number;
   held: number;
   available: number;
   request_rate: number;

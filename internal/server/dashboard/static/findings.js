@@ -15,11 +15,13 @@ export function renderFindings({ node, shards, findings }) {
   if (countShards("unreachable") > 0) outages.push(`${node} cannot reach ${countShards("unreachable")} of ${total}`);
   const tone = outages.length > 0 ? "bad" : findings.length > 0 ? "warning" : "good";
   const headline = outages.join(". ") || `${shards.length} of ${total} selling${findings.length > 0 ? ", with warnings" : ""}`;
+  renderChildren("outage", ...outages.length > 0 ? [`${headline}. `, createElement("a", { href: "#" }, "Show the remedy")] : []);
   renderPanel(tone, headline, findings.map((finding) => createFinding(finding, shards.filter(({ name }) => finding.shards?.includes(name)))));
 }
 
 /** @param {Error} error */
 export function renderUnknownFindings(error) {
+  renderChildren("outage", "The state of the shards is unknown.");
   renderPanel("neutral", `The state of the shards is unknown (${error.message})`, []);
 }
 

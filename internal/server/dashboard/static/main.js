@@ -165,10 +165,14 @@ function pauseServingNode(fault) {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  const token = tokenInput.value.trim();
+  const token = tokenInput.value.trim().replace(/^(Authorization:\s*)?Bearer\s+/i, "");
   tokenInput.value = "";
   if (token.length > maxTokenLength) {
     renderChildren("token-error", `The token has ${token.length} characters: expected at most ${maxTokenLength}.`);
+    return;
+  }
+  if (!/^[!-~]+$/.test(token)) {
+    renderChildren("token-error", "A token has only ASCII letters, digits and punctuation, without spaces.");
     return;
   }
   setToken(token);

@@ -26,7 +26,7 @@ export function renderPools(listing, overview) {
     createElement("th", { class: "legend held" }, "Held"),
     createElement("th", {}, "Limit"),
     createElement("th", { class: "units" }, "Where the units are"),
-    ...overview.sites.map((site, index) => createElement("th", { class: `legend ${getSiteClass(index)}` }, site.name)),
+    ...overview.sites.map((site, index) => createElement("th", { class: `legend ${getSiteClass(index)}` }, `Left in ${site.name}`)),
   ), ...listing.pools.map(createRow));
 }
 
@@ -40,7 +40,7 @@ function createRow(pool) {
   const [allocated, held] = pool.sites.every((site) => site.complete || site.free > 0) ? [pool.allocated, pool.held] : [0, 0];
   return createElement("tr", {},
     createElement("th", { scope: "row" }, createElement("bdi", {}, formatName(pool.name))),
-    createElement("td", { class: `state ${tone}` }, label),
+    createElement("td", { class: `state ${tone}` }, label, ...createExcessNote(pool)),
     createCell("Requests/s", Math.round(pool.request_rate), pool.complete),
     createCell("Left", pool.available, pool.complete, "≥\u00a0"),
     createCell("Confirmed", allocated - held, pool.complete),
@@ -48,6 +48,15 @@ function createRow(pool) {
     createCell("Limit", pool.limit, pool.complete),
     createElement("td", { class: "units" }, createBar(pool)),
     ...pool.sites.map((site) => createCell(false, site.free, site.complete)));
+}
+
+/**
+ * @param {Pool} pool
+ * @returns {Element[]}
+ */
+function createExcessNote({ unverified_excess: units }) {
+  const title = "The shards report these units beyond Confirmed and Held. An audit shows whether they are oversold or counted twice.";
+  return units > 0 ? [createElement("small", { title }, `unverified excess: ${formatInteger(units)}`)] : [];
 }
 
 /**
@@ -65,6 +74,7 @@ function formatName(name) {
  * @returns {{label: string, tone: string}}
  */
 function describeState(pool) {
+  if (pool.allocated > pool.limit) return { label: `oversold by ${formatInteger(pool.allocated - pool.limit)}`, tone: "bad" };
   if (pool.closed) return { label: pool.opens_at_ms > 0 ? `opens ${openingFormat.format(pool.opens_at_ms)}` : "closed", tone: "accent" };
   if (pool.available > 0) return { label: "on sale", tone: "good" };
   return pool.complete ? { label: "sold out", tone: "warning" } : { label: "no units reachable", tone: "bad" };
