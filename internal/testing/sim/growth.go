@@ -84,8 +84,15 @@ func planGrowthRun(random *rand.Rand, plan *runPlan) {
 	plan.config.ShardCounts = plan.config.ShardCounts[:min(3, len(plan.config.ShardCounts))]
 	plan.faultDuration = drawUniform(random, 8*time.Second, 20*time.Second)
 	plan.faultInterval = drawLogUniform(random, 200*time.Millisecond, 3*time.Second)
-	plan.startExtraFaults = (*faultInjector).scheduleGrowth
-	startLoad := plan.startExtraLoad
+	addGrowth(plan)
+}
+
+func addGrowth(plan *runPlan) {
+	startFaults, startLoad := plan.startExtraFaults, plan.startExtraLoad
+	plan.startExtraFaults = func(injector *faultInjector) {
+		startFaults(injector)
+		injector.scheduleGrowth()
+	}
 	plan.startExtraLoad = func(workload *workload) {
 		startLoad(workload)
 		workload.shardIDProbability, workload.hotProbability = 0.8, workload.hotProbability/2

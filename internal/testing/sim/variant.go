@@ -14,7 +14,7 @@ type Variant struct {
 // Variants lists the variants that seeds select.
 var Variants []Variant
 
-// mixedVariant combines several of those, and is selected only by name.
+// mixedVariant combines several of the others.
 var mixedVariant = Variant{"mixed", planMixedRun}
 
 // A variant's workload reads the length of Variants, which an initializer could not.
@@ -33,6 +33,7 @@ func init() {
 		{"restore", planRestoreRun},
 		{"growth", planGrowthRun},
 		{"compaction", planCompactionRun},
+		mixedVariant,
 	}
 }
 
@@ -137,9 +138,14 @@ func planCompactionRun(random *rand.Rand, plan *runPlan) {
 	}
 }
 
-// planMixedRun has carts on pools that are closed, opened and deleted, while the cluster grows.
+// planMixedRun has carts on pools that are closed, opened and deleted, while the cluster grows under the faults of another variant.
 func planMixedRun(random *rand.Rand, plan *runPlan) {
-	planGrowthRun(random, plan)
+	if drawBool(random, 0.5) {
+		planGrowthRun(random, plan)
+	} else {
+		drawElement(random, []func(*rand.Rand, *runPlan){planSharedHostRun, planMigrationRun, planRestoreRun})(random, plan)
+		addGrowth(plan)
+	}
 	plan.hasSales, plan.cartProbability, plan.extraPoolCount = drawBool(random, 0.7), drawElement(random, []float64{0.5, 1}), 3
 	startLoad := plan.startExtraLoad
 	plan.startExtraLoad = func(workload *workload) {
