@@ -31,7 +31,7 @@ func TestStalledUploadsDoNotBlockOtherBodies(t *testing.T) {
 			for range uploadCount {
 				dialAndSend(t, fixture.address, header+test.framing+strings.Repeat(" ", test.sentSize))
 			}
-			apitest.WaitUntil(t, "every upload has its reservation", func() bool { return fixture.getReservedBytes() >= uploadCount*max(test.sentSize, 2*smallBodySize) })
+			waitUntil(t, "every upload has its reservation", func() bool { return fixture.getReservedBytes() >= uploadCount*max(test.sentSize, 2*smallBodySize) })
 			time.Sleep(time.Duration(test.evictedCount) * minEvictionAge)
 			fixture.sendCall("POST /v1/batch", makeGrantBatch(1000)).assertContains(t, 200, "granted")
 			fixture.waitForShedCount(shedSlowUpload, test.evictedCount)

@@ -45,7 +45,7 @@ func TestEverySocketCountsUntilItCloses(t *testing.T) {
 		expectStatus(connection, handshake, http.StatusSwitchingProtocols)
 	}
 	expectStatus(openConnection(), unrouted, http.StatusServiceUnavailable)
-	apitest.WaitUntil(t, "the refused connection is closed", func() bool { return server.socketCount.Load() == connectionLimit })
+	waitUntil(t, "the refused connection is closed", func() bool { return server.socketCount.Load() == connectionLimit })
 
 	for range connectionLimit / 4 {
 		openConnection()
@@ -59,6 +59,6 @@ func TestEverySocketCountsUntilItCloses(t *testing.T) {
 	for _, connection := range connections {
 		_ = connection.Close()
 	}
-	apitest.WaitUntil(t, "no socket is counted", func() bool { return server.socketCount.Load() == 0 })
+	waitUntil(t, "no socket is counted", func() bool { return server.socketCount.Load() == 0 })
 	expectStatus(openConnection(), handshake, http.StatusSwitchingProtocols)
 }

@@ -108,8 +108,8 @@ func TestDescriptionNamesAServer(t *testing.T) {
 }
 
 func TestRelayKeepsASlashOutOfThePath(t *testing.T) {
-	route := &routes[slices.IndexFunc(routes, func(route route) bool { return route.pattern == "/v1/pools/{pool}" })]
-	if target := (&Exchange{parameter: "show/audit"}).formatTarget(route); target != "/v1/pools/-?pool_name=show%2Faudit" {
+	route := &routes[slices.IndexFunc(routes, func(route Route) bool { return route.Pattern == "/v1/pools/{pool}" })]
+	if target := (&Exchange{parameter: "show/audit"}).FormatTarget(route); target != "/v1/pools/-?pool_name=show%2Faudit" {
 		t.Errorf("target=%s, which a balancer that decodes slashes turns into an audit", target)
 	}
 }

@@ -210,7 +210,7 @@ func TestIdleNodeShedsNoAddress(t *testing.T) {
 		}
 		time.Sleep(utilizationInterval)
 	}
-	apitest.WaitUntil(t, "a busy loop is measured", func() bool {
+	waitUntil(t, "a busy loop is measured", func() bool {
 		consumeCPU(utilizationInterval)
 		return pacer.getUtilization()*float64(pacer.coreCount) > 0.2
 	})
@@ -336,7 +336,7 @@ func TestOverdueAndDroppedConnectionsAreCounted(t *testing.T) {
 	listener := &pacedListener{Listener: socket, pacer: newTestPacer(), shedCounts: &front.shedCounts}
 	listener.waitForIdleCore = func(time.Duration) { time.Sleep(standingQueueTime * 2 / 3) }
 	go func() { _ = front.serveListener(listener, socket, logger) }() // Ends when socket closes.
-	apitest.WaitUntil(t, "both kinds of shedding are counted", func() bool {
+	waitUntil(t, "both kinds of shedding are counted", func() bool {
 		return front.shedCounts[shedBacklogFull].Load() > 0 && front.shedCounts[shedQueueTimeout].Load() >= backlog-2
 	})
 }

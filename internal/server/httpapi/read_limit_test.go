@@ -33,7 +33,7 @@ func TestExportsInProgressAreBounded(t *testing.T) {
 	}
 	fixture.sendCall("HEAD /v1/pools/show/grants", "").assertContains(t, 503, "")
 	isEndless.Store(false)
-	apitest.WaitUntil(t, "an export is admitted again", func() bool { return fixture.sendCall("GET /v1/pools/show/grants", "").status == http.StatusOK })
+	waitUntil(t, "an export is admitted again", func() bool { return fixture.sendCall("GET /v1/pools/show/grants", "").status == http.StatusOK })
 }
 
 func TestListReadersShareOneResponse(t *testing.T) {

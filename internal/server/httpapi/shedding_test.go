@@ -13,7 +13,7 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
-func apitest.WaitUntil(t testing.TB, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	const timeout = 8 * time.Second
 	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(5 * time.Millisecond) {
@@ -41,7 +41,7 @@ func TestOverloadIsCountedAndLogged(t *testing.T) {
 	fixture.server.backend.(*apitest.Backend).IsFull.Store(true)
 	fixture.sendCall("POST /v1/grants", validGrant).assertContains(t, 503, "overloaded")
 	fixture.waitForShedCount(shedRequestLimit, 3)
-	apitest.WaitUntil(t, "the shedding is logged", func() bool {
+	waitUntil(t, "the shedding is logged", func() bool {
 		content, _ := os.ReadFile(logFile.Name())
 		return strings.Contains(string(content), `msg="shedding load" reason=request_limit count=`)
 	})
