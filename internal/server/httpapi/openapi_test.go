@@ -121,16 +121,16 @@ func TestEveryCallOnAnIDOfADeletedPoolMatchesDescription(t *testing.T) {
 	for index := range routes {
 		if route := &routes[index]; route.parameterName == "id" {
 			routeCount++
-			if description.Paths.Value(route.pattern).GetOperation(route.method).Responses.Value("404") == nil { // The validator accepts a default.
-				t.Errorf("%s %s does not list status=404", route.method, route.pattern)
+			if description.Paths.Value(route.Pattern).GetOperation(route.Method).Responses.Value("404") == nil { // The validator accepts a default.
+				t.Errorf("%s %s does not list status=404", route.Method, route.Pattern)
 			}
 			if response, err := validateExample(fixture, description, route); err != nil || response.status != http.StatusNotFound {
-				t.Errorf("%s %s: got status=%d and err=%v, expected a described 404", route.method, route.pattern, response.status, err)
+				t.Errorf("%s %s: got status=%d and err=%v, expected a described 404", route.Method, route.Pattern, response.status, err)
 			}
 		}
 	}
-	if routeCount != 4 {
-		t.Errorf("routeCount=%d, expected 4", routeCount)
+	if routeCount != 5 {
+		t.Errorf("routeCount=%d, expected 5", routeCount)
 	}
 }
 

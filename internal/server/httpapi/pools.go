@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
 const (
@@ -51,7 +50,7 @@ func (server *Server) handleDeletePool(exchange *Exchange) {
 	}
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: exchange.parameter, Query: &protocol.Query{Force: force}}
 	defer server.logPoolChange(exchange, request.Pool, "pool deletion", "force", force)
-	arrivedAt := time.Now().Add(-exchange.GetSocket().GetSilence()) // The request may have waited while this process was paused.
+	arrivedAt := time.Now().Add(-exchange.GetSocket().GetIdleTime()) // The request may have waited while this process was paused.
 	var rejection protocol.Code
 	for range maxDeletionFenceCount {
 		if !server.fenceDeletion(exchange, &request, rejection, arrivedAt) {
