@@ -11,8 +11,8 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
-// temporarySuffix marks an incomplete file, which the next writer overwrites.
-const temporarySuffix = ".tmp"
+// TemporarySuffix marks an incomplete file, which the next writer overwrites.
+const TemporarySuffix = ".tmp"
 
 // WriteAtomicFile durably replaces name: after a crash it holds either its
 // previous payload or this one. It blocks, so the event loop calls it through
@@ -25,26 +25,26 @@ func WriteAtomicFile(fs disk.FS, name string, payload []byte) error {
 // of parts. Copying a large payload as a whole cannot be preempted, so the
 // garbage collector would stop every goroutine until it ends.
 func StreamAtomicFile(fs disk.FS, name string, parts iter.Seq[[]byte]) error {
-	return replaceFile(fs, name, name+temporarySuffix, func(file disk.File) error {
-		writer, checksum := bufio.NewWriterSize(&bulkWriter{file: file}, maxBulkWriteSize), crc32.New(castagnoliTable)
+	return ReplaceFile(fs, name, name+TemporarySuffix, func(file disk.File) error {
+		writer, checksum := bufio.NewWriterSize(&bulkWriter{file: file}, MaxBulkWriteSize), crc32.New(CastagnoliTable)
 		checksummed := io.MultiWriter(writer, checksum)
-		_, _ = checksummed.Write(encodeFileHeader(atomicFileMagic, formatVersion)) // Flush returns the first error.
+		_, _ = checksummed.Write(EncodeFileHeader(AtomicFileMagic, FormatVersion)) // Flush returns the first error.
 		for part := range parts {
 			_, _ = checksummed.Write(part)
 		}
-		_, _ = writer.Write(byteOrder.AppendUint32(nil, checksum.Sum32()))
+		_, _ = writer.Write(ByteOrder.AppendUint32(nil, checksum.Sum32()))
 		return writer.Flush()
 	})
 }
 
-// bulkWriter writes a file sequentially with writeBulk.
+// bulkWriter writes a file sequentially with WriteBulk.
 type bulkWriter struct {
 	file   disk.File
 	offset int64
 }
 
 func (w *bulkWriter) Write(data []byte) (int, error) {
-	if err := writeBulk(w.file, data, w.offset); err != nil {
+	if err := WriteBulk(w.file, data, w.offset); err != nil {
 		return 0, err
 	}
 	w.offset += int64(len(data))
@@ -65,15 +65,15 @@ func ReadAtomicFile(fs disk.FS, name string) ([]byte, error) {
 	if err := fs.SyncDirectory(); err != nil {
 		return nil, err
 	}
-	data, err := readFile(fs, name)
+	data, err := ReadFile(fs, name)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := decodeFileHeader(name, atomicFileMagic, data); err != nil {
+	if _, err := DecodeFileHeader(name, AtomicFileMagic, data); err != nil {
 		return nil, err
 	}
-	if len(data) < fileHeaderSize+checksumSize || !hasValidChecksum(data) {
-		return nil, newCorruptionError(name, "checksum mismatch, size=%d", len(data))
+	if len(data) < FileHeaderSize+ChecksumSize || !HasValidChecksum(data) {
+		return nil, NewCorruptionError(name, "checksum mismatch, size=%d", len(data))
 	}
-	return data[fileHeaderSize : len(data)-checksumSize], nil
+	return data[FileHeaderSize : len(data)-ChecksumSize], nil
 }

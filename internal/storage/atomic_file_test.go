@@ -43,7 +43,7 @@ func TestAtomicFileDetectsEveryBitFlip(t *testing.T) {
 	const payload = "payload"
 	fs := disk.NewMemoryFS()
 	requireNoError(t, WriteAtomicFile(fs, "state", []byte(payload)))
-	for bit := range 8 * (fileHeaderSize + len(payload) + checksumSize) {
+	for bit := range 8 * (FileHeaderSize + len(payload) + ChecksumSize) {
 		damaged := fs.Clone()
 		damaged.FlipBit("state", int64(bit/8), bit%8)
 		_, err := ReadAtomicFile(damaged, "state")
@@ -53,9 +53,9 @@ func TestAtomicFileDetectsEveryBitFlip(t *testing.T) {
 
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	fs, executor := disk.NewMemoryFS(), &disk.QueueExecutor{}
-	writeFile(t, fs, "state", encodeFutureHeader(atomicFileMagic))
-	writeFile(t, fs, "records", encodeFutureHeader(recordStoreMagic))
-	writeFile(t, fs, formatSegmentName(1), encodeFutureHeader(walMagic))
+	writeFile(t, fs, "state", encodeFutureHeader(AtomicFileMagic))
+	writeFile(t, fs, "records", encodeFutureHeader(RecordStoreMagic))
+	writeFile(t, fs, formatSegmentName(1), encodeFutureHeader(WALMagic))
 	_, fileErr := ReadAtomicFile(fs, "state")
 	_, storeErr := OpenRecordStore(fs, executor, "records", RecordStoreOptions{DurableLength: 100})
 	_, _, walErr := OpenWAL(fs, executor, WALOptions{KeepValidPrefix: true}, nil)
@@ -67,8 +67,8 @@ func TestUnknownVersionIsNotCorruption(t *testing.T) {
 }
 
 func FuzzReadAtomicFile(f *testing.F) {
-	f.Add(encodeFileHeader(atomicFileMagic, formatVersion))
-	f.Add(appendChecksum(append(encodeFileHeader(atomicFileMagic, formatVersion), "payload"...)))
+	f.Add(EncodeFileHeader(AtomicFileMagic, FormatVersion))
+	f.Add(AppendChecksum(append(EncodeFileHeader(AtomicFileMagic, FormatVersion), "payload"...)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fs := disk.NewMemoryFS()
 		writeFile(t, fs, "state", data)
@@ -77,7 +77,7 @@ func FuzzReadAtomicFile(f *testing.F) {
 			return
 		}
 		requireNoError(t, WriteAtomicFile(fs, "state", payload))
-		if encoded, _ := readFile(fs, "state"); !bytes.Equal(encoded, data) {
+		if encoded, _ := ReadFile(fs, "state"); !bytes.Equal(encoded, data) {
 			t.Fatalf("accepted data=%x, which encodes as %x", data, encoded)
 		}
 	})

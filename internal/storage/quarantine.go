@@ -13,50 +13,30 @@ import (
 // copy of acknowledged data, so the owner deletes it only once the replacement is durable.
 const QuarantineInfix = ".quarantine"
 
-// findQuarantineName never returns the name of a file that an earlier repair has set aside.
-func findQuarantineName(existingNames []string, name string) string {
+// findQuarantineSuffix returns a suffix with which none of names replaces a file that an earlier repair has set aside.
+func findQuarantineSuffix(existingNames []string, names ...string) string {
 	for number := 1; ; number++ {
-		if candidate := fmt.Sprintf("%s%s-%d", name, QuarantineInfix, number); !slices.Contains(existingNames, candidate) {
-			return candidate
+		suffix := fmt.Sprintf("%s-%d", QuarantineInfix, number)
+		if !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(existingNames, name+suffix) }) {
+			return suffix
 		}
 	}
 }
 
-// QuarantineFile durably renames name, if it exists. It blocks.
-func QuarantineFile(fs disk.FS, name string) error {
-	names, err := fs.List()
-	if !slices.Contains(names, name) {
-		return err
+// QuarantineFiles durably appends one suffix to those of names that exist. It blocks.
+func QuarantineFiles(fs disk.FS, names ...string) error {
+	existingNames, err := fs.List()
+	suffix := findQuarantineSuffix(existingNames, names...)
+	for _, name := range names {
+		if err == nil && slices.Contains(existingNames, name) {
+			err = RenameDurably(fs, name, name+suffix)
+		}
 	}
-	return renameDurably(fs, name, findQuarantineName(names, name))
-}
-
-// QuarantineRecordStore is QuarantineFile for the files of a store that is not open.
-func QuarantineRecordStore(fs disk.FS, name string) error {
-	if err := QuarantineFile(fs, name+tailSuffix); err != nil {
-		return err
-	}
-	return QuarantineFile(fs, name)
-}
-
-// RenameRecordStore durably replaces the files of a store with those of another. Neither may be open. After a crash,
-// the store oldName is whole under one of the names.
-func RenameRecordStore(fs disk.FS, oldName, newName string) error {
-	tail, err := ReadAtomicFile(fs, oldName+tailSuffix)
-	if err == nil {
-		err = WriteAtomicFile(fs, newName+tailSuffix, tail)
-	}
-	if ignoreNotExist(err) != nil {
-		return err
-	}
-	if err := renameDurably(fs, oldName, newName); err != nil {
-		return err
-	}
-	return RemoveRecordStore(fs, oldName)
+	return err
 }
 
 func copyToQuarantine(fs disk.FS, name string) error {
-	data, err := readFile(fs, name)
+	data, err := ReadFile(fs, name)
 	if err != nil {
 		return err
 	}
@@ -64,7 +44,7 @@ func copyToQuarantine(fs disk.FS, name string) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(fs, findQuarantineName(names, name), "copy"+temporarySuffix, func(file disk.File) error { return writeBulk(file, data, 0) })
+	return ReplaceFile(fs, name+findQuarantineSuffix(names, name), "copy"+TemporarySuffix, func(file disk.File) error { return WriteBulk(file, data, 0) })
 }
 
 // CopyToQuarantine preserves the replayed records, for a caller that could not use all of them. It blocks, and must
@@ -83,7 +63,7 @@ func RemoveQuarantinedFiles(fs disk.FS, prefix string) error {
 	names, err := fs.List()
 	for _, name := range names {
 		if err == nil && strings.HasPrefix(name, prefix) && strings.Contains(name, QuarantineInfix) {
-			err = ignoreNotExist(fs.Remove(name))
+			err = IgnoreNotExist(fs.Remove(name))
 		}
 	}
 	if err != nil {
@@ -95,7 +75,7 @@ func RemoveQuarantinedFiles(fs disk.FS, prefix string) error {
 // CheckReadable writes a block and reads it back. That tells a damaged sector from a disk whose reads all fail, on
 // which a repair would set intact files aside. It blocks.
 func CheckReadable(fs disk.FS) error {
-	const name = "probe" + temporarySuffix
+	const name = "probe" + TemporarySuffix
 	file, err := fs.OpenDirectFile(name)
 	if err != nil {
 		return err

@@ -69,7 +69,7 @@ func measureFlushes(b *testing.B, fs disk.FS, putCount int) {
 	var latencies []time.Duration
 	for b.Loop() {
 		for range putCount {
-			byteOrder.PutUint64(data, uint64(store.GetLength()))
+			ByteOrder.PutUint64(data, uint64(store.GetLength()))
 			if err := store.Put(data[:40], data[:52]); err != nil {
 				b.Fatal(err)
 			}

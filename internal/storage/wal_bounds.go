@@ -12,7 +12,7 @@ const (
 	boundsName       = "wal.bounds"
 	boundsMagic      = "ESWB"
 	boundsBlockCount = 2
-	boundsSize       = fileHeaderSize + 16 + checksumSize
+	boundsSize       = FileHeaderSize + 16 + ChecksumSize
 )
 
 // walBounds is what a log must contain. The segments alone cannot show that: without its first ones a log looks
@@ -36,13 +36,13 @@ func (b *boundsFile) closeFile() error { return closeOnce(&b.file) }
 
 func (bounds walBounds) encodeBlock() []byte {
 	block := disk.AllocateBlocks(disk.BlockSize)
-	copy(block, appendChecksum(byteOrder.AppendUint64(byteOrder.AppendUint64(
-		encodeFileHeader(boundsMagic, formatVersion), bounds.firstSegment), bounds.lastSequence)))
+	copy(block, AppendChecksum(ByteOrder.AppendUint64(ByteOrder.AppendUint64(
+		EncodeFileHeader(boundsMagic, FormatVersion), bounds.firstSegment), bounds.lastSequence)))
 	return block
 }
 
-func (bounds walBounds) replaceFile(fs disk.FS) error {
-	return replaceFile(fs, boundsName, boundsName+temporarySuffix, func(file disk.File) error {
+func (bounds walBounds) ReplaceFile(fs disk.FS) error {
+	return ReplaceFile(fs, boundsName, boundsName+TemporarySuffix, func(file disk.File) error {
 		return disk.WriteAndSync(file, slices.Repeat(bounds.encodeBlock(), boundsBlockCount), 0)
 	})
 }
@@ -53,24 +53,24 @@ func readBounds(fs disk.FS) (loaded walBounds, err error) {
 	if !slices.Contains(names, boundsName) {
 		return walBounds{}, err
 	}
-	data, err := readFile(fs, boundsName)
+	data, err := ReadFile(fs, boundsName)
 	if err != nil {
 		return walBounds{}, err
 	}
 	for index := 0; index < boundsBlockCount && index*disk.BlockSize+boundsSize <= len(data); index++ {
 		stored := data[index*disk.BlockSize:][:boundsSize]
-		if _, err := decodeFileHeader(boundsName, boundsMagic, stored); errors.Is(err, ErrUnsupportedVersion) {
+		if _, err := DecodeFileHeader(boundsName, boundsMagic, stored); errors.Is(err, ErrUnsupportedVersion) {
 			return walBounds{}, err
-		} else if err != nil || !hasValidChecksum(stored) {
+		} else if err != nil || !HasValidChecksum(stored) {
 			continue
 		}
-		bounds := walBounds{byteOrder.Uint64(stored[fileHeaderSize:]), byteOrder.Uint64(stored[fileHeaderSize+8:])}
+		bounds := walBounds{ByteOrder.Uint64(stored[FileHeaderSize:]), ByteOrder.Uint64(stored[FileHeaderSize+8:])}
 		if bounds.firstSegment >= loaded.firstSegment && bounds.lastSequence >= loaded.lastSequence {
 			loaded = bounds
 		}
 	}
 	if loaded == (walBounds{}) {
-		return loaded, newCorruptionError(boundsName, "no intact block")
+		return loaded, NewCorruptionError(boundsName, "no intact block")
 	}
 	return loaded, nil
 }
@@ -80,9 +80,9 @@ func (bounds walBounds) checkLog(firstSegment, lastSequence uint64) error {
 	switch {
 	case bounds == walBounds{}:
 	case firstSegment > bounds.firstSegment:
-		return newCorruptionError(formatSegmentName(bounds.firstSegment), "the segment is missing")
+		return NewCorruptionError(formatSegmentName(bounds.firstSegment), "the segment is missing")
 	case lastSequence < bounds.lastSequence:
-		return newCorruptionError(boundsName, "the write-ahead log ends at sequence=%d, but sequence=%d was durable", lastSequence, bounds.lastSequence)
+		return NewCorruptionError(boundsName, "the write-ahead log ends at sequence=%d, but sequence=%d was durable", lastSequence, bounds.lastSequence)
 	}
 	return nil
 }
@@ -105,7 +105,7 @@ func (w *WAL) startBoundsWrite() {
 	}
 	var file disk.File
 	w.executor.Submit(func() (err error) {
-		if err = next.replaceFile(w.fs); err == nil {
+		if err = next.ReplaceFile(w.fs); err == nil {
 			file, err = w.fs.OpenDirectFile(boundsName)
 		}
 		return err

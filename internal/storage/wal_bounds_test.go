@@ -34,7 +34,7 @@ func zeroFrom(t *testing.T, fs disk.FS, firstSegment uint64, offset int64) {
 	numbers, err := listSegments(fs)
 	requireNoError(t, err)
 	for _, number := range numbers[slices.Index(numbers, firstSegment):] {
-		requireNoError(t, useFile(fs, formatSegmentName(number), func(file disk.File) error {
+		requireNoError(t, UseFile(fs, formatSegmentName(number), func(file disk.File) error {
 			size, _ := file.GetSize()
 			return disk.WriteAndSync(file, make([]byte, size-offset), offset)
 		}))
@@ -74,9 +74,9 @@ func TestWALRepairDeletesNoFrame(t *testing.T) {
 		names, _ := damaged.List()
 		for _, record := range records[frameIndex:] {
 			segmentName := formatSegmentName(record.segment)
-			expected, _ := readFile(original, segmentName)
+			expected, _ := ReadFile(original, segmentName)
 			if !slices.ContainsFunc(names, func(name string) bool {
-				content, _ := readFile(damaged, name)
+				content, _ := ReadFile(damaged, name)
 				return strings.HasPrefix(name, segmentName) && bytes.Equal(content, expected)
 			}) {
 				t.Fatalf("seed=%d: no file of names=%q has the content of segment=%d", seed, names, record.segment)
@@ -106,7 +106,7 @@ func FuzzReadBounds(f *testing.F) {
 // A copy in two passes that deletes nothing leaves such segments.
 func TestWALIgnoresSegmentsThatItHadReleased(t *testing.T) {
 	fs, records := createSmallLog(t)
-	leftover, err := readFile(fs, formatSegmentName(1))
+	leftover, err := ReadFile(fs, formatSegmentName(1))
 	requireNoError(t, err)
 	log := requireWAL(t, fs, WALOptions{}, records)
 	expected := append(slices.Clone(records[4:]), log.appendRecord([]byte("record")))

@@ -14,19 +14,19 @@ type frameHeader struct {
 
 // encodeFrame writes a frame to the start of buffer, which must be large enough.
 func encodeFrame(buffer []byte, segment, sequence uint64, payload []byte) {
-	header := byteOrder.AppendUint64(buffer[:0], segment)
-	header = byteOrder.AppendUint64(header, sequence)
-	header = byteOrder.AppendUint64(header, uint64(len(payload)))
-	header = byteOrder.AppendUint32(header, computeChecksum(payload))
-	copy(buffer[len(appendChecksum(header)):], payload)
+	header := ByteOrder.AppendUint64(buffer[:0], segment)
+	header = ByteOrder.AppendUint64(header, sequence)
+	header = ByteOrder.AppendUint64(header, uint64(len(payload)))
+	header = ByteOrder.AppendUint32(header, ComputeChecksum(payload))
+	copy(buffer[len(AppendChecksum(header)):], payload)
 }
 
 // decodeFrameHeader reports whether data starts with a frame header of segment.
 func decodeFrameHeader(data []byte, segment uint64) (frameHeader, bool) {
-	if len(data) < frameHeaderSize || byteOrder.Uint64(data) != segment || !hasValidChecksum(data[:frameHeaderSize]) {
+	if len(data) < frameHeaderSize || ByteOrder.Uint64(data) != segment || !HasValidChecksum(data[:frameHeaderSize]) {
 		return frameHeader{}, false
 	}
-	return frameHeader{segment, byteOrder.Uint64(data[8:]), byteOrder.Uint64(data[16:]), byteOrder.Uint32(data[24:])}, true
+	return frameHeader{segment, ByteOrder.Uint64(data[8:]), ByteOrder.Uint64(data[16:]), ByteOrder.Uint32(data[24:])}, true
 }
 
 // getPayload reports whether data, which starts with h, holds the intact payload.
@@ -36,7 +36,7 @@ func (h frameHeader) getPayload(data []byte) ([]byte, bool) {
 		return nil, false
 	}
 	payload := data[:h.payloadSize]
-	return payload, computeChecksum(payload) == h.payloadChecksum
+	return payload, ComputeChecksum(payload) == h.payloadChecksum
 }
 
 func appendWALRecord(payload, record []byte) []byte {

@@ -56,9 +56,9 @@ func (s *walScanner) scanLog(fs disk.FS, numbers []uint64) error {
 func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
 	name := formatSegmentName(number)
 	var version uint32
-	data, err := readFile(fs, name)
+	data, err := ReadFile(fs, name)
 	if err == nil {
-		version, err = decodeFileHeader(name, walMagic, data)
+		version, err = DecodeFileHeader(name, WALMagic, data)
 	}
 	if errors.Is(err, ErrCorrupt) {
 		s.recovery.Corruption = cmp.Or(s.recovery.Corruption, err)
@@ -68,7 +68,7 @@ func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
 	if s.recovery.Corruption != nil {
 		return nil //nolint:nilerr // OpenWAL decides whether corruption is fatal.
 	}
-	start := findFrameBoundary(data, version, fileHeaderSize)
+	start := findFrameBoundary(data, version, FileHeaderSize)
 	end := start
 	if !s.recovery.TornTail {
 		if end, err = s.replayFrames(number, version, data, start); err != nil {
@@ -86,7 +86,7 @@ func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
 // findFrameBoundary returns the first offset from minOffset at which a frame of
 // the segment data can start, or len(data).
 func findFrameBoundary(data []byte, version uint32, minOffset int) int {
-	if version == firstFormatVersion {
+	if version == FirstFormatVersion {
 		return minOffset
 	}
 	return min(disk.RoundUpToBlock(minOffset), len(data))
@@ -108,7 +108,7 @@ func (s *walScanner) replayFrames(number uint64, version uint32, data []byte, of
 		for len(payload) > 0 {
 			var record []byte
 			if record, payload, isValid = cutWALRecord(payload); !isValid {
-				return 0, newCorruptionError(formatSegmentName(number), "malformed record in the frame at offset=%d", offset)
+				return 0, NewCorruptionError(formatSegmentName(number), "malformed record in the frame at offset=%d", offset)
 			}
 			if err := s.replay(number, record); err != nil {
 				return 0, err
@@ -131,7 +131,7 @@ func (s *walScanner) isNextFrame(header frameHeader) bool {
 // only after its predecessor is durable, so any header other than that of the
 // next frame proves that a durable frame was lost.
 func (s *walScanner) classifyRemainder(number uint64, data []byte, end int) {
-	prefix := byteOrder.AppendUint64(nil, number)
+	prefix := ByteOrder.AppendUint64(nil, number)
 	for offset := end; ; offset++ {
 		distance := bytes.Index(data[offset:], prefix)
 		if distance < 0 {
@@ -144,7 +144,7 @@ func (s *walScanner) classifyRemainder(number uint64, data []byte, end int) {
 		}
 		if offset != end || s.recovery.TornTail || !s.isNextFrame(header) {
 			s.recovery.TornTail = false
-			s.recovery.Corruption = newCorruptionError(formatSegmentName(number),
+			s.recovery.Corruption = NewCorruptionError(formatSegmentName(number),
 				"a frame before the one with sequence=%d at offset=%d is damaged or missing", header.sequence, offset)
 			return
 		}
@@ -158,12 +158,12 @@ func (s *walScanner) classifyRemainder(number uint64, data []byte, end int) {
 func (s *walScanner) truncateLog(fs disk.FS, numbers []uint64) error {
 	if len(numbers) > 0 && numbers[0] < s.bounds.firstSegment {
 		// The bounds may be readable without being durable, and their predecessor requires that segment.
-		if err := s.bounds.replaceFile(fs); err != nil {
+		if err := s.bounds.ReplaceFile(fs); err != nil {
 			return err
 		}
 	}
 	if s.recovery.Corruption == nil {
-		return s.eraseRemainder(fs, numbers, removeDurably)
+		return s.eraseRemainder(fs, numbers, RemoveDurably)
 	}
 	// The copy comes first, because without the later segments the damage may look like a torn tail.
 	if len(s.segments) > 0 {
@@ -171,10 +171,10 @@ func (s *walScanner) truncateLog(fs disk.FS, numbers []uint64) error {
 			return err
 		}
 	}
-	if err := s.eraseRemainder(fs, numbers, QuarantineFile); err != nil {
+	if err := s.eraseRemainder(fs, numbers, func(fs disk.FS, name string) error { return QuarantineFiles(fs, name) }); err != nil {
 		return err
 	}
-	return ignoreNotExist(removeDurably(fs, boundsName))
+	return IgnoreNotExist(RemoveDurably(fs, boundsName))
 }
 
 func (s *walScanner) getLastName() string {
@@ -196,7 +196,7 @@ func (s *walScanner) eraseRemainder(fs disk.FS, numbers []uint64, removeSegment 
 	}
 	// After a failed sync the last frame can be readable from clean pages without
 	// being on disk. It may equally have been acknowledged, so it is written to a copy.
-	return replaceFile(fs, s.getLastName(), temporarySegmentName, func(file disk.File) error {
-		return writeBulk(file, s.lastContent, 0)
+	return ReplaceFile(fs, s.getLastName(), temporarySegmentName, func(file disk.File) error {
+		return WriteBulk(file, s.lastContent, 0)
 	})
 }

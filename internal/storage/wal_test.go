@@ -71,7 +71,7 @@ func createSmallLog(t testing.TB) (fs *disk.MemoryFS, records []walRecord) {
 		records = append(records, log.appendRecord([]byte{byte(index)}))
 		requireNoError(t, log.flushAndWait())
 	}
-	requireNoError(t, walBounds{firstSegment: 1, lastSequence: 5}.replaceFile(fs))
+	requireNoError(t, walBounds{firstSegment: 1, lastSequence: 5}.ReplaceFile(fs))
 	return fs, records
 }
 
@@ -142,7 +142,7 @@ func TestUnreplicatedWALReportsDamageToAnyAcknowledgedBlock(t *testing.T) {
 		for _, name := range names {
 			for offset := 0; offset < options.SegmentSize; offset += disk.BlockSize {
 				damaged := fs.Clone()
-				requireNoError(t, useFile(damaged, name, func(file disk.File) error {
+				requireNoError(t, UseFile(damaged, name, func(file disk.File) error {
 					return disk.WriteAndSync(file, make([]byte, disk.BlockSize), int64(offset))
 				}))
 				reopened, err := openTestWAL(damaged, options)
@@ -198,7 +198,7 @@ func getTotalSize(t testing.TB, fs disk.FS) (totalSize int64) {
 	names, err := fs.List()
 	requireNoError(t, err)
 	for _, name := range names {
-		requireNoError(t, useFile(fs, name, func(file disk.File) error {
+		requireNoError(t, UseFile(fs, name, func(file disk.File) error {
 			size, err := file.GetSize()
 			totalSize += size
 			return err
@@ -211,12 +211,12 @@ func TestWALFillsSegmentsGraduallyUnlessARotationIsRequested(t *testing.T) {
 	fs, options := disk.NewMemoryFS(), WALOptions{KeepValidPrefix: true}
 	log := requireWAL(t, fs, options, nil)
 	var records []walRecord
-	for len(records) < 1000 || log.filling.filledSize != maxBulkWriteSize {
+	for len(records) < 1000 || log.filling.filledSize != MaxBulkWriteSize {
 		previousSize := getTotalSize(t, fs)
 		records = append(records, log.appendRecord([]byte("record")))
 		requireNoError(t, log.flushAndWait())
 		current, growth := log.findSegment(log.durableSegment), getTotalSize(t, fs)-previousSize
-		if growth > maxBulkWriteSize || current.length > current.size {
+		if growth > MaxBulkWriteSize || current.length > current.size {
 			t.Fatalf("flushCount=%d: growth=%d, segment=%+v, expected one bulk write at most and no extension", len(records), growth, current)
 		}
 	}
@@ -254,7 +254,7 @@ func encodeTestFrame(sequence uint64, payload []byte) []byte {
 
 func TestUnalignedWALSurvivesACrashDuringTheUpgrade(t *testing.T) {
 	payload, record := appendWALRecord(nil, []byte("record")), walRecord{1, []byte("record")}
-	content := slices.Concat(encodeFileHeader(walMagic, firstFormatVersion),
+	content := slices.Concat(EncodeFileHeader(WALMagic, FirstFormatVersion),
 		encodeTestFrame(1, payload), encodeTestFrame(2, payload), make([]byte, disk.BlockSize))
 	for seed := range 200 {
 		fs, random := disk.NewMemoryFS(), newRandom(seed)
@@ -282,9 +282,9 @@ func FuzzOpenWAL(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, isAligned bool, payload, remainder []byte) {
 		fs, options := disk.NewMemoryFS(), WALOptions{SegmentSize: disk.BlockSize, KeepValidPrefix: true}
-		header, frame := encodeFileHeader(walMagic, firstFormatVersion), encodeTestFrame(1, payload)
+		header, frame := EncodeFileHeader(WALMagic, FirstFormatVersion), encodeTestFrame(1, payload)
 		if isAligned {
-			header, frame = padToBlock(encodeFileHeader(walMagic, formatVersion)), padToBlock(frame)
+			header, frame = padToBlock(EncodeFileHeader(WALMagic, FormatVersion)), padToBlock(frame)
 		}
 		writeFile(t, fs, formatSegmentName(1), slices.Concat(header, frame, remainder))
 		log, err := openTestWAL(fs, options)

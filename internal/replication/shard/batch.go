@@ -6,6 +6,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
 // A batch is a sequence of operations, each encoded as: kind (1 byte), key size and value size
@@ -17,9 +19,6 @@ const (
 	operationDeleteRow operationKind = 2
 	operationPutRecord operationKind = 3
 )
-
-// digestKey is the key of the record that ends each batch which changes a row. It is never read.
-const digestKey = "\x00"
 
 func appendOperation(data []byte, kind operationKind, key string, value []byte) []byte {
 	data = append(data, byte(kind))
@@ -73,7 +72,6 @@ type batch struct {
 	// recordOffsets maps a slot to the offset of the last put of a key. A key's slot is its hash, or
 	// the next one that no other key uses. Unlike string keys, slots need no allocation.
 	recordOffsets map[uint64]int
-	changesRows   bool
 }
 
 func newBatch() *batch { return &batch{recordOffsets: map[uint64]int{}} }
@@ -89,7 +87,7 @@ func (b *batch) putRecord(key string, value []byte) {
 func (b *batch) putDigest() {
 	var digest [4]byte
 	binary.LittleEndian.PutUint32(digest[:], uint32(xxhash.Sum64(b.data)))
-	b.data = appendOperation(b.data, operationPutRecord, digestKey, digest[:])
+	b.data = appendOperation(b.data, operationPutRecord, recordlog.DigestKey, digest[:])
 }
 
 func (b *batch) findRecord(hash uint64, key string) (slot uint64, value []byte, found bool) {
@@ -105,6 +103,6 @@ func (b *batch) findRecord(hash uint64, key string) (slot uint64, value []byte, 
 }
 
 func (b *batch) reset() {
-	b.data, b.changesRows = b.data[:0], false
+	b.data = b.data[:0]
 	clear(b.recordOffsets)
 }

@@ -30,11 +30,11 @@ type benchmarkSite struct {
 }
 
 type benchmarkNode struct {
-	site   *benchmarkSite
-	host   *Host
-	events chan func()
-	writer *benchmarkWriter
-	waits  []time.Duration
+	site    *benchmarkSite
+	manager *ReplicaManager
+	events  chan func()
+	writer  *benchmarkWriter
+	waits   []time.Duration
 }
 
 type benchmarkWriter struct {
@@ -55,7 +55,7 @@ func BenchmarkReplication(b *testing.B) {
 				elapsed, cpu := time.Since(startTime), getProcessCPU(b)-startCPU
 				s.stop()
 				b.ReportMetric(float64(cpu)/float64(b.N), "cpu-ns/op")
-				b.ReportMetric(float64(s.nodes[0].host.GetCounters().Fsyncs)/elapsed.Seconds(), "fsyncs/s/node")
+				b.ReportMetric(float64(s.nodes[0].manager.GetCounters().Fsyncs)/elapsed.Seconds(), "fsyncs/s/node")
 				s.reportWaits()
 			})
 		}
@@ -70,14 +70,14 @@ func BenchmarkRebuild(b *testing.B) {
 		s.waitForCommits(30_000_000)
 		b.StartTimer()
 		node, isActive := s.nodes[1], make(chan bool)
-		node.events <- func() { node.host.findReplica(0).replaceWithEmpty(node.host.findReplica(0).id) }
+		node.events <- func() { node.manager.findReplica(0).replaceWithEmpty(node.manager.findReplica(0).id) }
 		for isDone := false; !isDone; isDone = <-isActive {
 			time.Sleep(50 * time.Millisecond)
-			node.events <- func() { isActive <- node.host.findReplica(0).phase == phaseActive }
+			node.events <- func() { isActive <- node.manager.findReplica(0).phase == phaseActive }
 		}
 		b.StopTimer()
 		s.stop()
-		b.ReportMetric(float64(node.host.findReplica(0).state.recordLength>>20), "MiB")
+		b.ReportMetric(float64(node.manager.findReplica(0).state.recordLength>>20), "MiB")
 		b.StartTimer()
 	}
 }
@@ -100,12 +100,12 @@ func startBenchmarkSite(b *testing.B, replicaCount, rate int) *benchmarkSite {
 		}
 		b.Cleanup(func() { _ = directory.Close() })
 		id, node := topology.NodeID(index), &benchmarkNode{site: s, events: make(chan func(), 1<<16)}
-		node.host, err = NewHost(Config{
+		node.manager, err = NewReplicaManager(Config{
 			Cluster: newTestCluster(3, 0, replicaCount), Node: id, FS: directory, Executor: node, ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
 			Random: rand.New(rand.NewPCG(uint64(index), 0)), Logger: slog.New(slog.DiscardHandler),
 			Send: func(to topology.NodeID, message []byte) {
 				receiver, copied := s.nodes[to], slices.Clone(message)
-				receiver.events <- func() { receiver.host.Receive(time.Since(s.start), id, copied) }
+				receiver.events <- func() { receiver.manager.Receive(time.Since(s.start), id, copied) }
 			},
 		})
 		if err != nil {
@@ -133,7 +133,7 @@ func (s *benchmarkSite) stop() {
 	s.runningLoops.Wait()
 	s.runningWork.Wait()
 	for _, node := range s.nodes {
-		_ = node.host.Close()
+		_ = node.manager.Close()
 	}
 }
 
@@ -167,23 +167,23 @@ func (n *benchmarkNode) runLoop() {
 			}
 		}
 		now := time.Since(n.site.start)
-		if slices.ContainsFunc(n.host.replicas, func(r *replica) bool { return r.phase == phasePolling }) {
-			n.host.createShards()
+		if slices.ContainsFunc(n.manager.replicas, func(r *replica) bool { return r.phase == phasePolling }) {
+			n.manager.createShards()
 		}
-		_ = n.host.Advance(now) // The next call returns the same error.
+		_ = n.manager.Advance(now) // The next call returns the same error.
 		nextArrival := n.writeRecords(now)
-		if err := n.host.Advance(now); err != nil {
+		if err := n.manager.Advance(now); err != nil {
 			n.site.b.Error(err)
 			return
 		}
-		n.host.FlushPacedWrites()
-		timer.Reset(min(nextArrival, n.host.GetNextDeadline()) - time.Since(n.site.start))
+		n.manager.FlushPacedWrites()
+		timer.Reset(min(nextArrival, n.manager.GetNextDeadline()) - time.Since(n.site.start))
 	}
 }
 
 // writeRecords does a leader's work for the records that have arrived, and returns the next arrival.
 func (n *benchmarkNode) writeRecords(now time.Duration) time.Duration {
-	leadership, gap := n.host.findReplica(topology.ShardID(n.host.config.Node)).leadership, n.site.arrivalGap
+	leadership, gap := n.manager.findReplica(topology.ShardID(n.manager.config.Node)).leadership, n.site.arrivalGap
 	if leadership == nil {
 		return now + time.Millisecond
 	}

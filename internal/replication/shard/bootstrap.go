@@ -14,58 +14,58 @@ import (
 
 // Bootstrap asks the nodes to create each shard of which nobody has a record. It returns the shards that are not yet
 // known to have been created, each with the reason. Call it repeatedly until there are none.
-func (h *Host) Bootstrap() (problems map[topology.ShardID]string) {
-	cluster := h.config.Cluster
-	h.recordCreationStates(h.createShards())
+func (m *ReplicaManager) Bootstrap() (problems map[topology.ShardID]string) {
+	cluster := m.config.Cluster
+	m.recordCreationStates(m.createShards())
 	problems = map[topology.ShardID]string{}
 	isSitePending := make([]bool, len(cluster.Sites))
 	for _, shard := range cluster.ListShards() {
-		state, found := h.creationStates[shard]
+		state, found := m.creationStates[shard]
 		if !found {
-			state.Problem = fmt.Sprintf("none of nodes=%v has responded", h.listNames(cluster.GetFoundingReplicas(shard)))
+			state.Problem = fmt.Sprintf("none of nodes=%v has responded", m.listNames(cluster.GetInitialReplicas(shard)))
 		}
 		if !state.IsCreated {
 			problems[shard], isSitePending[shard.GetSiteIndex()] = state.Problem, true
 		}
 	}
 	for _, node := range cluster.ListNodes() { // An existing shard may have moved to any node of its site.
-		if isSitePending[node.GetSiteIndex()] && node != h.config.Node && !cluster.GetNode(node).IsRemoved() {
-			h.sendEnvelope(node, &envelope{Bootstrap: &bootstrapMessage{}})
+		if isSitePending[node.GetSiteIndex()] && node != m.config.Node && !cluster.GetNode(node).IsRemoved() {
+			m.sendEnvelope(node, &envelope{Bootstrap: &bootstrapMessage{}})
 		}
 	}
 	return problems
 }
 
-func (h *Host) receiveBootstrapMessage(from topology.NodeID, message *bootstrapMessage) {
+func (m *ReplicaManager) receiveBootstrapMessage(from topology.NodeID, message *bootstrapMessage) {
 	if message.IsResponse {
-		h.recordCreationStates(message.States)
+		m.recordCreationStates(message.States)
 	} else {
-		h.sendEnvelope(from, &envelope{Bootstrap: &bootstrapMessage{IsResponse: true, States: h.createShards()}})
+		m.sendEnvelope(from, &envelope{Bootstrap: &bootstrapMessage{IsResponse: true, States: m.createShards()}})
 	}
 }
 
-func (h *Host) recordCreationStates(states []creationState) {
+func (m *ReplicaManager) recordCreationStates(states []creationState) {
 	for _, state := range states {
-		if h.config.Cluster.HasShard(state.Shard) && !h.creationStates[state.Shard].IsCreated {
-			h.creationStates[state.Shard] = state
+		if m.config.Cluster.HasShard(state.Shard) && !m.creationStates[state.Shard].IsCreated {
+			m.creationStates[state.Shard] = state
 		}
 	}
 }
 
-func (h *Host) createShards() (states []creationState) {
-	for _, r := range h.replicas {
+func (m *ReplicaManager) createShards() (states []creationState) {
+	for _, r := range m.replicas {
 		if r.phase == phasePolling && r.canCreateShard() {
 			r.logger.Info("creating the shard")
 			r.adoptAnswers(r.findLongestLog(r.hasAnswered))
 		} else if r.role == raft.StatePreCandidate && r.hardState.Term == 0 {
-			r.election.deadline = h.clock // The other voters dropped its requests until they had created the shard.
+			r.election.deadline = m.clock // The other voters dropped its requests until they had created the shard.
 		}
 		if r.isOutsideGroup() {
 			continue
 		}
 		state := creationState{Shard: r.shard, IsCreated: r.hasServed, Problem: "waiting for other shards to register it"}
 		if problem := r.describeProblem(); problem != "" {
-			state.Problem = h.getName(h.config.Node) + ": " + problem
+			state.Problem = m.getName(m.config.Node) + ": " + problem
 		}
 		states = append(states, state)
 	}
@@ -89,7 +89,7 @@ func (r *replica) listNodesMissingForCreation() []topology.NodeID {
 func (r *replica) describeMissingShard() string {
 	description := "no responding node has any data of this shard; run `escrowd cluster bootstrap` if the cluster is new, and otherwise check --data-dir"
 	if missing := r.listNodesMissingForCreation(); len(missing) > 0 {
-		description += fmt.Sprintf("; start nodes=%v", r.host.listNames(missing))
+		description += fmt.Sprintf("; start nodes=%v", r.manager.listNames(missing))
 	}
 	return description
 }

@@ -8,16 +8,16 @@ import (
 func TestOnlyLargeBatchFollowsBulkBatch(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.waitForCommit(time.Second, 0)
-	host := s.findLeader(0).host
-	leadership := host.findReplica(0).leadership
-	host.log.pacer.nextFlush = 0
+	manager := s.findLeader(0).manager
+	leadership := manager.findReplica(0).leadership
+	manager.log.pacer.nextFlush = 0
 	for _, test := range []struct {
 		inflightBytes, openBytes int
 		expected                 bool
 	}{{bulkBytes - 1, 1, true}, {bulkBytes, 1, false}, {bulkBytes, bulkBytes, true}} {
 		leadership.inflight = []*batch{{data: make([]byte, test.inflightBytes)}}
 		leadership.open.data = make([]byte, test.openBytes)
-		if actual := leadership.CanPropose(host.now); actual != test.expected {
+		if actual := leadership.CanPropose(manager.now); actual != test.expected {
 			t.Errorf("CanPropose=%t with %+v", actual, test)
 		}
 	}

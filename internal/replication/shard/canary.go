@@ -28,7 +28,7 @@ type canary struct {
 	isEnabled, isWriting, hasFailed bool
 	// isCopy is set while this file and OriginFileName must still show that the directory is a copy.
 	isCopy bool
-	// offset is the sharedLog's durable offset at the last creation, and nextCreation a Host.clock value.
+	// offset is the sharedLog's durable offset at the last creation, and nextCreation a ReplicaManager.clock value.
 	offset       int
 	nextCreation time.Duration
 }
@@ -75,23 +75,23 @@ func recreateCanary(fs disk.FS, name string) error {
 }
 
 // advanceCanary runs at each tick.
-func (h *Host) advanceCanary() {
-	c, fs := &h.canary, h.config.FS
-	if c.isWriting || c.offset == h.log.durableOffset || h.clock < c.nextCreation {
+func (m *ReplicaManager) advanceCanary() {
+	c, fs := &m.canary, m.config.FS
+	if c.isWriting || c.offset == m.log.durableOffset || m.clock < c.nextCreation {
 		return
 	}
 	if c.isCopy {
-		h.saveOriginOfCopy()
+		m.saveOriginOfCopy()
 	} else if c.isEnabled {
-		c.isWriting, c.offset, c.nextCreation = true, h.log.durableOffset, h.clock+canaryInterval
-		h.config.Executor.Submit(func() error { return recreateCanary(fs, canaryName) }, h.finishCanary)
+		c.isWriting, c.offset, c.nextCreation = true, m.log.durableOffset, m.clock+canaryInterval
+		m.config.Executor.Submit(func() error { return recreateCanary(fs, canaryName) }, m.finishCanary)
 	}
 }
 
 // finishCanary logs the first of consecutive errors. A lack of descriptors or inodes for this file must not stop the node.
-func (h *Host) finishCanary(err error) {
-	if err != nil && !h.canary.hasFailed {
-		h.config.Logger.Warn("cannot create the file that reveals a restore", "file", canaryName, "error", err)
+func (m *ReplicaManager) finishCanary(err error) {
+	if err != nil && !m.canary.hasFailed {
+		m.config.Logger.Warn("cannot create the file that reveals a restore", "file", canaryName, "error", err)
 	}
-	h.canary.isWriting, h.canary.hasFailed = false, err != nil
+	m.canary.isWriting, m.canary.hasFailed = false, err != nil
 }

@@ -29,25 +29,26 @@ type checkpointer struct {
 	// rowBytes is the size of the rows in the file.
 	rowBytes int
 	// successor is the member that takes the place of a replica in phaseRetiring.
-	successor memberID
+	successor      memberID
+	lastCompaction compactionAttempt
 }
 
 // newCheckpoint describes an empty replica.
-func (h *Host) newCheckpoint(shard topology.ShardID, member memberID) *checkpoint {
-	founding := getFoundingMembership(h.config.Cluster, shard)
+func (m *ReplicaManager) newCheckpoint(shard topology.ShardID, member memberID) *checkpoint {
+	founding := getFoundingMembership(m.config.Cluster, shard)
 	return &checkpoint{
-		Identity: h.identity,
+		Identity: m.identity,
 		Shard:    shard,
 		Member:   member,
 		Newest:   founding,
 		Image:    image{Membership: founding},
-		Log:      logRecord{Epoch: h.config.Random.Uint64()},
+		Log:      logRecord{Epoch: m.config.Random.Uint64()},
 	}
 }
 
 func (r *replica) captureCheckpoint(applied image, unapplied []*raftpb.Entry) *checkpoint {
 	return &checkpoint{
-		Identity: r.host.identity,
+		Identity: r.manager.identity,
 		Shard:    r.shard,
 		Member:   r.id,
 		Newest:   r.newest,
@@ -61,77 +62,77 @@ func (r *replica) captureCheckpoint(applied image, unapplied []*raftpb.Entry) *c
 
 // advanceCheckpoints runs a round once the WAL has grown enough: it starts a segment, copies the witness
 // records to it, checkpoints every replica, one at a time, and removes the earlier segments.
-func (h *Host) advanceCheckpoints() {
-	if h.err != nil {
+func (m *ReplicaManager) advanceCheckpoints() {
+	if m.err != nil {
 		return
 	}
 	rowBytes := 0
-	for _, r := range h.replicas {
+	for _, r := range m.replicas {
 		rowBytes += r.checkpointer.rowBytes
 		if r.phase == phaseRetiring && !r.checkpointer.isWriting {
 			r.writeSuccessor()
 		}
 	}
-	if h.log.checkpointSegment == 0 {
-		if !h.isCheckpointDue(rowBytes) || !h.log.wal.PrepareRotation() {
+	if m.log.checkpointSegment == 0 {
+		if !m.isCheckpointDue(rowBytes) || !m.log.wal.PrepareRotation() {
 			return
 		}
-		h.log.wal.Rotate()
-		h.log.checkpointOffset, h.log.checkpointTime, h.log.checkpointSegment = h.log.appendedOffset, h.clock, h.log.wal.GetSegment()
-		h.saveWitnessRecords(h.witness.records)
-		h.log.witnessCopyOffset = h.witness.writtenOffset
+		m.log.wal.Rotate()
+		m.log.checkpointOffset, m.log.checkpointTime, m.log.checkpointSegment = m.log.appendedOffset, m.clock, m.log.wal.GetSegment()
+		m.saveWitnessRecords(m.witness.records)
+		m.log.witnessCopyOffset = m.witness.writtenOffset
 	}
-	for _, r := range h.replicas {
-		if r.phase != phaseRemoved && r.checkpointer.segment < h.log.checkpointSegment {
+	for _, r := range m.replicas {
+		if r.phase != phaseRemoved && r.checkpointer.segment < m.log.checkpointSegment {
 			if !r.checkpointer.isWriting {
-				r.writePeriodicCheckpoint()
+				r.writeCurrentCheckpoint(func() { m.counters.Checkpoints++ })
 			}
 			return
 		}
 	}
-	if h.log.durableOffset >= h.log.witnessCopyOffset {
-		h.log.wal.RemoveSegmentsBefore(h.log.checkpointSegment)
-		h.log.checkpointSegment = 0
+	if m.log.durableOffset >= m.log.witnessCopyOffset {
+		m.log.wal.RemoveSegmentsBefore(m.log.checkpointSegment)
+		m.log.checkpointSegment = 0
 	}
 }
 
 // isCheckpointDue compares the threshold with the WAL's size on disk, where each flush fills whole blocks.
-func (h *Host) isCheckpointDue(rowBytes int) bool {
-	threshold := h.config.Tuning.CheckpointBytes
-	if h.clock-h.log.checkpointTime >= checkpointInterval {
+func (m *ReplicaManager) isCheckpointDue(rowBytes int) bool {
+	threshold := m.config.Tuning.CheckpointBytes
+	if m.clock-m.log.checkpointTime >= checkpointInterval {
 		threshold /= lateCheckpointDivisor
 	}
-	diskBytes, recordBytes := int(h.log.wal.GetSize()), h.log.appendedOffset-h.log.checkpointOffset
+	diskBytes, recordBytes := int(m.log.wal.GetSize()), m.log.appendedOffset-m.log.checkpointOffset
 	return diskBytes >= threshold && max(recordBytes, diskBytes/paddingCostDivisor) >= checkpointAmortization*rowBytes
 }
 
-func (r *replica) writePeriodicCheckpoint() {
+func (r *replica) writeCurrentCheckpoint(done func()) {
 	applied, rows, err := r.state.captureImage()
-	if !r.host.setError(r.host.wrapShardError(r.shard, err)) {
+	if !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
 		saved := r.captureCheckpoint(applied, r.log.getEntriesAfter(applied.Applied.Index))
-		r.writeCheckpoint(saved, rows, func() { r.host.counters.Checkpoints++ })
+		r.writeCheckpoint(saved, rows, done)
 	}
 }
 
 // writeCheckpoint makes the records that saved covers durable, replaces the file and calls done. It encodes
 // rows off the event loop, so they must not change until then.
 func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func()) {
-	h := r.host
+	m := r.manager
 	r.checkpointer.isWriting = true
-	segment := h.log.wal.GetSegment()
+	segment := m.log.wal.GetSegment()
 	hasFailed := func(err error) bool {
 		if err != nil {
-			err = fmt.Errorf("write the checkpoint of shard=%s: %w", h.config.Cluster.FormatShard(r.shard), err)
+			err = fmt.Errorf("write the checkpoint of shard=%s: %w", m.config.Cluster.FormatShard(r.shard), err)
 		}
-		return h.setError(err)
+		return m.setError(err)
 	}
-	fs := h.config.FS
+	fs := m.config.FS
 	writeFile := func(err error) {
 		if hasFailed(err) {
 			return
 		}
 		var rowBytes int
-		h.config.Executor.Submit(func() (err error) {
+		m.config.Executor.Submit(func() (err error) {
 			rowBytes, err = writeCheckpointFile(fs, saved, rows)
 			return err
 		}, func(err error) {
@@ -155,8 +156,8 @@ func (r *replica) replaceWithEmpty(successor memberID) {
 	if r.phase == phaseRetiring {
 		return
 	}
-	if r.hasLog(r.id) && r.host.witness.getEvidence(r.shard).Committed.Index == 0 {
-		r.host.saveEvidence(r.shard, r.getEvidence()) // The node is a witness now, and no report may have reached it yet.
+	if r.hasLog(r.id) && r.manager.witness.getEvidence(r.shard).Committed.Index == 0 {
+		r.manager.saveEvidence(r.shard, r.getEvidence()) // The node is a witness now, and no report may have reached it yet.
 	}
 	r.stopRaft()
 	r.phase, r.checkpointer.successor = phaseRetiring, successor
@@ -166,28 +167,28 @@ func (r *replica) replaceWithEmpty(successor memberID) {
 // writeSuccessor replaces the checkpoint before it deletes the records, so that a crash between the two
 // leaves a consistent directory.
 func (r *replica) writeSuccessor() {
-	h := r.host
-	empty := h.newCheckpoint(r.shard, r.checkpointer.successor)
+	m := r.manager
+	empty := m.newCheckpoint(r.shard, r.checkpointer.successor)
 	empty.Newest = r.newest
-	r.writeCheckpoint(empty, newRowTable(h.config.RankRow), func() { r.openSuccessor(empty) })
+	r.writeCheckpoint(empty, newRowTable(m.config.RankRow), func() { r.openSuccessor(empty) })
 }
 
 // openSuccessor replaces the record log off the event loop, which a frozen disk must not block.
 func (r *replica) openSuccessor(empty *checkpoint) {
-	h := r.host
+	m := r.manager
 	r.checkpointer.isWriting = true
 	finishRemoval := func() error { return nil }
 	if r.state.records != nil {
 		finishRemoval, r.state.records = r.state.records.StartRemoval(), nil
 	}
-	successor, config, options := newReplica(h, empty), h.config, h.makeRecordOptions(empty)
-	h.config.Executor.Submit(func() error {
+	successor, config, options := newReplica(m, empty), m.config, m.makeRecordOptions(empty)
+	m.config.Executor.Submit(func() error {
 		if err := finishRemoval(); err != nil {
 			return err
 		}
 		return startLoadingState(config, successor, empty, options)()
 	}, func(err error) {
-		if h.setError(h.wrapShardError(r.shard, err)) || h.setError(h.wrapShardError(r.shard, h.insertLoadedReplica(successor, empty))) {
+		if m.setError(m.wrapShardError(r.shard, err)) || m.setError(m.wrapShardError(r.shard, m.insertLoadedReplica(successor, empty))) {
 			return
 		}
 		successor.checkpointer.segment, successor.witnesses = r.checkpointer.segment, r.witnesses // SetCluster may have run.

@@ -8,10 +8,11 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
-// Config holds a Host's dependencies.
+// Config holds a ReplicaManager's dependencies.
 type Config struct {
 	Cluster  *topology.Cluster
 	Node     topology.NodeID
@@ -28,6 +29,8 @@ type Config struct {
 	// ReadIncarnation returns the random number that a shard's rows have held since its creation, or 0, and
 	// whether the shard may have executed requests since.
 	ReadIncarnation func(getRow func(key string) (string, bool)) (incarnation uint64, hasServed bool)
+	// Retention selects the records that compaction drops. If it is nil, all are kept.
+	Retention Retention
 	// Random must not repeat its sequence after a restart: it supplies the recovery nonces.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -35,6 +38,14 @@ type Config struct {
 	// or reordered.
 	Send   func(to topology.NodeID, message []byte)
 	Tuning Tuning
+}
+
+// Retention derives from a shard's rows which of its records are obsolete. A record never ceases to be so.
+type Retention interface {
+	// GetGeneration returns a number that rises whenever records become obsolete.
+	GetGeneration(rows *rowtable.Table) uint64
+	// NewFilter may keep rows, which do not change.
+	NewFilter(rows *rowtable.Table) recordlog.Filter
 }
 
 // Tuning holds the thresholds that simulations lower in order to reach rare paths. A zero field
@@ -47,6 +58,8 @@ type Tuning struct {
 	LogCacheBytes int
 	// ChunkBytes is the size of one snapshot message. The default is 1 MiB.
 	ChunkBytes int
+	// RecordSegmentBytes is the size of one file of a record log. The default is 64 MiB.
+	RecordSegmentBytes int64
 	// ReplacementTimeout is the time without progress after which a member is replaced. The default is 15 s.
 	ReplacementTimeout time.Duration
 }
@@ -56,6 +69,7 @@ func (tuning Tuning) applyDefaults() Tuning {
 		CheckpointBytes:    cmp.Or(tuning.CheckpointBytes, 32<<20),
 		LogCacheBytes:      cmp.Or(tuning.LogCacheBytes, 2<<20),
 		ChunkBytes:         cmp.Or(tuning.ChunkBytes, 1<<20),
+		RecordSegmentBytes: tuning.RecordSegmentBytes,
 		ReplacementTimeout: cmp.Or(tuning.ReplacementTimeout, 15*time.Second),
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -58,11 +59,11 @@ func startSiteWithLongLog(t *testing.T) *testSite {
 	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
 	s.startAll()
 	s.waitUntil(time.Minute, "the record logs have several blocks", func() bool {
-		return !slices.ContainsFunc(s.nodes[0].host.replicas, func(r *replica) bool { return r.state.recordLength < 8*disk.BlockSize })
+		return !slices.ContainsFunc(s.nodes[0].manager.replicas, func(r *replica) bool { return r.state.recordLength < 8*disk.BlockSize })
 	})
 	s.tuning.CheckpointBytes = 1 << 30
 	for _, node := range s.nodes {
-		node.host.config.Tuning.CheckpointBytes = s.tuning.CheckpointBytes
+		node.manager.config.Tuning.CheckpointBytes = s.tuning.CheckpointBytes
 	}
 	s.runFor(time.Second)
 	return s
@@ -73,7 +74,7 @@ func TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered(t *testing.T) {
 	for name, damage := range map[string]func(*testNode){
 		"missing checkpoint": func(n *testNode) { n.requireNoError(n.fs.Remove(getCheckpointName(0))) },
 		"missing replica": func(n *testNode) {
-			n.requireNoError(n.fs.Remove(getCheckpointName(0)), storage.RemoveRecordStore(n.fs, records))
+			n.requireNoError(n.fs.Remove(getCheckpointName(0)), recordlog.Remove(n.fs, records))
 		},
 		"missing record log":    func(n *testNode) { n.requireNoError(n.fs.Remove(records)) },
 		"missing first segment": func(n *testNode) { n.requireNoError(n.fs.Remove(n.listUsedSegments()[0])) },
@@ -103,7 +104,7 @@ func TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered(t *testing.T) {
 				node.restartWith(node.fs)
 				s.runFor(time.Second)
 				hasFiles := len(node.listFiles(storage.QuarantineInfix)) > 0 || name == "missing WAL"
-				if mark := node.host.findReplica(0).getMark(); mark&markDamaged == 0 || !hasFiles {
+				if mark := node.manager.findReplica(0).getMark(); mark&markDamaged == 0 || !hasFiles {
 					t.Fatalf("mark=%b files=%q, expected markDamaged and quarantined files", mark, node.listFiles(""))
 				}
 			}
@@ -111,7 +112,7 @@ func TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered(t *testing.T) {
 			s.requireSteadyState(10 * time.Second)
 			s.waitUntil(time.Second, "the quarantined files are deleted", func() bool { return len(node.listFiles(storage.QuarantineInfix)) == 0 })
 			node.restartWith(node.fs)
-			if count := node.host.GetCounters().Rebuilds; count > 0 {
+			if count := node.manager.GetCounters().Rebuilds; count > 0 {
 				t.Errorf("rebuildCount=%d at the next start, expected 0", count)
 			}
 			s.requireSteadyState(10 * time.Second)
@@ -128,17 +129,17 @@ func (n *testNode) removeFiles(substring string) {
 func TestIntactRecordLogOfAnotherHistoryIsDamage(t *testing.T) {
 	s := startSiteWithLongLog(t)
 	node := s.nodes[1]
-	saved, err := node.host.readCheckpoint(0, getCheckpointName(0))
+	saved, err := node.manager.readCheckpoint(0, getCheckpointName(0))
 	node.crash()
-	node.requireNoError(err, storage.RemoveRecordStore(node.fs, getRecordsName(0)))
+	node.requireNoError(err, recordlog.Remove(node.fs, getRecordsName(0)))
 	executor := &disk.QueueExecutor{}
-	foreign, err := storage.OpenRecordStore(node.fs, executor, getRecordsName(0), storage.RecordStoreOptions{})
+	foreign, err := recordlog.Open(node.fs, executor, getRecordsName(0), recordlog.Options{})
 	node.requireNoError(err)
-	node.requireNoError(foreign.Put(nil, make([]byte, saved.Image.RecordLength-storage.RecordOverhead)))
+	node.requireNoError(foreign.Put(nil, make([]byte, saved.Image.RecordLength-recordlog.RecordOverhead)))
 	foreign.Sync(func(err error) { node.requireNoError(err) })
 	executor.Drain()
-	if node.start(); node.host.GetCounters().Rebuilds != 1 {
-		t.Fatalf("rebuildCount=%d, expected 1", node.host.GetCounters().Rebuilds)
+	if node.start(); node.manager.GetCounters().Rebuilds != 1 {
+		t.Fatalf("rebuildCount=%d, expected 1", node.manager.GetCounters().Rebuilds)
 	}
 	s.requireSteadyState(5 * time.Second)
 }
@@ -148,13 +149,13 @@ func TestDamagedLeaderDoesNotStopAnIntactFollower(t *testing.T) {
 	leader, follower := s.nodes[0], s.nodes[2]
 	follower.kill()
 	s.runFor(3 * time.Second)
-	leader.host.findReplica(0).writePeriodicCheckpoint() // The WAL can then no longer replace the damaged records.
+	leader.manager.findReplica(0).writePeriodicCheckpoint() // The WAL can then no longer replace the damaged records.
 	s.runFor(time.Second)
 	follower.start()
 	leader.mayFail = true
-	leader.writeFileAt(getRecordsName(0), make([]byte, 64), follower.host.findReplica(0).state.records.GetLength()-32)
+	leader.writeFileAt(getRecordsName(0), make([]byte, 64), follower.manager.findReplica(0).state.records.GetLength()-32)
 	s.requireSteadyState(10 * time.Second)
-	if count := leader.host.GetCounters().Rebuilds; count != 1 || follower.host.GetCounters().Rebuilds != 0 {
+	if count := leader.manager.GetCounters().Rebuilds; count != 1 || follower.manager.GetCounters().Rebuilds != 0 {
 		t.Errorf("rebuildCount=%d on the leader, expected it alone to rebuild", count)
 	}
 }
@@ -172,13 +173,13 @@ func TestRecordOfAnAbandonedHistoryIsNotReplayed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startSiteWithLongLog(t)
 			node := s.nodes[1]
-			r := node.host.findReplica(0)
+			r := node.manager.findReplica(0)
 			for _, record := range listRecords(r) {
 				record.Epoch = r.epoch
-				node.host.log.appendRecord(&record)
+				node.manager.log.appendRecord(&record)
 			}
 			s.runFor(100 * time.Millisecond)
-			if node.restartWith(node.fs); node.host.findReplica(0).epoch == r.epoch {
+			if node.restartWith(node.fs); node.manager.findReplica(0).epoch == r.epoch {
 				t.Error("the replica has kept its epoch")
 			}
 			s.requireSteadyState(5 * time.Second)
@@ -192,7 +193,7 @@ func TestDiskWhoseReadsAllFailIsNotRepaired(t *testing.T) {
 	node.crash()
 	expected := node.listFiles("")
 	node.fs.SetFaults(disk.Faults{FailRead: true})
-	if _, err := NewHost(node.getConfig()); err == nil || !slices.Equal(node.listFiles(""), expected) {
+	if _, err := NewReplicaManager(node.getConfig()); err == nil || !slices.Equal(node.listFiles(""), expected) {
 		t.Fatalf("err=%v files=%q, expected an error and files=%q", err, node.listFiles(""), expected)
 	}
 }
@@ -202,7 +203,7 @@ func TestUndecodableCheckpointIsNotRepaired(t *testing.T) {
 	node := s.nodes[1]
 	node.crash()
 	node.requireNoError(storage.WriteAtomicFile(node.fs, getCheckpointName(0), []byte{diskVersion, 0}))
-	if _, err := NewHost(node.getConfig()); err == nil || len(node.listFiles(storage.QuarantineInfix)) > 0 {
+	if _, err := NewReplicaManager(node.getConfig()); err == nil || len(node.listFiles(storage.QuarantineInfix)) > 0 {
 		t.Fatalf("err=%v files=%q, expected an error and no repair", err, node.listFiles(""))
 	}
 }
@@ -215,7 +216,7 @@ func TestEveryRecordLogDamaged(t *testing.T) {
 		restartWithCrash := func(node *testNode) {
 			node.kill()
 			node.fs.HaltAfter(s.random.IntN(60))
-			_, _ = NewHost(node.getConfig())
+			_, _ = NewReplicaManager(node.getConfig())
 			if node.kill(); seed%2 == 0 {
 				node.crash()
 			}
@@ -237,7 +238,7 @@ func TestEveryRecordLogDamaged(t *testing.T) {
 		for index, node := range s.nodes[:2] {
 			node.copyFile(quarantined, repaired)
 			node.copyFile(getRecordsName(0)+".tail"+storage.QuarantineInfix+"-1", repaired+".tail")
-			if node.restartWith(node.fs); node.host.findReplica(0).log.getLast().Index > 0 {
+			if node.restartWith(node.fs); node.manager.findReplica(0).log.getLast().Index > 0 {
 				t.Fatal("the node has restored a log that is still damaged")
 			}
 			offset := int64(index+1) * disk.BlockSize
@@ -281,11 +282,11 @@ func TestReplicasMoveWithoutFileOperationsOnTheEventLoop(t *testing.T) {
 	for _, node := range s.nodes {
 		config, guard := node.getConfig(), &loopGuardFS{FS: node.fs, Executor: node, t: t, isOffLoop: true}
 		config.FS, config.Executor = guard, guard
-		host, err := NewHost(config)
+		manager, err := NewReplicaManager(config)
 		node.requireNoError(err)
-		node.host, node.timerAt, guard.isOffLoop = host, -1, false
-		node.runOnLoop(host, func() {})
-		node.scheduleWrite(host)
+		node.manager, node.timerAt, guard.isOffLoop = manager, -1, false
+		node.runOnLoop(manager, func() {})
+		node.scheduleWrite(manager)
 	}
 	s.requireSteadyState(5 * time.Second)
 	s.setDrained(0, true)
@@ -306,7 +307,7 @@ func TestRepairedRecordLogOfACopiedDirectoryKeepsThatMark(t *testing.T) {
 	node.copyFile(records+".tail", getRepairedName(0)+".tail")
 	node.fs.FlipBit(records, 100, 0)
 	node.start()
-	if r := node.host.findReplica(0); r.state.recordLength == 0 || r.getMark() != markCopied {
+	if r := node.manager.findReplica(0); r.state.recordLength == 0 || r.getMark() != markCopied {
 		t.Errorf("recordLength=%d mark=%b, expected the records and markCopied", r.state.recordLength, r.getMark())
 	}
 }
@@ -335,7 +336,7 @@ func TestMemberThatHasReturnedKeepsItsDamageMark(t *testing.T) {
 	s.waitUntil(time.Minute, "node 1 has no record log", func() bool { return len(node.listFiles(".records")) == 0 })
 	s.setDrained(1, false)
 	s.requireSteadyState(time.Minute)
-	member := node.host.findReplica(0).id
+	member := node.manager.findReplica(0).id
 	for _, stopped := range s.nodes {
 		stopped.crash()
 	}
@@ -343,7 +344,7 @@ func TestMemberThatHasReturnedKeepsItsDamageMark(t *testing.T) {
 	node.start()
 	s.nodes[2].start()
 	s.runFor(3 * time.Second)
-	if r := node.host.findReplica(0); r.id != member || r.getMark()&markDamaged == 0 || len(node.listFiles("shard-0.records.quarantine")) == 0 {
+	if r := node.manager.findReplica(0); r.id != member || r.getMark()&markDamaged == 0 || len(node.listFiles("shard-0.records.quarantine")) == 0 {
 		t.Fatalf("member=%d mark=%b files=%q, expected member=%d, markDamaged and quarantined files", r.id, r.getMark(), node.listFiles("shard-0"), member)
 	}
 	s.startAll()
@@ -362,7 +363,10 @@ func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
 	s.runFor(time.Second)
 	s.nodes[2].crash()
 	s.setDrained(1, false)
-	s.waitUntil(time.Minute, "node 1 is a voter", func() bool { r := node.host.findReplica(0); return r.phase == phaseActive && r.newest.hasVoter(r.id) })
+	s.waitUntil(time.Minute, "node 1 is a voter", func() bool {
+		r := node.manager.findReplica(0)
+		return r.phase == phaseActive && r.newest.hasVoter(r.id)
+	})
 	for _, stopped := range s.nodes {
 		stopped.crash()
 	}
@@ -371,7 +375,7 @@ func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
 	node.start()
 	s.nodes[2].start()
 	s.runFor(3 * time.Second)
-	if r := node.host.findReplica(0); r.phase != phaseRemoved || len(node.listFiles("shard-0.records.quarantine")) == 0 {
+	if r := node.manager.findReplica(0); r.phase != phaseRemoved || len(node.listFiles("shard-0.records.quarantine")) == 0 {
 		t.Fatalf("phase=%d files=%q, expected a tombstone beside quarantined files", r.phase, node.listFiles("shard-0"))
 	}
 }
@@ -384,9 +388,9 @@ func damageLastFrameOfTwoWALs(t *testing.T) (s *testSite, index uint64) {
 	s.writeInterval = 0
 	s.runFor(time.Second)
 	leader := s.nodes[0]
-	r := leader.host.findReplica(0)
+	r := leader.manager.findReplica(0)
 	index = r.state.applied.Index + 1
-	leader.runOnLoop(leader.host, func() { r.leadership.PutRow("hold", []byte{1}) })
+	leader.runOnLoop(leader.manager, func() { r.leadership.PutRow("hold", []byte{1}) })
 	s.waitUntil(time.Second, "the write has committed", func() bool { return r.state.applied.Index == index })
 	damagedCount := 0
 	for _, node := range s.nodes[:2] {
@@ -412,7 +416,7 @@ func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
 		t.Fatalf("the shard has a leader without an intact copy of index=%d", index)
 	}
 	for _, node := range s.nodes[:2] {
-		if mark := node.host.findReplica(0).getMark(); mark&markDamaged == 0 {
+		if mark := node.manager.findReplica(0).getMark(); mark&markDamaged == 0 {
 			t.Errorf("node=%d has mark=%d, expected markDamaged", node.id, mark)
 		}
 	}
@@ -428,7 +432,7 @@ func TestKnownBugTwoWALsWithoutLastFrameAndBoundsLoseACommit(t *testing.T) {
 		s.startAll()
 		s.runFor(5 * time.Second)
 		if leader := s.findLeader(0); leader != nil {
-			if _, hasRow := leader.host.CloneCommittedRows(0).Get("hold"); !hasRow {
+			if _, hasRow := leader.manager.CloneCommittedRows(0).Get("hold"); !hasRow {
 				t.Errorf("the leader lacks the committed row of index=%d", index)
 			}
 		}
@@ -445,7 +449,7 @@ func TestPowerLossOfAllNodesDuringFlushesMarksNoDisk(t *testing.T) {
 		}
 		s.startAll()
 		for _, node := range s.nodes {
-			if marks := node.host.marks.current; slices.Max(marks) != 0 {
+			if marks := node.manager.marks.current; slices.Max(marks) != 0 {
 				t.Fatalf("round=%d: node=%d has marks=%v, expected none", round, node.id, marks)
 			}
 		}

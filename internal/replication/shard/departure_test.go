@@ -23,7 +23,7 @@ func TestVoteRequestOfADemotedMemberIsIgnored(t *testing.T) {
 		From: makeMemberID(0, 2), To: makeMemberID(0, 1), Raft: &raftMessage{Type: raftpb.MsgVote, Term: term, LogTerm: term - 1, Index: 1 << 20},
 	})
 	s.runFor(tickInterval)
-	if status := s.nodes[1].host.GetStatus()[0]; status.Term >= term {
+	if status := s.nodes[1].manager.GetStatus()[0]; status.Term >= term {
 		t.Errorf("node 1 has adopted the demoted member's term=%d", status.Term)
 	}
 }
@@ -55,7 +55,7 @@ func TestLeaderElectedAfterItsDemotionStepsDown(t *testing.T) {
 
 // commitDemotionOnLeaderOnly commits the demotion of node 1 on node 0, whose messages are lost from then on.
 func commitDemotionOnLeaderOnly(s *testSite) membership {
-	first := s.nodes[0].host.findReplica(0)
+	first := s.nodes[0].manager.findReplica(0)
 	isDemoted := func() bool { return !first.state.membership.hasVoter(makeMemberID(0, 1)) }
 	s.isDropped = func(from, _ topology.NodeID, _ *envelope) bool { return from == 0 && isDemoted() }
 	s.setDrained(1, true)
@@ -67,7 +67,7 @@ func commitDemotionOnLeaderOnly(s *testSite) membership {
 
 // waitForRoleOfNode1 takes small steps, because a role can last less than a round trip.
 func (s *testSite) waitForRoleOfNode1(role raft.StateType) {
-	for deadline := s.now + time.Second; s.nodes[1].host.findReplica(0).role != role; s.runFor(10 * time.Microsecond) {
+	for deadline := s.now + time.Second; s.nodes[1].manager.findReplica(0).role != role; s.runFor(10 * time.Microsecond) {
 		if s.now > deadline {
 			s.t.Fatalf("node 1 did not reach role=%v\n%s", role, s.describe())
 		}
@@ -79,7 +79,7 @@ func TestCandidateThatLearnsOfItsDemotionIsNotElected(t *testing.T) {
 		t.Run(role.String(), func(t *testing.T) {
 			s := startTestSite(t, 3, 1)
 			committed := commitDemotionOnLeaderOnly(s)
-			demoted := s.nodes[1].host.findReplica(0)
+			demoted := s.nodes[1].manager.findReplica(0)
 			s.waitForRoleOfNode1(role)
 			s.nodes[1].deliverEnvelope(&envelope{
 				From: makeMemberID(0, 0), To: demoted.id, PollAnswer: &pollAnswer{Nonce: demoted.recovery.nonce, Evidence: evidence{Membership: committed}},
@@ -103,7 +103,7 @@ func TestDemotedLeaderStepsDownIfNoVoterHasAppliedTheDemotion(t *testing.T) {
 	committed := commitDemotionOnLeaderOnly(s)
 	s.waitForRoleOfNode1(raft.StateLeader)
 	s.nodes[0].restartWith(oldDisk)
-	s.nodes[0].host.findReplica(0).learnMembership(committed) // As from a learner's poll answer.
+	s.nodes[0].manager.findReplica(0).learnMembership(committed) // As from a learner's poll answer.
 	s.isDropped = nil
 	s.waitForCommit(2*time.Second, 0)
 	s.requireSteadyState(5 * time.Second)
@@ -118,7 +118,7 @@ func TestPolledVoterIgnoresTheVotersThatThePollOmits(t *testing.T) {
 	node.deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: voter, PollRequest: &pollRequest{Newest: committed}})
 	s.runFor(tickInterval)
 	node.restartWith(node.fs)
-	if newest := node.host.findReplica(0).newest; newest.hasVoter(makeMemberID(0, 1)) {
+	if newest := node.manager.findReplica(0).newest; newest.hasVoter(makeMemberID(0, 1)) {
 		t.Errorf("node 2 has membership=%+v after a restart, expected version=%d", newest, committed.Version)
 	}
 }

@@ -32,7 +32,7 @@ func corruptFile(t *testing.T, fs *disk.MemoryFS, prefix string) {
 
 // runUntilCheckpointed leaves records in both the checkpoints and the WAL.
 func (s *testSite) runUntilCheckpointed() {
-	s.waitUntil(time.Minute, "node 0 has written checkpoints", func() bool { return s.nodes[0].host.GetCounters().Checkpoints >= 3 })
+	s.waitUntil(time.Minute, "node 0 has written checkpoints", func() bool { return s.nodes[0].manager.GetCounters().Checkpoints >= 3 })
 	s.runFor(200 * time.Millisecond)
 }
 
@@ -54,7 +54,7 @@ func TestDirectoryOfAnotherIdentityIsRefused(t *testing.T) {
 		edit(&config)
 		for range 2 {
 			node.crash()
-			if _, err := NewHost(config); err == nil || !strings.Contains(err.Error(), expected) {
+			if _, err := NewReplicaManager(config); err == nil || !strings.Contains(err.Error(), expected) {
 				t.Errorf("err=%v, expected it to contain %s", err, expected)
 			}
 			node.fs.FlipBit(identityName, 20, 0) // The checkpoints identify the directory too.
@@ -71,7 +71,7 @@ func TestDamagedFileIsRebuiltFromPeers(t *testing.T) {
 			node.crash()
 			corruptFile(t, node.fs, prefix)
 			node.start()
-			if count := node.host.GetCounters().Rebuilds; count != 1 {
+			if count := node.manager.GetCounters().Rebuilds; count != 1 {
 				t.Errorf("rebuildCount=%d, expected 1", count)
 			}
 			s.requireSteadyState(3 * time.Second)
@@ -79,28 +79,28 @@ func TestDamagedFileIsRebuiltFromPeers(t *testing.T) {
 	}
 }
 
-func TestCorruptRecordStopsTheHost(t *testing.T) {
+func TestCorruptRecordStopsTheNode(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.runUntilCheckpointed()
 	node := s.nodes[0]
 	node.mayFail = true
 	node.fs.FlipBit(getRecordsName(0), int64(bytes.Index(node.readFile(getRecordsName(0)), []byte("id-"))), 0) // A digest is never read.
-	host := node.host
-	node.runOnLoop(host, func() { s.model.getShard(0).checkRecords(node.writers[0].leadership.GetRecord, ^uint64(0), 0) })
-	if !errors.Is(host.err, storage.ErrCorrupt) {
-		t.Fatalf("err=%v, expected ErrCorrupt", host.err)
+	manager := node.manager
+	node.runOnLoop(manager, func() { s.model.getShard(0).checkRecords(node.writers[0].leadership.GetRecord, ^uint64(0), 0) })
+	if !errors.Is(manager.err, storage.ErrCorrupt) {
+		t.Fatalf("err=%v, expected ErrCorrupt", manager.err)
 	}
 	s.requireSteadyState(3 * time.Second)
 }
 
-func TestDiskErrorStopsTheHostWithoutAcknowledging(t *testing.T) {
+func TestDiskErrorStopsTheNodeWithoutAcknowledging(t *testing.T) {
 	for expected, faults := range map[error]disk.Faults{syscall.EIO: {FailSync: true}, syscall.ENOSPC: {DiskFull: true}} {
 		s := startTestSite(t, 3, 0)
 		s.nodes[2].crash() // Every commit needs node 1.
 		node := s.nodes[1]
 		node.mayFail = true
 		node.fs.SetFaults(faults)
-		s.waitUntil(time.Minute, "node 1 stops", func() bool { return node.host == nil })
+		s.waitUntil(time.Minute, "node 1 stops", func() bool { return node.manager == nil })
 		if !errors.Is(node.err, expected) {
 			t.Errorf("err=%v, expected %v", node.err, expected)
 		}
@@ -115,11 +115,11 @@ func TestDiskAndMemoryStayBounded(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.nodes[2].crash()
 	s.runFor(30 * time.Second)
-	host := s.nodes[0].host
-	if size := host.findReplica(0).log.size; size > 2*testTuning.LogCacheBytes {
+	manager := s.nodes[0].manager
+	if size := manager.findReplica(0).log.size; size > 2*testTuning.LogCacheBytes {
 		t.Errorf("log cache size=%d, limit=%d", size, testTuning.LogCacheBytes)
 	}
-	if count := host.log.appendedOffset - host.log.checkpointOffset; count > testTuning.CheckpointBytes {
+	if count := manager.log.appendedOffset - manager.log.checkpointOffset; count > testTuning.CheckpointBytes {
 		t.Errorf("WAL bytes since the last checkpoint=%d, limit=%d", count, testTuning.CheckpointBytes)
 	}
 	if first, _ := s.nodes[0].fs.List(); slices.Contains(first, "wal-0000000000000001.log") {
@@ -131,22 +131,22 @@ func TestShortLogIsCheckpointedAfterTheInterval(t *testing.T) {
 	s := newTestSite(t, 1, newTestCluster(1, 0, 1))
 	s.tuning.CheckpointBytes = 1 << 20
 	s.startAll()
-	host := s.nodes[0].host
+	manager := s.nodes[0].manager
 	writeBytes := func(byteCount int) {
 		s.writeInterval = time.Millisecond
-		end := host.log.wal.GetSize() + int64(byteCount)
-		s.waitUntil(checkpointInterval/2, "the WAL has grown", func() bool { return host.log.wal.GetSize() >= end })
+		end := manager.log.wal.GetSize() + int64(byteCount)
+		s.waitUntil(checkpointInterval/2, "the WAL has grown", func() bool { return manager.log.wal.GetSize() >= end })
 		s.writeInterval = 0
 	}
 	for expectedCount := range uint64(2) {
 		writeBytes(s.tuning.CheckpointBytes / lateCheckpointDivisor)
-		if count := host.GetCounters().Checkpoints; count != expectedCount {
+		if count := manager.GetCounters().Checkpoints; count != expectedCount {
 			t.Fatalf("checkpointCount=%d before the interval, expected %d", count, expectedCount)
 		}
-		s.waitUntil(checkpointInterval, "a checkpoint is written", func() bool { return host.GetCounters().Checkpoints > expectedCount })
+		s.waitUntil(checkpointInterval, "a checkpoint is written", func() bool { return manager.GetCounters().Checkpoints > expectedCount })
 	}
 	s.runFor(2 * checkpointInterval)
-	if count := host.GetCounters().Checkpoints; count != 2 {
+	if count := manager.GetCounters().Checkpoints; count != 2 {
 		t.Errorf("checkpointCount=%d on an idle node, expected 2", count)
 	}
 }
@@ -165,7 +165,7 @@ func TestSingleReplica(t *testing.T) {
 
 		node.crash()
 		corruptFile(t, node.fs, prefix)
-		if _, err := NewHost(node.getConfig()); !errors.Is(err, storage.ErrCorrupt) {
+		if _, err := NewReplicaManager(node.getConfig()); !errors.Is(err, storage.ErrCorrupt) {
 			t.Errorf("prefix=%q: err=%v, expected ErrCorrupt", prefix, err)
 		}
 	}
@@ -187,7 +187,7 @@ func TestSingleReplicaRefusesADirectoryWithoutItsWAL(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 2 { // A refusal creates no segment.
-		if _, err := NewHost(node.getConfig()); !errors.Is(err, storage.ErrCorrupt) {
+		if _, err := NewReplicaManager(node.getConfig()); !errors.Is(err, storage.ErrCorrupt) {
 			t.Fatalf("err=%v, expected ErrCorrupt", err)
 		}
 	}

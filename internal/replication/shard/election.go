@@ -29,7 +29,7 @@ const (
 	voteFlushCount = 3
 )
 
-// election is the timer of a replica that does not lead. Times are Host.clock values.
+// election is the timer of a replica that does not lead. Times are ReplicaManager.clock values.
 type election struct {
 	deadline time.Duration
 	// A follower ignores vote requests until leaseDeadline, which is one tick before the first campaign.
@@ -50,7 +50,7 @@ func (r *replica) hasElectionTimer() bool {
 }
 
 func (r *replica) recordLeaderContact(leader memberID) {
-	e, clock := &r.election, r.host.clock
+	e, clock := &r.election, r.manager.clock
 	gap := clock - e.lastContact
 	e.messageGap = min(max(gap, e.messageGap-gap/(messageGapDecay/tickInterval)), tickInterval)
 	timeout := e.messageGap + overdueTimeout
@@ -60,7 +60,7 @@ func (r *replica) recordLeaderContact(leader memberID) {
 
 // resetElectionTimer waits for a full timeout.
 func (r *replica) resetElectionTimer() {
-	r.setElectionTimer(r.getElectionTimeout(r.host.log.sustainedFlushDuration))
+	r.setElectionTimer(r.getElectionTimeout(r.manager.log.sustainedFlushDuration))
 }
 
 // getElectionTimeout includes the backoff, which lets an election finish on disks that need longer than
@@ -82,7 +82,7 @@ func (r *replica) cancelBackoff() {
 }
 
 func (r *replica) isBackingOff() bool {
-	return r.getElectionTimeout(r.host.log.sustainedFlushDuration) > electionTimeout
+	return r.getElectionTimeout(r.manager.log.sustainedFlushDuration) > electionTimeout
 }
 
 // repeatVoteRequests keeps a lost request or vote from costing the whole backoff. The term must be durable.
@@ -96,8 +96,8 @@ func (r *replica) repeatVoteRequests() {
 }
 
 func (r *replica) setElectionTimer(delay time.Duration) {
-	jitter := time.Duration(r.host.config.Random.Int64N(int64(electionJitter)))
-	r.election.deadline = r.host.clock + delay + time.Duration(r.getRank())*rankDelay + jitter
+	jitter := time.Duration(r.manager.config.Random.Int64N(int64(electionJitter)))
+	r.election.deadline = r.manager.clock + delay + time.Duration(r.getRank())*rankDelay + jitter
 }
 
 // getRank counts the voters, other than the last leader, that should lead in preference to this one.
@@ -115,7 +115,7 @@ func (r *replica) getRank() (rank int) {
 func (r *replica) getPreference(member memberID) int {
 	const ringSize = 1 << 16
 	preference := (member.getNode().GetIndex() - r.shard.GetIndex() + ringSize) % ringSize
-	if r.host.isDrained(member.getNode()) {
+	if r.manager.isDrained(member.getNode()) {
 		preference += ringSize
 	}
 	return preference
@@ -134,7 +134,7 @@ func (r *replica) canCampaign() bool {
 		hasRecovered = r.raft != nil
 	}
 	// Raft would count the votes of the applied membership.
-	return hasRecovered && !r.host.isShuttingDown && r.newest.hasVoter(r.id) && r.state.membership.Version == r.newest.Version
+	return hasRecovered && !r.manager.isShuttingDown && r.newest.hasVoter(r.id) && r.state.membership.Version == r.newest.Version
 }
 
 // handleElectionTimeout polls the other members, which is also how a replica that was removed while it
@@ -154,11 +154,11 @@ func (r *replica) handleElectionTimeout() {
 
 // ReportDisconnect says that a node has closed its connection, as it does when its process ends. Its
 // followers campaign without waiting for the timeout. A false report costs one failed pre-vote.
-func (h *Host) ReportDisconnect(now time.Duration, node topology.NodeID) {
-	h.advanceClock(now)
-	for _, r := range h.replicas {
+func (m *ReplicaManager) ReportDisconnect(now time.Duration, node topology.NodeID) {
+	m.advanceClock(now)
+	for _, r := range m.replicas {
 		if r.role == raft.StateFollower && r.leader != 0 && r.leader.getNode() == node {
-			r.election.leaseDeadline = h.clock
+			r.election.leaseDeadline = m.clock
 			r.setElectionTimer(disconnectDelay)
 		}
 	}
@@ -170,9 +170,9 @@ func (r *replica) admitVoteRequest(candidate memberID, message *raftMessage) boo
 		return false
 	}
 	// Followers are not ticked, so the library's lease lasts until it is told to forget the leader.
-	if message.Term > r.hardState.Term && (r.host.clock >= r.election.leaseDeadline || candidate == r.leader) {
+	if message.Term > r.hardState.Term && (r.manager.clock >= r.election.leaseDeadline || candidate == r.leader) {
 		if r.leader != 0 && candidateLast.isBefore(r.log.getLast()) {
-			r.election.deadline = r.host.clock // The candidate cannot win, so the rank delay would gain nothing.
+			r.election.deadline = r.manager.clock // The candidate cannot win, so the rank delay would gain nothing.
 		}
 		r.forgetLeader()
 	}

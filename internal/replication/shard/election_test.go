@@ -110,13 +110,13 @@ func TestEarlierSlowFlushExtendsNoReturnOfLeadership(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.setDrained(0, true)
 	s.runFor(time.Second)
-	host := s.nodes[1].host
-	leader := host.findReplica(0).supervisor
-	host.log.flushDuration = time.Second
+	manager := s.nodes[1].manager
+	leader := manager.findReplica(0).supervisor
+	manager.log.flushDuration = time.Second
 	for nodeIndex, expectsBackoff := range map[int]bool{0: false, 2: true} {
-		leader.handOverTarget = s.nodes[nodeIndex].host.findReplica(0).id
+		leader.handOverTarget = s.nodes[nodeIndex].manager.findReplica(0).id
 		leader.resetHandOverTimer()
-		if timeout := leader.handOverDeadline - host.clock; (timeout > 3*handOverTimeout) != expectsBackoff {
+		if timeout := leader.handOverDeadline - manager.clock; (timeout > 3*handOverTimeout) != expectsBackoff {
 			t.Errorf("nodeIndex=%d: timeout=%v, but expectsBackoff=%t", nodeIndex, timeout, expectsBackoff)
 		}
 	}
@@ -127,10 +127,10 @@ func TestOneStalledFlushExtendsNoElectionTimeout(t *testing.T) {
 	s.runFor(time.Second)
 	node := s.nodes[1]
 	node.maxDiskDelay = time.Minute
-	s.waitUntil(3*time.Minute, "a stalled flush has ended", func() bool { return node.host.log.flushDuration > time.Second })
-	r := node.host.findReplica(0)
+	s.waitUntil(3*time.Minute, "a stalled flush has ended", func() bool { return node.manager.log.flushDuration > time.Second })
+	r := node.manager.findReplica(0)
 	r.resetElectionTimer() // As when the vote that awaited this flush is sent.
-	if timeout := r.election.deadline - node.host.clock; timeout > time.Second {
+	if timeout := r.election.deadline - node.manager.clock; timeout > time.Second {
 		t.Errorf("timeout=%v, expected at most 1s", timeout)
 	}
 }

@@ -51,7 +51,7 @@ func (r *replica) getEvidence() evidence {
 }
 
 func (r *replica) readIncarnation() {
-	r.rowIncarnation, r.hasServed = r.host.config.ReadIncarnation(r.state.rows.Get)
+	r.rowIncarnation, r.hasServed = r.manager.config.ReadIncarnation(r.state.rows.Get)
 	r.adoptIncarnation(r.rowIncarnation)
 }
 
@@ -92,7 +92,7 @@ func (r *replica) learnCommitPoint(point commitPoint) (isCompatible bool) {
 // recheckEvidence compares the evidence with the entries that have been applied since it arrived. It reads each
 // witness's record again, because r.committed is the point of only one history.
 func (r *replica) recheckEvidence() {
-	records := []evidence{evidence{}.withPoint(r.committed), r.host.witness.getEvidence(r.shard)}
+	records := []evidence{evidence{}.withPoint(r.committed), r.manager.witness.getEvidence(r.shard)}
 	for _, node := range slices.Sorted(maps.Keys(r.recovery.witnessRecords)) {
 		records = append(records, r.recovery.witnessRecords[node])
 	}

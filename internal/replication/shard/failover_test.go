@@ -33,7 +33,7 @@ func TestFailoverTime(t *testing.T) {
 				s.runFor(s.drawDelay(time.Second))
 				injectFault(s.nodes[0])
 				slowest = max(slowest, s.waitForCommit(500*time.Millisecond, 0))
-				if term := s.findLeader(0).host.findReplica(0).hardState.Term; term != 2 {
+				if term := s.findLeader(0).manager.findReplica(0).hardState.Term; term != 2 {
 					t.Errorf("seed=%d: term=%d, expected 2: the vote was split", seed, term)
 				}
 			}
@@ -45,12 +45,12 @@ func TestFailoverTime(t *testing.T) {
 func TestDisconnectShortensFailover(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	reportDisconnect := func(node *testNode) {
-		node.runOnLoop(node.host, func() { node.host.ReportDisconnect(node.host.now, s.nodes[0].id) })
+		node.runOnLoop(node.manager, func() { node.manager.ReportDisconnect(node.manager.now, s.nodes[0].id) })
 	}
-	term := s.findLeader(0).host.findReplica(0).hardState.Term
+	term := s.findLeader(0).manager.findReplica(0).hardState.Term
 	reportDisconnect(s.nodes[1])
 	s.runFor(time.Second)
-	if actual := s.findLeader(0).host.findReplica(0).hardState.Term; actual != term {
+	if actual := s.findLeader(0).manager.findReplica(0).hardState.Term; actual != term {
 		t.Fatalf("term=%d after a false report at one follower, expected %d", actual, term)
 	}
 	s.nodes[0].crash()
@@ -74,9 +74,9 @@ func TestShutdownHandsLeadershipOver(t *testing.T) {
 	s.writeInterval = time.Millisecond
 	s.runFor(time.Second)
 	node := s.nodes[0]
-	node.runOnLoop(node.host, node.host.BeginShutdown)
+	node.runOnLoop(node.manager, node.manager.BeginShutdown)
 	start := s.now
-	requireShortHandOver(t, s, node, node.host.IsReadyToStop)
+	requireShortHandOver(t, s, node, node.manager.IsReadyToStop)
 	node.crash()
 	s.waitForCommit(start+30*time.Millisecond-s.now, 0)
 }
@@ -84,7 +84,7 @@ func TestShutdownHandsLeadershipOver(t *testing.T) {
 // requireShortHandOver checks that shard 0 keeps committing while it moves from the node source.
 func requireShortHandOver(t *testing.T, s *testSite, source *testNode, isDone func() bool) {
 	t.Helper()
-	leadership := source.host.findReplica(0).leadership
+	leadership := source.manager.findReplica(0).leadership
 	for start := s.now; !isDone(); s.waitForCommit(20*time.Millisecond, 0) {
 		if s.now-start > 2*time.Second {
 			t.Fatalf("the hand-over has not ended\n%s", s.describe())
@@ -142,7 +142,7 @@ func TestElectionFinishesOnSlowDisks(t *testing.T) {
 	}
 	s.nodes[0].crash()
 	s.waitForCommit(20*time.Second, 0)
-	if term := s.findLeader(0).host.findReplica(0).hardState.Term; term > 5 {
+	if term := s.findLeader(0).manager.findReplica(0).hardState.Term; term > 5 {
 		t.Errorf("term=%d, expected at most 5", term)
 	}
 }
@@ -169,7 +169,7 @@ func TestBatchCostsOneAppendAndOneAcknowledgementPerFollower(t *testing.T) {
 	countFsyncs := func(counters Counters) uint64 { return counters.Fsyncs }
 	messageCount, fsyncCount := s.messageCount, s.sumCounter(countFsyncs)
 	node := s.nodes[0]
-	node.runOnLoop(node.host, func() { node.writers[0].write(s.random) })
+	node.runOnLoop(node.manager, func() { node.writers[0].write(s.random) })
 	s.runFor(tickInterval / 4)
 	if count := s.messageCount - messageCount; count != 4 {
 		t.Errorf("messageCount=%d, expected 4", count)
@@ -194,7 +194,7 @@ func startSiteWithBackedOffCandidate(t *testing.T) (*testSite, *replica) {
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
 		return sent.Raft != nil && (sent.Raft.Type == raftpb.MsgVoteResp || from == 2 && sent.Raft.Type == raftpb.MsgPreVote)
 	}
-	candidate := s.nodes[1].host.findReplica(0)
+	candidate := s.nodes[1].manager.findReplica(0)
 	s.waitUntil(10*time.Second, "node 1 has backed off", func() bool { return candidate.election.campaignCount > maxBackoffShift })
 	s.runFor(tickInterval / 2)
 	return s, candidate
@@ -221,7 +221,7 @@ func TestBackoffEndsWhenTheElectionIsLost(t *testing.T) {
 
 func TestBackoffOfAVoterEndsWhenItsCandidateRestarts(t *testing.T) {
 	s, _ := startSiteWithBackedOffCandidate(t)
-	voter := s.nodes[2].host.findReplica(0)
+	voter := s.nodes[2].manager.findReplica(0)
 	voter.election.campaignCount = maxBackoffShift + 1
 	voter.resetElectionTimer()
 	s.nodes[1].restartWith(s.nodes[1].fs) // It polls, but cannot campaign while node 0 is silent.
@@ -229,13 +229,13 @@ func TestBackoffOfAVoterEndsWhenItsCandidateRestarts(t *testing.T) {
 }
 
 // Its caller would otherwise acknowledge the batch once the previous one has committed.
-func TestDroppedProposalStopsTheHost(t *testing.T) {
+func TestDroppedProposalStopsTheNode(t *testing.T) {
 	s := startTestSite(t, 3, 0)
-	host := s.nodes[0].host
-	r := host.findReplica(0)
+	manager := s.nodes[0].manager
+	r := manager.findReplica(0)
 	r.raft.TransferLeader(uint64(makeMemberID(0, 1))) // The library drops proposals meanwhile, and the supervisor does not know.
 	r.leadership.PutRow("row", nil)
-	if r.leadership.Propose(); host.err == nil {
-		t.Error("err=nil, expected the dropped proposal to stop the host")
+	if r.leadership.Propose(); manager.err == nil {
+		t.Error("err=nil, expected the dropped proposal to stop the manager")
 	}
 }

@@ -13,14 +13,13 @@ import (
 )
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported
-//msgp:tuple hardState image checkpoint
-//msgp:vartuple logRecord watermark witnessRecord
+//msgp:vartuple hardState image checkpoint logRecord watermark witnessRecord
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
 
 // diskVersion is the first byte of a WAL record and of a checkpoint.
-const diskVersion = 5
+const diskVersion = 6
 
 // blob is declared here so that the array limit of message.go does not apply to it.
 type blob []byte
@@ -62,7 +61,7 @@ type witnessRecord struct {
 	IsOutdated bool
 	// Displaced is the record that a passed-on one has replaced, until a leader has found its own history to cover it.
 	Displaced *evidence
-	// savedAt is a Host.clock value, or 0 for a record that an earlier process saved.
+	// savedAt is a ReplicaManager.clock value, or 0 for a record that an earlier process saved.
 	savedAt time.Duration `msg:"-"`
 }
 
@@ -86,6 +85,8 @@ type image struct {
 	RecordChecksum uint32
 	// Rows is a batch that puts every row.
 	Rows []byte
+	// DigestedBytes is the size of the suffix of the record log in which every batch ends with a digest.
+	DigestedBytes int64
 }
 
 // checkpoint is the payload of a replica's checkpoint file. It supersedes the WAL up to Log.Sequence.

@@ -69,47 +69,70 @@ func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.Identity, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Identity")
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		z.Identity, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "Identity")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member")
+				return
+			}
+			z.Member = memberID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Newest.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Member")
+			err = msgp.WrapError(err, "Newest")
 			return
 		}
-		z.Member = memberID(zb0003)
-	}
-	bts, err = z.Newest.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Newest")
-		return
-	}
-	bts, err = z.Image.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Image")
-		return
-	}
-	bts, err = z.Log.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Log")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Image.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Image")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Log.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -140,24 +163,38 @@ func (z *hardState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.Vote, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote")
-		return
-	}
-	z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Commit")
-		return
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Vote, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vote")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Commit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -172,8 +209,8 @@ func (z hardState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -187,6 +224,7 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.RecordLength)
 	o = msgp.AppendUint32(o, z.RecordChecksum)
 	o = msgp.AppendBytes(o, z.Rows)
+	o = msgp.AppendInt64(o, z.DigestedBytes)
 	return
 }
 
@@ -198,34 +236,62 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Applied.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	bts, err = z.Membership.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Membership")
-		return
-	}
-	z.RecordLength, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RecordLength")
-		return
-	}
-	z.RecordChecksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RecordChecksum")
-		return
-	}
-	z.Rows, bts, err = msgp.ReadBytesBytes(bts, z.Rows)
-	if err != nil {
-		err = msgp.WrapError(err, "Rows")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Applied.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Membership.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Membership")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecordLength, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecordChecksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordChecksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rows, bts, err = msgp.ReadBytesBytes(bts, z.Rows)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DigestedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DigestedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -233,7 +299,7 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *image) Msgsize() (s int) {
-	s = 1 + z.Applied.Msgsize() + z.Membership.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Rows)
+	s = 1 + z.Applied.Msgsize() + z.Membership.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Rows) + msgp.Int64Size
 	return
 }
 
@@ -316,24 +382,38 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "HardState")
 			return
 		}
-		if zb0002 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-			return
-		}
-		z.HardState.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HardState", "Term")
-			return
-		}
-		z.HardState.Vote, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HardState", "Vote")
-			return
-		}
-		z.HardState.Commit, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HardState", "Commit")
-			return
+		for zb0002 > 0 {
+			z.HardState.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HardState", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.HardState.Vote, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HardState", "Vote")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.HardState.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HardState", "Commit")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break

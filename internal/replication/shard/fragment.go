@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file fragment.go -io=false -tests=false -unexported
-//msgp:tuple fragment fragmentRequest
+//msgp:vartuple fragment fragmentRequest
 //msgp:ignore partialEntry
 
 // An entry of any size can be replicated. One that is too large for a message travels as appends that each carry a
@@ -37,7 +37,7 @@ type partialEntry struct {
 
 // limitAppend ends an append before its first oversized entry. If it starts with one, the result is its first fragment.
 func (r *replica) limitAppend(message *raftMessage) {
-	maxSize := maxWholeEntryChunks * r.host.config.Tuning.ChunkBytes
+	maxSize := maxWholeEntryChunks * r.manager.config.Tuning.ChunkBytes
 	switch index := slices.IndexFunc(message.Entries, func(e entry) bool { return len(e.Data) > maxSize }); {
 	case index > 0:
 		message.Entries = message.Entries[:index]
@@ -50,7 +50,7 @@ func (r *replica) replaceEntriesWithFragment(message *raftMessage, offset uint64
 	data := message.Entries[0].Data
 	totalSize := uint64(len(data))
 	remainder := data[min(offset, totalSize):]
-	message.Fragment = &fragment{Offset: offset, TotalSize: totalSize, Data: remainder[:min(len(remainder), r.host.config.Tuning.ChunkBytes)]}
+	message.Fragment = &fragment{Offset: offset, TotalSize: totalSize, Data: remainder[:min(len(remainder), r.manager.config.Tuning.ChunkBytes)]}
 	message.Entries, message.Entries[0].Data = message.Entries[:1], nil
 }
 

@@ -25,7 +25,7 @@ func TestOversizedEntriesCommitInBoundedMessages(t *testing.T) {
 		s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool { return sent.Msgsize() > maxEnvelopeBytes }
 		s.lossRate, s.duplicationRate = 0.01, 0.1
 		leader := s.findLeader(0)
-		leader.host.findReplica(0).leadership.DeleteRow(strings.Repeat("x", 2*maxEnvelopeBytes))
+		leader.manager.findReplica(0).leadership.DeleteRow(strings.Repeat("x", 2*maxEnvelopeBytes))
 		s.runFor(50 * time.Millisecond)
 		if seed%2 == 1 { // A restart of the sender or of a receiver interrupts the transfer.
 			interrupted := s.nodes[seed/2]
@@ -53,8 +53,8 @@ func TestOversizedEntryCausesNoResendLoopWhileTheLeadersDiskIsSlow(t *testing.T)
 	leader := s.nodes[0]
 	leader.maxDiskDelay = time.Hour
 	for _, size := range []int{1, maxAppendBytes * 3 / 4, maxAppendBytes / 2} {
-		leader.runOnLoop(leader.host, func() {
-			leadership := leader.host.findReplica(0).leadership
+		leader.runOnLoop(leader.manager, func() {
+			leadership := leader.manager.findReplica(0).leadership
 			leadership.DeleteRow(strings.Repeat("x", size))
 			leadership.Propose()
 		})

@@ -38,9 +38,9 @@ func (fs *fillingFS) OpenDirectFile(name string) (disk.File, error) {
 func (n *testNode) startOnFillingDisk(openCount int) (hasFilled bool) {
 	config, fs := n.getConfig(), &fillingFS{n.fs, openCount}
 	config.FS, n.mayFail = fs, true
-	if n.host, n.err = NewHost(config); n.err == nil {
+	if n.manager, n.err = NewReplicaManager(config); n.err == nil {
 		n.timerAt = -1
-		n.runOnLoop(n.host, func() {})
+		n.runOnLoop(n.manager, func() {})
 		n.site.runFor(time.Second)
 	}
 	firstErr := n.err
@@ -100,14 +100,14 @@ func TestFullDiskDuringARepairLosesNothing(t *testing.T) {
 				node.fs = damaged.Clone()
 				hasFilled = node.startOnFillingDisk(openCount)
 				node.restartWith(node.fs)
-				if mark := node.host.findReplica(0).getMark(); mark&markDamaged == 0 {
+				if mark := node.manager.findReplica(0).getMark(); mark&markDamaged == 0 {
 					t.Fatalf("openCount=%d: mark=%b, expected markDamaged", openCount, mark)
 				}
 				for _, name := range keptNames {
 					node.requireIntactCopy(damaged, name)
 				}
 				if kind == "record log" {
-					_, err := node.host.readCheckpoint(0, getMergedName(0))
+					_, err := node.manager.readCheckpoint(0, getMergedName(0))
 					node.requireNoError(err)
 				}
 				outcomes = append(outcomes, node.fs)
@@ -128,10 +128,10 @@ func TestFullDiskDuringARebuildEndsWithTheSpace(t *testing.T) {
 	node.fs.FlipBit(getRecordsName(0), 100, 0)
 	damaged := node.fs.Clone()
 	node.start()
-	s.waitUntil(5*time.Second, "node 1 has fetched records", func() bool { return node.host.findReplica(0).state.records.GetLength() > 0 })
+	s.waitUntil(5*time.Second, "node 1 has fetched records", func() bool { return node.manager.findReplica(0).state.records.GetLength() > 0 })
 	node.fs.SetFaults(disk.Faults{DiskFull: true})
 	node.mayFail = true
-	s.waitUntil(5*time.Second, "node 1 stops", func() bool { return node.host == nil })
+	s.waitUntil(5*time.Second, "node 1 stops", func() bool { return node.manager == nil })
 	node.requireIntactCopy(damaged, getRecordsName(0))
 	node.fs.SetFaults(disk.Faults{})
 	node.mayFail = false
@@ -156,9 +156,9 @@ func TestFullDiskAtAnyStepOfAConversionLosesNothing(t *testing.T) {
 			node.start()
 			for _, shard := range s.cluster.ListShards() {
 				s.waitForCommit(5*time.Second, shard)
-				s.model.getShard(shard).checkRecords(s.findLeader(shard).host.findReplica(shard).state.records.Get, ^uint64(0), 0)
+				s.model.getShard(shard).checkRecords(s.findLeader(shard).manager.findReplica(shard).state.records.Get, ^uint64(0), 0)
 			}
-			if count := node.host.GetCounters().Rebuilds; count > 0 {
+			if count := node.manager.GetCounters().Rebuilds; count > 0 {
 				t.Errorf("rebuildCount=%d, expected no file to count as damaged", count)
 			}
 		})

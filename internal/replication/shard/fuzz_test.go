@@ -24,7 +24,7 @@ func startDownloadingSite(t testing.TB, seed uint64, record func(*envelope)) *te
 	s.startAll()
 	s.runFor(250 * time.Millisecond)
 	s.nodes[2].restartWith(disk.NewMemoryFS())
-	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return s.nodes[2].host.findReplica(0).download != nil })
+	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return s.nodes[2].manager.findReplica(0).download != nil })
 	return s
 }
 
@@ -68,7 +68,7 @@ func FuzzReceive(f *testing.F) {
 		s.disableChecks()
 		for _, receiver := range s.nodes {
 			for _, sender := range s.nodes {
-				receiver.runOnLoop(receiver.host, func() { receiver.host.Receive(s.now, sender.id, message) })
+				receiver.runOnLoop(receiver.manager, func() { receiver.manager.Receive(s.now, sender.id, message) })
 			}
 		}
 		s.runFor(500 * time.Millisecond)

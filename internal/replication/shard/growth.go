@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
 )
 
 // createAddedReplicas starts this node's empty initial members of the shards that previous does not list. Like those of
@@ -13,15 +12,9 @@ import (
 func (m *ReplicaManager) createAddedReplicas(previous *topology.Cluster) {
 	for _, shard := range listSiteShards(m.config.Cluster, m.config.Node) {
 		if !previous.HasShard(shard) && slices.Contains(m.config.Cluster.GetInitialReplicas(shard), m.config.Node) {
-			m.createEmptyReplica(shard, group.MakeMemberID(0, m.config.Node))
+			m.createEmptyReplica(shard, makeMemberID(0, m.config.Node))
 		}
 	}
-}
-
-func (m *ReplicaManager) createEmptyReplica(shard topology.ShardID, member group.MemberID) {
-	r := newReplica(m, m.newCheckpoint(shard, member))
-	m.insertReplica(r)
-	r.replaceWithEmpty(member)
 }
 
 // checkShardsAreListed refuses a configuration that is older than one of the directory's replicas, whose WAL records

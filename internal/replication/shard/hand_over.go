@@ -16,8 +16,8 @@ const (
 
 func (s *supervisor) checkHandOver() {
 	r := s.replica
-	if s.handOverTarget != 0 && r.host.clock >= s.handOverDeadline {
-		if target := r.host.getName(s.handOverTarget.getNode()); r.host.isShuttingDown {
+	if s.handOverTarget != 0 && r.manager.clock >= s.handOverDeadline {
+		if target := r.manager.getName(s.handOverTarget.getNode()); r.manager.isShuttingDown {
 			r.logger.Info("successor did not take leadership; it may be stopping too", "to", target)
 		} else {
 			r.logger.Warn("leadership hand-over timed out", "to", target)
@@ -31,7 +31,7 @@ func (s *supervisor) checkHandOver() {
 	case fasterSuccessor != 0:
 		s.yieldLeadership(fasterSuccessor)
 	case r.leadership == nil || s.isBlockingProposals():
-	case r.host.isShuttingDown || r.host.isDrained(r.id.getNode()) || s.shouldReturnLeadership(successor):
+	case r.manager.isShuttingDown || r.manager.isDrained(r.id.getNode()) || s.shouldReturnLeadership(successor):
 		s.handOver(successor)
 	}
 }
@@ -39,7 +39,7 @@ func (s *supervisor) checkHandOver() {
 // shouldReturnLeadership is false while commits are slow: the hand-over would stop the shard for seconds, and could fail and repeat.
 func (s *supervisor) shouldReturnLeadership(successor memberID) bool {
 	r := s.replica
-	return successor.getNode() == r.shard.GetPreferredNode() && s.getFollower(successor).currentTicks >= stableTicks &&
+	return successor.getNode() == r.manager.config.Cluster.GetPreferredLeader(r.shard) && s.getFollower(successor).currentTicks >= stableTicks &&
 		s.isFitToLead(s.getFollower(successor)) && s.commits.getCurrentSummary().Median < handOverTimeout
 }
 
@@ -48,7 +48,7 @@ func (s *supervisor) listSuccessors() []memberID {
 	r := s.replica
 	successors := slices.DeleteFunc(slices.Clone(r.state.membership.Voters), func(id memberID) bool {
 		// A new leader has not yet heard which followers decline.
-		return id == r.id || s.getFollower(id).currentTicks == 0 || s.getFollower(id).isDeclining || r.host.isDrained(id.getNode())
+		return id == r.id || s.getFollower(id).currentTicks == 0 || s.getFollower(id).isDeclining || r.manager.isDrained(id.getNode())
 	})
 	slices.SortFunc(successors, func(left, right memberID) int { return r.getPreference(left) - r.getPreference(right) })
 	return successors
@@ -61,7 +61,7 @@ func (s *supervisor) selectSuccessor() memberID { return cmp.Or(s.listSuccessors
 // acknowledgement that shows this also commits the last batch.
 func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
 	r := s.replica
-	if successor == 0 || (r.host.clock < s.nextHandOver && !r.host.isShuttingDown) {
+	if successor == 0 || (r.manager.clock < s.nextHandOver && !r.manager.isShuttingDown) {
 		return false
 	}
 	s.handOverTarget = successor
@@ -73,10 +73,10 @@ func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
 
 func (s *supervisor) resetHandOverTimer() {
 	r := s.replica
-	s.handOverDeadline = r.host.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
+	s.handOverDeadline = r.manager.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
 	// A return to the preferred node starts only while commits are fast, so a slow flush is then out of date.
-	if s.handOverTarget.getNode() != r.shard.GetPreferredNode() || r.host.isDrained(r.id.getNode()) {
-		s.handOverDeadline += r.getElectionTimeout(r.host.log.flushDuration) - electionTimeout
+	if s.handOverTarget.getNode() != r.manager.config.Cluster.GetPreferredLeader(r.shard) || r.manager.isDrained(r.id.getNode()) {
+		s.handOverDeadline += r.getElectionTimeout(r.manager.log.flushDuration) - electionTimeout
 	}
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
 }
@@ -91,5 +91,5 @@ func (r *replica) needsHandOver() bool {
 }
 
 func (r *replica) isDecliningLeadership() bool {
-	return !r.canCampaign() || r.host.isDrained(r.id.getNode()) || r.state.records.IsBacklogged()
+	return !r.canCampaign() || r.manager.isDrained(r.id.getNode()) || r.state.records.IsBacklogged()
 }

@@ -28,7 +28,7 @@ func (w *latencyWindow) addSample(sample time.Duration) {
 }
 
 // latencyMeter measures the time from a leader's append to one member's acknowledgement, which includes that member's
-// CPU, disk and network. Its sample for a tick is the longest such time. Times are Host.clock values.
+// CPU, disk and network. Its sample for a tick is the longest such time. Times are ReplicaManager.clock values.
 type latencyMeter struct {
 	latencyWindow
 	// awaitedIndex is the entry that is being timed, or 0. currentWait is its age.

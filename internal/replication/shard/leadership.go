@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
@@ -23,10 +23,12 @@ const (
 // Leadership is the right to write to one shard during one Raft term. Writes go into an open batch,
 // which Propose seals as one atomic log entry.
 //
-// A Leadership can end during any call on its Host. Its methods then stay safe to call, but nothing
+// A Leadership can end during any call on its ReplicaManager. Its methods then stay safe to call, but nothing
 // more commits through it, so any result derived from it since its last committed batch is void.
 type Leadership struct {
-	replica  *replica
+	replica *replica
+	// records outlives replica.state.records, for the reads that follow the end.
+	records  *recordlog.Store
 	term     uint64
 	hasEnded bool
 
@@ -40,8 +42,8 @@ type Leadership struct {
 }
 
 func (r *replica) beginLeadership() {
-	r.leadership = &Leadership{replica: r, term: r.hardState.Term, open: newBatch()}
-	r.host.refreshLeaderships()
+	r.leadership = &Leadership{replica: r, records: r.state.records, term: r.hardState.Term, open: newBatch()}
+	r.manager.refreshLeaderships()
 	r.logger.Info("leadership began", "term", r.hardState.Term)
 }
 
@@ -52,7 +54,7 @@ func (r *replica) endLeadership() {
 	r.logger.Info("leadership ended", "term", r.leadership.term)
 	r.leadership.hasEnded = true
 	r.leadership = nil
-	r.host.refreshLeaderships()
+	r.manager.refreshLeaderships()
 }
 
 // GetShard returns the shard that is led.
@@ -66,26 +68,25 @@ func (l *Leadership) GetRows() *rowtable.Table { return l.replica.state.rows.Tab
 
 // PutRow copies a row into the open batch.
 func (l *Leadership) PutRow(key string, value []byte) {
-	l.open.data, l.open.changesRows = appendOperation(l.open.data, operationPutRow, key, value), true
+	l.open.data = appendOperation(l.open.data, operationPutRow, key, value)
 }
 
 // DeleteRow adds a row's deletion to the open batch.
 func (l *Leadership) DeleteRow(key string) {
-	l.open.data, l.open.changesRows = appendOperation(l.open.data, operationDeleteRow, key, nil), true
+	l.open.data = appendOperation(l.open.data, operationDeleteRow, key, nil)
 }
 
-// PutRecord copies a record into the open batch. The key and the value are limited to 65,535 bytes each.
-// The key "\x00" is reserved.
+// PutRecord copies a record into the open batch, within the limits of recordlog. The key recordlog.DigestKey is reserved.
 func (l *Leadership) PutRecord(key string, value []byte) {
-	if max(len(key), len(value)) > math.MaxUint16 {
+	if len(key) > recordlog.MaxKeySize || len(value) > recordlog.MaxValueSize {
 		// Stopping this node is better than committing a batch that no replica can apply.
-		l.replica.host.setError(fmt.Errorf("record has keySize=%d and valueSize=%d, limit=%d", len(key), len(value), math.MaxUint16))
+		l.replica.manager.setError(fmt.Errorf("record has keySize=%d and valueSize=%d, limits=%d and %d", len(key), len(value), recordlog.MaxKeySize, recordlog.MaxValueSize))
 	}
 	l.open.putRecord(key, value)
 }
 
 // GetRecord returns the latest value of key, committed or not. The value is valid until the next call
-// on the Leadership or its Host. An error also stops the Host.
+// on the Leadership or its ReplicaManager. An error also stops the ReplicaManager.
 func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error) {
 	hash := xxhash.Sum64String(key)
 	if _, value, found = l.open.findRecord(hash, key); found || l.hasEnded {
@@ -96,21 +97,21 @@ func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error)
 			return value, true, nil
 		}
 	}
-	if value, found, err = l.replica.state.records.Get(key); err != nil {
-		err = l.replica.host.wrapShardError(l.replica.shard, err)
-		l.replica.host.setError(err)
+	if value, found, err = l.records.Get(key); err != nil {
+		err = l.replica.manager.wrapShardError(l.replica.shard, err)
+		l.replica.manager.setError(err)
 	}
 	return value, found, err
 }
 
 // CanPropose reports whether Propose may be called. It is false while the pipeline is full, batches are
 // being paced, the disk is behind, or the leader or the membership is changing. It can become true only
-// after Host.Advance or when the open batch grows.
+// after ReplicaManager.Advance or when the open batch grows.
 func (l *Leadership) CanPropose(now time.Duration) bool {
-	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.isWaitingForBulkCommit() || l.replica.host.log.isBacklogged() {
+	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.isWaitingForBulkCommit() || l.replica.manager.log.isBacklogged() {
 		return false
 	}
-	log := &l.replica.host.log
+	log := &l.replica.manager.log
 	l.isPaced = log.isPaced(len(l.open.data)) && !log.isPacedFlushDue(now)
 	return !l.isPaced
 }
@@ -124,7 +125,7 @@ func (l *Leadership) isWaitingForBulkCommit() bool {
 }
 
 func (l *Leadership) isBlocked() bool {
-	return l.hasEnded || l.replica.host.err != nil || l.replica.supervisor.isBlockingProposals()
+	return l.hasEnded || l.replica.manager.err != nil || l.replica.supervisor.isBlockingProposals()
 }
 
 // Propose seals the open batch, which may be empty, as batch number GetProposedCount()+1. Its commit also
@@ -135,12 +136,12 @@ func (l *Leadership) Propose() {
 	if l.isBlocked() {
 		return
 	}
-	if l.open.changesRows && !failpoint.IsEnabled("rows_without_digest") {
+	if len(l.open.data) > 0 && !failpoint.IsEnabled("rows_without_digest") {
 		l.open.putDigest()
 	}
 	if err := r.raft.Propose(l.open.data); err != nil { // The library copies the data.
 		// The caller would send the batch's responses once the previous batch has committed.
-		r.host.setError(r.host.wrapShardError(r.shard, fmt.Errorf("propose a batch in term=%d: %w", l.term, err)))
+		r.manager.setError(r.manager.wrapShardError(r.shard, fmt.Errorf("propose a batch in term=%d: %w", l.term, err)))
 		return
 	}
 	r.drainReady()

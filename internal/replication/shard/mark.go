@@ -62,58 +62,58 @@ type diskMarks struct {
 }
 
 // loadMarks must precede any change to the directory's files. It blocks.
-func (h *Host) loadMarks() error {
-	if err := h.readMarks(); err != nil {
+func (m *ReplicaManager) loadMarks() error {
+	if err := m.readMarks(); err != nil {
 		return err
 	}
-	return h.markCopiedDirectory()
+	return m.markCopiedDirectory()
 }
 
-func (h *Host) readMarks() error {
-	shardCount := h.config.Cluster.Sites[h.config.Node.GetSiteIndex()].ShardCount
-	h.marks = diskMarks{current: make([]byte, shardCount), saved: make([]byte, shardCount)}
-	stored, err := storage.ReadAtomicFile(h.config.FS, marksName)
+func (m *ReplicaManager) readMarks() error {
+	shardCount := m.config.Cluster.Sites[m.config.Node.GetSiteIndex()].GetInitialShardCount() + topology.MaxAddedShardCount
+	m.marks = diskMarks{current: make([]byte, shardCount), saved: make([]byte, shardCount)}
+	stored, err := storage.ReadAtomicFile(m.config.FS, marksName)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		return nil
-	case h.isRepairable(err):
-		h.config.Logger.Error("the marks file is damaged; every replica counts as damaged", "error", err)
-		return h.markDamaged(listSiteShards(h.config.Cluster, h.config.Node)...)
+	case m.isRepairable(err):
+		m.config.Logger.Error("the marks file is damaged; every replica counts as damaged", "error", err)
+		return m.markDamaged(listSiteShards(m.config.Cluster, m.config.Node)...)
 	}
-	copy(h.marks.current, stored)
-	copy(h.marks.saved, stored)
+	copy(m.marks.current, stored)
+	copy(m.marks.saved, stored)
 	return err
 }
 
-// markDamaged durably marks the replicas of shards, which need not exist. It blocks, so only NewHost may call it. Call
+// markDamaged durably marks the replicas of shards, which need not exist. It blocks, so only NewReplicaManager may call it. Call
 // it before the step that erases the damage.
-func (h *Host) markDamaged(shards ...topology.ShardID) error {
+func (m *ReplicaManager) markDamaged(shards ...topology.ShardID) error {
 	for _, shard := range shards {
-		h.addMark(shard, markDamaged)
+		m.addMark(shard, markDamaged)
 	}
-	return h.saveMarks()
+	return m.saveMarks()
 }
 
-func (h *Host) listReplicaShards() (shards []topology.ShardID) {
-	for _, r := range h.replicas {
+func (m *ReplicaManager) listReplicaShards() (shards []topology.ShardID) {
+	for _, r := range m.replicas {
 		shards = append(shards, r.shard)
 	}
 	return shards
 }
 
-func (h *Host) addMark(shard topology.ShardID, mark diskMark) {
+func (m *ReplicaManager) addMark(shard topology.ShardID, mark diskMark) {
 	if !failpoint.IsEnabled("disk_not_marked") {
-		h.marks.current[shard.GetIndex()] |= byte(mark)
+		m.marks.current[shard.GetIndex()] |= byte(mark)
 	}
 }
 
 // saveMarks blocks.
-func (h *Host) saveMarks() error {
-	if slices.Equal(h.marks.current, h.marks.saved) {
+func (m *ReplicaManager) saveMarks() error {
+	if slices.Equal(m.marks.current, m.marks.saved) {
 		return nil
 	}
-	h.marks.saved = slices.Clone(h.marks.current)
-	return writeMarks(h.config.FS, h.marks.saved)
+	m.marks.saved = slices.Clone(m.marks.current)
+	return writeMarks(m.config.FS, m.marks.saved)
 }
 
 func writeMarks(fs disk.FS, marks []byte) error {
@@ -127,26 +127,26 @@ func writeMarks(fs disk.FS, marks []byte) error {
 }
 
 // advanceMarks ends the marks of the replicas whose recovered logs are durable, and saves any change.
-func (h *Host) advanceMarks() {
-	for _, r := range h.replicas {
+func (m *ReplicaManager) advanceMarks() {
+	for _, r := range m.replicas {
 		if r.watermark.Member != 0 {
 			r.clearMark()
 			r.recordRecoveredRun()
 		} else if r.phase == phaseRemoved {
-			h.marks.current[r.shard.GetIndex()] &= byte(markDamaged) // A lost checkpoint may have been that of a later member.
+			m.marks.current[r.shard.GetIndex()] &= byte(markDamaged) // A lost checkpoint may have been that of a later member.
 		}
 	}
-	if h.err != nil || h.marks.isWriting || slices.Equal(h.marks.current, h.marks.saved) {
+	if m.err != nil || m.marks.isWriting || slices.Equal(m.marks.current, m.marks.saved) {
 		return
 	}
-	fs, marks := h.config.FS, slices.Clone(h.marks.current)
-	h.marks.isWriting = true
-	h.config.Executor.Submit(func() error { return writeMarks(fs, marks) }, func(err error) {
+	fs, marks := m.config.FS, slices.Clone(m.marks.current)
+	m.marks.isWriting = true
+	m.config.Executor.Submit(func() error { return writeMarks(fs, marks) }, func(err error) {
 		if err != nil {
-			h.setError(fmt.Errorf("write file=%q: %w", marksName, err))
+			m.setError(fmt.Errorf("write file=%q: %w", marksName, err))
 			return
 		}
-		h.marks.saved, h.marks.isWriting = marks, false
+		m.marks.saved, m.marks.isWriting = marks, false
 	})
 }
 
@@ -155,12 +155,12 @@ func (r *replica) getMark() diskMark {
 	if r.isProven {
 		return 0
 	}
-	return diskMark(r.host.marks.current[r.shard.GetIndex()])
+	return diskMark(r.manager.marks.current[r.shard.GetIndex()])
 }
 
-func (r *replica) clearMark() { r.host.marks.current[r.shard.GetIndex()] = 0 }
+func (r *replica) clearMark() { r.manager.marks.current[r.shard.GetIndex()] = 0 }
 
-func (r *replica) hasSavedMark() bool { return r.host.marks.saved[r.shard.GetIndex()] != 0 }
+func (r *replica) hasSavedMark() bool { return r.manager.marks.saved[r.shard.GetIndex()] != 0 }
 
 // selectMark returns the mark of a disk that is behind the one which had committed point.
 func (r *replica) selectMark(point commitPoint) diskMark {
@@ -177,7 +177,7 @@ func (r *replica) selectMark(point commitPoint) diskMark {
 // two histories has the old directory, so it marks no other replica.
 func (r *replica) markHaltedDirectory() {
 	r.distrustDisk(r.selectMark(r.getEvidence().getPoint()))
-	for _, other := range r.host.replicas {
+	for _, other := range r.manager.replicas {
 		if r.recovery.conflict == nil && other.findHaltedNeighbor() != nil {
 			other.distrustDisk(markSuspected)
 		}
@@ -187,7 +187,7 @@ func (r *replica) markHaltedDirectory() {
 // distrustDisk marks a running replica, which gives up its proof and the result of its poll.
 func (r *replica) distrustDisk(mark diskMark) {
 	previous := r.getMark()
-	r.host.addMark(r.shard, mark)
+	r.manager.addMark(r.shard, mark)
 	if failpoint.IsEnabled("disk_not_marked") || previous&mark != 0 {
 		return
 	}

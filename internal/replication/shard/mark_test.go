@@ -50,7 +50,7 @@ func TestTwoDamagedDisksElectNoLaggingVoter(t *testing.T) {
 		s.requireNoLeader(2 * time.Second)
 		for _, node := range s.nodes {
 			node.requireVouchError("is damaged")
-			if status := node.host.GetStatus()[0]; !status.IsHalted {
+			if status := node.manager.GetStatus()[0]; !status.IsHalted {
 				t.Errorf("node=%d has status=%+v, expected a halted shard", node.id, status)
 			}
 		}
@@ -89,7 +89,7 @@ func TestDiskBehindItsWatermarkRefusesAVouchAfterAReboot(t *testing.T) {
 	s.runFor(time.Second)
 	node, oldDisk := s.nodes[1], s.nodes[1].fs.Clone()
 	s.isDropped = isolateNode(2)
-	s.nodes[0].runOnLoop(s.nodes[0].host, func() { s.nodes[0].writers[0].write(s.random) })
+	s.nodes[0].runOnLoop(s.nodes[0].manager, func() { s.nodes[0].writers[0].write(s.random) })
 	s.waitUntil(time.Second, "the batch commits", func() bool { return len(s.nodes[0].writers[0].pending) == 0 })
 	s.nodes[0].kill()
 	node.kill()
@@ -142,8 +142,8 @@ func TestPartlyRefilledDiskConfirmsNoOther(t *testing.T) {
 	node.fs = disk.NewMemoryFS()
 	s.isDropped = func(_, to topology.NodeID, sent *envelope) bool { return to != 0 && sent.Raft != nil }
 	s.startAll()
-	s.waitUntil(2*time.Second, "node 1 has ended its poll", func() bool { return node.host.findReplica(0).phase == phaseCatchingUp })
-	r, first := node.host.findReplica(0), s.nodes[0].host.findReplica(0).log.getEntriesAfter(0)[:1]
+	s.waitUntil(2*time.Second, "node 1 has ended its poll", func() bool { return node.manager.findReplica(0).phase == phaseCatchingUp })
+	r, first := node.manager.findReplica(0), s.nodes[0].manager.findReplica(0).log.getEntriesAfter(0)[:1]
 	node.deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: r.id, Raft: &raftMessage{Type: raftpb.MsgApp, Term: r.hardState.Term + 1, Entries: encodeEntries(first)}})
 	s.runFor(tickInterval)
 	if r.log.getLast().Index != 1 {
@@ -162,22 +162,22 @@ func TestCommitAfterTheAnswersHaltsNoShard(t *testing.T) {
 	node := s.nodes[2]
 	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == node.id }
 	node.restartWith(node.fs)
-	r := node.host.findReplica(0)
+	r := node.manager.findReplica(0)
 	var answers []*envelope
 	for _, voter := range s.nodes[:2] {
-		other := voter.host.findReplica(0)
+		other := voter.manager.findReplica(0)
 		answers = append(answers, &envelope{From: other.id, To: r.id, RunID: other.recovery.runID, Runs: other.runs, PollAnswer: &pollAnswer{
 			Nonce: r.recovery.nonce, Term: other.hardState.Term, Last: other.log.getLast(), IsVoter: true, IsProven: true, IsActive: true, Evidence: other.getEvidence(),
 		}})
 	}
 	s.waitForCommit(time.Second, 0)
-	node.runOnLoop(node.host, func() {
-		r.receiveWitnessResponse(0, &witnessMessage{IsResponse: true, Nonce: r.recovery.witnessNonce, Evidence: s.nodes[0].host.findReplica(0).getEvidence()})
+	node.runOnLoop(node.manager, func() {
+		r.receiveWitnessResponse(0, &witnessMessage{IsResponse: true, Nonce: r.recovery.witnessNonce, Evidence: s.nodes[0].manager.findReplica(0).getEvidence()})
 	})
 	for _, answer := range answers {
 		node.deliverEnvelope(answer)
 	}
-	if status := node.host.GetStatus()[0]; status.IsHalted || r.getMark() != 0 {
+	if status := node.manager.GetStatus()[0]; status.IsHalted || r.getMark() != 0 {
 		t.Fatalf("status=%+v and mark=%d, expected no halt and no mark", status, r.getMark())
 	}
 	s.isDropped = nil
@@ -197,7 +197,7 @@ func TestLatestDisksOfAnIdleShardAreNotOlderThanItsCopies(t *testing.T) {
 	s.isDropped = func(topology.NodeID, topology.NodeID, *envelope) bool { return true }
 	s.startAll()
 	for _, node := range s.nodes {
-		node.runOnLoop(node.host, func() { node.host.findReplica(0).writeLogRecord(nil) })
+		node.runOnLoop(node.manager, func() { node.manager.findReplica(0).writeLogRecord(nil) })
 	}
 	s.runFor(time.Second)
 	for index, node := range s.nodes {
@@ -294,7 +294,7 @@ func TestHaltedNodesConfirmNoOtherShardOfTheirSite(t *testing.T) {
 		backups = append(backups, node.fs.Clone())
 	}
 	for _, leader := range []*testNode{s.nodes[0], s.nodes[3]} {
-		leader.runOnLoop(leader.host, func() { leader.writers[0].write(s.random) })
+		leader.runOnLoop(leader.manager, func() { leader.writers[0].write(s.random) })
 	}
 	s.runFor(2 * time.Second)
 	for index, node := range s.nodes {
@@ -316,12 +316,12 @@ func TestPeersLearnARecoveredRunAtOnce(t *testing.T) {
 	moved := s.nodes[0]
 	moved.restartWith(disk.NewMemoryFS())
 	for _, shard := range s.cluster.ListShards() {
-		s.waitUntil(5*time.Second, "the replica has recovered", func() bool { return moved.host.findReplica(shard).describeProblem() == "" })
+		s.waitUntil(5*time.Second, "the replica has recovered", func() bool { return moved.manager.findReplica(shard).describeProblem() == "" })
 	}
 	s.runFor(3 * time.Millisecond)
-	for _, r := range moved.host.replicas {
+	for _, r := range moved.manager.replicas {
 		for _, peer := range s.nodes[1:] {
-			if known := peer.host.findReplica(r.shard).runs.getRun(r.id); known.RecoveredID != r.recovery.runID {
+			if known := peer.manager.findReplica(r.shard).runs.getRun(r.id); known.RecoveredID != r.recovery.runID {
 				t.Errorf("node=%d has run=%+v in shard=%d, expected recoveredID=%d", peer.id, known, r.shard, r.recovery.runID)
 			}
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -io=false -tests=false -unexported
-//msgp:tuple envelope raftMessage nodeHealth latencySummary entry position recordPrefix witnessMessage bootstrapMessage creationState pollRequest pollAnswer chunkRequest chunk
+//msgp:vartuple envelope raftMessage nodeHealth latencySummary entry position recordPrefix witnessMessage bootstrapMessage creationState pollRequest pollAnswer chunkRequest chunk
 //msgp:vartuple membership evidence run
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace memberID with:uint64
@@ -73,7 +73,7 @@ type raftMessage struct {
 // nodeHealth is what decides whether a node should lead. See slow_node.go.
 type nodeHealth struct {
 	Latency latencySummary
-	// TickDelay is the upper quartile of Host.tickDelays.
+	// TickDelay is the upper quartile of ReplicaManager.tickDelays.
 	TickDelay       time.Duration
 	IsBackingOff    bool
 	LeadershipCount int

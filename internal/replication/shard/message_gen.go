@@ -38,59 +38,84 @@ func (z *bootstrapMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsResponse")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "States")
-		return
-	}
-	if zb0002 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.States) >= int(zb0002) {
-		z.States = (z.States)[:zb0002]
-	} else {
-		z.States = make([]creationState, zb0002)
-	}
-	for za0001 := range z.States {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "States", za0001)
+			err = msgp.WrapError(err, "IsResponse")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States")
 			return
 		}
-		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0002 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.States) >= int(zb0002) {
+			z.States = (z.States)[:zb0002]
+		} else {
+			z.States = make([]creationState, zb0002)
+		}
+		for za0001 := range z.States {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "States", za0001, "Shard")
+				err = msgp.WrapError(err, "States", za0001)
 				return
 			}
-			z.States[za0001].Shard = topology.ShardID(zb0004)
+			for zb0003 > 0 {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "States", za0001, "Shard")
+						return
+					}
+					z.States[za0001].Shard = topology.ShardID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "States", za0001, "IsCreated")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "States", za0001, "Problem")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		z.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "States", za0001, "IsCreated")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "States", za0001, "Problem")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -132,39 +157,62 @@ func (z *chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.ImageIndex, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ImageIndex")
-		return
-	}
-	z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Offset")
-		return
-	}
-	z.TotalSize, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "TotalSize")
-		return
-	}
-	bts, err = z.Data.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
-	}
-	z.IsMismatch, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsMismatch")
-		return
-	}
-	z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsUrgent")
-		return
+	for zb0001 > 0 {
+		z.ImageIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImageIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TotalSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TotalSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Data.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsMismatch, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsMismatch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUrgent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -198,39 +246,62 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.IsImage, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsImage")
-		return
-	}
-	z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Offset")
-		return
-	}
-	z.ImageIndex, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ImageIndex")
-		return
-	}
-	z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checksum")
-		return
-	}
-	z.IsSmall, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsSmall")
-		return
-	}
-	z.SizeShift, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SizeShift")
-		return
+	for zb0001 > 0 {
+		z.IsImage, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsImage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ImageIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImageIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSmall, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSmall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SizeShift, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SizeShift")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -261,28 +332,42 @@ func (z *creationState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCreated, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "IsCreated")
 			return
 		}
-		z.Shard = topology.ShardID(zb0002)
-	}
-	z.IsCreated, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsCreated")
-		return
-	}
-	z.Problem, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Problem")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Problem, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Problem")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -320,39 +405,64 @@ func (z *entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position", "Term")
-		return
-	}
-	z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position", "Index")
-		return
-	}
-	z.IsMembershipChange, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsMembershipChange")
-		return
-	}
-	bts, err = z.Data.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsMembershipChange, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsMembershipChange")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Data.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -479,291 +589,389 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 19 {
-		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
-		return
-	}
-	z.IsPing, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsPing")
-		return
-	}
-	z.IsPong, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsPong")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		z.IsPing, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "IsPing")
 			return
 		}
-		z.Witness = nil
-	} else {
-		if z.Witness == nil {
-			z.Witness = new(witnessMessage)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Witness.UnmarshalMsg(bts)
+		z.IsPong, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Witness")
+			err = msgp.WrapError(err, "IsPong")
 			return
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Witness = nil
+		} else {
+			if z.Witness == nil {
+				z.Witness = new(witnessMessage)
+			}
+			bts, err = z.Witness.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witness")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Bootstrap = nil
+		} else {
+			if z.Bootstrap == nil {
+				z.Bootstrap = new(bootstrapMessage)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bootstrap")
+				return
+			}
+			for zb0002 > 0 {
+				z.Bootstrap.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bootstrap", "IsResponse")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bootstrap", "States")
+					return
+				}
+				if zb0003 > zdc5d9100limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Bootstrap.States) >= int(zb0003) {
+					z.Bootstrap.States = (z.Bootstrap.States)[:zb0003]
+				} else {
+					z.Bootstrap.States = make([]creationState, zb0003)
+				}
+				for za0001 := range z.Bootstrap.States {
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Bootstrap", "States", za0001)
+						return
+					}
+					for zb0004 > 0 {
+						{
+							var zb0005 uint32
+							zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Shard")
+								return
+							}
+							z.Bootstrap.States[za0001].Shard = topology.ShardID(zb0005)
+						}
+						if zb0004--; zb0004 == 0 {
+							break
+						}
+						z.Bootstrap.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Bootstrap", "States", za0001, "IsCreated")
+							return
+						}
+						if zb0004--; zb0004 == 0 {
+							break
+						}
+						z.Bootstrap.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Problem")
+							return
+						}
+						if zb0004--; zb0004 == 0 {
+							break
+						}
+						for ; zb0004 > 0; zb0004-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+			z.From = memberID(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+			z.To = memberID(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MembershipVersion, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "MembershipVersion")
 			return
 		}
-		z.Bootstrap = nil
-	} else {
-		if z.Bootstrap == nil {
-			z.Bootstrap = new(bootstrapMessage)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Bootstrap")
+			err = msgp.WrapError(err, "Incarnation")
 			return
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Bootstrap.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
+		z.RunID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Bootstrap", "IsResponse")
+			err = msgp.WrapError(err, "RunID")
 			return
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Bootstrap", "States")
+			err = msgp.WrapError(err, "IsProven")
 			return
 		}
-		if zb0003 > zdc5d9100limitArrays {
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WitnessedNodeCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WitnessedNodeCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0009 > zdc5d9100limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Bootstrap.States) >= int(zb0003) {
-			z.Bootstrap.States = (z.Bootstrap.States)[:zb0003]
+		if cap(z.Runs) >= int(zb0009) {
+			z.Runs = (z.Runs)[:zb0009]
 		} else {
-			z.Bootstrap.States = make([]creationState, zb0003)
+			z.Runs = make(runTable, zb0009)
 		}
-		for za0001 := range z.Bootstrap.States {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0002 := range z.Runs {
+			bts, err = z.Runs[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Bootstrap", "States", za0001)
+				err = msgp.WrapError(err, "Runs", za0002)
 				return
 			}
-			if zb0004 != 3 {
-				err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
 				return
 			}
-			{
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			z.Raft = nil
+		} else {
+			if z.Raft == nil {
+				z.Raft = new(raftMessage)
+			}
+			bts, err = z.Raft.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Raft")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PollRequest = nil
+		} else {
+			if z.PollRequest == nil {
+				z.PollRequest = new(pollRequest)
+			}
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PollRequest")
+				return
+			}
+			for zb0010 > 0 {
+				z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Shard")
+					err = msgp.WrapError(err, "PollRequest", "Nonce")
 					return
 				}
-				z.Bootstrap.States[za0001].Shard = topology.ShardID(zb0005)
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				bts, err = z.PollRequest.Newest.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PollRequest", "Newest")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
-			z.Bootstrap.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Bootstrap", "States", za0001, "IsCreated")
 				return
 			}
-			z.Bootstrap.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
+			z.PollAnswer = nil
+		} else {
+			if z.PollAnswer == nil {
+				z.PollAnswer = new(pollAnswer)
+			}
+			bts, err = z.PollAnswer.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Problem")
+				err = msgp.WrapError(err, "PollAnswer")
 				return
 			}
 		}
-	}
-	{
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shard")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Shard = topology.ShardID(zb0006)
-	}
-	{
-		var zb0007 uint64
-		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ChunkRequest = nil
+		} else {
+			if z.ChunkRequest == nil {
+				z.ChunkRequest = new(chunkRequest)
+			}
+			bts, err = z.ChunkRequest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChunkRequest")
+				return
+			}
 		}
-		z.From = memberID(zb0007)
-	}
-	{
-		var zb0008 uint64
-		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "To")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.To = memberID(zb0008)
-	}
-	z.MembershipVersion, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MembershipVersion")
-		return
-	}
-	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.RunID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RunID")
-		return
-	}
-	z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsProven")
-		return
-	}
-	z.WitnessedNodeCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WitnessedNodeCount")
-		return
-	}
-	var zb0009 uint32
-	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Runs")
-		return
-	}
-	if zb0009 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Runs) >= int(zb0009) {
-		z.Runs = (z.Runs)[:zb0009]
-	} else {
-		z.Runs = make(runTable, zb0009)
-	}
-	for za0002 := range z.Runs {
-		bts, err = z.Runs[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0002)
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Chunk = nil
+		} else {
+			if z.Chunk == nil {
+				z.Chunk = new(chunk)
+			}
+			bts, err = z.Chunk.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Chunk")
+				return
+			}
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Raft = nil
-	} else {
-		if z.Raft == nil {
-			z.Raft = new(raftMessage)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FragmentRequest = nil
+		} else {
+			if z.FragmentRequest == nil {
+				z.FragmentRequest = new(fragmentRequest)
+			}
+			bts, err = z.FragmentRequest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FragmentRequest")
+				return
+			}
 		}
-		bts, err = z.Raft.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Raft")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.PollRequest = nil
-	} else {
-		if z.PollRequest == nil {
-			z.PollRequest = new(pollRequest)
-		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PollRequest")
-			return
-		}
-		if zb0010 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
-			return
-		}
-		z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PollRequest", "Nonce")
-			return
-		}
-		bts, err = z.PollRequest.Newest.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PollRequest", "Newest")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.PollAnswer = nil
-	} else {
-		if z.PollAnswer == nil {
-			z.PollAnswer = new(pollAnswer)
-		}
-		bts, err = z.PollAnswer.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PollAnswer")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.ChunkRequest = nil
-	} else {
-		if z.ChunkRequest == nil {
-			z.ChunkRequest = new(chunkRequest)
-		}
-		bts, err = z.ChunkRequest.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ChunkRequest")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Chunk = nil
-	} else {
-		if z.Chunk == nil {
-			z.Chunk = new(chunk)
-		}
-		bts, err = z.Chunk.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Chunk")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.FragmentRequest = nil
-	} else {
-		if z.FragmentRequest == nil {
-			z.FragmentRequest = new(fragmentRequest)
-		}
-		bts, err = z.FragmentRequest.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FragmentRequest")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -885,19 +1093,30 @@ func (z *evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Committed")
 			return
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-			return
-		}
-		z.Committed.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Committed", "Term")
-			return
-		}
-		z.Committed.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Committed", "Index")
-			return
+		for zb0002 > 0 {
+			z.Committed.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Committed", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Committed.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Committed", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -908,19 +1127,30 @@ func (z *evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Records")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		z.Records.Length, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Records", "Length")
-			return
-		}
-		z.Records.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Records", "Checksum")
-			return
+		for zb0003 > 0 {
+			z.Records.Length, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", "Length")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Records.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", "Checksum")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -961,19 +1191,30 @@ func (z *latencySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Median, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Median")
-		return
-	}
-	z.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "UpperQuartile")
-		return
+	for zb0001 > 0 {
+		z.Median, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Median")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UpperQuartile")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1042,19 +1283,30 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Position")
 			return
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-			return
-		}
-		z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position", "Term")
-			return
-		}
-		z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position", "Index")
-			return
+		for zb0002 > 0 {
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1224,44 +1476,72 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Latency")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Latency.Median, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Latency", "Median")
-		return
-	}
-	z.Latency.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Latency", "UpperQuartile")
-		return
-	}
-	z.TickDelay, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "TickDelay")
-		return
-	}
-	z.IsBackingOff, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsBackingOff")
-		return
-	}
-	z.LeadershipCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LeadershipCount")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latency")
+			return
+		}
+		for zb0002 > 0 {
+			z.Latency.Median, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Latency", "Median")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Latency.UpperQuartile, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Latency", "UpperQuartile")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TickDelay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TickDelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsBackingOff, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsBackingOff")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LeadershipCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeadershipCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1314,99 +1594,148 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
-		return
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last", "Term")
-		return
-	}
-	z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last", "Index")
-		return
-	}
-	z.IsVoter, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsVoter")
-		return
-	}
-	z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsProven")
-		return
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Mark")
+			err = msgp.WrapError(err, "Nonce")
 			return
 		}
-		z.Mark = diskMark(zb0003)
-	}
-	z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsHalted")
-		return
-	}
-	z.HasPassedPoll, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasPassedPoll")
-		return
-	}
-	z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsActive")
-		return
-	}
-	bts, err = z.Evidence.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Evidence")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pending")
-		return
-	}
-	if zb0004 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Pending) >= int(zb0004) {
-		z.Pending = (z.Pending)[:zb0004]
-	} else {
-		z.Pending = make([]membership, zb0004)
-	}
-	for za0001 := range z.Pending {
-		bts, err = z.Pending[za0001].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pending", za0001)
+			err = msgp.WrapError(err, "Term")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		for zb0002 > 0 {
+			z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsVoter, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsVoter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsProven")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mark")
+				return
+			}
+			z.Mark = diskMark(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHalted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasPassedPoll, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasPassedPoll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsActive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Evidence.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Evidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending")
+			return
+		}
+		if zb0004 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Pending) >= int(zb0004) {
+			z.Pending = (z.Pending)[:zb0004]
+		} else {
+			z.Pending = make([]membership, zb0004)
+		}
+		for za0001 := range z.Pending {
+			bts, err = z.Pending[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1444,19 +1773,30 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
-		return
-	}
-	bts, err = z.Newest.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Newest")
-		return
+	for zb0001 > 0 {
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Newest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1486,19 +1826,30 @@ func (z *position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1560,122 +1911,160 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 int32
-		zb0002, bts, err = msgp.ReadInt32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 int32
+			zb0002, bts, err = msgp.ReadInt32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Type")
+				return
+			}
+			z.Type = raftpb.MessageType(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Type")
+			err = msgp.WrapError(err, "Term")
 			return
 		}
-		z.Type = raftpb.MessageType(zb0002)
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	z.LogTerm, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LogTerm")
-		return
-	}
-	z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Commit")
-		return
-	}
-	z.RejectHint, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RejectHint")
-		return
-	}
-	z.Reject, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Reject")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadBytesHeader(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Context")
-		return
-	}
-	if zb0003 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Context == nil || uint32(cap(z.Context)) < zb0003 {
-		z.Context = make([]byte, zb0003)
-	} else {
-		z.Context = z.Context[:zb0003]
-	}
-	if uint32(len(bts)) < zb0003 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Context, bts[:zb0003])
-	bts = bts[zb0003:]
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entries")
-		return
-	}
-	if zb0004 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Entries) >= int(zb0004) {
-		z.Entries = (z.Entries)[:zb0004]
-	} else {
-		z.Entries = make([]entry, zb0004)
-	}
-	for za0001 := range z.Entries {
-		bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001)
+			err = msgp.WrapError(err, "Index")
 			return
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LogTerm, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "LogTerm")
 			return
 		}
-		z.Fragment = nil
-	} else {
-		if z.Fragment == nil {
-			z.Fragment = new(fragment)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Fragment.UnmarshalMsg(bts)
+		z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fragment")
+			err = msgp.WrapError(err, "Commit")
 			return
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RejectHint, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "RejectHint")
 			return
 		}
-		z.Health = nil
-	} else {
-		if z.Health == nil {
-			z.Health = new(nodeHealth)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Health.UnmarshalMsg(bts)
+		z.Reject, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Health")
+			err = msgp.WrapError(err, "Reject")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Context")
+			return
+		}
+		if zb0003 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Context == nil || uint32(cap(z.Context)) < zb0003 {
+			z.Context = make([]byte, zb0003)
+		} else {
+			z.Context = z.Context[:zb0003]
+		}
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Context, bts[:zb0003])
+		bts = bts[zb0003:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if zb0004 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Entries) >= int(zb0004) {
+			z.Entries = (z.Entries)[:zb0004]
+		} else {
+			z.Entries = make([]entry, zb0004)
+		}
+		for za0001 := range z.Entries {
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Fragment = nil
+		} else {
+			if z.Fragment == nil {
+				z.Fragment = new(fragment)
+			}
+			bts, err = z.Fragment.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fragment")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Health = nil
+		} else {
+			if z.Health == nil {
+				z.Health = new(nodeHealth)
+			}
+			bts, err = z.Health.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Health")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1719,19 +2108,30 @@ func (z *recordPrefix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Length, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Length")
-		return
-	}
-	z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checksum")
-		return
+	for zb0001 > 0 {
+		z.Length, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1902,89 +2302,140 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsResponse")
-		return
-	}
-	z.IsDeselected, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsDeselected")
-		return
-	}
-	z.HasNoRecord, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasNoRecord")
-		return
-	}
-	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
-		return
-	}
-	bts, err = z.Evidence.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Evidence")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checked")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Checked.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checked", "Term")
-		return
-	}
-	z.Checked.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checked", "Index")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CheckedRecords")
-		return
-	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	z.CheckedRecords.Length, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CheckedRecords", "Length")
-		return
-	}
-	z.CheckedRecords.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CheckedRecords", "Checksum")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "IsResponse")
 			return
 		}
-		z.Displaced = nil
-	} else {
-		if z.Displaced == nil {
-			z.Displaced = new(evidence)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Displaced.UnmarshalMsg(bts)
+		z.IsDeselected, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Displaced")
+			err = msgp.WrapError(err, "IsDeselected")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasNoRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasNoRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Evidence.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Evidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checked")
+			return
+		}
+		for zb0002 > 0 {
+			z.Checked.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checked", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Checked.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checked", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CheckedRecords")
+			return
+		}
+		for zb0003 > 0 {
+			z.CheckedRecords.Length, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CheckedRecords", "Length")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.CheckedRecords.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CheckedRecords", "Checksum")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Displaced = nil
+		} else {
+			if z.Displaced == nil {
+				z.Displaced = new(evidence)
+			}
+			bts, err = z.Displaced.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Displaced")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

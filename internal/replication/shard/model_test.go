@@ -76,8 +76,8 @@ func (m *shardModel) checkRecords(getRecord func(string) ([]byte, bool, error), 
 	}
 }
 
-func (m *model) checkReplicas(host *Host) {
-	for _, r := range host.replicas {
+func (m *model) checkReplicas(manager *ReplicaManager) {
+	for _, r := range manager.replicas {
 		index := r.state.applied.Index
 		if m.isDivergenceAllowed || r.phase > phaseActive || m.checkedIndexes[r] == index {
 			continue
@@ -89,7 +89,7 @@ func (m *model) checkReplicas(host *Host) {
 		}))
 		hashes := m.getShard(r.shard).stateHashes
 		if expected, found := hashes[index]; found && expected != stateHash {
-			m.t.Fatalf("shard=%d on node=%d differs from another replica at index=%d", r.shard, host.config.Node, index)
+			m.t.Fatalf("shard=%d on node=%d differs from another replica at index=%d", r.shard, manager.config.Node, index)
 		}
 		hashes[index] = stateHash
 	}
@@ -102,9 +102,9 @@ type writer struct {
 	pending    []write
 }
 
-// runWriters returns a writer for each Leadership of host, after acknowledging and proposing its writes.
-func (m *model) runWriters(host *Host, previous []*writer, now time.Duration) (writers []*writer) {
-	for _, leadership := range host.GetLeaderships() {
+// runWriters returns a writer for each Leadership of manager, after acknowledging and proposing its writes.
+func (m *model) runWriters(manager *ReplicaManager, previous []*writer, now time.Duration) (writers []*writer) {
+	for _, leadership := range manager.GetLeaderships() {
 		shard := m.getShard(leadership.GetShard())
 		current := &writer{model: m, leadership: leadership}
 		if index := slices.IndexFunc(previous, func(w *writer) bool { return w.leadership == leadership }); index >= 0 {
@@ -116,7 +116,7 @@ func (m *model) runWriters(host *Host, previous []*writer, now time.Duration) (w
 			shard.leaderTerms[leadership.GetTerm()] = true
 			shard.checkRecords(leadership.GetRecord, leadership.GetTerm(), len(shard.acknowledged)-recentWriteCount)
 			if _, found := leadership.replica.state.rows.Get(incarnationKey); !found {
-				leadership.PutRow(incarnationKey, strconv.AppendUint(nil, host.config.Random.Uint64()|1, 10))
+				leadership.PutRow(incarnationKey, strconv.AppendUint(nil, manager.config.Random.Uint64()|1, 10))
 			}
 		}
 		for len(current.pending) > 0 && current.pending[0].batchNumber <= leadership.GetCommittedCount() {

@@ -28,8 +28,8 @@ func (origin fileOrigin) isCopyOf(saved fileOrigin) bool {
 	return isKnown && (origin.IdentityBirth != saved.IdentityBirth || origin.SegmentBirth > saved.SegmentBirth)
 }
 
-func (h *Host) findOrigin() (origin fileOrigin, err error) {
-	names, err := h.config.FS.List()
+func (m *ReplicaManager) findOrigin() (origin fileOrigin, err error) {
+	names, err := m.config.FS.List()
 	if err != nil {
 		return origin, err
 	}
@@ -37,7 +37,7 @@ func (h *Host) findOrigin() (origin fileOrigin, err error) {
 		if isSegment := strings.HasPrefix(name, "wal-") && strings.HasSuffix(name, ".log"); !isSegment && name != identityName {
 			continue
 		}
-		switch times, err := h.config.FS.GetFileTimes(name); {
+		switch times, err := m.config.FS.GetFileTimes(name); {
 		case errors.Is(err, os.ErrNotExist): // The open WAL has recycled the segment.
 		case err != nil:
 			return origin, err
@@ -52,8 +52,8 @@ func (h *Host) findOrigin() (origin fileOrigin, err error) {
 }
 
 // loadOrigin returns the zero value for a new directory, one of an earlier format, and a damaged file.
-func (h *Host) loadOrigin() (saved fileOrigin, err error) {
-	data, err := storage.ReadAtomicFile(h.config.FS, OriginFileName)
+func (m *ReplicaManager) loadOrigin() (saved fileOrigin, err error) {
+	data, err := storage.ReadAtomicFile(m.config.FS, OriginFileName)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
 		return saved, nil
 	}
@@ -64,59 +64,59 @@ func (h *Host) loadOrigin() (saved fileOrigin, err error) {
 }
 
 // markCopiedDirectory must precede the opening of the WAL, which replaces segments. It blocks.
-func (h *Host) markCopiedDirectory() error {
-	saved, loadErr := h.loadOrigin()
-	origin, findErr := h.findOrigin()
-	names, listErr := h.config.FS.List()
+func (m *ReplicaManager) markCopiedDirectory() error {
+	saved, loadErr := m.loadOrigin()
+	origin, findErr := m.findOrigin()
+	names, listErr := m.config.FS.List()
 	isCopy, err := origin.isCopyOf(saved), errors.Join(loadErr, findErr, listErr)
 	for _, name := range []string{canaryName, startCanaryName} {
 		if err == nil && !isCopy && saved.IdentityBirth != 0 && slices.Contains(names, name) {
-			isCopy, err = isCanaryRestored(h.config.FS, name)
+			isCopy, err = isCanaryRestored(m.config.FS, name)
 		}
 	}
-	if h.canary.isCopy = isCopy; err != nil || !isCopy {
+	if m.canary.isCopy = isCopy; err != nil || !isCopy {
 		return err
 	}
-	h.config.Logger.Warn("the data directory is a copy, so without a watermark it confirms no other disk until it has caught up")
-	for _, shard := range listSiteShards(h.config.Cluster, h.config.Node) {
+	m.config.Logger.Warn("the data directory is a copy, so without a watermark it confirms no other disk until it has caught up")
+	for _, shard := range listSiteShards(m.config.Cluster, m.config.Node) {
 		if slices.Contains(names, getCheckpointName(shard)) {
-			h.addMark(shard, markCopied)
+			m.addMark(shard, markCopied)
 		}
 	}
-	return h.saveMarks()
+	return m.saveMarks()
 }
 
 // beginCanary must follow replayLog. It blocks.
-func (h *Host) beginCanary() (err error) {
-	if h.canary.isCopy = h.canary.isCopy && len(h.witness.records) > 0; h.canary.isCopy {
-		h.markRecordsOutdated()
+func (m *ReplicaManager) beginCanary() (err error) {
+	if m.canary.isCopy = m.canary.isCopy && len(m.witness.records) > 0; m.canary.isCopy {
+		m.markRecordsOutdated()
 		return nil
 	}
-	if h.canary.isEnabled, err = h.saveOrigin(); h.canary.isEnabled {
-		h.finishCanary(recreateCanaries(h.config.FS))
+	if m.canary.isEnabled, err = m.saveOrigin(); m.canary.isEnabled {
+		m.finishCanary(recreateCanaries(m.config.FS))
 	}
 	return err
 }
 
 // saveOriginOfCopy follows the WAL's first flush, which has saved that the copy's witness records are outdated.
-func (h *Host) saveOriginOfCopy() {
-	h.canary.isWriting = true
+func (m *ReplicaManager) saveOriginOfCopy() {
+	m.canary.isWriting = true
 	var canaryErr error
-	h.config.Executor.Submit(func() error {
-		_, err := h.saveOrigin()
-		canaryErr = recreateCanaries(h.config.FS)
+	m.config.Executor.Submit(func() error {
+		_, err := m.saveOrigin()
+		canaryErr = recreateCanaries(m.config.FS)
 		return err
 	}, func(err error) {
-		h.setError(err)
-		h.canary = canary{isEnabled: true}
-		h.finishCanary(canaryErr)
+		m.setError(err)
+		m.canary = canary{isEnabled: true}
+		m.finishCanary(canaryErr)
 	})
 }
 
 // saveOrigin blocks, and uses only Config.FS.
-func (h *Host) saveOrigin() (hasBirthTimes bool, err error) {
-	saved, loadErr := h.loadOrigin()
-	origin, findErr := h.findOrigin()
+func (m *ReplicaManager) saveOrigin() (hasBirthTimes bool, err error) {
+	saved, loadErr := m.loadOrigin()
+	origin, findErr := m.findOrigin()
 	if err := errors.Join(loadErr, findErr); err != nil || origin.IdentityBirth == 0 {
 		return false, err
 	}
@@ -124,5 +124,5 @@ func (h *Host) saveOrigin() (hasBirthTimes bool, err error) {
 	if err != nil || origin == saved {
 		return true, err
 	}
-	return true, storage.WriteAtomicFile(h.config.FS, OriginFileName, data)
+	return true, storage.WriteAtomicFile(m.config.FS, OriginFileName, data)
 }

@@ -67,7 +67,7 @@ func TestSiteOnRestoredFilesElectsNoLeader(t *testing.T) {
 			for range 2 { // The second start finds the files as the first has left them.
 				s.startAll()
 				s.requireNoLeader(2 * time.Second)
-				if problem := s.nodes[0].host.GetStatus()[0].Problem; !strings.Contains(problem, "the disk of fra-1 is a copy") {
+				if problem := s.nodes[0].manager.GetStatus()[0].Problem; !strings.Contains(problem, "the disk of fra-1 is a copy") {
 					t.Errorf("problem=%q does not name the copy", problem)
 				}
 				for _, node := range s.nodes {
@@ -113,7 +113,7 @@ func TestRestoredBackupFromAfterAPowerLossIsMarked(t *testing.T) {
 	node.crash()
 	node.restoreFiles(backup, canaryName)
 	node.start()
-	if mark := node.host.findReplica(0).getMark(); mark != markCopied {
+	if mark := node.manager.findReplica(0).getMark(); mark != markCopied {
 		t.Errorf("mark=%d, expected %d", mark, markCopied)
 	}
 }

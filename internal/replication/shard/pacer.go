@@ -32,7 +32,7 @@ type pacer struct {
 }
 
 // SetMachineIdle says whether the machine has CPU to spare. Pacing would then only add to the waits.
-func (h *Host) SetMachineIdle(isIdle bool) { h.log.pacer.isMachineIdle = isIdle }
+func (m *ReplicaManager) SetMachineIdle(isIdle bool) { m.log.pacer.isMachineIdle = isIdle }
 
 func (p *pacer) getInterval() time.Duration {
 	interval := queueingGain * (p.meanLatency - p.minLatency)

@@ -59,13 +59,13 @@ func TestPacedNodeSharesOneFlushAmongItsReplicas(t *testing.T) {
 	s.writeInterval = 2 * time.Millisecond // Batches stay below unpacedBytes.
 	for _, node := range s.nodes {
 		node.maxDiskDelay = maxFlushInterval / storage.WritesPerFlush // The pacer limits the flushes, and the disk does not.
-		node.host.config.Tuning.CheckpointBytes = 1 << 30             // A rotation of the WAL adds an fsync that is not paced.
+		node.manager.config.Tuning.CheckpointBytes = 1 << 30          // A rotation of the WAL adds an fsync that is not paced.
 	}
 	s.runFor(500 * time.Millisecond)
-	host, leadership := s.nodes[0].host, s.nodes[0].writers[0].leadership
-	firstBatchCount, firstFsyncCount := leadership.GetProposedCount(), host.GetCounters().Fsyncs
+	manager, leadership := s.nodes[0].manager, s.nodes[0].writers[0].leadership
+	firstBatchCount, firstFsyncCount := leadership.GetProposedCount(), manager.GetCounters().Fsyncs
 	s.runFor(100 * maxFlushInterval)
-	batchCount, fsyncCount := leadership.GetProposedCount()-firstBatchCount, host.GetCounters().Fsyncs-firstFsyncCount
+	batchCount, fsyncCount := leadership.GetProposedCount()-firstBatchCount, manager.GetCounters().Fsyncs-firstFsyncCount
 	if batchCount < 95 || batchCount > 102 || fsyncCount > 102*storage.WritesPerFlush {
 		t.Errorf("batchCount=%d and fsyncCount=%d, expected about 100 batches and flushes", batchCount, fsyncCount)
 	}
@@ -73,11 +73,11 @@ func TestPacedNodeSharesOneFlushAmongItsReplicas(t *testing.T) {
 
 func TestPacedLeaderProposesDuringAHungFlush(t *testing.T) {
 	s := startTestSite(t, 3, 0)
-	host, leadership := s.nodes[0].host, s.nodes[0].writers[0].leadership
-	host.log.pacer.nextFlush = host.now
-	host.log.flushedOffset = host.log.durableOffset + 1
+	manager, leadership := s.nodes[0].manager, s.nodes[0].writers[0].leadership
+	manager.log.pacer.nextFlush = manager.now
+	manager.log.flushedOffset = manager.log.durableOffset + 1
 	for delay, expected := range map[time.Duration]bool{maxFlushInterval: false, tickInterval: true} {
-		if actual := leadership.CanPropose(host.now + delay); actual != expected {
+		if actual := leadership.CanPropose(manager.now + delay); actual != expected {
 			t.Errorf("delay=%v: CanPropose=%t, expected %t", delay, actual, expected)
 		}
 	}

@@ -13,21 +13,21 @@ const pingInterval = time.Second
 // selectPlacement returns up to len(founding) running nodes on distinct hosts. In order of priority they
 // are founding nodes, current members, other nodes of the site, and drained members.
 func (s *supervisor) selectPlacement(founding []topology.NodeID) (placement []topology.NodeID) {
-	r, h := s.replica, s.replica.host
-	mayPing := h.clock >= s.nextPing
+	r, m := s.replica, s.replica.manager
+	mayPing := m.clock >= s.nextPing
 	considerNodes := func(nodes []topology.NodeID, isDrained bool) {
 		for _, node := range nodes {
-			if len(placement) == len(founding) || h.isDrained(node) != isDrained || h.countOnHost(placement, node) > 0 {
+			if len(placement) == len(founding) || m.isDrained(node) != isDrained || m.countOnHost(placement, node) > 0 {
 				continue
 			}
 			member, isMember := r.state.membership.findMember(node)
-			pongTime, hasPong := h.pongTimes[node]
-			if isMember && s.getTimeWithoutProgress(member) < h.config.Tuning.ReplacementTimeout ||
-				!isMember && hasPong && h.clock-pongTime < pingInterval {
+			pongTime, hasPong := m.pongTimes[node]
+			if isMember && s.getTimeWithoutProgress(member) < m.config.Tuning.ReplacementTimeout ||
+				!isMember && hasPong && m.clock-pongTime < pingInterval {
 				placement = append(placement, node)
 			} else if !isMember && mayPing {
-				s.nextPing = h.clock + pingInterval
-				h.sendEnvelope(node, &envelope{IsPing: true})
+				s.nextPing = m.clock + pingInterval
+				m.sendEnvelope(node, &envelope{IsPing: true})
 			}
 		}
 	}
@@ -35,7 +35,7 @@ func (s *supervisor) selectPlacement(founding []topology.NodeID) (placement []to
 	considerNodes(founding, false)
 	considerNodes(members, false)
 	if len(placement) < len(founding) {
-		considerNodes(ListReplacementNodes(h.config.Cluster, r.shard), false)
+		considerNodes(ListReplacementNodes(m.config.Cluster, r.shard), false)
 		considerNodes(members, true)
 	}
 	return placement
@@ -56,10 +56,10 @@ func ListReplacementNodes(cluster *topology.Cluster, shard topology.ShardID) (no
 }
 
 // countOnHost counts the nodes that share node's host, including node itself.
-func (h *Host) countOnHost(nodes []topology.NodeID, node topology.NodeID) (count int) {
-	described := h.config.Cluster.GetNode(node)
+func (m *ReplicaManager) countOnHost(nodes []topology.NodeID, node topology.NodeID) (count int) {
+	described := m.config.Cluster.GetNode(node)
 	for _, other := range nodes {
-		otherDescribed := h.config.Cluster.GetNode(other)
+		otherDescribed := m.config.Cluster.GetNode(other)
 		if other == node || (described != nil && otherDescribed != nil && otherDescribed.Host == described.Host) {
 			count++
 		}

@@ -16,7 +16,7 @@ type pollRound struct {
 	answers      map[memberID]pollResult
 	// witnessHasRecord has a key for each witness that has responded.
 	witnessHasRecord map[topology.NodeID]bool
-	// witnessDeadline is a Host.clock value, or 0 until the round has the responses that it requires.
+	// witnessDeadline is a ReplicaManager.clock value, or 0 until the round has the responses that it requires.
 	witnessDeadline time.Duration
 	isComplete      bool
 	// priorCommit is the evidence when the round began. Only that is certain to be older than the answers.
@@ -30,12 +30,12 @@ type pollResult struct {
 	*pollAnswer
 	// provenRunID is the sender's run id, or 0 if it has no proof.
 	provenRunID uint64
-	receivedAt  time.Duration // A Host.clock value.
+	receivedAt  time.Duration // A ReplicaManager.clock value.
 }
 
 func (r *replica) beginPollRound() {
 	r.recovery.pollRound = pollRound{
-		nonce: r.host.config.Random.Uint64(), answers: map[memberID]pollResult{}, witnessHasRecord: map[topology.NodeID]bool{},
+		nonce: r.manager.config.Random.Uint64(), answers: map[memberID]pollResult{}, witnessHasRecord: map[topology.NodeID]bool{},
 		priorCommit: r.committed.position, priorRuns: r.runs,
 	}
 	r.recovery.witnessNonce = r.recovery.nonce
@@ -101,7 +101,7 @@ func (r *replica) sendPolls() {
 
 func (r *replica) sendWitnessRequest(to topology.NodeID, request witnessMessage) {
 	request.Nonce = r.recovery.witnessNonce
-	r.host.sendEnvelope(to, &envelope{Shard: r.shard, Witness: &request})
+	r.manager.sendEnvelope(to, &envelope{Shard: r.shard, Witness: &request})
 }
 
 // answerPoll describes the log in memory, once that is durable. A leader thus reports, and keeps, every
@@ -130,7 +130,7 @@ func (r *replica) answerPoll(from memberID, request *pollRequest) {
 	}}
 	if failpoint.IsEnabled("poll_answered_before_fsync") {
 		r.sendEnvelope(answer)
-	} else if r.isLogDurable() || !r.host.isDiskStalled() { // Otherwise the queue would grow without a bound.
+	} else if r.isLogDurable() || !r.manager.isDiskStalled() { // Otherwise the queue would grow without a bound.
 		r.deferOutput(deferredOutput{envelope: answer})
 	}
 }
@@ -140,7 +140,7 @@ func (r *replica) receivePollAnswer(received *envelope) {
 	if answer.Nonce != r.recovery.nonce && !failpoint.IsEnabled("poll_without_nonce") {
 		return
 	}
-	result := pollResult{pollAnswer: answer, receivedAt: r.host.clock}
+	result := pollResult{pollAnswer: answer, receivedAt: r.manager.clock}
 	if answer.IsProven {
 		result.provenRunID = received.RunID
 	}

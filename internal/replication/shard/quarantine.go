@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
 // A damaged replica starts again empty. Its files may hold the only copy of acknowledged writes, so they stay in the
@@ -38,28 +39,28 @@ type quarantine struct {
 }
 
 // quarantineReplica blocks. A crash after any of its steps leaves damage that the next start finds again.
-func (h *Host) quarantineReplica(shard topology.ShardID, damage replicaDamage) error {
-	h.config.Logger.Error("replica is damaged; rebuilding it from its peers", "shard", h.config.Cluster.FormatShard(shard), "error", damage.cause)
-	h.counters.Rebuilds++
-	fs, r := h.config.FS, h.findReplica(shard)
+func (m *ReplicaManager) quarantineReplica(shard topology.ShardID, damage replicaDamage) error {
+	m.config.Logger.Error("replica is damaged; rebuilding it from its peers", "shard", m.config.Cluster.FormatShard(shard), "error", damage.cause)
+	m.counters.Rebuilds++
+	fs, r := m.config.FS, m.findReplica(shard)
 	if damage.image != nil && r.getMark()&^markCopied == 0 {
 		merged := r.captureCheckpoint(*damage.image, r.log.getEntriesAfter(damage.image.Applied.Index))
 		if err := storage.WriteAtomicFile(fs, getMergedName(shard), encodeForDisk(nil, merged)); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(h.markDamaged(shard), r.closeRecords()); err != nil {
+	if err := errors.Join(m.markDamaged(shard), r.closeRecords()); err != nil {
 		return err
 	}
-	if err := storage.QuarantineFile(fs, getCheckpointName(shard)); err != nil {
+	if err := storage.QuarantineFiles(fs, getCheckpointName(shard)); err != nil {
 		return err
 	}
-	if err := storage.QuarantineRecordStore(fs, getRecordsName(shard)); err != nil || r == nil {
+	if err := recordlog.Quarantine(fs, getRecordsName(shard)); err != nil || r == nil {
 		return err
 	}
-	empty := h.newCheckpoint(shard, r.id)
+	empty := m.newCheckpoint(shard, r.id)
 	empty.Newest = r.newest
-	return h.createReplica(empty)
+	return m.createReplica(empty)
 }
 
 // closeRecords accepts a nil replica.
@@ -74,81 +75,81 @@ func (r *replica) closeRecords() error {
 
 // restoreRepairedReplica undoes quarantineReplica with the operator's record log. The result is the disk as it was
 // before the damage, which was at most a copy. It blocks, and the next start repeats it after a crash.
-func (h *Host) restoreRepairedReplica(shard topology.ShardID) error {
-	fs := h.config.FS
-	merged, err := h.checkRepairedRecords(shard)
+func (m *ReplicaManager) restoreRepairedReplica(shard topology.ShardID) error {
+	fs := m.config.FS
+	merged, err := m.checkRepairedRecords(shard)
 	if err != nil {
-		h.config.Logger.Error("ignoring a repaired record log", "file", getRepairedName(shard), "error", err)
+		m.config.Logger.Error("ignoring a repaired record log", "file", getRepairedName(shard), "error", err)
 		return nil
 	}
-	merged.Log.Epoch = h.config.Random.Uint64() // The WAL may still hold the records that it includes.
-	if err := errors.Join(h.findReplica(shard).closeRecords(), storage.WriteAtomicFile(fs, getCheckpointName(shard), encodeForDisk(nil, merged))); err != nil {
+	merged.Log.Epoch = m.config.Random.Uint64() // The WAL may still hold the records that it includes.
+	if err := errors.Join(m.findReplica(shard).closeRecords(), storage.WriteAtomicFile(fs, getCheckpointName(shard), encodeForDisk(nil, merged))); err != nil {
 		return err
 	}
-	h.marks.current[shard.GetIndex()] &= byte(markCopied)
-	if err := h.saveMarks(); err != nil {
+	m.marks.current[shard.GetIndex()] &= byte(markCopied)
+	if err := m.saveMarks(); err != nil {
 		return err
 	}
-	if err := storage.RenameRecordStore(fs, getRepairedName(shard), getRecordsName(shard)); err != nil {
+	if err := recordlog.Rename(fs, getRepairedName(shard), getRecordsName(shard)); err != nil {
 		return err
 	}
-	h.config.Logger.Info("restored the replica from a repaired record log", "shard", h.config.Cluster.FormatShard(shard))
-	return h.openReplica(merged)
+	m.config.Logger.Info("restored the replica from a repaired record log", "shard", m.config.Cluster.FormatShard(shard))
+	return m.openReplica(merged)
 }
 
-func (h *Host) checkRepairedRecords(shard topology.ShardID) (merged *checkpoint, err error) {
-	if r := h.findReplica(shard); r != nil && (r.log.getLast().Index > 0 || r.hardState.Term > 0) {
+func (m *ReplicaManager) checkRepairedRecords(shard topology.ShardID) (merged *checkpoint, err error) {
+	if r := m.findReplica(shard); r != nil && (r.log.getLast().Index > 0 || r.hardState.Term > 0) {
 		return nil, errors.New("the replica has joined its peers since the damage")
 	}
-	if merged, err = h.readCheckpoint(shard, getMergedName(shard)); err != nil {
+	if merged, err = m.readCheckpoint(shard, getMergedName(shard)); err != nil {
 		return nil, err
 	}
-	records, err := storage.OpenRecordStore(h.config.FS, h.config.Executor, getRepairedName(shard), h.makeRecordOptions(merged))
+	records, err := recordlog.Open(m.config.FS, m.config.Executor, getRepairedName(shard), m.makeRecordOptions(merged))
 	if err != nil {
 		return nil, err
 	}
 	return merged, records.Close()
 }
 
-func (h *Host) loadQuarantine(shards []topology.ShardID) error {
-	names, err := h.config.FS.List()
+func (m *ReplicaManager) loadQuarantine(shards []topology.ShardID) error {
+	names, err := m.config.FS.List()
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, storage.QuarantineInfix) })
-	h.quarantine.hasFiles = len(names) > 0
+	m.quarantine.hasFiles = len(names) > 0
 	for _, shard := range shards {
 		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, getFilePrefix(shard)) }) {
-			h.quarantine.shards = append(h.quarantine.shards, shard)
+			m.quarantine.shards = append(m.quarantine.shards, shard)
 		}
 	}
 	return err
 }
 
 // advanceQuarantine deletes the files of each replica that has recovered, and those of the WAL once all have.
-func (h *Host) advanceQuarantine() {
-	q := &h.quarantine
-	if !q.hasFiles || q.isRemoving || h.err != nil {
+func (m *ReplicaManager) advanceQuarantine() {
+	q := &m.quarantine
+	if !q.hasFiles || q.isRemoving || m.err != nil {
 		return
 	}
 	var prefix string
-	if index := slices.IndexFunc(q.shards, h.hasRecovered); index >= 0 {
+	if index := slices.IndexFunc(q.shards, m.hasRecovered); index >= 0 {
 		prefix = getFilePrefix(q.shards[index])
 		q.shards = slices.Delete(q.shards, index, index+1)
-	} else if len(q.shards) > 0 || slices.ContainsFunc(h.replicas, func(r *replica) bool { return !h.hasRecovered(r.shard) }) {
+	} else if len(q.shards) > 0 || slices.ContainsFunc(m.replicas, func(r *replica) bool { return !m.hasRecovered(r.shard) }) {
 		return
 	}
-	fs := h.config.FS
+	fs := m.config.FS
 	q.isRemoving, q.hasFiles = true, prefix != ""
-	h.config.Executor.Submit(func() error { return storage.RemoveQuarantinedFiles(fs, prefix) }, func(err error) {
+	m.config.Executor.Submit(func() error { return storage.RemoveQuarantinedFiles(fs, prefix) }, func(err error) {
 		q.isRemoving = false
-		h.setError(err)
+		m.setError(err)
 	})
 }
 
 // hasRecovered reports whether this disk holds all that the node has promised to shard, or has nothing of it.
-func (h *Host) hasRecovered(shard topology.ShardID) bool {
-	r := h.findReplica(shard)
+func (m *ReplicaManager) hasRecovered(shard topology.ShardID) bool {
+	r := m.findReplica(shard)
 	if r != nil && r.phase == phaseRemoved {
 		// Its files stay, because a lost checkpoint may be that of a later member which no responding peer knows.
-		return !slices.Contains(h.quarantine.shards, shard)
+		return !slices.Contains(m.quarantine.shards, shard)
 	}
 	return r != nil && r.phase == phaseActive && r.watermark.Member != 0
 }

@@ -82,15 +82,17 @@ func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 // its latest record to a disk fault. No node can tell that from a restore of the site.
 func (f *faultInjector) vouchForLostWitnessRecords() {
 	hasLostRecord := func(id topology.NodeID, shard topology.ShardID) bool {
-		record := f.nodes[id.GetIndex()].host.witness.getRecord(shard)
+		record := f.nodes[id.GetIndex()].manager.witness.getRecord(shard)
 		return slices.Contains(f.damagedIDs, id) && (record.Evidence.Committed.Index == 0 || record.IsOutdated)
 	}
 	for _, node := range f.nodes {
-		for _, r := range node.host.replicas {
+		for _, r := range node.manager.replicas {
 			witnesses := r.selectIndependentWitnesses(r.newest.Voters).listAll()
 			if r.phase == phasePolling && len(witnesses) > 0 && !r.hasPolledQuorum(r.hasProof) && len(r.listSilentVoters()) == 0 &&
 				!slices.ContainsFunc(witnesses, func(id topology.NodeID) bool { return !hasLostRecord(id, r.shard) }) {
-				node.runOnLoop(node.host, func() { f.t.Logf("vouch at node=%d for shard=%d: err=%v", node.id, r.shard, node.host.Vouch(r.shard)) })
+				node.runOnLoop(node.manager, func() {
+					f.t.Logf("vouch at node=%d for shard=%d: err=%v", node.id, r.shard, node.manager.Vouch(r.shard))
+				})
 			}
 		}
 	}
@@ -118,7 +120,7 @@ func (f *faultInjector) injectFault() {
 	case 1:
 		node.restartWith(node.fs)
 	case 2:
-		node.isPaused = node.host != nil
+		node.isPaused = node.manager != nil
 	case 3:
 		for _, other := range f.nodes {
 			other.crash()
@@ -141,7 +143,7 @@ func (f *faultInjector) injectFault() {
 	case 11:
 		f.setDrained(index, !f.cluster.GetNode(node.id).Drained)
 	case 12:
-		if node.host != nil {
+		if node.manager != nil {
 			node.mayFail = true
 			node.fs.HaltAfter(f.random.IntN(30)) // A crash in the middle of some disk operation.
 		}
@@ -186,13 +188,13 @@ func (f *faultInjector) damageDisk(node *testNode) {
 
 // hasRecovered reports whether node has caught up in every shard whose leader lists it.
 func (f *faultInjector) hasRecovered(node *testNode) bool {
-	return node.host != nil && !slices.ContainsFunc(f.cluster.ListShards(), func(shard topology.ShardID) bool {
+	return node.manager != nil && !slices.ContainsFunc(f.cluster.ListShards(), func(shard topology.ShardID) bool {
 		leader := f.findLeader(shard)
 		if leader == nil {
 			return true
 		}
-		member, isMember := leader.host.findReplica(shard).newest.findMember(node.id)
-		r := node.host.findReplica(shard)
+		member, isMember := leader.manager.findReplica(shard).newest.findMember(node.id)
+		r := node.manager.findReplica(shard)
 		return isMember && (r == nil || r.id != member || r.phase != phaseActive || !r.isLogDurable())
 	})
 }

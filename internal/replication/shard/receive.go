@@ -42,11 +42,11 @@ func (r *replica) receiveEnvelope(received *envelope) {
 		r.receivePollAnswer(received)
 	case received.ChunkRequest != nil && r.supervisor != nil:
 		r.supervisor.recordChunkRequest(received.From, received.ChunkRequest)
-		r.host.setError(r.host.wrapShardError(r.shard, r.supervisor.serveChunk(received.From, received.ChunkRequest)))
+		r.manager.setError(r.manager.wrapShardError(r.shard, r.supervisor.serveChunk(received.From, received.ChunkRequest)))
 	case received.FragmentRequest != nil && r.supervisor != nil:
 		r.serveFragment(received.From, received.FragmentRequest)
 	case received.Chunk != nil && r.download != nil:
-		r.host.setError(r.host.wrapShardError(r.shard, r.receiveChunk(received.Chunk)))
+		r.manager.setError(r.manager.wrapShardError(r.shard, r.receiveChunk(received.Chunk)))
 	}
 }
 
@@ -75,7 +75,7 @@ func (r *replica) receiveRaftMessage(received *envelope) {
 	r.stepRaft(message.decode(from, r.id))
 	if isResponse && wasLeader && r.role != raft.StateLeader {
 		// A follower raised its term to reset this leader's progress. No rival is campaigning.
-		r.election.deadline = r.host.clock
+		r.election.deadline = r.manager.clock
 	}
 	if message.Type == raftpb.MsgVoteResp && wasCandidate && r.role == raft.StateFollower {
 		r.cancelBackoff() // It has lost the election.
@@ -113,7 +113,7 @@ func (r *replica) admitLeaderMessage(from memberID, message *raftMessage) bool {
 		r.acceptSnapshotOffer(from, message.Term)
 	}
 	// Refusing appends bounds the unapplied entries while the record store's disk is behind.
-	return r.log.size <= retainedLogFactor*r.host.config.Tuning.LogCacheBytes || !r.state.records.IsBacklogged()
+	return r.log.size <= retainedLogFactor*r.manager.config.Tuning.LogCacheBytes || !r.state.records.IsBacklogged()
 }
 
 // admitHeartbeat verifies the commit index, which the library trusts. The leader derives it from this

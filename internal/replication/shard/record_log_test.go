@@ -13,8 +13,8 @@ import (
 
 // readFirstRecord looks up the oldest write of shard 0 on the event loop of n, which must lead it.
 func (n *testNode) readFirstRecord() (found bool, err error) {
-	n.runOnLoop(n.host, func() {
-		_, found, err = n.host.findReplica(0).leadership.GetRecord(n.site.model.getShard(0).acknowledged[0].getKey())
+	n.runOnLoop(n.manager, func() {
+		_, found, err = n.manager.findReplica(0).leadership.GetRecord(n.site.model.getShard(0).acknowledged[0].getKey())
 	})
 	return found, err
 }
@@ -29,7 +29,7 @@ func TestLeaderRebuildsAfterAnUnreadableRecord(t *testing.T) {
 	}
 	s.waitForCommit(time.Second, 0)
 	s.requireSteadyState(10 * time.Second) // It looks up every acknowledged write.
-	if count := leader.host.GetCounters().Rebuilds; count != 1 {
+	if count := leader.manager.GetCounters().Rebuilds; count != 1 {
 		t.Errorf("rebuildCount=%d, expected 1", count)
 	}
 }
@@ -53,7 +53,7 @@ func TestKnownBugRecordLogKeepsObsoleteRecords(t *testing.T) {
 		s.writeInterval = 0
 		leader := s.nodes[0]
 		for range writeCount {
-			leader.runOnLoop(leader.host, func() { leader.host.findReplica(0).leadership.PutRecord("key", make([]byte, valueBytes)) })
+			leader.runOnLoop(leader.manager, func() { leader.manager.findReplica(0).leadership.PutRecord("key", make([]byte, valueBytes)) })
 			s.runFor(20 * time.Millisecond)
 		}
 		s.runFor(5 * time.Minute)

@@ -59,9 +59,9 @@ func (r *replica) beginRecovery() {
 		return
 	}
 	r.readIncarnation()
-	loaded := r.host.loadWatermark(r.shard)
+	loaded := r.manager.loadWatermark(r.shard)
 	r.learnEvidence(loaded.getEvidence())
-	r.learnEvidence(r.host.witness.getEvidence(r.shard).omitMembership())
+	r.learnEvidence(r.manager.witness.getEvidence(r.shard).omitMembership())
 	if r.matchesWatermark(loaded) && !r.getMark().isProofVoid() {
 		failpoint.Count("watermark_matched")
 		r.clearMark()
@@ -73,8 +73,8 @@ func (r *replica) beginRecovery() {
 		failpoint.Count("disk_behind_watermark")
 		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "committed", loaded.Committed.Index)
 		mark := r.selectMark(commitPoint{loaded.Committed, loaded.Records})
-		r.host.addMark(r.shard, mark)
-		r.host.witness.hasOldDisk = r.host.witness.hasOldDisk || mark == markOld
+		r.manager.addMark(r.shard, mark)
+		r.manager.witness.hasOldDisk = r.manager.witness.hasOldDisk || mark == markOld
 	}
 	r.markFormerDisk()
 	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))
@@ -128,7 +128,7 @@ func (r *replica) areProofsConfirmed() bool {
 	hasPassedPoll := r.phase != phasePolling || slices.ContainsFunc(r.listPolledVoters(), func(id memberID) bool {
 		return r.hasAnswered(id) && r.recovery.answers[id].HasPassedPoll
 	})
-	return hasPassedPoll || !r.host.isReplicated() || r.hasWitnessQuorum() || failpoint.IsEnabled("timeout_confirms_watermarks")
+	return hasPassedPoll || !r.manager.isReplicated() || r.hasWitnessQuorum() || failpoint.IsEnabled("timeout_confirms_watermarks")
 }
 
 // awaitEvidence reports whether a quorum that has been down may resume. It waits until every witness has responded, or
@@ -137,14 +137,14 @@ func (r *replica) areProofsConfirmed() bool {
 // A node's replicas share a disk, so evidence against one applies to all. A shard that was idle since a backup could
 // serve on it, but would then lose those writes when the latest directories return for a halted one.
 func (r *replica) awaitEvidence() (mayResume bool) {
-	r.recovery.witnessDeadline = cmp.Or(r.recovery.witnessDeadline, r.host.clock+witnessTimeout)
+	r.recovery.witnessDeadline = cmp.Or(r.recovery.witnessDeadline, r.manager.clock+witnessTimeout)
 	if failpoint.IsEnabled("witnesses_not_awaited") {
 		return true
 	}
 	isWaiting := func(other *replica) bool {
 		return (other != r && other.mayHalt()) || ((other == r || other.phase == phasePolling) && !other.haveAllWitnessesResponded())
 	}
-	return r.findHaltedNeighbor() == nil && (r.host.clock >= r.recovery.witnessDeadline || !slices.ContainsFunc(r.host.replicas, isWaiting))
+	return r.findHaltedNeighbor() == nil && (r.manager.clock >= r.recovery.witnessDeadline || !slices.ContainsFunc(r.manager.replicas, isWaiting))
 }
 
 // mayHalt reports whether a further response can halt the shard. A silent voter may be the only one to know that a write
@@ -163,7 +163,7 @@ func (r *replica) findHaltedNeighbor() *replica {
 	}
 	// If another voter has resumed, a halt that is only possible must not deny it a quorum.
 	isStopped := !slices.ContainsFunc(r.listPolledVoters(), r.isActiveResponder)
-	for _, other := range r.host.replicas {
+	for _, other := range r.manager.replicas {
 		isBlocking := other.isHalted() || (isStopped && other.isHaltPending())
 		if other != r && r.phase == phasePolling && r.recovery.forkTerm == 0 && isBlocking && other.getMark()&markDamaged == 0 {
 			return other
@@ -200,7 +200,7 @@ func (r *replica) hasWitnessQuorum() bool {
 // replacement are silent. A site that is cut off tells only its local witnesses of one.
 func (r *replica) mayHaveUnseenSuccessors(polled membership) bool {
 	local := witnessSet{local: r.selectIndependentWitnesses(polled.Voters).local}
-	return 2*countMatches(listNodes(polled.Voters), r.host.isDrained) > len(polled.Voters) &&
+	return 2*countMatches(listNodes(polled.Voters), r.manager.isDrained) > len(polled.Voters) &&
 		!local.hasReadQuorum(r.hasWitnessResponded, r.hasWitnessResponded) && !failpoint.IsEnabled("drained_voters_skip_local_witnesses")
 }
 
@@ -208,13 +208,13 @@ func (r *replica) mayHaveUnseenSuccessors(polled membership) bool {
 // A disk of an earlier format has a lower count than any site has nodes, and so cannot show that.
 func (r *replica) shouldHaveRecord(id topology.NodeID) bool {
 	nodeCount := r.recovery.witnessedNodeCount
-	isNew := nodeCount >= r.host.config.Cluster.ReplicaCount && id.GetSiteIndex() == r.shard.GetSiteIndex() && id.GetIndex() >= nodeCount
+	isNew := nodeCount >= r.manager.config.Cluster.ReplicaCount && id.GetSiteIndex() == r.shard.GetSiteIndex() && id.GetIndex() >= nodeCount
 	return !r.recovery.isUnwitnessed && !isNew
 }
 
 // selectIndependentWitnesses omits the nodes of voters, and drained nodes, which may have been switched off.
 func (r *replica) selectIndependentWitnesses(voters []memberID) witnessSet {
-	return r.witnesses.excludeVoters(voters).excludeLocal(r.host.isDrained)
+	return r.witnesses.excludeVoters(voters).excludeLocal(r.manager.isDrained)
 }
 
 func (r *replica) adoptAnswers(longest position) {
@@ -227,7 +227,7 @@ func (r *replica) adoptAnswers(longest position) {
 	wasPolling := r.phase == phasePolling
 	if wasPolling {
 		if r.log.getLast().Index == 0 && r.recovery.target.Index > 0 && r.newest.hasVoter(r.id) {
-			r.host.addMark(r.shard, markRefilling) // A part of the log must not count as a log after a restart.
+			r.manager.addMark(r.shard, markRefilling) // A part of the log must not count as a log after a restart.
 		}
 		// The vote is spent, since this member may have cast it before the restart.
 		adopted := hardState{Term: highestTerm, Vote: uint64(r.id)}
@@ -243,8 +243,8 @@ func (r *replica) adoptAnswers(longest position) {
 	switch { // If there is a leader, its followers ignore the pre-vote.
 	case !wasPolling || !r.canCampaign():
 	case r.getRank() == 0:
-		r.election.deadline = r.host.clock
-	case r.host.clock >= witnessTimeout: // The preferred node has had that long to start.
+		r.election.deadline = r.manager.clock
+	case r.manager.clock >= witnessTimeout: // The preferred node has had that long to start.
 		r.setElectionTimer(0)
 	}
 }
@@ -266,7 +266,7 @@ func (r *replica) checkForLostLog(longest position) {
 	if r.isHalted() && !wasHalted {
 		failpoint.Count("committed_entries_lost")
 		r.markHaltedDirectory()
-		r.host.saveEvidence(r.shard, r.getEvidence()) // A reboot would erase the watermark that it may have come from.
+		r.manager.saveEvidence(r.shard, r.getEvidence()) // A reboot would erase the watermark that it may have come from.
 		r.logger.Error("shard is halted because it has lost committed state", "reason", r.describeProblem())
 	}
 }

@@ -24,11 +24,11 @@ func (r *replica) describeHalt() string {
 
 // describeWait says what a recovering replica lacks, and what the operator can do.
 func (r *replica) describeWait() string {
-	h, silent, haltedNeighbor := r.host, r.listSilentVoters(), r.findHaltedNeighbor()
+	m, silent, haltedNeighbor := r.manager, r.listSilentVoters(), r.findHaltedNeighbor()
 	var description string
 	switch foreign := r.recovery.foreignSender; {
 	case slices.Contains(silent, foreign):
-		return fmt.Sprintf("voter=%s holds another incarnation of this shard; one of the two nodes has the wrong data directory", h.getName(foreign.getNode()))
+		return fmt.Sprintf("voter=%s holds another incarnation of this shard; one of the two nodes has the wrong data directory", m.getName(foreign.getNode()))
 	case r.needsAnotherDisk() && !slices.ContainsFunc(r.newest.listVoters(), func(id memberID) bool { return r.getMemberMark(id)&markOld != 0 }):
 		return fmt.Sprintf("halted: most voters have lost writes (%s); keep their data directories, which have the damaged files in quarantine", r.describeMarks())
 	case r.needsAnotherDisk():
@@ -37,14 +37,14 @@ func (r *replica) describeWait() string {
 		return r.describeMissingShard()
 	case haltedNeighbor != nil && !haltedNeighbor.isHalted():
 		description = fmt.Sprintf("waiting for voters=%v of shard=%s, whose commits this old data directory lacks; start them",
-			h.listNames(listNodes(haltedNeighbor.listSilentVoters())), h.config.Cluster.FormatShard(haltedNeighbor.shard))
+			m.listNames(listNodes(haltedNeighbor.listSilentVoters())), m.config.Cluster.FormatShard(haltedNeighbor.shard))
 	case haltedNeighbor != nil:
 		description = fmt.Sprintf("halted shard=%s shows that this data directory is old; start the nodes on their latest ones",
-			h.config.Cluster.FormatShard(haltedNeighbor.shard))
+			m.config.Cluster.FormatShard(haltedNeighbor.shard))
 	case r.hasPolledQuorum(r.hasProof) && r.isProven && !r.areProofsConfirmed():
 		description = r.describeWitnessWait() // Another voter that has restarted too would confirm nothing.
 	case len(silent) > 0:
-		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", h.listNames(listNodes(silent)))
+		description = fmt.Sprintf("waiting for voters=%v to confirm that this disk is current; start them", m.listNames(listNodes(silent)))
 	case r.recovery.hasRival:
 		description = "another incarnation of this shard has served; start the nodes on the right data directories"
 	case r.phase != phasePolling:
@@ -56,14 +56,14 @@ func (r *replica) describeWait() string {
 	}
 	if r.checkVouch() == nil {
 		description += fmt.Sprintf(", or run `escrowd cluster vouch --site %s`, which can oversell if a disk was wiped, restored or damaged",
-			h.config.Cluster.Sites[r.shard.GetSiteIndex()].Name)
+			m.config.Cluster.Sites[r.shard.GetSiteIndex()].Name)
 	}
 	return description
 }
 
 func (r *replica) describeMissingLogs() string {
 	voters := slices.DeleteFunc(slices.Clone(r.newest.listVoters()), r.hasLog)
-	names := r.host.listNames(listNodes(voters))
+	names := r.manager.listNames(listNodes(voters))
 	if slices.ContainsFunc(voters, func(id memberID) bool { return r.getMemberMark(id)&^markRefilling != 0 }) {
 		return fmt.Sprintf("voters=%v may have lost writes (%s), so nothing confirms that another disk is current; start them on their latest data directories",
 			names, r.describeMarks())
@@ -75,7 +75,7 @@ func (r *replica) describeMarks() string {
 	var descriptions []string
 	for _, voter := range r.newest.listVoters() {
 		if mark := r.getMemberMark(voter); mark != 0 {
-			descriptions = append(descriptions, fmt.Sprintf("the disk of %s %s", r.host.getName(voter.getNode()), mark.describeDisk()))
+			descriptions = append(descriptions, fmt.Sprintf("the disk of %s %s", r.manager.getName(voter.getNode()), mark.describeDisk()))
 		}
 	}
 	return strings.Join(descriptions, ", ")
@@ -90,8 +90,8 @@ func (r *replica) describeWitnessWait() string {
 		silent = slices.DeleteFunc(silent, func(id topology.NodeID) bool { return !slices.Contains(confirming, id) })
 		if len(silent) == 0 {
 			return fmt.Sprintf("too many of witnesses=%v have no record of this shard, so nothing confirms that the voters' disks are current; "+
-				"start them on their data directories", r.host.listNames(confirming))
+				"start them on their data directories", r.manager.listNames(confirming))
 		}
 	}
-	return fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them", r.host.listNames(silent))
+	return fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them", r.manager.listNames(silent))
 }

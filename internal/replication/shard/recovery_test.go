@@ -51,7 +51,7 @@ func TestRestartWaitsForSilentVoter(t *testing.T) {
 	if s.findLeader(0) != nil {
 		t.Fatalf("a leader was elected without the acknowledged batches\n%s", s.describe())
 	}
-	if status := s.nodes[1].host.GetStatus()[0]; status.Role != RoleRecovering || !strings.Contains(status.Problem, "[fra-0]") {
+	if status := s.nodes[1].manager.GetStatus()[0]; status.Role != RoleRecovering || !strings.Contains(status.Problem, "[fra-0]") {
 		t.Errorf("status=%+v does not name the silent voter", status)
 	}
 	s.nodes[0].start()
@@ -91,7 +91,7 @@ func TestAnswersFromBeforeTheRestartAreIgnored(t *testing.T) {
 		s.nodes[1].deliverEnvelope(answer)
 	}
 	s.runFor(2 * time.Second) // Outlasts the wait for every witness.
-	if status := s.nodes[1].host.GetStatus()[0]; len(answers) == 0 || status.Role != RoleRecovering {
+	if status := s.nodes[1].manager.GetStatus()[0]; len(answers) == 0 || status.Role != RoleRecovering {
 		t.Errorf("status=%+v after answerCount=%d stale answers", status, len(answers))
 	}
 }
@@ -105,8 +105,8 @@ func TestVoteOfTheAdoptedTermIsSpent(t *testing.T) {
 		return to == 1 && sent.Raft != nil
 	}
 	s.nodes[1].restartWith(disk.NewMemoryFS())
-	s.waitUntil(time.Second, "node 1 has polled", func() bool { return s.nodes[1].host.findReplica(0).phase == phaseCatchingUp })
-	term := s.nodes[0].host.GetStatus()[0].Term
+	s.waitUntil(time.Second, "node 1 has polled", func() bool { return s.nodes[1].manager.findReplica(0).phase == phaseCatchingUp })
+	term := s.nodes[0].manager.GetStatus()[0].Term
 	s.nodes[1].deliverEnvelope(&envelope{
 		From: makeMemberID(0, 2), To: makeMemberID(0, 1), Raft: &raftMessage{Type: raftpb.MsgVote, Term: term, LogTerm: term, Index: 1 << 20},
 	})
@@ -116,7 +116,7 @@ func TestVoteOfTheAdoptedTermIsSpent(t *testing.T) {
 func (n *testNode) deliverEnvelope(sent *envelope) { n.deliverFrom(sent.From.getNode(), sent) }
 
 func (n *testNode) deliverFrom(from topology.NodeID, sent *envelope) {
-	n.runOnLoop(n.host, func() { n.host.Receive(n.site.now, from, appendEncoding([]byte{wireVersion}, sent)) })
+	n.runOnLoop(n.manager, func() { n.manager.Receive(n.site.now, from, appendEncoding([]byte{wireVersion}, sent)) })
 }
 
 // The wiped node is a voter of three shards, and one of two witnesses of the others.
@@ -148,8 +148,8 @@ func TestPowerLossThatDestroysTheOnlyWitnessNeedsAVouch(t *testing.T) {
 		t.Fatal("shard 3 has a leader, although no witness has a record")
 	}
 	for _, node := range s.nodes[:2] {
-		node.runOnLoop(node.host, func() {
-			if err := node.host.Vouch(3); err != nil {
+		node.runOnLoop(node.manager, func() {
+			if err := node.manager.Vouch(3); err != nil {
 				t.Error(err)
 			}
 		})
@@ -164,9 +164,9 @@ func TestCommitWaitsForTheLeadersOwnFsync(t *testing.T) {
 	s.writeInterval = 0
 	leader := s.nodes[0]
 	leader.maxDiskDelay = 200 * time.Millisecond
-	leader.runOnLoop(leader.host, func() { leader.writers[0].write(s.random) })
+	leader.runOnLoop(leader.manager, func() { leader.writers[0].write(s.random) })
 	s.waitUntil(time.Second, "the batch commits", func() bool { return len(leader.writers[0].pending) == 0 })
-	if !leader.host.findReplica(0).isLogDurable() {
+	if !leader.manager.findReplica(0).isLogDurable() {
 		t.Error("the batch committed before the leader had synced it")
 	}
 }
@@ -178,7 +178,7 @@ func TestSnapshotFinishesUnderLoadOnALossyNetwork(t *testing.T) {
 	s.lossRate, s.duplicationRate = 0.01, 0.05
 	s.nodes[2].restartWith(disk.NewMemoryFS())
 	s.requireSteadyState(5 * time.Second)
-	if count := s.nodes[2].host.GetCounters().SnapshotsInstalled; count < 3 {
+	if count := s.nodes[2].manager.GetCounters().SnapshotsInstalled; count < 3 {
 		t.Errorf("snapshotCount=%d, expected one per shard", count)
 	}
 }
@@ -190,10 +190,10 @@ func TestReplicaBehindItsTargetElectsNoShorterLog(t *testing.T) {
 	s.runFor(time.Second)
 	leader, node := s.nodes[0], s.nodes[1]
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool { return from == 0 && sent.Raft != nil }
-	leader.runOnLoop(leader.host, func() { leader.writers[0].write(s.random) }) // Node 1 may have acknowledged it.
+	leader.runOnLoop(leader.manager, func() { leader.writers[0].write(s.random) }) // Node 1 may have acknowledged it.
 	s.runFor(10 * time.Millisecond)
 	node.restartWith(node.fs)
-	s.waitUntil(tickInterval, "node 1 has polled", func() bool { return node.host.findReplica(0).phase == phaseCatchingUp })
+	s.waitUntil(tickInterval, "node 1 has polled", func() bool { return node.manager.findReplica(0).phase == phaseCatchingUp })
 	leader.isPaused = true
 	s.requireNoLeader(2 * time.Second)
 	node.kill() // An unfinished recovery leaves no proof.
@@ -205,7 +205,7 @@ func TestVoteRequestsAndPollAnswersWaitForTheFsync(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.writeInterval = 0
 	s.runFor(time.Second)
-	term := s.nodes[1].host.GetStatus()[0].Term
+	term := s.nodes[1].manager.GetStatus()[0].Term
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
 		revealsTerm := (sent.Raft != nil && sent.Raft.Type == raftpb.MsgVote) || (sent.PollAnswer != nil && sent.PollAnswer.Term > term)
 		if from == 1 && sent.Shard == 0 && revealsTerm {
@@ -216,7 +216,7 @@ func TestVoteRequestsAndPollAnswersWaitForTheFsync(t *testing.T) {
 	s.nodes[1].maxDiskDelay = time.Hour
 	s.nodes[0].crash()
 	s.runFor(time.Second)
-	if status := s.nodes[1].host.GetStatus()[0]; status.Term == term {
+	if status := s.nodes[1].manager.GetStatus()[0]; status.Term == term {
 		t.Errorf("status=%+v, expected a new term", status)
 	}
 }
@@ -225,13 +225,13 @@ func TestPollWaitsForThePendingVoters(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.setDrained(2, true)
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
-		isPromoting := slices.Contains(s.nodes[0].host.GetStatus()[0].PendingVoters, 3)
+		isPromoting := slices.Contains(s.nodes[0].manager.GetStatus()[0].PendingVoters, 3)
 		return isPromoting && (from == 3 || (sent.Raft != nil && sent.Raft.Type == raftpb.MsgAppResp))
 	}
 	s.runFor(2 * time.Second)
 	s.nodes[1].restartWith(s.nodes[1].fs)
 	s.runFor(time.Second)
-	if problem := s.nodes[1].host.GetStatus()[0].Problem; !strings.Contains(problem, "voters=[fra-3]") {
+	if problem := s.nodes[1].manager.GetStatus()[0].Problem; !strings.Contains(problem, "voters=[fra-3]") {
 		t.Errorf("problem=%q, expected a wait for the pending voter", problem)
 	}
 }
@@ -244,7 +244,7 @@ func TestRestoredFollowerOfAnIdleShardCatchesUp(t *testing.T) {
 	s.writeInterval = 0
 	s.runFor(time.Second)
 	s.nodes[1].restartWith(oldDisk)
-	s.waitUntil(2*time.Second, "node 1 has caught up", func() bool { return s.nodes[1].host.GetStatus()[0].Problem == "" })
+	s.waitUntil(2*time.Second, "node 1 has caught up", func() bool { return s.nodes[1].manager.GetStatus()[0].Problem == "" })
 }
 
 // Node 2 answers, and then acknowledges a batch that node 0 commits and loses before its own answer.
@@ -253,7 +253,7 @@ func TestAnswersFromBeforeAnotherVotersRestartEndNoRound(t *testing.T) {
 	oldDisk, poller := s.nodes[0].fs.Clone(), s.nodes[1]
 	s.isDropped = func(from, to topology.NodeID, _ *envelope) bool { return from == 0 && to == 1 }
 	poller.restartWith(poller.fs)
-	r := poller.host.findReplica(0)
+	r := poller.manager.findReplica(0)
 	s.waitUntil(time.Second, "node 2 has answered", func() bool { return r.hasAnswered(makeMemberID(0, 2)) })
 	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == 1 }
 	s.waitForCommit(time.Second, 0)

@@ -19,10 +19,10 @@ func (s *supervisor) repairMembership() {
 		s.leaveJointMembership()
 		return
 	}
-	if slices.ContainsFunc(current.Voters, func(id memberID) bool { return r.host.config.Cluster.GetNode(id.getNode()) == nil }) {
+	if slices.ContainsFunc(current.Voters, func(id memberID) bool { return r.manager.config.Cluster.GetNode(id.getNode()) == nil }) {
 		return // This node's configuration is out of date, so it cannot tell which hosts are in use.
 	}
-	founding := r.host.config.Cluster.GetFoundingReplicas(r.shard)
+	founding := r.manager.config.Cluster.GetInitialReplicas(r.shard)
 	placement := s.selectPlacement(founding)
 	isPlaced := len(placement) == len(founding)
 	for _, node := range placement {
@@ -50,7 +50,7 @@ func (s *supervisor) promoteLearner(learner memberID, placement []topology.NodeI
 		return false
 	}
 	voters := slices.Clone(r.state.membership.Voters)
-	if len(voters) < r.host.config.Cluster.ReplicaCount {
+	if len(voters) < r.manager.config.Cluster.ReplicaCount {
 		return s.proposeChange(promotion) // Disk format 1 can hold two voters.
 	}
 	// The voter that is furthest behind leaves, unless the result would have two voters on one host.
@@ -65,7 +65,7 @@ func (s *supervisor) promoteLearner(learner memberID, placement []topology.NodeI
 // advanceJointMembership does not wait for a tick, since until the change ends, a second failure can stop the shard.
 func (s *supervisor) advanceJointMembership() {
 	r := s.replica
-	if !r.state.membership.isJoint() || s.isBlockingProposals() || r.host.isShuttingDown || r.host.err != nil {
+	if !r.state.membership.isJoint() || s.isBlockingProposals() || r.manager.isShuttingDown || r.manager.err != nil {
 		return
 	}
 	if s.reportedVersion != r.state.membership.Version {
@@ -82,7 +82,9 @@ func (s *supervisor) advanceJointMembership() {
 func (s *supervisor) leaveJointMembership() {
 	r := s.replica
 	voters := r.state.membership.Voters
-	isSuccessor := func(id memberID) bool { return s.getFollower(id).currentTicks > 0 && !r.host.isDrained(id.getNode()) }
+	isSuccessor := func(id memberID) bool {
+		return s.getFollower(id).currentTicks > 0 && !r.manager.isDrained(id.getNode())
+	}
 	if !slices.Contains(voters, r.id) && slices.ContainsFunc(voters, isSuccessor) {
 		s.handOver(s.selectSuccessor()) // Otherwise the change would cost an election timeout.
 	} else if s.haveWitnessesSavedMembership() || failpoint.IsEnabled("membership_not_witnessed") {
@@ -96,7 +98,7 @@ func (s *supervisor) removeSurplusMember(placement, founding []topology.NodeID) 
 		node, changeType := member.getNode(), raftpb.ConfChangeRemoveNode
 		if r.state.membership.hasVoter(member) {
 			changeType = raftpb.ConfChangeAddLearnerNode // Disk format 1 can hold four voters.
-		} else if slices.Contains(founding, node) && !r.host.isDrained(node) {
+		} else if slices.Contains(founding, node) && !r.manager.isDrained(node) {
 			continue // It stays a learner, so that it needs only the missing suffix when it returns.
 		}
 		if !slices.Contains(placement, node) && s.proposeChange(makeStep(changeType, member)) {
@@ -135,5 +137,5 @@ func (s *supervisor) proposeChange(steps ...*raftpb.ConfChangeSingle) bool {
 func (s *supervisor) hasMajorityOnOneHost(voters []memberID) bool {
 	nodes := listNodes(voters)
 	return !failpoint.IsEnabled("voters_share_a_host") &&
-		slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return 2*s.replica.host.countOnHost(nodes, node) > len(nodes) })
+		slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return 2*s.replica.manager.countOnHost(nodes, node) > len(nodes) })
 }

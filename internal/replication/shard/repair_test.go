@@ -17,7 +17,7 @@ func (s *testSite) waitForVoters(timeout time.Duration, expected ...topology.Nod
 	s.t.Helper()
 	s.waitUntil(timeout, fmt.Sprint("shard 0 has voters=", expected), func() bool {
 		leader := s.findLeader(0)
-		return leader != nil && slices.Equal(listNodes(leader.host.findReplica(0).state.membership.listVoters()), expected)
+		return leader != nil && slices.Equal(listNodes(leader.manager.findReplica(0).state.membership.listVoters()), expected)
 	})
 }
 
@@ -34,7 +34,7 @@ func TestLongPauseIsReplacedAndRestored(t *testing.T) {
 // waitForJointMembership takes small steps, because that membership lasts for one commit.
 func (s *testSite) waitForJointMembership() {
 	s.t.Helper()
-	for deadline := s.now + 2*time.Second; !s.nodes[0].host.findReplica(0).state.membership.isJoint(); s.runFor(10 * time.Microsecond) {
+	for deadline := s.now + 2*time.Second; !s.nodes[0].manager.findReplica(0).state.membership.isJoint(); s.runFor(10 * time.Microsecond) {
 		if s.now > deadline {
 			s.t.Fatalf("shard 0 has no joint membership\n%s", s.describe())
 		}
@@ -46,8 +46,8 @@ func TestFollowerWithHungDiskIsReportedAndReplaced(t *testing.T) {
 	s.nodes[1].maxDiskDelay = time.Hour
 	replacementDeadline := s.now + 20*time.Second
 	s.waitUntil(2*stallTimeout, "node 1 reports its disk", func() bool {
-		status := s.nodes[1].host.GetStatus()[0]
-		return status.IsStalled && status.Problem != "" && s.nodes[0].host.GetStatus()[0].HealthyVoterCount == 2
+		status := s.nodes[1].manager.GetStatus()[0]
+		return status.IsStalled && status.Problem != "" && s.nodes[0].manager.GetStatus()[0].HealthyVoterCount == 2
 	})
 	s.waitForVoters(replacementDeadline-s.now, 0, 2, 3)
 	s.nodes[2].restartWith(s.nodes[2].fs)
@@ -61,7 +61,7 @@ func TestLeaderThatCommitsNothingIsReported(t *testing.T) {
 		return sent.Raft != nil && sent.Raft.Type == raftpb.MsgApp
 	}
 	s.runFor(stallTimeout + time.Second)
-	if status := s.nodes[0].host.GetStatus()[0]; status.Role != RoleLeader || !status.IsStalled || status.Problem == "" {
+	if status := s.nodes[0].manager.GetStatus()[0]; status.Role != RoleLeader || !status.IsStalled || status.Problem == "" {
 		t.Errorf("status=%+v, expected a stalled leader", status)
 	}
 }
@@ -97,12 +97,12 @@ func TestElectionUsesAChangeThatOnlyTheFormerVoterKnowsToBeCommitted(t *testing.
 	s := startTestSite(t, 3, 1)
 	s.setDrained(2, true)
 	s.waitForJointMembership()
-	first := s.nodes[0].host.findReplica(0)
+	first := s.nodes[0].manager.findReplica(0)
 	s.isDropped = func(from, to topology.NodeID, sent *envelope) bool {
 		isFormerVotersVote := from == 2 && sent.Raft != nil && sent.Raft.Type == raftpb.MsgVoteResp
 		return !first.state.membership.isJoint() && ((from == 0 && to != 2) || isFormerVotersVote)
 	}
-	s.waitUntil(time.Second, "node 2 knows that it is no voter", func() bool { return s.nodes[2].host.GetStatus()[0].Role == RoleLearner })
+	s.waitUntil(time.Second, "node 2 knows that it is no voter", func() bool { return s.nodes[2].manager.GetStatus()[0].Role == RoleLearner })
 	s.nodes[0].crash()
 	s.waitForCommit(2*time.Second, 0)
 }
@@ -120,24 +120,24 @@ func TestDrainMovesReplicasToAnAddedNode(t *testing.T) {
 	s.addNode(3).start()
 	s.addNode(4).start()
 	s.waitForVoters(3*time.Second, 1, 2, 4)
-	s.waitUntil(2*time.Second, "node 0 has no replicas", func() bool { return len(s.nodes[0].host.GetStatus()) == 0 })
+	s.waitUntil(2*time.Second, "node 0 has no replicas", func() bool { return len(s.nodes[0].manager.GetStatus()) == 0 })
 
 	// Neither node can tell from an empty disk that the founding membership is stale.
 	for _, index := range []int{0, 4} {
 		s.nodes[index].restartWith(disk.NewMemoryFS())
 		s.runFor(2 * time.Second)
 	}
-	if statuses := s.nodes[0].host.GetStatus(); len(statuses) != 0 {
+	if statuses := s.nodes[0].manager.GetStatus(); len(statuses) != 0 {
 		t.Errorf("the drained node has replicas=%+v", statuses)
 	}
-	statuses := s.nodes[4].host.GetStatus()
+	statuses := s.nodes[4].manager.GetStatus()
 	if len(statuses) != 3 || slices.ContainsFunc(statuses, func(status ReplicaStatus) bool { return status.Problem != "" }) {
 		t.Errorf("the wiped spare has replicas=%+v", statuses)
 	}
 
 	s.setDrained(0, false)
 	s.requireSteadyState(5 * time.Second)
-	if id := s.nodes[0].host.findReplica(0).id; id.getGeneration() == 0 {
+	if id := s.nodes[0].manager.findReplica(0).id; id.getGeneration() == 0 {
 		t.Errorf("member id=%#x was reused", id)
 	}
 }

@@ -45,11 +45,11 @@ const (
 
 // replica is one member of a shard's Raft group.
 type replica struct {
-	host   *Host
-	logger *slog.Logger
-	shard  topology.ShardID
-	id     memberID
-	phase  phase
+	manager *ReplicaManager
+	logger  *slog.Logger
+	shard   topology.ShardID
+	id      memberID
+	phase   phase
 
 	state     state
 	log       entryLog
@@ -96,16 +96,16 @@ type replica struct {
 }
 
 // newReplica returns a replica with the identity of source and no state.
-func newReplica(h *Host, source *checkpoint) *replica {
+func newReplica(m *ReplicaManager, source *checkpoint) *replica {
 	return &replica{
-		host:        h,
-		logger:      h.config.Logger.With("shard", h.config.Cluster.FormatShard(source.Shard)),
+		manager:     m,
+		logger:      m.config.Logger.With("shard", m.config.Cluster.FormatShard(source.Shard)),
 		shard:       source.Shard,
 		id:          source.Member,
 		newest:      source.Newest,
 		incarnation: source.Newest.Incarnation,
 		epoch:       source.Log.Epoch,
-		witnesses:   selectWitnesses(h.config.Cluster, source.Shard, h.config.Node),
+		witnesses:   selectWitnesses(m.config.Cluster, source.Shard, m.config.Node),
 		recovery:    recovery{witnessRecords: map[topology.NodeID]evidence{}, isUnwitnessed: true},
 	}
 }
@@ -132,7 +132,7 @@ func (r *replica) restartRaft() {
 		MaxInflightBytes:          maxInflightBytes,
 		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
-	if !r.host.setError(r.host.wrapShardError(r.shard, err)) {
+	if !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
 		r.raft = node
 		r.drainReady()
 	}
@@ -238,13 +238,13 @@ func (r *replica) sendEnvelope(message *envelope) {
 	if !r.recovery.isUnwitnessed {
 		message.WitnessedNodeCount = max(r.recovery.witnessedNodeCount, 1) // Earlier formats saved no count.
 	}
-	r.host.sendEnvelope(message.To.getNode(), message)
+	r.manager.sendEnvelope(message.To.getNode(), message)
 }
 
 func (r *replica) setRole(role raft.StateType, leader memberID) {
 	wasLeader := r.role == raft.StateLeader
 	if leader != r.leader {
-		r.election.leaderChangedAt = r.host.clock
+		r.election.leaderChangedAt = r.manager.clock
 	}
 	r.role, r.leader = role, leader
 	if leader != 0 {
@@ -252,13 +252,13 @@ func (r *replica) setRole(role raft.StateType, leader memberID) {
 	}
 	switch {
 	case role == raft.StateCandidate:
-		r.host.counters.Elections++
+		r.manager.counters.Elections++
 		r.election.campaignCount++
 	case role == raft.StateLeader && !wasLeader:
 		r.supervisor = newSupervisor(r)
 	case role != raft.StateLeader && wasLeader:
 		if r.supervisor.handOverTarget == 0 {
-			r.returnBackoff.recordLoss(r.host.clock, minDeposedBackoff)
+			r.returnBackoff.recordLoss(r.manager.clock, minDeposedBackoff)
 		}
 		r.supervisor = nil
 		r.endLeadership()
@@ -267,7 +267,7 @@ func (r *replica) setRole(role raft.StateType, leader memberID) {
 }
 
 func (r *replica) runTimers(isTick bool) {
-	if r.hasElectionTimer() && r.host.clock >= r.election.deadline {
+	if r.hasElectionTimer() && r.manager.clock >= r.election.deadline {
 		r.handleElectionTimeout()
 	}
 	if isTick && r.role == raft.StateCandidate && r.isBackingOff() && r.isLogDurable() {
@@ -289,11 +289,11 @@ func (r *replica) runTimers(isTick bool) {
 }
 
 func (r *replica) applyCommittedEntries() {
-	for len(r.applyQueue) > 0 && r.host.err == nil && !r.state.records.IsBacklogged() {
+	for len(r.applyQueue) > 0 && r.manager.err == nil && !r.state.records.IsBacklogged() {
 		request := r.applyQueue[0]
 		r.applyQueue = removeFirst(r.applyQueue)
 		for _, logEntry := range request.Entries {
-			if r.host.setError(r.host.wrapShardError(r.shard, r.applyEntry(logEntry))) {
+			if r.manager.setError(r.manager.wrapShardError(r.shard, r.applyEntry(logEntry))) {
 				return
 			}
 		}
@@ -339,9 +339,9 @@ func (r *replica) applyMembershipChange(logEntry *raftpb.Entry) {
 	if r.raft == nil {
 		return // The WAL is being replayed.
 	}
-	r.logger.Info("membership changed", "version", next.Version, "voters", r.host.listNames(listNodes(next.Voters)),
-		"outgoing_voters", r.host.listNames(listNodes(next.Outgoing)), "learners", r.host.listNames(listNodes(next.Learners)))
-	r.host.counters.MembershipChanges++
+	r.logger.Info("membership changed", "version", next.Version, "voters", r.manager.listNames(listNodes(next.Voters)),
+		"outgoing_voters", r.manager.listNames(listNodes(next.Outgoing)), "learners", r.manager.listNames(listNodes(next.Learners)))
+	r.manager.counters.MembershipChanges++
 	r.writeLogRecord(nil) // Saves the commit index, so that a restart does not wait for a former voter.
 	r.raft.ApplyConfChange(change)
 	r.drainReady()
@@ -350,7 +350,7 @@ func (r *replica) applyMembershipChange(logEntry *raftpb.Entry) {
 // compactLog drops the applied entries that exceed the cache, except those that a leader retains for
 // followers that are catching up.
 func (r *replica) compactLog() {
-	cacheSize := r.host.config.Tuning.LogCacheBytes
+	cacheSize := r.manager.config.Tuning.LogCacheBytes
 	neededIndex := r.state.applied.Index
 	r.log.compact(neededIndex, r.getMaxRetainedLogSize())
 	if r.supervisor != nil {

@@ -55,6 +55,6 @@ func (t rowTable) rangeSorted(visit func(key string, value []byte)) {
 }
 
 // CloneCommittedRows returns the applied rows of a replica that RangeAppliedIndexes visits, in constant time.
-func (h *Host) CloneCommittedRows(shard topology.ShardID) *rowtable.Table {
-	return h.findReplica(shard).state.rows.Clone()
+func (m *ReplicaManager) CloneCommittedRows(shard topology.ShardID) *rowtable.Table {
+	return m.findReplica(shard).state.rows.Clone()
 }

@@ -26,12 +26,12 @@ func (table runTable) getID(member memberID) uint64 { return table.getRun(member
 // beginRun discards the proof, if there is one, and starts a run that is later than previousID.
 func (r *replica) beginRun(previousID uint64) {
 	r.isProven, r.watermark = false, watermark{}
-	r.recovery.runID = (previousID>>32+1)<<32 | uint64(r.host.config.Random.Uint32())
+	r.recovery.runID = (previousID>>32+1)<<32 | uint64(r.manager.config.Random.Uint32())
 	r.mergeRuns(run{Member: r.id, ID: r.recovery.runID})
 	r.beginPollRound()
 	// Polls carry the id before it is on disk. If the next process drew a lower one, a peer would void its proof.
-	if stored := r.host.loadWatermark(r.shard); stored.Member == 0 {
-		r.host.writeWatermark(r.shard, &watermark{RunID: r.recovery.runID}) // Without a member, it matches no disk.
+	if stored := r.manager.loadWatermark(r.shard); stored.Member == 0 {
+		r.manager.writeWatermark(r.shard, &watermark{RunID: r.recovery.runID}) // Without a member, it matches no disk.
 	}
 }
 
@@ -78,7 +78,7 @@ func (r *replica) recordRecoveredRun() {
 		return
 	}
 	r.recovery.recordedRunID = runID
-	if r.host.isReplicated() && len(r.selectIndependentWitnesses(r.newest.Voters).listConfirming()) == 0 {
+	if r.manager.isReplicated() && len(r.selectIndependentWitnesses(r.newest.Voters).listConfirming()) == 0 {
 		r.learnRuns(runTable{{Member: r.id, ID: runID, RecoveredID: runID}})
 		r.sendVoterPolls() // They carry the runs. The next node of a move may stop before a heartbeat would.
 	}
@@ -88,7 +88,7 @@ func (r *replica) recordRecoveredRun() {
 func (r *replica) markFormerDisk() {
 	recoveredID := r.runs.getRun(r.id).RecoveredID
 	if r.log.getLast().Index > 0 && recoveredID > r.recovery.diskRunID && (!r.isProven || recoveredID > r.recovery.runID) {
-		r.host.addMark(r.shard, markSuspected)
+		r.manager.addMark(r.shard, markSuspected)
 	}
 }
 

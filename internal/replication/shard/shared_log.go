@@ -16,7 +16,7 @@ const (
 	stallTimeout = 3 * time.Second
 )
 
-// sharedLog is the node's WAL. Offsets count the record bytes appended since the Host was created.
+// sharedLog is the node's WAL. Offsets count the record bytes appended since the ReplicaManager was created.
 type sharedLog struct {
 	wal                  *storage.WAL
 	appendedOffset       int
@@ -25,10 +25,10 @@ type sharedLog struct {
 	buffer               []byte
 	largestUnflushedSize int
 	pacer                pacer
-	// progressTime is the Host.clock value since which the oldest incomplete flush has been the next to complete.
+	// progressTime is the ReplicaManager.clock value since which the oldest incomplete flush has been the next to complete.
 	progressTime  time.Duration
 	hasProgressed bool
-	// syncTime is the Host.clock value at which the WAL's count of completed writes became syncCount.
+	// syncTime is the ReplicaManager.clock value at which the WAL's count of completed writes became syncCount.
 	syncTime  time.Duration
 	syncCount uint64
 	// flushDuration is that of the last flush. It estimates a peer's, for the timeouts that await one.
@@ -36,7 +36,7 @@ type sharedLog struct {
 	// sustainedFlushDuration is the shorter of the last two, so that one stall of this disk delays no election.
 	sustainedFlushDuration time.Duration
 
-	// checkpointOffset and checkpointTime are appendedOffset and Host.clock when the last checkpoint round began.
+	// checkpointOffset and checkpointTime are appendedOffset and ReplicaManager.clock when the last checkpoint round began.
 	checkpointOffset int
 	checkpointTime   time.Duration
 	// checkpointSegment is the first segment that the current checkpoint round retains, or 0.
@@ -48,8 +48,8 @@ type sharedLog struct {
 func (l *sharedLog) hasUnflushedRecords() bool { return l.appendedOffset > l.flushedOffset }
 func (l *sharedLog) isBacklogged() bool        { return l.appendedOffset-l.durableOffset > maxLogBacklog }
 
-func (h *Host) isDiskStalled() bool {
-	return h.log.durableOffset < h.log.flushedOffset && h.clock-max(h.log.progressTime, h.log.syncTime) >= stallTimeout
+func (m *ReplicaManager) isDiskStalled() bool {
+	return m.log.durableOffset < m.log.flushedOffset && m.clock-max(m.log.progressTime, m.log.syncTime) >= stallTimeout
 }
 
 // isPaced reports whether a batch of byteCount bytes, and each record that is waiting, is too small to skip the pacer.
@@ -64,48 +64,48 @@ func (l *sharedLog) isPacedFlushDue(now time.Duration) bool {
 
 // FlushPacedWrites starts the flush that Advance leaves on a busy node, if it is due. Call it after each Advance that
 // follows the leaders' proposals, so that those share an fsync with the followers' writes.
-func (h *Host) FlushPacedWrites() {
-	if h.log.isPacedFlushDue(h.now) {
-		h.flushLog()
+func (m *ReplicaManager) FlushPacedWrites() {
+	if m.log.isPacedFlushDue(m.now) {
+		m.flushLog()
 	}
 }
 
-func (h *Host) flushUnpacedWrites() {
-	if !h.log.isPaced(0) {
-		h.flushLog()
+func (m *ReplicaManager) flushUnpacedWrites() {
+	if !m.log.isPaced(0) {
+		m.flushLog()
 	}
 }
 
 // flushLog starts one fsync for the records of all replicas.
-func (h *Host) flushLog() {
-	if h.err != nil || !h.log.hasUnflushedRecords() {
+func (m *ReplicaManager) flushLog() {
+	if m.err != nil || !m.log.hasUnflushedRecords() {
 		return
 	}
-	if h.log.durableOffset == h.log.flushedOffset {
-		h.log.progressTime = h.clock
+	if m.log.durableOffset == m.log.flushedOffset {
+		m.log.progressTime = m.clock
 	}
-	offset := h.log.appendedOffset
-	h.log.flushedOffset, h.log.largestUnflushedSize = offset, 0
-	h.log.pacer.recordStart(h.now)
-	h.log.wal.Flush(func(err error) {
+	offset := m.log.appendedOffset
+	m.log.flushedOffset, m.log.largestUnflushedSize = offset, 0
+	m.log.pacer.recordStart(m.now)
+	m.log.wal.Flush(func(err error) {
 		if err != nil {
-			h.setError(fmt.Errorf("flush the WAL: %w", err))
+			m.setError(fmt.Errorf("flush the WAL: %w", err))
 			return
 		}
-		h.log.durableOffset, h.log.hasProgressed = offset, true
+		m.log.durableOffset, m.log.hasProgressed = offset, true
 	})
 }
 
 // measureFlush follows a flush's callback, which runs before the clock advances.
-func (h *Host) measureFlush() {
-	if count := h.log.wal.GetSyncCount(); count != h.log.syncCount {
-		h.log.syncCount, h.log.syncTime = count, h.clock
+func (m *ReplicaManager) measureFlush() {
+	if count := m.log.wal.GetSyncCount(); count != m.log.syncCount {
+		m.log.syncCount, m.log.syncTime = count, m.clock
 	}
-	if h.log.hasProgressed {
-		duration := h.clock - h.log.progressTime
-		h.log.flushDuration, h.log.sustainedFlushDuration = duration, min(duration, h.log.flushDuration)
-		h.log.pacer.recordLatency(duration / storage.WritesPerFlush)
-		h.log.progressTime, h.log.hasProgressed = h.clock, false
+	if m.log.hasProgressed {
+		duration := m.clock - m.log.progressTime
+		m.log.flushDuration, m.log.sustainedFlushDuration = duration, min(duration, m.log.flushDuration)
+		m.log.pacer.recordLatency(duration / storage.WritesPerFlush)
+		m.log.progressTime, m.log.hasProgressed = m.clock, false
 	}
 }
 
@@ -129,11 +129,11 @@ func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
 		record.Runs, record.Newest, r.hasUnsavedMembers = r.runs, &r.newest, false
 		record.IsUnwitnessed, record.WitnessedNodeCount, record.DiskRunID = r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount, r.recovery.diskRunID
 	}
-	r.writtenOffset = r.host.log.appendRecord(&record)
+	r.writtenOffset = r.manager.log.appendRecord(&record)
 	r.deferWatermark()
 }
 
-func (r *replica) isLogDurable() bool { return r.writtenOffset <= r.host.log.durableOffset }
+func (r *replica) isLogDurable() bool { return r.writtenOffset <= r.manager.log.durableOffset }
 
 // deferredOutput is a Raft message, an envelope or else a watermark. It must not leave before the WAL is durable up
 // to offset.
@@ -151,7 +151,7 @@ func (r *replica) deferOutput(output deferredOutput) {
 }
 
 func (r *replica) releaseDurableOutputs() {
-	for len(r.deferred) > 0 && r.deferred[0].offset <= r.host.log.durableOffset {
+	for len(r.deferred) > 0 && r.deferred[0].offset <= r.manager.log.durableOffset {
 		output := r.deferred[0]
 		r.deferred = removeFirst(r.deferred)
 		switch {

@@ -49,14 +49,14 @@ type event struct {
 	run func()
 }
 
-// testNode is one machine. Its process is running if host is not nil.
+// testNode is one machine. Its process is running if manager is not nil.
 type testNode struct {
 	site         *testSite
 	id           topology.NodeID
 	fs           *disk.MemoryFS
 	births       map[string]int64 // If it is not nil, fs has birth times. See timedFS.
 	watermarks   []byte
-	host         *Host
+	manager      *ReplicaManager
 	maxDiskDelay time.Duration
 	crashCount   int
 	isPaused     bool
@@ -98,7 +98,7 @@ func (s *testSite) scheduleBootstrap() {
 		}
 		for _, node := range s.nodes {
 			if !node.isPaused {
-				node.runOnLoop(node.host, func() { node.host.createShards() })
+				node.runOnLoop(node.manager, func() { node.manager.createShards() })
 			}
 		}
 		s.schedule(10*time.Millisecond, runAttempt)
@@ -135,8 +135,8 @@ func (s *testSite) editNodes(edit func([]topology.Node) []topology.Node) {
 	edited.Sites = []topology.Site{site}
 	s.cluster = &edited
 	for _, node := range s.nodes {
-		if node.host != nil {
-			node.host.SetCluster(s.cluster)
+		if node.manager != nil {
+			node.manager.SetCluster(s.cluster)
 		}
 	}
 }
@@ -184,8 +184,8 @@ func (s *testSite) waitUntil(timeout time.Duration, description string, isDone f
 
 func (s *testSite) describe() (description string) {
 	for _, node := range s.nodes {
-		if node.host != nil {
-			for _, status := range node.host.GetStatus() {
+		if node.manager != nil {
+			for _, status := range node.manager.GetStatus() {
 				description += fmt.Sprintf("node=%d %+v\n", node.id, status)
 			}
 		}
@@ -195,8 +195,8 @@ func (s *testSite) describe() (description string) {
 
 func (s *testSite) sumCounter(selectCounter func(Counters) uint64) (sum uint64) {
 	for _, node := range s.nodes {
-		if node.host != nil {
-			sum += selectCounter(node.host.GetCounters())
+		if node.manager != nil {
+			sum += selectCounter(node.manager.GetCounters())
 		}
 	}
 	return sum
@@ -224,7 +224,7 @@ func (s *testSite) send(from, to topology.NodeID, message []byte) {
 	}
 	receiver := s.nodes[to.GetIndex()]
 	deliver := func() {
-		receiver.runOnLoop(receiver.host, func() { receiver.host.Receive(s.now, from, message) })
+		receiver.runOnLoop(receiver.manager, func() { receiver.manager.Receive(s.now, from, message) })
 	}
 	s.schedule(s.drawDelay(s.maxNetworkDelay), deliver)
 	if s.random.Float64() < s.duplicationRate {
@@ -258,17 +258,17 @@ func (n *testNode) getConfig() Config {
 
 // start starts the process unless it is running.
 func (n *testNode) start() {
-	if n.host != nil {
+	if n.manager != nil {
 		return
 	}
-	host, err := NewHost(n.getConfig())
+	manager, err := NewReplicaManager(n.getConfig())
 	if err != nil {
 		n.recordFailure(err)
 		return
 	}
-	n.host, n.err, n.timerAt = host, nil, -1
-	n.runOnLoop(host, func() {})
-	n.scheduleWrite(host)
+	n.manager, n.err, n.timerAt = manager, nil, -1
+	n.runOnLoop(manager, func() {})
+	n.scheduleWrite(manager)
 }
 
 func (n *testNode) recordFailure(err error) {
@@ -279,7 +279,7 @@ func (n *testNode) recordFailure(err error) {
 
 // kill ends the process. Its watermarks and unsynced writes survive.
 func (n *testNode) kill() {
-	n.host, n.isPaused, n.backlog, n.writers = nil, false, nil, nil
+	n.manager, n.isPaused, n.backlog, n.writers = nil, false, nil, nil
 	n.crashCount++
 	n.fs.Restart()
 }
@@ -301,28 +301,28 @@ func (n *testNode) restartWith(fs *disk.MemoryFS) {
 func (n *testNode) resume() {
 	backlog := n.backlog
 	n.isPaused, n.backlog = false, nil
-	n.runOnLoop(n.host, func() {}) // Timers fire before the queued messages are read.
+	n.runOnLoop(n.manager, func() {}) // Timers fire before the queued messages are read.
 	for _, run := range backlog {
 		run()
 	}
 }
 
-// runOnLoop runs one turn of the event loop of host, unless that process has ended.
-func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
+// runOnLoop runs one turn of the event loop of manager, unless that process has ended.
+func (n *testNode) runOnLoop(manager *ReplicaManager, handleEvent func()) {
 	s := n.site
-	if host == nil || n.host != host {
+	if manager == nil || n.manager != manager {
 		return
 	}
 	if n.isPaused {
-		n.backlog = append(n.backlog, func() { n.runOnLoop(host, handleEvent) })
+		n.backlog = append(n.backlog, func() { n.runOnLoop(manager, handleEvent) })
 		return
 	}
 	handleEvent()
-	err := host.Advance(s.now)
+	err := manager.Advance(s.now)
 	if err == nil {
-		n.writers = s.model.runWriters(host, n.writers, s.now)
-		err = host.Advance(s.now)
-		host.FlushPacedWrites()
+		n.writers = s.model.runWriters(manager, n.writers, s.now)
+		err = manager.Advance(s.now)
+		manager.FlushPacedWrites()
 	}
 	if err != nil {
 		n.recordFailure(err)
@@ -332,8 +332,8 @@ func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
 		}
 		return
 	}
-	s.model.checkReplicas(host)
-	deadline := host.GetNextDeadline()
+	s.model.checkReplicas(manager)
+	deadline := manager.GetNextDeadline()
 	if deadline <= s.now {
 		s.t.Fatalf("node=%d has deadline=%v at time=%v", n.id, deadline, s.now)
 	}
@@ -341,21 +341,21 @@ func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
 		n.timerAt = deadline
 		s.schedule(deadline-s.now, func() {
 			if n.timerAt == deadline {
-				n.runOnLoop(host, func() {})
+				n.runOnLoop(manager, func() {})
 			}
 		})
 	}
 }
 
-func (n *testNode) scheduleWrite(host *Host) {
+func (n *testNode) scheduleWrite(manager *ReplicaManager) {
 	s := n.site
 	s.schedule(s.drawDelay(cmp.Or(s.writeInterval, 10*time.Millisecond)*8/5), func() {
-		if n.host != host {
+		if n.manager != manager {
 			return
 		}
-		n.scheduleWrite(host)
+		n.scheduleWrite(manager)
 		if s.writeInterval > 0 && !n.isPaused {
-			n.runOnLoop(host, func() {
+			n.runOnLoop(manager, func() {
 				for _, current := range n.writers {
 					current.write(s.random)
 				}
@@ -367,12 +367,12 @@ func (n *testNode) scheduleWrite(host *Host) {
 // Submit implements disk.Executor.
 func (n *testNode) Submit(work func() error, done func(error)) {
 	s, crashCount := n.site, n.crashCount
-	s.schedule(0, func() { // Work that NewHost submits belongs to the host that it returns.
-		host := n.host
+	s.schedule(0, func() { // Work that NewReplicaManager submits belongs to the manager that it returns.
+		manager := n.manager
 		s.schedule(s.drawDelay(n.maxDiskDelay), func() {
-			if host != nil && n.crashCount == crashCount {
+			if manager != nil && n.crashCount == crashCount {
 				err := work()
-				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(host, func() { done(err) }) })
+				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(manager, func() { done(err) }) })
 			}
 		})
 	})
@@ -401,15 +401,15 @@ func (s *testSite) waitForCommit(timeout time.Duration, shard topology.ShardID) 
 }
 
 func (s *testSite) hasFoundingPlacement(shard topology.ShardID) bool {
-	founding := slices.Sorted(slices.Values(s.cluster.GetFoundingReplicas(shard)))
+	founding := slices.Sorted(slices.Values(s.cluster.GetInitialReplicas(shard)))
 	for _, node := range s.nodes {
-		if node.host == nil {
+		if node.manager == nil {
 			return false
 		}
 		if !slices.Contains(founding, node.id) {
 			continue
 		}
-		r := node.host.findReplica(shard)
+		r := node.manager.findReplica(shard)
 		if r == nil || r.phase != phaseActive || len(r.state.membership.Learners) > 0 || !slices.Equal(listNodes(r.state.membership.Voters), founding) {
 			return false
 		}
@@ -433,7 +433,7 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasConverged(shard) })
 	})
 	for _, node := range s.nodes {
-		for _, r := range node.host.replicas {
+		for _, r := range node.manager.replicas {
 			if r.phase == phaseActive {
 				s.model.getShard(r.shard).checkRecords(r.state.records.Get, ^uint64(0), 0)
 			}
@@ -443,11 +443,11 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 }
 
 func (s *testSite) hasConverged(shard topology.ShardID) bool {
-	last := s.nodes[shard.GetIndex()].host.findReplica(shard).log.getLast()
+	last := s.nodes[shard.GetIndex()].manager.findReplica(shard).log.getLast()
 	for _, node := range s.nodes {
 		names, _ := node.fs.List()
-		if slices.Contains(s.cluster.GetFoundingReplicas(shard), node.id) {
-			if node.host.findReplica(shard).state.applied != last {
+		if slices.Contains(s.cluster.GetInitialReplicas(shard), node.id) {
+			if node.manager.findReplica(shard).state.applied != last {
 				return false
 			}
 		} else if slices.Contains(names, getRecordsName(shard)) {

@@ -17,7 +17,7 @@ func (n *testNode) limitBandwidth(target topology.NodeID, bytesPerSecond int) {
 	getDuration := func(byteCount int) time.Duration {
 		return time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
 	}
-	n.host.outbox.send = func(to topology.NodeID, message []byte) {
+	n.manager.outbox.send = func(to topology.NodeID, message []byte) {
 		if to != target {
 			s.send(n.id, to, message)
 		} else if idleAt-s.now < getDuration(maxBacklogBytes) {
@@ -37,9 +37,9 @@ func newSiteWithOutdatedFollower(t *testing.T, valueBytes, valueCount int) (s *t
 	leader, follower = s.nodes[0], s.nodes[2]
 	follower.kill()
 	for index := range valueCount {
-		leader.runOnLoop(leader.host, func() {
-			leader.host.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, valueBytes))
-			leader.host.findReplica(0).leadership.PutRecord(fmt.Sprint("hold-", index), make([]byte, valueBytes))
+		leader.runOnLoop(leader.manager, func() {
+			leader.manager.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, valueBytes))
+			leader.manager.findReplica(0).leadership.PutRecord(fmt.Sprint("hold-", index), make([]byte, valueBytes))
 		})
 		s.runFor(20 * time.Millisecond)
 	}
@@ -62,7 +62,7 @@ func TestSnapshotCrossesASlowLink(t *testing.T) {
 				follower.start()
 				idealDuration := 2 * valueBytes * valueCount * time.Second / time.Duration(bytesPerSecond)
 				duration := s.waitUntil(2*idealDuration, "node 2 has the rows", func() bool {
-					return follower.host.findReplica(0).state.rows.CountRows() >= valueCount
+					return follower.manager.findReplica(0).state.rows.CountRows() >= valueCount
 				})
 				t.Logf("duration=%v idealDuration=%v", duration, idealDuration)
 				s.waitForCommit(2*time.Second, 0)
@@ -76,8 +76,8 @@ func TestVoterIsNotHealthyUntilItHasItsSnapshot(t *testing.T) {
 	s, leader, follower := newSiteWithOutdatedFollower(t, valueBytes, valueCount)
 	leader.limitBandwidth(follower.id, 2<<20)
 	follower.start()
-	s.waitUntil(20*time.Second, "every voter is healthy", func() bool { return leader.host.GetStatus()[0].HealthyVoterCount == 3 })
-	if rowCount := follower.host.findReplica(0).state.rows.CountRows(); rowCount < valueCount {
+	s.waitUntil(20*time.Second, "every voter is healthy", func() bool { return leader.manager.GetStatus()[0].HealthyVoterCount == 3 })
+	if rowCount := follower.manager.findReplica(0).state.rows.CountRows(); rowCount < valueCount {
 		t.Errorf("a healthy voter has rowCount=%d, expected %d", rowCount, valueCount)
 	}
 }

@@ -28,9 +28,9 @@ func isMuchHigher(latency, reference time.Duration) bool {
 }
 
 // recordTickDelay counts a stall twice if it has skipped a tick. One stall, however long, then moves no quantile.
-func (h *Host) recordTickDelay(delay time.Duration) {
+func (m *ReplicaManager) recordTickDelay(delay time.Duration) {
 	for range min(1+delay/tickInterval, 2) {
-		h.tickDelays.addSample(delay)
+		m.tickDelays.addSample(delay)
 	}
 }
 
@@ -43,9 +43,9 @@ func selectLower(left, right latencySummary) latencySummary {
 }
 
 // getReportedLatency returns the lowest latency that the leaders of other shards measure for this node.
-func (h *Host) getReportedLatency() (lowest latencySummary, reportCount int) {
-	for _, r := range h.replicas {
-		if r.supervisor == nil && r.reportedLatency.Median > 0 && h.clock < r.election.lastContact+electionTimeout {
+func (m *ReplicaManager) getReportedLatency() (lowest latencySummary, reportCount int) {
+	for _, r := range m.replicas {
+		if r.supervisor == nil && r.reportedLatency.Median > 0 && m.clock < r.election.lastContact+electionTimeout {
 			lowest = selectLower(lowest, r.reportedLatency)
 			reportCount++
 		}
@@ -54,17 +54,17 @@ func (h *Host) getReportedLatency() (lowest latencySummary, reportCount int) {
 }
 
 func (r *replica) describeHealth() *nodeHealth {
-	h := r.host
-	latency, reportCount := h.getReportedLatency()
+	m := r.manager
+	latency, reportCount := m.getReportedLatency()
 	if reportCount < 2 {
 		// The only observer may be slow itself. Commits are a last resort, because a stalled node starts none.
-		for _, leadership := range h.leaderships {
+		for _, leadership := range m.leaderships {
 			latency = selectLower(latency, leadership.replica.supervisor.commits.getCurrentSummary())
 		}
 	}
 	return &nodeHealth{
-		Latency: latency, TickDelay: h.tickDelays.summary.UpperQuartile,
-		IsBackingOff: r.returnBackoff.isActive(h.clock), LeadershipCount: len(h.leaderships),
+		Latency: latency, TickDelay: m.tickDelays.summary.UpperQuartile,
+		IsBackingOff: r.returnBackoff.isActive(m.clock), LeadershipCount: len(m.leaderships),
 	}
 }
 
@@ -75,17 +75,17 @@ func (s *supervisor) measureLatencies() {
 	if r.state.records.IsBacklogged() {
 		ownIndex = r.state.applied.Index
 	}
-	s.ownWrites.recordProgress(r.host.clock, ownIndex, lastIndex)
-	s.commits.recordProgress(r.host.clock, min(r.hardState.Commit, ownIndex), lastIndex)
+	s.ownWrites.recordProgress(r.manager.clock, ownIndex, lastIndex)
+	s.commits.recordProgress(r.manager.clock, min(r.hardState.Commit, ownIndex), lastIndex)
 	for _, member := range s.followerList {
-		member.writes.recordProgress(r.host.clock, member.match, lastIndex)
+		member.writes.recordProgress(r.manager.clock, member.match, lastIndex)
 	}
 }
 
 func (s *supervisor) getOwnMedianLatency() time.Duration {
-	h := s.replica.host
-	reported, _ := h.getReportedLatency()
-	return max(s.ownWrites.getCurrentSummary().Median, reported.Median, h.tickDelays.summary.Median)
+	m := s.replica.manager
+	reported, _ := m.getReportedLatency()
+	return max(s.ownWrites.getCurrentSummary().Median, reported.Median, m.tickDelays.summary.Median)
 }
 
 // compareWithFollowers runs once per tick.
@@ -97,7 +97,7 @@ func (s *supervisor) compareWithFollowers() {
 	}
 	for _, member := range s.followerList {
 		member.writes.handleTick()
-		if member.fasterSince = cmp.Or(member.fasterSince, s.replica.host.now); !s.isMuchFaster(member) {
+		if member.fasterSince = cmp.Or(member.fasterSince, s.replica.manager.now); !s.isMuchFaster(member) {
 			member.fasterSince = 0
 		}
 	}
@@ -111,7 +111,7 @@ func (s *supervisor) shouldYieldTo(candidate *follower) bool {
 	}
 	// An idle shard delays no request, so an election would gain nothing.
 	return s.ownWrites.idleTicks <= maxYieldIdleTicks && candidate.fasterSince != 0 &&
-		s.replica.host.now-candidate.fasterSince >= s.getConfirmationDelay(candidate)
+		s.replica.manager.now-candidate.fasterSince >= s.getConfirmationDelay(candidate)
 }
 
 // isMuchFaster reports whether candidate's bad ticks are much better than this node's ordinary ones.
@@ -144,7 +144,7 @@ func (s *supervisor) yieldLeadership(successor memberID) {
 	if s.handOver(successor) {
 		failpoint.Count("slow_leader_yields")
 		s.startYieldBackoff()
-		r.logger.Warn("yielding leadership because this node is slow", "to", r.host.getName(successor.getNode()),
+		r.logger.Warn("yielding leadership because this node is slow", "to", r.manager.getName(successor.getNode()),
 			"latency", s.getOwnMedianLatency(), "own_write_latency", max(s.ownWrites.summary.Median, s.ownWrites.currentWait),
 			"successor_latency", s.getFollower(successor).health.Latency.UpperQuartile, "backoff", r.returnBackoff.duration)
 	}

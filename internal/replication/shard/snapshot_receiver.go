@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
@@ -41,7 +41,7 @@ const (
 type download struct {
 	leader     memberID
 	leaderTerm uint64
-	// requestedAt and nextRequestAt are Host.clock values.
+	// requestedAt and nextRequestAt are ReplicaManager.clock values.
 	requestedAt, nextRequestAt time.Duration
 	// missingBytes is how far the record log was behind the leader's at the last pause.
 	missingBytes int64
@@ -68,7 +68,7 @@ type decodedImage struct {
 
 func (r *replica) acceptSnapshotOffer(leader memberID, term uint64) {
 	if r.download == nil {
-		r.logger.Info("fetching a snapshot", "from", r.host.getName(leader.getNode()), "last", r.log.getLast().Index)
+		r.logger.Info("fetching a snapshot", "from", r.manager.getName(leader.getNode()), "last", r.log.getLast().Index)
 		r.download = &download{leader: leader, leaderTerm: term}
 	} else if r.download.leaderTerm != term { // A chunk that was too large may have caused the election.
 		r.download = &download{leader: leader, leaderTerm: term, sizeShift: r.download.sizeShift}
@@ -80,8 +80,8 @@ func (r *replica) advanceDownload() {
 	isComplete := d.image != nil && records.GetLength() >= d.image.state.recordLength
 	switch {
 	case isComplete && !d.isInstalling && !r.checkpointer.isWriting:
-		r.host.setError(r.host.wrapShardError(r.shard, r.installImage()))
-	case r.host.clock < d.nextRequestAt:
+		r.manager.setError(r.manager.wrapShardError(r.shard, r.installImage()))
+	case r.manager.clock < d.nextRequestAt:
 	case isComplete || d.isDecoding:
 		// A large image takes longer than uploadTimeout to decode and install. This request fetches nothing,
 		// but makes the leader retain the log after the image.
@@ -92,15 +92,15 @@ func (r *replica) advanceDownload() {
 	case d.isNearEnd && d.image == nil:
 		r.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.rowCount})
 	default:
-		checksum, err := records.GetChecksum(records.GetLength())
-		r.host.setError(r.host.wrapShardError(r.shard, err))
+		checksum, _, err := records.GetChecksum(records.GetLength())
+		r.manager.setError(r.manager.wrapShardError(r.shard, err))
 		r.requestChunk(&chunkRequest{Offset: records.GetLength(), Checksum: checksum, IsSmall: d.isChunkSmall})
 	}
 }
 
 func (r *replica) requestChunk(request *chunkRequest) {
 	d := r.download
-	d.requestedAt, d.nextRequestAt = r.host.clock, r.host.clock+chunkTimeout
+	d.requestedAt, d.nextRequestAt = r.manager.clock, r.manager.clock+chunkTimeout
 	request.SizeShift = d.sizeShift
 	r.sendEnvelope(&envelope{To: d.leader, ChunkRequest: request})
 }
@@ -137,18 +137,18 @@ func (r *replica) receiveRecordChunk(received *chunk) error {
 	if len(received.Data) == 0 && d.isNearEnd {
 		return nil
 	}
-	if err := records.AppendRaw(received.Data); errors.Is(err, storage.ErrChunkMismatch) {
+	if err := records.AppendRaw(received.Data); errors.Is(err, recordlog.ErrChunkMismatch) {
 		r.logger.Warn("dropped a snapshot chunk", "error", err)
 		return nil
 	} else if err != nil {
 		return err
 	}
-	d.adaptChunkSize(r.host.clock)
-	missingBytes, chunkBytes := received.TotalSize-records.GetLength(), int64(r.host.config.Tuning.ChunkBytes)
+	d.adaptChunkSize(r.manager.clock)
+	missingBytes, chunkBytes := received.TotalSize-records.GetLength(), int64(r.manager.config.Tuning.ChunkBytes)
 	if received.IsUrgent {
 		d.nextRequestAt = 0
 	} else {
-		d.scheduleRecordChunk(r.host.clock, missingBytes, chunkBytes/(2*smallChunkDivisor))
+		d.scheduleRecordChunk(r.manager.clock, missingBytes, chunkBytes/(2*smallChunkDivisor))
 	}
 	d.isNearEnd = d.isNearEnd || missingBytes <= chunkBytes
 	d.unsyncedChunks++
@@ -179,7 +179,7 @@ func (r *replica) syncDownload(d *download) {
 	chunkCount := d.unsyncedChunks
 	r.state.records.Sync(func(err error) {
 		// The store of a retired replica may have been closed under the sync.
-		if r.phase < phaseRetiring && !r.host.setError(r.host.wrapShardError(r.shard, err)) {
+		if r.phase < phaseRetiring && !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
 			d.isSyncing = false
 			d.unsyncedChunks -= chunkCount
 			r.syncDownload(d)
@@ -200,16 +200,16 @@ func (r *replica) receiveImageChunk(received *chunk) {
 		r.dropMalformedImage(err)
 		return
 	}
-	d.adaptChunkSize(r.host.clock)
+	d.adaptChunkSize(r.manager.clock)
 	d.imageParts = append(d.imageParts, part)
 	if d.rowCount += rowCount; d.rowCount < received.TotalSize {
 		d.nextRequestAt = 0
 		return
 	}
-	parts, rankRow := d.imageParts, r.host.config.RankRow
+	parts, rankRow := d.imageParts, r.manager.config.RankRow
 	d.imageParts, d.isDecoding = nil, true
 	var decoded *decodedImage
-	r.host.config.Executor.Submit(func() (err error) {
+	r.manager.config.Executor.Submit(func() (err error) {
 		decoded, err = joinImageParts(parts, rankRow)
 		return err
 	}, func(err error) {
@@ -233,10 +233,10 @@ func decodeImagePart(data []byte, leaderTerm uint64) (part *image, rowCount int6
 	if _, err := part.UnmarshalMsg(data); err != nil {
 		return nil, 0, err
 	}
-	if !part.Membership.isValid() || part.RecordLength < 0 ||
+	if !part.Membership.isValid() || part.DigestedBytes < 0 || part.RecordLength < part.DigestedBytes ||
 		part.Applied.Term == 0 || part.Applied.Term > leaderTerm || part.Applied.Index > maxCounter {
-		return nil, 0, fmt.Errorf("applied=%+v, recordLength=%d or membership=%+v is invalid in leaderTerm=%d",
-			part.Applied, part.RecordLength, part.Membership, leaderTerm)
+		return nil, 0, fmt.Errorf("applied=%+v, recordLength=%d, digestedBytes=%d or membership=%+v is invalid in leaderTerm=%d",
+			part.Applied, part.RecordLength, part.DigestedBytes, part.Membership, leaderTerm)
 	}
 	err = rangeOperations(part.Rows, func(operationKind, []byte, []byte) error {
 		rowCount++
@@ -267,7 +267,8 @@ func (r *replica) installImage() error {
 	if err != nil {
 		return err
 	}
-	if applied.RecordChecksum != d.image.recordChecksum {
+	// The leader may have compacted the image's last records since it captured it, if they end with no digest.
+	if _, isKnown, _ := restored.records.GetChecksum(restored.recordLength); isKnown && applied.RecordChecksum != d.image.recordChecksum {
 		r.stopAsDiverged(fmt.Sprintf("the first length=%d bytes of the record log differ from the snapshot's", restored.recordLength))
 		return nil
 	}
@@ -279,7 +280,7 @@ func (r *replica) installImage() error {
 			return
 		}
 		r.logger.Info("installed a snapshot", "index", restored.applied.Index)
-		r.host.counters.SnapshotsInstalled++
+		r.manager.counters.SnapshotsInstalled++
 		r.state, r.log, r.download = restored, entryLog{compacted: restored.applied}, nil
 		r.hardState.Commit = restored.applied.Index
 		r.learnMembership(restored.membership)

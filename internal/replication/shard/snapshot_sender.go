@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"errors"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
 // uploadTimeout is the time after the last chunk request at which a leader drops its image.
@@ -16,7 +19,7 @@ const urgentChunkFactor = 4
 // getMaxRetainedLogSize bounds the log that is kept for a follower that is catching up. The bound grows with the rows,
 // like the duration of a snapshot transfer, which is wasted if the entries of that time are gone.
 func (r *replica) getMaxRetainedLogSize() int {
-	return retainedLogFactor*r.host.config.Tuning.LogCacheBytes + retainedRowsFactor*r.checkpointer.rowBytes
+	return retainedLogFactor*r.manager.config.Tuning.LogCacheBytes + retainedRowsFactor*r.checkpointer.rowBytes
 }
 
 // upload is an image that followers are fetching. The log after it is retained meanwhile.
@@ -28,38 +31,39 @@ type upload struct {
 }
 
 func (s *supervisor) expireUpload() {
-	if s.upload != nil && s.replica.host.clock >= s.upload.deadline {
+	if s.upload != nil && s.replica.manager.clock >= s.upload.deadline {
 		s.upload = nil
 	}
 }
 
-func (s *supervisor) serveChunk(to memberID, request *chunkRequest) (err error) {
+func (s *supervisor) serveChunk(to memberID, request *chunkRequest) error {
 	if request.Offset < 0 || !s.replica.state.membership.hasMember(to) {
 		return nil
 	}
-	chunkBytes, isUrgent := s.replica.host.config.Tuning.ChunkBytes, !s.replica.state.membership.hasQuorum(s.canAcknowledge)
+	chunkBytes, isUrgent := s.replica.manager.config.Tuning.ChunkBytes, !s.replica.state.membership.hasQuorum(s.canAcknowledge)
 	if isUrgent {
 		chunkBytes *= urgentChunkFactor
 	}
 	if request.IsImage || request.IsSmall { // Rows cost more to encode than records do to read.
 		chunkBytes /= smallChunkDivisor
 	}
-	chunkBytes = max(1, chunkBytes>>request.SizeShift, s.replica.host.config.Tuning.ChunkBytes*urgentChunkFactor>>maxSizeShift)
-	var response *chunk
-	if request.IsImage {
-		response, err = s.readImageChunk(request, chunkBytes)
-	} else {
-		response, err = s.readRecordChunk(request, chunkBytes)
+	chunkBytes = max(1, chunkBytes>>request.SizeShift, s.replica.manager.config.Tuning.ChunkBytes*urgentChunkFactor>>maxSizeShift)
+	sendChunk := func(response *chunk) {
+		if s.upload != nil {
+			s.upload.deadline = s.replica.manager.clock + uploadTimeout
+		}
+		response.IsUrgent = isUrgent
+		s.replica.sendEnvelope(&envelope{To: to, Chunk: response})
 	}
-	if err != nil {
-		return err
+	if !request.IsImage {
+		s.readRecordChunk(request, chunkBytes, sendChunk)
+		return nil
 	}
-	if s.upload != nil {
-		s.upload.deadline = s.replica.host.clock + uploadTimeout
+	response, err := s.readImageChunk(request, chunkBytes)
+	if err == nil {
+		sendChunk(response)
 	}
-	response.IsUrgent = isUrgent
-	s.replica.sendEnvelope(&envelope{To: to, Chunk: response})
-	return nil
+	return err
 }
 
 // canAcknowledge reports whether a member is responsive and needs no snapshot.
@@ -67,19 +71,19 @@ func (s *supervisor) canAcknowledge(id memberID) bool {
 	return id == s.replica.id || (s.isResponsive(id) && s.getFollower(id).match >= s.replica.log.compacted.Index)
 }
 
-func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int) (*chunk, error) {
-	records := s.replica.state.records
-	response := &chunk{Offset: request.Offset, TotalSize: records.GetLength()}
+func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int, sendChunk func(*chunk)) {
+	r := s.replica
+	response := &chunk{Offset: request.Offset, TotalSize: r.state.records.GetLength()}
 	if request.Offset > response.TotalSize {
-		return response, nil
+		sendChunk(response)
+		return
 	}
-	// A matching checksum also shows that the offset is a record boundary.
-	checksum, err := records.GetChecksum(request.Offset)
-	if response.IsMismatch = checksum != request.Checksum; err != nil || response.IsMismatch {
-		return response, err
-	}
-	response.Data, err = records.ReadRaw(request.Offset, chunkBytes)
-	return response, err
+	r.state.records.ReadRaw(request.Offset, request.Checksum, chunkBytes, func(data []byte, err error) {
+		response.Data, response.IsMismatch = data, errors.Is(err, recordlog.ErrChunkMismatch)
+		if (r.checkRead(err) == nil || response.IsMismatch) && r.supervisor == s {
+			sendChunk(response)
+		}
+	})
 }
 
 // readImageChunk returns a copy of the image that has only some of its rows. Offset and TotalSize count rows, so

@@ -20,7 +20,7 @@ func TestLeaderRetainsItsLogDuringASlowInstall(t *testing.T) {
 	s.runFor(2 * uploadTimeout)
 	checkpointer.isWriting = false
 	s.requireSteadyState(5 * time.Second)
-	if count := follower.host.GetCounters().SnapshotsInstalled; count != 3 {
+	if count := follower.manager.GetCounters().SnapshotsInstalled; count != 3 {
 		t.Errorf("snapshotCount=%d, expected one per shard", count)
 	}
 }
@@ -29,22 +29,22 @@ func TestLeaderRetainsItsLogDuringASlowInstall(t *testing.T) {
 func TestLeaderRetainsALogInProportionToItsRows(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	leader, follower := s.nodes[0], s.nodes[2]
-	leader.runOnLoop(leader.host, func() {
+	leader.runOnLoop(leader.manager, func() {
 		for index := range 200 {
-			leader.host.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, 1000))
+			leader.manager.findReplica(0).leadership.PutRow(fmt.Sprint("hold-", index), make([]byte, 1000))
 		}
 	})
 	s.runFor(time.Second)
 	checkpointer := s.startBlockedInstall(follower)
-	s.waitUntil(5*time.Second, "node 2 has the image", func() bool { return follower.host.findReplica(0).download.image != nil })
-	imageIndex, fixedLimit := follower.host.findReplica(0).download.imageIndex, retainedLogFactor*testTuning.LogCacheBytes
+	s.waitUntil(5*time.Second, "node 2 has the image", func() bool { return follower.manager.findReplica(0).download.image != nil })
+	imageIndex, fixedLimit := follower.manager.findReplica(0).download.imageIndex, retainedLogFactor*testTuning.LogCacheBytes
 	s.waitUntil(time.Minute, "the entries after the image exceed the fixed limit", func() bool {
-		return leader.host.findReplica(0).state.applied.Index > imageIndex+uint64(fixedLimit/entryOverhead)
+		return leader.manager.findReplica(0).state.applied.Index > imageIndex+uint64(fixedLimit/entryOverhead)
 	})
-	snapshotCount := follower.host.GetCounters().SnapshotsInstalled
+	snapshotCount := follower.manager.GetCounters().SnapshotsInstalled
 	checkpointer.isWriting = false
 	s.requireSteadyState(5 * time.Second)
-	if count := follower.host.GetCounters().SnapshotsInstalled - snapshotCount; count != 1 {
+	if count := follower.manager.GetCounters().SnapshotsInstalled - snapshotCount; count != 1 {
 		t.Errorf("snapshotCount=%d, expected 1", count)
 	}
 }
@@ -53,9 +53,9 @@ func TestLeaderRetainsALogInProportionToItsRows(t *testing.T) {
 func (s *testSite) startBlockedInstall(follower *testNode) *checkpointer {
 	follower.restartWith(disk.NewMemoryFS())
 	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool { return sent.Chunk != nil }
-	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return follower.host.findReplica(0).download != nil })
+	s.waitUntil(time.Second, "node 2 fetches a snapshot", func() bool { return follower.manager.findReplica(0).download != nil })
 	s.isDropped = nil
-	checkpointer := &follower.host.findReplica(0).checkpointer
+	checkpointer := &follower.manager.findReplica(0).checkpointer
 	checkpointer.isWriting = true // The install waits as if behind a long checkpoint.
 	return checkpointer
 }
@@ -74,7 +74,7 @@ func startOnlyFollowerBehind(t *testing.T, downtime time.Duration) *testSite {
 func TestSnapshotThatCommitsWaitForIsNotThrottled(t *testing.T) {
 	s := startOnlyFollowerBehind(t, 20*time.Second)
 	t.Logf("commitDelay=%v", s.waitForCommit(2*time.Second, 0))
-	if s.nodes[2].host.GetCounters().SnapshotsInstalled == 0 {
+	if s.nodes[2].manager.GetCounters().SnapshotsInstalled == 0 {
 		t.Error("node 2 needed no snapshot")
 	}
 }
@@ -86,13 +86,13 @@ func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
 	stopped.kill()
 	s.runFor(time.Second)
 	for _, shard := range s.cluster.ListShards() {
-		if size := s.findLeader(shard).host.findReplica(shard).log.size; size <= 4*testTuning.LogCacheBytes {
+		if size := s.findLeader(shard).manager.findReplica(shard).log.size; size <= 4*testTuning.LogCacheBytes {
 			t.Errorf("shard=%d has logSize=%d, expected several times the cache", shard, size)
 		}
 	}
 	stopped.start()
 	s.requireSteadyState(5 * time.Second)
-	if count := stopped.host.GetCounters().SnapshotsInstalled; count > 0 {
+	if count := stopped.manager.GetCounters().SnapshotsInstalled; count > 0 {
 		t.Errorf("snapshotCount=%d, expected 0", count)
 	}
 }
@@ -100,7 +100,7 @@ func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
 func TestLeaderDropsTheLogOfAFollowerThatStaysDown(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.nodes[2].kill()
-	r := s.nodes[0].host.findReplica(0)
+	r := s.nodes[0].manager.findReplica(0)
 	for range 1500 {
 		s.runFor(10 * time.Millisecond)
 		if limit := (retainedLogFactor + 2) * testTuning.LogCacheBytes; r.log.size > limit {

@@ -12,8 +12,8 @@ const minFollowerStall = 25 * time.Millisecond
 
 // ListStalledFollowers returns, in any order, the nodes that are much later with an acknowledgement than the rest of their
 // shard. It omits one that is late by electionTimeout, since that has lost its own leaderships.
-func (h *Host) ListStalledFollowers() (nodes []topology.NodeID) {
-	for _, leadership := range h.leaderships {
+func (m *ReplicaManager) ListStalledFollowers() (nodes []topology.NodeID) {
+	for _, leadership := range m.leaderships {
 		s := leadership.replica.supervisor
 		if !slices.ContainsFunc(s.followerList, s.isStalled) {
 			continue

@@ -49,7 +49,7 @@ type ReplicaStatus struct {
 	LastTerm, LastIndex, CommitIndex, AppliedIndex uint64
 }
 
-// Counters are cumulative since the Host was created.
+// Counters are cumulative since the ReplicaManager was created.
 type Counters struct {
 	// Fsyncs counts the WAL's writes.
 	Fsyncs uint64
@@ -60,33 +60,34 @@ type Counters struct {
 	// MembershipChanges counts the changes applied, summed over replicas.
 	MembershipChanges uint64
 	// Rebuilds counts the damaged replicas and WALs that were left to peers to restore.
-	Rebuilds uint64
+	Rebuilds    uint64
+	Compactions uint64
 }
 
 // GetCounters returns the cumulative counters.
-func (h *Host) GetCounters() Counters {
-	counters := h.counters
-	counters.Fsyncs = h.log.wal.GetSyncCount()
+func (m *ReplicaManager) GetCounters() Counters {
+	counters := m.counters
+	counters.Fsyncs = m.log.wal.GetSyncCount()
 	return counters
 }
 
 // GetLeader returns the leader that this node's replica of shard follows or is, and its term.
-func (h *Host) GetLeader(shard topology.ShardID) (leader topology.NodeID, term uint64, found bool) {
-	if r := h.findReplica(shard); r != nil && r.leader != 0 {
+func (m *ReplicaManager) GetLeader(shard topology.ShardID) (leader topology.NodeID, term uint64, found bool) {
+	if r := m.findReplica(shard); r != nil && r.leader != 0 {
 		return r.leader.getNode(), r.hardState.Term, true
 	}
 	return 0, 0, false
 }
 
 // IsHalted reports ReplicaStatus.IsHalted of this node's replica of shard, if it has one.
-func (h *Host) IsHalted(shard topology.ShardID) bool {
-	r := h.findReplica(shard)
+func (m *ReplicaManager) IsHalted(shard topology.ShardID) bool {
+	r := m.findReplica(shard)
 	return r != nil && r.needsAnotherDisk()
 }
 
 // GetStatus describes every replica, ordered by shard.
-func (h *Host) GetStatus() (statuses []ReplicaStatus) {
-	for _, r := range h.replicas {
+func (m *ReplicaManager) GetStatus() (statuses []ReplicaStatus) {
+	for _, r := range m.replicas {
 		if r.isOutsideGroup() {
 			continue
 		}
@@ -100,7 +101,7 @@ func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 			Problem:        r.describeProblem(),
 			CanVouch:       r.checkVouch() == nil,
 			IsHalted:       r.needsAnotherDisk(),
-			IsStalled:      h.isDiskStalled() || r.isCommitStalled(),
+			IsStalled:      m.isDiskStalled() || r.isCommitStalled(),
 			IsProven:       r.isProven,
 			LastTerm:       r.log.getLast().Term,
 			LastIndex:      r.log.getLast().Index,
@@ -113,18 +114,18 @@ func (h *Host) GetStatus() (statuses []ReplicaStatus) {
 		if r.supervisor != nil {
 			status.HealthyVoterCount = r.supervisor.countHealthyVoters()
 		}
-		status.Leader, _, status.HasLeader = h.GetLeader(r.shard)
+		status.Leader, _, status.HasLeader = m.GetLeader(r.shard)
 		statuses = append(statuses, status)
 	}
 	return statuses
 }
 
 // ListWitnessed describes this node's records of other nodes' shards.
-func (h *Host) ListWitnessed() (statuses []protocol.WitnessStatus) {
-	for _, record := range h.witness.records {
+func (m *ReplicaManager) ListWitnessed() (statuses []protocol.WitnessStatus) {
+	for _, record := range m.witness.records {
 		status := protocol.WitnessStatus{Shard: record.Shard, Term: record.Evidence.Committed.Term, Index: record.Evidence.Committed.Index}
 		if record.savedAt != 0 {
-			status.Age = h.clock - record.savedAt
+			status.Age = m.clock - record.savedAt
 		}
 		if status.Index > 0 {
 			statuses = append(statuses, status)
@@ -135,8 +136,8 @@ func (h *Host) ListWitnessed() (statuses []protocol.WitnessStatus) {
 
 // RangeCommittedRows visits the applied rows of this node's replica of shard in key order, and returns the
 // log index that they reflect. A value is valid only during its visit.
-func (h *Host) RangeCommittedRows(shard topology.ShardID, visit func(key string, value []byte)) (appliedIndex uint64, found bool) {
-	r := h.findReplica(shard)
+func (m *ReplicaManager) RangeCommittedRows(shard topology.ShardID, visit func(key string, value []byte)) (appliedIndex uint64, found bool) {
+	r := m.findReplica(shard)
 	if r == nil || r.phase > phaseActive {
 		return 0, false
 	}
@@ -145,8 +146,8 @@ func (h *Host) RangeCommittedRows(shard topology.ShardID, visit func(key string,
 }
 
 // RangeAppliedIndexes visits every replica's applied index, ordered by shard, without allocating.
-func (h *Host) RangeAppliedIndexes(visit func(shard topology.ShardID, appliedIndex uint64)) {
-	for _, r := range h.replicas {
+func (m *ReplicaManager) RangeAppliedIndexes(visit func(shard topology.ShardID, appliedIndex uint64)) {
+	for _, r := range m.replicas {
 		if r.phase <= phaseActive {
 			visit(r.shard, r.state.applied.Index)
 		}
@@ -202,7 +203,7 @@ func (r *replica) describeProblem() string {
 	switch {
 	case r.phase == phaseDiverged:
 		return "diverged: " + r.recovery.divergence + "; keep a copy of the data directory, then start this node with an empty one"
-	case r.host.isDiskStalled():
+	case r.manager.isDiskStalled():
 		return fmt.Sprintf("stalled: the disk has completed no write for timeout=%v", stallTimeout)
 	case r.phase == phaseRetiring:
 		return "creating an empty replica"
@@ -222,29 +223,29 @@ func (r *replica) describeProblem() string {
 		return "syncing the recovered log"
 	case !r.state.membership.hasVoter(r.id):
 		return "waiting to be promoted to a voter"
-	case r.newest.isJoint() && r.leader == 0 && r.host.clock-r.election.leaderChangedAt >= leaderlessTimeout:
+	case r.newest.isJoint() && r.leader == 0 && r.manager.clock-r.election.leaderChangedAt >= leaderlessTimeout:
 		return fmt.Sprintf("no leader: a voter is being replaced, so most of voters=%v and most of former voters=%v must run and reach each other",
-			r.host.listNames(listNodes(r.newest.Voters)), r.host.listNames(listNodes(r.newest.Outgoing)))
+			r.manager.listNames(listNodes(r.newest.Voters)), r.manager.listNames(listNodes(r.newest.Outgoing)))
 	case r.newest.isJoint() && !slices.Contains(r.newest.Outgoing, r.id) && r.role != raft.StateLeader:
 		return fmt.Sprintf("waiting for most of witnesses=%v to save this promotion; until then the shard also needs two of voters=%v",
-			r.host.listNames(r.selectIndependentWitnesses(r.newest.Outgoing).listAll()), r.host.listNames(listNodes(r.newest.Outgoing)))
-	case r.leader == 0 && r.host.clock-r.election.leaderChangedAt >= leaderlessTimeout:
-		return fmt.Sprintf("no leader: most of voters=%v must run and reach each other", r.host.listNames(listNodes(r.newest.Voters)))
+			r.manager.listNames(r.selectIndependentWitnesses(r.newest.Outgoing).listAll()), r.manager.listNames(listNodes(r.newest.Outgoing)))
+	case r.leader == 0 && r.manager.clock-r.election.leaderChangedAt >= leaderlessTimeout:
+		return fmt.Sprintf("no leader: most of voters=%v must run and reach each other", r.manager.listNames(listNodes(r.newest.Voters)))
 	}
 	return ""
 }
 
 // getName falls back to the id of a node that this node's configuration does not list yet.
-func (h *Host) getName(id topology.NodeID) string {
-	if node := h.config.Cluster.GetNode(id); node != nil {
+func (m *ReplicaManager) getName(id topology.NodeID) string {
+	if node := m.config.Cluster.GetNode(id); node != nil {
 		return node.Name
 	}
 	return fmt.Sprint(id)
 }
 
-func (h *Host) listNames(nodes []topology.NodeID) (names []string) {
+func (m *ReplicaManager) listNames(nodes []topology.NodeID) (names []string) {
 	for _, node := range nodes {
-		names = append(names, h.getName(node))
+		names = append(names, m.getName(node))
 	}
 	return names
 }

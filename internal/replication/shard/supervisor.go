@@ -15,7 +15,7 @@ const responsiveTimeout = 3 * tickInterval
 
 // supervisor is a leader's view of its followers. It hands leadership over (hand_over.go, slow_node.go), repairs the
 // membership (repair.go), reports to witnesses (witness_report.go) and serves snapshots (snapshot_sender.go).
-// Times are Host.clock values.
+// Times are ReplicaManager.clock values.
 type supervisor struct {
 	replica   *replica
 	followers map[memberID]*follower
@@ -66,7 +66,7 @@ type follower struct {
 	writes       latencyMeter
 	// health is from the follower's last heartbeat response.
 	health nodeHealth
-	// fasterSince is the value of Host.now since which isMuchFaster has held, or 0.
+	// fasterSince is the value of ReplicaManager.now since which isMuchFaster has held, or 0.
 	fasterSince time.Duration
 }
 
@@ -86,7 +86,7 @@ func (s *supervisor) findPendingChange() {
 // getFollower starts a member's timeouts at the first call for it.
 func (s *supervisor) getFollower(id memberID) *follower {
 	if s.followers[id] == nil {
-		s.followers[id] = &follower{lastResponse: s.replica.host.clock, lastProgress: s.replica.host.clock, assumedMatch: s.replica.log.compacted.Index}
+		s.followers[id] = &follower{lastResponse: s.replica.manager.clock, lastProgress: s.replica.manager.clock, assumedMatch: s.replica.log.compacted.Index}
 		s.followerList = append(s.followerList, s.followers[id])
 	}
 	return s.followers[id]
@@ -96,16 +96,16 @@ func (s *supervisor) getTimeWithoutProgress(id memberID) time.Duration {
 	if id == s.replica.id {
 		return 0
 	}
-	return s.replica.host.clock - s.getFollower(id).lastProgress
+	return s.replica.manager.clock - s.getFollower(id).lastProgress
 }
 
 func (s *supervisor) isResponsive(id memberID) bool {
-	return id == s.replica.id || s.replica.host.clock-s.getFollower(id).lastResponse < responsiveTimeout
+	return id == s.replica.id || s.replica.manager.clock-s.getFollower(id).lastResponse < responsiveTimeout
 }
 
 func (s *supervisor) recordChunkRequest(from memberID, request *chunkRequest) {
 	if sender := s.followers[from]; sender != nil && request.Offset != sender.chunkOffset {
-		sender.chunkOffset, sender.lastProgress = request.Offset, s.replica.host.clock
+		sender.chunkOffset, sender.lastProgress = request.Offset, s.replica.manager.clock
 	}
 }
 
@@ -116,9 +116,9 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		return false
 	}
 	sender := s.getFollower(from)
-	sender.lastResponse, sender.isProven = r.host.clock, received.IsProven
+	sender.lastResponse, sender.isProven = r.manager.clock, received.IsProven
 	if sender.match >= s.previous.last {
-		sender.lastProgress = r.host.clock
+		sender.lastProgress = r.manager.clock
 	}
 	switch {
 	case message.Type == raftpb.MsgHeartbeatResp:
@@ -126,10 +126,10 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		if sender.match < s.previous.last {
 			// While probing, the library resends a full append for each response, and a follower that
 			// resumes answers all the heartbeats of its pause at once.
-			if r.host.clock < sender.nextProbe {
+			if r.manager.clock < sender.nextProbe {
 				return false
 			}
-			sender.nextProbe = r.host.clock + tickInterval/2
+			sender.nextProbe = r.manager.clock + tickInterval/2
 			r.probedFollower = from // An append from before the heartbeat may have been lost.
 		}
 	case message.Type != raftpb.MsgAppResp:
@@ -143,7 +143,7 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		// Raft would take it for a repeat of durableIndex, and while probing would resend all that follows.
 		isRedundant := message.Index > s.durableIndex && sender.match >= s.durableIndex
 		if message.Index > sender.match {
-			sender.match, sender.lastProgress = message.Index, r.host.clock
+			sender.match, sender.lastProgress = message.Index, r.manager.clock
 			if from == s.handOverTarget {
 				s.resetHandOverTimer() // It has yet to sync its campaign.
 			}
@@ -191,7 +191,7 @@ func (s *supervisor) isBlockingProposals() bool {
 func (s *supervisor) getRetainedIndex() uint64 {
 	retained := uint64(math.MaxUint64)
 	compacted := s.replica.log.compacted.Index
-	isLogShort := s.replica.log.size <= retainedLogFactor*s.replica.host.config.Tuning.LogCacheBytes
+	isLogShort := s.replica.log.size <= retainedLogFactor*s.replica.manager.config.Tuning.LogCacheBytes
 	for id, member := range s.followers { // Computes a minimum, so the order is irrelevant.
 		if member.match >= compacted && s.isResponsive(id) {
 			retained = min(retained, member.match)
@@ -207,7 +207,7 @@ func (s *supervisor) getRetainedIndex() uint64 {
 
 func (s *supervisor) handleTick() {
 	r := s.replica
-	if r.host.isDiskStalled() || !r.reachesEvidence(r.log.getLast()) {
+	if r.manager.isDiskStalled() || !r.reachesEvidence(r.log.getLast()) {
 		r.restartRaft() // While it leads, no follower campaigns, and other shards choose no fallback broker.
 		return
 	}
@@ -219,7 +219,7 @@ func (s *supervisor) handleTick() {
 	if r.leadership != nil {
 		s.reportToWitnesses()
 	}
-	if r.leadership != nil && !s.isBlockingProposals() && r.host.isReplicated() && !r.host.isShuttingDown {
+	if r.leadership != nil && !s.isBlockingProposals() && r.manager.isReplicated() && !r.manager.isShuttingDown {
 		s.repairMembership()
 	}
 }

@@ -15,7 +15,7 @@ func TestOlderDirectoryIsConvertedOnlyAfterAPeerResponds(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.nodes[0].start()
-	s.nodes[0].host.config.Tuning.CheckpointBytes, s.nodes[0].host.log.checkpointOffset = 1, -1<<30 // As after a long WAL.
+	s.nodes[0].manager.config.Tuning.CheckpointBytes, s.nodes[0].manager.log.checkpointOffset = 1, -1<<30 // As after a long WAL.
 	s.runFor(5 * time.Second)
 	if version := s.findNewestDiskVersion(s.nodes[0]); version != 1 {
 		t.Errorf("diskVersion=%d without a peer, expected 1", version)
@@ -29,7 +29,7 @@ func TestOlderDirectoryIsConvertedOnlyAfterAPeerResponds(t *testing.T) {
 
 func (s *testSite) findNewestDiskVersion(node *testNode) (version byte) {
 	copied := node.fs.Clone()
-	for _, r := range node.host.replicas {
+	for _, r := range node.manager.replicas {
 		data, err := storage.ReadAtomicFile(copied, getCheckpointName(r.shard))
 		if err != nil {
 			s.t.Fatal(err)

@@ -16,13 +16,13 @@ const maxAnswerAge = time.Second
 // Vouch ends a recovering replica's wait for unresponsive voters or witnesses, on the operator's word that they know
 // of nothing which the responding voters lack. If they do, those batches are lost. It returns an error, and changes
 // nothing, if the responding voters could not elect a leader.
-func (h *Host) Vouch(shard topology.ShardID) error {
-	r := h.findReplica(shard)
+func (m *ReplicaManager) Vouch(shard topology.ShardID) error {
+	r := m.findReplica(shard)
 	if r == nil || r.phase > phaseDiverged {
-		return fmt.Errorf("this node has no replica of shard=%s", h.config.Cluster.FormatShard(shard))
+		return fmt.Errorf("this node has no replica of shard=%s", m.config.Cluster.FormatShard(shard))
 	}
 	if err := r.checkVouch(); err != nil {
-		return h.wrapShardError(shard, err)
+		return m.wrapShardError(shard, err)
 	}
 	r.logger.Warn("an operator vouched for this disk", "problem", r.describeProblem())
 	r.adoptAnswers(r.findLongestLog(r.isResponding))
@@ -39,11 +39,11 @@ func (r *replica) checkVouch() error {
 	switch {
 	case r.phase > phaseCatchingUp || r.leader != 0:
 		return errors.New("the replica is not waiting for a vouch")
-	case r.host.isDiskStalled():
+	case r.manager.isDiskStalled():
 		return fmt.Errorf("the disk has completed no write for timeout=%v", stallTimeout)
 	case !r.newest.hasMember(r.id) || slices.ContainsFunc(r.listMembershipsKnownTo(r.isResponding), lacksQuorum):
 		unresponsive := slices.DeleteFunc(r.listPolledVoters(), r.isResponding)
-		return fmt.Errorf("the responding voters are no quorum; start one of voters=%v", r.host.listNames(listNodes(unresponsive)))
+		return fmt.Errorf("the responding voters are no quorum; start one of voters=%v", r.manager.listNames(listNodes(unresponsive)))
 	case r.recovery.conflict != nil:
 		return errors.New("another history of this shard has decided requests that this disk lacks")
 	case longest.Index == 0:
@@ -60,7 +60,7 @@ func (r *replica) checkVouch() error {
 }
 
 func (r *replica) isResponding(id memberID) bool {
-	return id == r.id || (r.hasAnswered(id) && r.host.clock-r.recovery.answers[id].receivedAt < maxAnswerAge)
+	return id == r.id || (r.hasAnswered(id) && r.manager.clock-r.recovery.answers[id].receivedAt < maxAnswerAge)
 }
 
 func (r *replica) mayBeVouchedFor(id memberID) bool {

@@ -11,8 +11,8 @@ import (
 )
 
 func (n *testNode) vouch() (err error) {
-	canVouch := n.host.GetStatus()[0].CanVouch
-	n.runOnLoop(n.host, func() { err = n.host.Vouch(0) })
+	canVouch := n.manager.GetStatus()[0].CanVouch
+	n.runOnLoop(n.manager, func() { err = n.manager.Vouch(0) })
 	if canVouch != (err == nil) {
 		n.site.t.Errorf("node=%d has canVouch=%t, but err=%v", n.id, canVouch, err)
 	}
@@ -38,7 +38,7 @@ func TestVouchEndsTheWait(t *testing.T) {
 	s.nodes[0].crash()
 	s.nodes[1].restartWith(s.nodes[1].fs)
 	s.runFor(2 * time.Second)
-	if problem := s.nodes[1].host.GetStatus()[0].Problem; !strings.Contains(problem, "escrowd cluster vouch --site fra") {
+	if problem := s.nodes[1].manager.GetStatus()[0].Problem; !strings.Contains(problem, "escrowd cluster vouch --site fra") {
 		t.Errorf("problem=%q does not name the command", problem)
 	}
 	s.nodes[1].requireVouch()
@@ -81,12 +81,12 @@ func checkDivergedReplica(t *testing.T, downtime time.Duration) {
 	s.runFor(downtime)
 	node := s.nodes[0]
 	node.start()
-	recordLength := node.host.findReplica(0).state.recordLength
-	s.waitUntil(2*time.Second, "node 0 reports the divergence", func() bool { return strings.HasPrefix(node.host.GetStatus()[0].Problem, "diverged") })
+	recordLength := node.manager.findReplica(0).state.recordLength
+	s.waitUntil(2*time.Second, "node 0 reports the divergence", func() bool { return strings.HasPrefix(node.manager.GetStatus()[0].Problem, "diverged") })
 	s.waitForCommit(time.Second, 0)
 	s.runFor(2 * time.Second) // Node 1 recovers the other shards.
 	node.restartWith(node.fs)
-	if names, _ := node.fs.List(); !slices.Contains(names, getRecordsName(0)) || node.host.findReplica(0).state.recordLength < recordLength {
+	if names, _ := node.fs.List(); !slices.Contains(names, getRecordsName(0)) || node.manager.findReplica(0).state.recordLength < recordLength {
 		t.Errorf("the diverged replica lost records: names=%q", names)
 	}
 	node.restartWith(disk.NewMemoryFS())
@@ -112,7 +112,7 @@ func TestVouchCountsNoVoterWithAHungDisk(t *testing.T) {
 	// The write that hangs is another shard's, so the log of shard 0 is durable.
 	hung := s.nodes[2]
 	hung.maxDiskDelay = time.Hour
-	hung.runOnLoop(hung.host, func() { hung.host.findReplica(1).writeLogRecord(nil) })
+	hung.runOnLoop(hung.manager, func() { hung.manager.findReplica(1).writeLogRecord(nil) })
 	s.runFor(stallTimeout + 2*maxAnswerAge)
 	s.nodes[1].requireVouchError("no quorum")
 }
@@ -133,7 +133,7 @@ func TestVouchIgnoresAChangeThatOnlyAFailedVoterHeld(t *testing.T) {
 	s.nodes[0].crash()
 	s.nodes[3].crash()
 	s.nodes[1].restartWith(s.nodes[1].fs)
-	r := s.nodes[1].host.findReplica(0)
+	r := s.nodes[1].manager.findReplica(0)
 	swap := membership{Version: 2, Outgoing: r.newest.Voters, Voters: []memberID{makeMemberID(0, 0), r.id, makeMemberID(1, 3)}}
 	s.nodes[1].deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: r.id, PollAnswer: &pollAnswer{Nonce: r.recovery.nonce, Pending: []membership{swap}}})
 	s.runFor(2 * maxAnswerAge)

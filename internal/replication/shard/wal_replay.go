@@ -11,40 +11,40 @@ import (
 )
 
 // replayLog adds to damages the replicas whose records do not continue their checkpoints.
-func (h *Host) replayLog(damages map[topology.ShardID]replicaDamage) error {
+func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) error {
 	options := storage.WALOptions{
-		SegmentSize: h.config.Tuning.CheckpointBytes / segmentsPerCheckpoint, KeepValidPrefix: h.isReplicated(),
-		MustExist: len(h.replicas)+len(damages) > 0, // The WAL is created before the first checkpoint.
+		SegmentSize: m.config.Tuning.CheckpointBytes / segmentsPerCheckpoint, KeepValidPrefix: m.isReplicated(),
+		MustExist: len(m.replicas)+len(damages) > 0, // The WAL is created before the first checkpoint.
 
 		BeforeDroppingDamage: func() error {
-			return h.markDamaged(slices.AppendSeq(h.listReplicaShards(), maps.Keys(damages))...)
+			return m.markDamaged(slices.AppendSeq(m.listReplicaShards(), maps.Keys(damages))...)
 		},
 	}
 	hasReplayed := map[*replica]bool{}
-	wal, report, err := storage.OpenWAL(h.config.FS, h.config.Executor, options, func(_ uint64, data []byte) error {
-		h.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.
+	wal, report, err := storage.OpenWAL(m.config.FS, m.config.Executor, options, func(_ uint64, data []byte) error {
+		m.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.
 		var record logRecord
 		if err := decodeFromDisk(data, &record); err != nil {
 			return err
 		}
 		if len(record.Witnessed) > 0 {
-			h.witness.restoreRecords(record.Witnessed)
+			m.witness.restoreRecords(record.Witnessed)
 			return nil
 		}
-		index := slices.IndexFunc(h.replicas, func(r *replica) bool { return r.epoch == record.Epoch && r.phase != phaseRemoved })
-		if index < 0 && h.isReplicated() {
+		index := slices.IndexFunc(m.replicas, func(r *replica) bool { return r.epoch == record.Epoch && r.phase != phaseRemoved })
+		if index < 0 && m.isReplicated() {
 			return nil // The replica has been replaced.
 		} else if index < 0 {
 			return newGapError(&record)
 		}
-		r := h.replicas[index]
+		r := m.replicas[index]
 		switch damage, isDamaged := damages[r.shard]; {
 		case isDamaged && damage.image == nil:
 		case r.isContinuedBy(&record):
 			hasReplayed[r] = true
-			return h.wrapShardError(r.shard, r.replayRecord(&record))
+			return m.wrapShardError(r.shard, r.replayRecord(&record))
 		case record.Sequence <= r.sequence && !hasReplayed[r]: // The checkpoint supersedes it.
-		case !h.isReplicated():
+		case !m.isReplicated():
 			return newGapError(&record)
 		default:
 			// The replica needs a new epoch, or it would reuse the sequence numbers of the records that it skips.
@@ -55,14 +55,14 @@ func (h *Host) replayLog(damages map[topology.ShardID]replicaDamage) error {
 	if err != nil {
 		return err
 	}
-	h.log.wal = wal
+	m.log.wal = wal
 	if report.Corruption != nil {
 		failpoint.Count("corrupt_wal_suffix_dropped")
-		h.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)
-		h.counters.Rebuilds++
-		h.markRecordsOutdated()
+		m.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)
+		m.counters.Rebuilds++
+		m.markRecordsOutdated()
 	} else if report.TornTail {
-		h.config.Logger.Warn("dropped an incomplete last write from the WAL")
+		m.config.Logger.Warn("dropped an incomplete last write from the WAL")
 	}
 	return nil
 }

@@ -20,15 +20,15 @@ const (
 
 // GetWatermarkSize returns the size of a node's Config.Watermarks.
 func GetWatermarkSize(cluster *topology.Cluster, node topology.NodeID) int {
-	return cluster.Sites[node.GetSiteIndex()].ShardCount * watermarkSlotSize
+	return (cluster.Sites[node.GetSiteIndex()].GetInitialShardCount() + topology.MaxAddedShardCount) * watermarkSlotSize
 }
 
-func (h *Host) getWatermarkSlot(shard topology.ShardID) []byte {
-	return h.config.Watermarks[shard.GetIndex()*watermarkSlotSize:][:watermarkSlotSize]
+func (m *ReplicaManager) getWatermarkSlot(shard topology.ShardID) []byte {
+	return m.config.Watermarks[shard.GetIndex()*watermarkSlotSize:][:watermarkSlotSize]
 }
 
-func (h *Host) loadWatermark(shard topology.ShardID) watermark {
-	return decodeWatermark(h.getWatermarkSlot(shard))
+func (m *ReplicaManager) loadWatermark(shard topology.ShardID) watermark {
+	return decodeWatermark(m.getWatermarkSlot(shard))
 }
 
 // decodeWatermark returns the zero watermark if slot holds none.
@@ -82,25 +82,25 @@ func (r *replica) storeWatermark(next watermark) {
 	next.Incarnation, next.HasServed, next.Committed, next.Records = r.incarnation, r.hasServed, point.position, point.records
 	next.EndsAtCommit = r.log.getLast().Index <= point.Index
 	r.watermark = next
-	r.host.writeWatermark(r.shard, &r.watermark)
+	r.manager.writeWatermark(r.shard, &r.watermark)
 }
 
-func (h *Host) writeWatermark(shard topology.ShardID, next *watermark) {
-	h.encodeWatermark(h.getWatermarkSlot(shard), next)
+func (m *ReplicaManager) writeWatermark(shard topology.ShardID, next *watermark) {
+	m.encodeWatermark(m.getWatermarkSlot(shard), next)
 }
 
-func (h *Host) encodeWatermark(slot []byte, next *watermark) {
+func (m *ReplicaManager) encodeWatermark(slot []byte, next *watermark) {
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
-	h.log.buffer = appendEncoding(h.log.buffer[:0], next)
-	if len(h.log.buffer) > len(payload) {
+	m.log.buffer = appendEncoding(m.log.buffer[:0], next)
+	if len(m.log.buffer) > len(payload) {
 		next.Records = recordPrefix{} // It may not fit beside counters above 2^32. The position then stands alone.
-		h.log.buffer = appendEncoding(h.log.buffer[:0], next)
+		m.log.buffer = appendEncoding(m.log.buffer[:0], next)
 	}
-	if len(h.log.buffer) > len(payload) {
+	if len(m.log.buffer) > len(payload) {
 		next.EndsAtCommit = false
-		h.log.buffer[0]-- // Shortens the tuple by that last field, which does not fit if every counter is above 2^32.
+		m.log.buffer[0]-- // Shortens the tuple by that last field, which does not fit if every counter is above 2^32.
 	}
-	copy(payload, h.log.buffer)
+	copy(payload, m.log.buffer)
 	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
 	copy(slot[watermarkCopySize:], slot)
 }

@@ -64,7 +64,7 @@ func TestOldDiskDoesNotMatchTheWatermark(t *testing.T) {
 	node, oldDisk := s.nodes[1], s.nodes[1].fs.Clone()
 	// Node 1 acknowledges one batch, and never learns that it has committed.
 	s.isDropped = isolateNode(2)
-	s.nodes[0].runOnLoop(s.nodes[0].host, func() { s.nodes[0].writers[0].write(s.random) })
+	s.nodes[0].runOnLoop(s.nodes[0].manager, func() { s.nodes[0].writers[0].write(s.random) })
 	s.waitUntil(time.Second, "the batch commits", func() bool { return len(s.nodes[0].writers[0].pending) == 0 })
 	s.nodes[0].kill()
 	node.kill()
@@ -117,7 +117,7 @@ func TestProofSurvivesRestartsAfterAMembershipChange(t *testing.T) {
 		for _, index := range []int{0, 1, 3} {
 			s.nodes[index].kill()
 			s.nodes[index].start()
-			if !s.nodes[index].host.findReplica(0).isProven {
+			if !s.nodes[index].manager.findReplica(0).isProven {
 				t.Fatalf("node=%d has no proof at restartIndex=%d", index, restartIndex)
 			}
 		}
@@ -136,12 +136,12 @@ func TestPausedProcessOfAReplacedMachineIsIgnored(t *testing.T) {
 	s.nodes[1] = paused
 	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == 1 }
 	paused.resume()
-	term := s.nodes[2].host.GetStatus()[0].Term
-	paused.runOnLoop(paused.host, func() {
-		paused.host.findReplica(0).sendEnvelope(&envelope{To: makeMemberID(0, 2), Raft: &raftMessage{Type: raftpb.MsgHeartbeat, Term: term + 1}})
+	term := s.nodes[2].manager.GetStatus()[0].Term
+	paused.runOnLoop(paused.manager, func() {
+		paused.manager.findReplica(0).sendEnvelope(&envelope{To: makeMemberID(0, 2), Raft: &raftMessage{Type: raftpb.MsgHeartbeat, Term: term + 1}})
 	})
 	s.runFor(tickInterval)
-	if status := s.nodes[2].host.GetStatus()[0]; status.Term != term {
+	if status := s.nodes[2].manager.GetStatus()[0]; status.Term != term {
 		t.Errorf("node 2 has followed the superseded process: status=%+v", status)
 	}
 	s.isDropped = nil
@@ -173,15 +173,15 @@ func TestWipedSparesReportAHalt(t *testing.T) {
 		node.fs = disk.NewMemoryFS()
 	}
 	s.startAll()
-	s.waitUntil(2*time.Second, "node 3 reports the halt", func() bool { return s.nodes[3].host.IsHalted(0) })
+	s.waitUntil(2*time.Second, "node 3 reports the halt", func() bool { return s.nodes[3].manager.IsHalted(0) })
 }
 
 func TestMembershipNamesTheRunsOfItsMembers(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.setDrained(2, true)
 	s.waitForVoters(5*time.Second, 0, 1, 3)
-	member := s.nodes[1].host.findReplica(0)
-	if saved := s.nodes[0].host.findReplica(0).newest.Runs.getID(member.id); saved != member.recovery.runID {
+	member := s.nodes[1].manager.findReplica(0)
+	if saved := s.nodes[0].manager.findReplica(0).newest.Runs.getID(member.id); saved != member.recovery.runID {
 		t.Errorf("the membership has runID=%#x for node 1, expected %#x", saved, member.recovery.runID)
 	}
 }
@@ -205,7 +205,7 @@ func TestWatermarksHaltASiteOnTheWrongDisks(t *testing.T) {
 			swapDisks()
 			s.requireNoLeader(3 * time.Second)
 			for _, node := range s.nodes {
-				if status := node.host.GetStatus()[0]; !status.IsHalted || status.CanVouch {
+				if status := node.manager.GetStatus()[0]; !status.IsHalted || status.CanVouch {
 					t.Errorf("node=%d has status=%+v, expected a halted shard", node.id, status)
 				}
 			}
@@ -216,8 +216,8 @@ func TestWatermarksHaltASiteOnTheWrongDisks(t *testing.T) {
 }
 
 func TestInterruptedStoreLeavesAWatermark(t *testing.T) {
-	r := startTestSite(t, 3, 0).nodes[0].host.findReplica(0)
-	slot, previous := r.host.getWatermarkSlot(r.shard), r.watermark
+	r := startTestSite(t, 3, 0).nodes[0].manager.findReplica(0)
+	slot, previous := r.manager.getWatermarkSlot(r.shard), r.watermark
 	before := slices.Clone(slot)
 	r.state.applied = position{Term: math.MaxUint64, Index: math.MaxUint64}
 	r.storeWatermark(watermark{Member: math.MaxUint64, RunID: math.MaxUint64, Sequence: math.MaxUint64})
@@ -225,7 +225,7 @@ func TestInterruptedStoreLeavesAWatermark(t *testing.T) {
 	for storedCount := range len(slot) + 1 {
 		copy(slot, before)
 		copy(slot, after[:storedCount])
-		if loaded := r.host.loadWatermark(r.shard); loaded != r.watermark && (loaded != previous || storedCount >= watermarkCopySize) {
+		if loaded := r.manager.loadWatermark(r.shard); loaded != r.watermark && (loaded != previous || storedCount >= watermarkCopySize) {
 			t.Fatalf("storedCount=%d: watermark=%+v", storedCount, loaded)
 		}
 	}
@@ -234,33 +234,33 @@ func TestInterruptedStoreLeavesAWatermark(t *testing.T) {
 func TestRebootedLearnerDoesNotWaitForTheVoterThatItReplaces(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.nodes[2].crash()
-	s.waitUntil(17*time.Second, "node 3 has a replica", func() bool { return s.nodes[3].host.findReplica(topology.ShardID(0)) != nil })
+	s.waitUntil(17*time.Second, "node 3 has a replica", func() bool { return s.nodes[3].manager.findReplica(topology.ShardID(0)) != nil })
 	s.nodes[3].restartWith(disk.NewMemoryFS())
 	s.waitForVoters(5*time.Second, 0, 1, 3)
 }
 
 // An upgrade without a reboot must keep the proof.
 func TestWatermarkOfFormat2IsRead(t *testing.T) {
-	host := startTestSite(t, 3, 0).nodes[0].host
-	slot := host.getWatermarkSlot(0)
+	manager := startTestSite(t, 3, 0).nodes[0].manager
+	slot := manager.getWatermarkSlot(0)
 	clear(slot)
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
 	copy(payload, "\x96\x01\xc3\x02\x03\x04\x92\x05\x06")
 	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
 	expected := watermark{Incarnation: 1, HasServed: true, Member: 2, RunID: 3, Sequence: 4, Committed: position{Term: 5, Index: 6}}
-	if loaded := host.loadWatermark(0); loaded != expected {
+	if loaded := manager.loadWatermark(0); loaded != expected {
 		t.Errorf("watermark=%+v, expected %+v", loaded, expected)
 	}
 }
 
 // A failed write can end a batch after some of its records, and no replica has ever committed that record log.
 func TestInterruptedBatchLeavesNoRecordsInTheWatermark(t *testing.T) {
-	r := startTestSite(t, 3, 0).nodes[0].host.findReplica(0)
+	r := startTestSite(t, 3, 0).nodes[0].manager.findReplica(0)
 	r.state.applied.Index++
 	r.state.recordLength += 100
-	r.host.setError(errors.New("injected write failure"))
+	r.manager.setError(errors.New("injected write failure"))
 	r.storeCommittedPosition()
-	if loaded := r.host.loadWatermark(0); loaded.Committed != r.state.applied || loaded.Records.isKnown() {
+	if loaded := r.manager.loadWatermark(0); loaded.Committed != r.state.applied || loaded.Records.isKnown() {
 		t.Errorf("watermark=%+v, expected position=%v without records", loaded, r.state.applied)
 	}
 }
@@ -270,10 +270,10 @@ func TestRestartBeforeTheRunIsSavedDrawsALaterRun(t *testing.T) {
 	node := startTestSite(t, 3, 0).nodes[1]
 	node.restartWith(node.fs)
 	for range 20 {
-		previousID := node.host.findReplica(0).recovery.runID
+		previousID := node.manager.findReplica(0).recovery.runID
 		node.kill()
 		node.start()
-		if r := node.host.findReplica(0); r.recovery.runID <= previousID || r.isProven {
+		if r := node.manager.findReplica(0); r.recovery.runID <= previousID || r.isProven {
 			t.Fatalf("runID=%#x and isProven=%t, expected no proof and a run after %#x", r.recovery.runID, r.isProven, previousID)
 		}
 	}
@@ -289,9 +289,9 @@ func TestIdleShardsAwaitThePollOfAnOldNeighbor(t *testing.T) {
 		backups = append(backups, node.fs.Clone())
 	}
 	leader := s.nodes[0]
-	r := leader.host.findReplica(0)
+	r := leader.manager.findReplica(0)
 	index := r.state.applied.Index + 1
-	leader.runOnLoop(leader.host, func() { r.leadership.PutRow("hold", []byte{1}) })
+	leader.runOnLoop(leader.manager, func() { r.leadership.PutRow("hold", []byte{1}) })
 	s.waitUntil(time.Second, "the write has committed", func() bool { return r.state.applied.Index == index })
 	for nodeIndex, node := range s.nodes {
 		node.kill()
@@ -302,7 +302,7 @@ func TestIdleShardsAwaitThePollOfAnOldNeighbor(t *testing.T) {
 	s.runFor(witnessTimeout / 2)
 	leader.start()
 	s.runFor(3 * time.Second)
-	if count := s.countElections(); count != 0 || !leader.host.findReplica(0).isHalted() {
+	if count := s.countElections(); count != 0 || !leader.manager.findReplica(0).isHalted() {
 		t.Fatalf("electionCount=%d, expected 0 and a halt of shard 0\n%s", count, s.describe())
 	}
 }

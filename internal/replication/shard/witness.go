@@ -21,7 +21,7 @@ type witness struct {
 
 	// successors holds the nodes that have yet to confirm a record of this former witness.
 	successors     map[topology.ShardID]topology.NodeID
-	nextSuccession time.Duration // A Host.clock value.
+	nextSuccession time.Duration // A ReplicaManager.clock value.
 
 	// awaitedShards holds the shards whose first report since the start readiness waits for. awaitedOffset is
 	// writtenOffset when the last of those had arrived.
@@ -52,107 +52,107 @@ func (w *witness) restoreRecords(records []witnessRecord) {
 	}
 }
 
-func (h *Host) saveWitnessRecords(records []witnessRecord) {
+func (m *ReplicaManager) saveWitnessRecords(records []witnessRecord) {
 	if len(records) > 0 {
-		h.witness.writtenOffset = h.log.appendRecord(&logRecord{Witnessed: records})
+		m.witness.writtenOffset = m.log.appendRecord(&logRecord{Witnessed: records})
 	}
 }
 
-func (h *Host) receiveWitnessMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
-	switch r := h.findReplica(shard); {
-	case !h.config.Cluster.HasShard(shard):
-	case from.GetSiteIndex() == h.config.Node.GetSiteIndex() && shard.GetSiteIndex() != from.GetSiteIndex():
-		h.receiveSuccessionMessage(from, shard, message)
+func (m *ReplicaManager) receiveWitnessMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
+	switch r := m.findReplica(shard); {
+	case !m.config.Cluster.HasShard(shard):
+	case from.GetSiteIndex() == m.config.Node.GetSiteIndex() && shard.GetSiteIndex() != from.GetSiteIndex():
+		m.receiveSuccessionMessage(from, shard, message)
 	case message.IsResponse && r == nil:
-		h.receiveDiscoveryResponse(from, shard, message.Evidence.Membership)
+		m.receiveDiscoveryResponse(from, shard, message.Evidence.Membership)
 	case message.IsResponse && r.phase <= phaseActive:
 		r.receiveWitnessResponse(from, message)
 	case !message.IsResponse && shard.GetSiteIndex() == from.GetSiteIndex():
-		h.serveWitnessRequest(from, shard, message)
+		m.serveWitnessRequest(from, shard, message)
 	}
 }
 
 // saveEvidence replaces this node's record of shard.
-func (h *Host) saveEvidence(shard topology.ShardID, known evidence) {
+func (m *ReplicaManager) saveEvidence(shard topology.ShardID, known evidence) {
 	// A leader that has not loaded the drain yet may report to a former witness, but will soon stop.
-	h.updateWitnessRecord(shard, known, h.witness.getRecord(shard).IsOutdated && h.isDeselected(shard))
+	m.updateWitnessRecord(shard, known, m.witness.getRecord(shard).IsOutdated && m.isDeselected(shard))
 }
 
-func (h *Host) updateWitnessRecord(shard topology.ShardID, known evidence, isOutdated bool) {
-	record := h.witness.getRecord(shard)
+func (m *ReplicaManager) updateWitnessRecord(shard topology.ShardID, known evidence, isOutdated bool) {
+	record := m.witness.getRecord(shard)
 	isChanged := known.getPoint() != record.Evidence.getPoint() || known.Incarnation != record.Evidence.Incarnation ||
 		known.Membership.Version > record.Evidence.Membership.Version
 	if isChanged || isOutdated != record.IsOutdated {
-		record.Shard, record.Evidence, record.IsOutdated, record.savedAt = shard, known, isOutdated, h.clock
-		record.Selection = h.selectSiteWitnesses(shard, record.Selection)
-		h.replaceWitnessRecord(record)
+		record.Shard, record.Evidence, record.IsOutdated, record.savedAt = shard, known, isOutdated, m.clock
+		record.Selection = m.selectSiteWitnesses(shard, record.Selection)
+		m.replaceWitnessRecord(record)
 	}
 }
 
 // markRecordsOutdated follows evidence that the WAL is damaged or a copy, so that the node may have had later ones.
-func (h *Host) markRecordsOutdated() {
-	for index := range h.witness.records {
-		h.witness.records[index].IsOutdated = true
+func (m *ReplicaManager) markRecordsOutdated() {
+	for index := range m.witness.records {
+		m.witness.records[index].IsOutdated = true
 	}
-	h.saveWitnessRecords(h.witness.records)
+	m.saveWitnessRecords(m.witness.records)
 }
 
 // isDeselected reports whether this node is in another site than shard, and is not one of its witnesses.
-func (h *Host) isDeselected(shard topology.ShardID) bool {
-	self := h.config.Node
-	return self.GetSiteIndex() != shard.GetSiteIndex() && !slices.Contains(selectRemoteWitnesses(h.config.Cluster, shard, self.GetSiteIndex()), self)
+func (m *ReplicaManager) isDeselected(shard topology.ShardID) bool {
+	self := m.config.Node
+	return self.GetSiteIndex() != shard.GetSiteIndex() && !slices.Contains(selectRemoteWitnesses(m.config.Cluster, shard, self.GetSiteIndex()), self)
 }
 
-func (h *Host) replaceWitnessRecord(record witnessRecord) {
+func (m *ReplicaManager) replaceWitnessRecord(record witnessRecord) {
 	changed := []witnessRecord{record}
-	h.witness.restoreRecords(changed)
-	h.saveWitnessRecords(changed)
+	m.witness.restoreRecords(changed)
+	m.saveWitnessRecords(changed)
 }
 
-func (h *Host) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {
-	known, isReport := h.witness.getEvidence(shard), request.Evidence.Committed.Index > 0
+func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {
+	known, isReport := m.witness.getEvidence(shard), request.Evidence.Committed.Index > 0
 	isChecked := known.Committed.Index == 0 || known.getPoint() == commitPoint{request.Checked, request.CheckedRecords}
 	if failpoint.IsEnabled("unchecked_record_replaced") {
 		isChecked = true
 	}
 	if isReport && isChecked {
-		h.saveEvidence(shard, request.Evidence)
-		h.deferWitnessWatermark(shard)
+		m.saveEvidence(shard, request.Evidence)
+		m.deferWitnessWatermark(shard)
 		known = request.Evidence
 	}
-	record := h.witness.getRecord(shard)
+	record := m.witness.getRecord(shard)
 	if request.Displaced != nil && record.Displaced != nil && request.Displaced.getPoint() == record.Displaced.getPoint() {
 		record.Displaced = nil
-		h.replaceWitnessRecord(record)
+		m.replaceWitnessRecord(record)
 	}
 	hasRecord := known.Committed.Index > 0 && (!record.IsOutdated || failpoint.IsEnabled("outdated_record_counted"))
-	if hasRecord && record.savedAt == 0 && shard.GetSiteIndex() == h.config.Node.GetSiteIndex() {
-		hasRecord = !slices.ContainsFunc(h.replicas, (*replica).isHaltPending) // The record is as old as that replica.
+	if hasRecord && record.savedAt == 0 && shard.GetSiteIndex() == m.config.Node.GetSiteIndex() {
+		hasRecord = !slices.ContainsFunc(m.replicas, (*replica).isHaltPending) // The record is as old as that replica.
 	}
 	if known.Committed.Index == 0 { // The directory may have been emptied since the last report.
-		known = decodeWatermark(h.getWitnessWatermarkSlot(shard)).getEvidence()
+		known = decodeWatermark(m.getWitnessWatermarkSlot(shard)).getEvidence()
 	}
-	if r := h.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
+	if r := m.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
 		hasRecord = hasRecord || r.hasLog(r.id)
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
 	}
 	response := &envelope{Shard: shard, Witness: &witnessMessage{
-		IsResponse: true, IsDeselected: h.isDeselected(shard), HasNoRecord: !hasRecord, Nonce: request.Nonce, Evidence: known, Displaced: record.Displaced,
+		IsResponse: true, IsDeselected: m.isDeselected(shard), HasNoRecord: !hasRecord, Nonce: request.Nonce, Evidence: known, Displaced: record.Displaced,
 	}}
-	if h.witness.writtenOffset <= h.log.durableOffset || failpoint.IsEnabled("witness_responds_before_fsync") {
-		h.storeDurableWitnessWatermarks()
-		h.sendEnvelope(from, response)
-	} else if !h.isDiskStalled() {
-		h.witness.responses = append(h.witness.responses, deferredWitnessResponse{offset: h.witness.writtenOffset, to: from, envelope: response})
+	if m.witness.writtenOffset <= m.log.durableOffset || failpoint.IsEnabled("witness_responds_before_fsync") {
+		m.storeDurableWitnessWatermarks()
+		m.sendEnvelope(from, response)
+	} else if !m.isDiskStalled() {
+		m.witness.responses = append(m.witness.responses, deferredWitnessResponse{offset: m.witness.writtenOffset, to: from, envelope: response})
 	}
 }
 
-func (h *Host) releaseWitnessResponses() {
-	h.storeDurableWitnessWatermarks()
-	h.witness.responses = slices.DeleteFunc(h.witness.responses, func(response deferredWitnessResponse) bool {
-		isDurable := response.offset <= h.log.durableOffset
+func (m *ReplicaManager) releaseWitnessResponses() {
+	m.storeDurableWitnessWatermarks()
+	m.witness.responses = slices.DeleteFunc(m.witness.responses, func(response deferredWitnessResponse) bool {
+		isDurable := response.offset <= m.log.durableOffset
 		if isDurable {
-			h.sendEnvelope(response.to, response.envelope)
+			m.sendEnvelope(response.to, response.envelope)
 		}
 		return isDurable
 	})

@@ -14,7 +14,7 @@ const (
 	idleReportsPerInterval = 4
 )
 
-// reporter is the state of a leader's reports to its witnesses. Times are Host.clock values.
+// reporter is the state of a leader's reports to its witnesses. Times are ReplicaManager.clock values.
 type reporter struct {
 	nextReport, nextRefresh time.Duration
 	// savedIndexes holds the committed index that each witness has confirmed.
@@ -30,24 +30,24 @@ func (s *supervisor) getWitnesses() witnessSet {
 func (s *supervisor) reportToWitnesses() {
 	r, reporter := s.replica, &s.reporter
 	hasSaved := func(node topology.NodeID) bool { return reporter.savedIndexes[node] > 0 }
-	nodeCount := len(r.host.config.Cluster.Sites[r.shard.GetSiteIndex()].Nodes)
+	nodeCount := len(r.manager.config.Cluster.Sites[r.shard.GetSiteIndex()].Nodes)
 	if nodeCount > r.recovery.witnessedNodeCount && r.selectIndependentWitnesses(r.newest.Voters).hasReadQuorum(hasSaved, hasSaved) {
 		r.recordWitnessed(nodeCount)
 	}
 	if reporter.savedIndexes == nil {
 		reporter.savedIndexes = map[topology.NodeID]uint64{}
 	}
-	if r.host.clock < reporter.nextReport && !r.state.membership.isJoint() && !r.host.isShuttingDown {
+	if r.manager.clock < reporter.nextReport && !r.state.membership.isJoint() && !r.manager.isShuttingDown {
 		return
 	}
-	isRefresh := r.host.clock >= reporter.nextRefresh
+	isRefresh := r.manager.clock >= reporter.nextRefresh
 	if isRefresh {
-		reporter.nextRefresh = r.host.clock + reportInterval*time.Duration(max(1, len(r.witnesses.remote)/idleReportsPerInterval))
+		reporter.nextRefresh = r.manager.clock + reportInterval*time.Duration(max(1, len(r.witnesses.remote)/idleReportsPerInterval))
 	}
 	for _, node := range s.getWitnesses().listAll() {
 		isBehind := reporter.savedIndexes[node] < r.state.applied.Index
 		if isBehind {
-			reporter.nextReport = r.host.clock + reportInterval
+			reporter.nextReport = r.manager.clock + reportInterval
 		}
 		if isBehind || isRefresh {
 			s.sendReport(node)

@@ -45,6 +45,7 @@ func selectLocalWitnesses(cluster *topology.Cluster, shard topology.ShardID) []t
 }
 
 func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected witnessSet) {
+	cluster = cluster.LimitToMapVersion(cluster.GetShardMapVersion(shard))
 	selected.local = slices.DeleteFunc(selectLocalWitnesses(cluster, shard), func(id topology.NodeID) bool { return id == self })
 	for siteIndex := range cluster.Sites {
 		if siteIndex != shard.GetSiteIndex() {
@@ -52,7 +53,7 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 		}
 		founderCount := 0
 		for _, id := range listFoundersFirst(cluster, shard, siteIndex) {
-			node, isFounder := cluster.GetNode(id), id.GetIndex() < cluster.Sites[siteIndex].ShardCount
+			node, isFounder := cluster.GetNode(id), id.GetIndex() < cluster.Sites[siteIndex].GetInitialShardCount()
 			if isFounder && founderCount == substituteFounders {
 				continue
 			}
@@ -71,8 +72,8 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 func listFoundersFirst(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) (nodes []topology.NodeID) {
 	site := &cluster.Sites[siteIndex]
 	for index := range site.Nodes {
-		if index < site.ShardCount {
-			index = (shard.GetIndex() + index) % site.ShardCount
+		if index < site.GetInitialShardCount() {
+			index = (shard.GetIndex() + index) % site.GetInitialShardCount()
 		}
 		nodes = append(nodes, topology.MakeNodeID(siteIndex, index))
 	}

@@ -12,9 +12,9 @@ import (
 // leader reports meanwhile. So it passes the record on, once: a later copy would be outdated, and must confirm no disk.
 
 // selectSiteWitnesses returns the shard's witnesses in this node's site, or previous unless this node is one of them.
-func (h *Host) selectSiteWitnesses(shard topology.ShardID, previous []topology.NodeID) []topology.NodeID {
-	if siteIndex := h.config.Node.GetSiteIndex(); siteIndex != shard.GetSiteIndex() {
-		if selected := selectRemoteWitnesses(h.config.Cluster, shard, siteIndex); slices.Contains(selected, h.config.Node) {
+func (m *ReplicaManager) selectSiteWitnesses(shard topology.ShardID, previous []topology.NodeID) []topology.NodeID {
+	if siteIndex := m.config.Node.GetSiteIndex(); siteIndex != shard.GetSiteIndex() {
+		if selected := selectRemoteWitnesses(m.config.Cluster, shard, siteIndex); slices.Contains(selected, m.config.Node) {
 			return selected
 		}
 	}
@@ -23,21 +23,21 @@ func (h *Host) selectSiteWitnesses(shard topology.ShardID, previous []topology.N
 
 // planSuccessions follows each change of the layout. It pairs each former witness with one new witness, so that no
 // record counts twice in a quorum. It returns the records that have changed.
-func (h *Host) planSuccessions() (changed []witnessRecord) {
-	h.witness.successors = map[topology.ShardID]topology.NodeID{}
-	for index := range h.witness.records {
-		record := &h.witness.records[index]
-		if selection := h.selectSiteWitnesses(record.Shard, record.Selection); !slices.Equal(selection, record.Selection) {
+func (m *ReplicaManager) planSuccessions() (changed []witnessRecord) {
+	m.witness.successors = map[topology.ShardID]topology.NodeID{}
+	for index := range m.witness.records {
+		record := &m.witness.records[index]
+		if selection := m.selectSiteWitnesses(record.Shard, record.Selection); !slices.Equal(selection, record.Selection) {
 			record.Selection = selection
 			changed = append(changed, *record)
 		}
 		if len(record.Selection) == 0 || record.IsOutdated {
 			continue
 		}
-		current := selectRemoteWitnesses(h.config.Cluster, record.Shard, h.config.Node.GetSiteIndex())
+		current := selectRemoteWitnesses(m.config.Cluster, record.Shard, m.config.Node.GetSiteIndex())
 		leaving, joining := subtractNodes(record.Selection, current), subtractNodes(current, record.Selection)
-		if rank := slices.Index(leaving, h.config.Node); rank >= 0 && rank < len(joining) && !failpoint.IsEnabled("witness_record_not_passed_on") {
-			h.witness.successors[record.Shard] = joining[rank]
+		if rank := slices.Index(leaving, m.config.Node); rank >= 0 && rank < len(joining) && !failpoint.IsEnabled("witness_record_not_passed_on") {
+			m.witness.successors[record.Shard] = joining[rank]
 		}
 	}
 	return changed
@@ -48,48 +48,48 @@ func subtractNodes(nodes, excluded []topology.NodeID) []topology.NodeID {
 }
 
 // sendSuccessions runs at each tick. Its reports name no checked record, so only acceptPassedRecord lets one replace another.
-func (h *Host) sendSuccessions() {
-	if len(h.witness.successors) == 0 || h.clock < h.witness.nextSuccession {
+func (m *ReplicaManager) sendSuccessions() {
+	if len(m.witness.successors) == 0 || m.clock < m.witness.nextSuccession {
 		return
 	}
-	h.witness.nextSuccession = h.clock + reportInterval/2
-	for _, record := range h.witness.records {
-		if successor, found := h.witness.successors[record.Shard]; found {
-			h.sendEnvelope(successor, &envelope{Shard: record.Shard, Witness: &witnessMessage{Evidence: record.Evidence}})
+	m.witness.nextSuccession = m.clock + reportInterval/2
+	for _, record := range m.witness.records {
+		if successor, found := m.witness.successors[record.Shard]; found {
+			m.sendEnvelope(successor, &envelope{Shard: record.Shard, Witness: &witnessMessage{Evidence: record.Evidence}})
 		}
 	}
 }
 
-func (h *Host) receiveSuccessionMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
+func (m *ReplicaManager) receiveSuccessionMessage(from topology.NodeID, shard topology.ShardID, message *witnessMessage) {
 	if !message.IsResponse {
-		h.acceptPassedRecord(shard, message.Evidence)
-		h.serveWitnessRequest(from, shard, message)
-	} else if successor, found := h.witness.successors[shard]; found && successor == from {
-		delete(h.witness.successors, shard)
-		record := h.witness.getRecord(shard)
+		m.acceptPassedRecord(shard, message.Evidence)
+		m.serveWitnessRequest(from, shard, message)
+	} else if successor, found := m.witness.successors[shard]; found && successor == from {
+		delete(m.witness.successors, shard)
+		record := m.witness.getRecord(shard)
 		record.Selection, record.IsOutdated = nil, true
-		h.replaceWitnessRecord(record)
-		h.deferWitnessWatermark(shard)
+		m.replaceWitnessRecord(record)
+		m.deferWitnessWatermark(shard)
 	}
 }
 
 // acceptPassedRecord updates a successor that has been a witness before, as after an undrain. Only a leader can tell
 // whether its own record is of the same history, so it keeps that too.
-func (h *Host) acceptPassedRecord(shard topology.ShardID, passed evidence) {
-	record := h.witness.getRecord(shard)
+func (m *ReplicaManager) acceptPassedRecord(shard topology.ShardID, passed evidence) {
+	record := m.witness.getRecord(shard)
 	own := record.Evidence
 	if own.Committed.Index == 0 || areDifferentIncarnations(own.Incarnation, passed.Incarnation) {
 		return
 	}
-	h.extendWitnessRecord(record, passed, false)
-	h.deferWitnessWatermark(shard)
+	m.extendWitnessRecord(record, passed, false)
+	m.deferWitnessWatermark(shard)
 }
 
-func (h *Host) extendWitnessRecord(record witnessRecord, passed evidence, isOutdated bool) {
+func (m *ReplicaManager) extendWitnessRecord(record witnessRecord, passed evidence, isOutdated bool) {
 	own, latest := record.Evidence, record.Evidence
 	if own.getPoint().extendTo(passed.getPoint()) != own.getPoint() {
 		latest, record.Displaced = passed, cmp.Or(record.Displaced, new(own.omitMembership()))
-		h.witness.restoreRecords([]witnessRecord{record})
+		m.witness.restoreRecords([]witnessRecord{record})
 	}
-	h.updateWitnessRecord(record.Shard, latest, isOutdated)
+	m.updateWitnessRecord(record.Shard, latest, isOutdated)
 }

@@ -29,18 +29,18 @@ func separateFounders(from, to topology.NodeID, _ *envelope) bool { return (from
 // they elect a leader.
 func (s *testSite) requireOneGroup() {
 	s.t.Helper()
-	current := s.nodes[3].host.findReplica(0)
+	current := s.nodes[3].manager.findReplica(0)
 	s.isDropped = separateFounders
 	s.startAll()
 	s.runFor(20 * time.Second)
 	s.isDropped = nil
 	s.waitUntil(2*time.Second, "the former founders have learned of their removal", func() bool {
 		return !slices.ContainsFunc(s.nodes[:3], func(node *testNode) bool {
-			r := node.host.findReplica(0)
+			r := node.manager.findReplica(0)
 			return r.id.getGeneration() == 0 && r.phase != phaseRemoved
 		})
 	})
-	if s.nodes[3].host.findReplica(0) != current || current.phase != phaseActive {
+	if s.nodes[3].manager.findReplica(0) != current || current.phase != phaseActive {
 		s.t.Errorf("a current replica was emptied or stopped\n%s", s.describe())
 	}
 	s.waitForCommit(2*time.Second, 0)
@@ -114,7 +114,7 @@ func TestWipedWitnessesDoNotConfirmWipedVoters(t *testing.T) {
 	}
 	s.scheduleBootstrap()
 	s.requireNoLeader(3 * time.Second)
-	if problem := s.nodes[0].host.GetStatus()[0].Problem; !strings.Contains(problem, "nodes=[fra-5]") {
+	if problem := s.nodes[0].manager.GetStatus()[0].Problem; !strings.Contains(problem, "nodes=[fra-5]") {
 		t.Errorf("problem=%q does not name the witness", problem)
 	}
 }
@@ -138,8 +138,8 @@ func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
 		node.crash()
 	}
 	// The records must outlive the WAL segments that they were first written to.
-	checkpointCount := s.nodes[4].host.GetCounters().Checkpoints
-	s.waitUntil(time.Minute, "the witnesses have written checkpoints", func() bool { return s.nodes[4].host.GetCounters().Checkpoints >= checkpointCount+9 })
+	checkpointCount := s.nodes[4].manager.GetCounters().Checkpoints
+	s.waitUntil(time.Minute, "the witnesses have written checkpoints", func() bool { return s.nodes[4].manager.GetCounters().Checkpoints >= checkpointCount+9 })
 	s.isDropped = separateFounders
 	for index, node := range s.nodes {
 		if index < len(oldDisks) {
@@ -153,7 +153,7 @@ func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
 	s.requireNoLeader(2 * time.Second)
 	s.isDropped = nil
 	s.requireNoLeader(2 * time.Second)
-	if status := s.nodes[0].host.GetStatus()[0]; !status.IsHalted {
+	if status := s.nodes[0].manager.GetStatus()[0]; !status.IsHalted {
 		t.Errorf("status=%+v, expected a halted shard", status)
 	}
 }
@@ -178,7 +178,7 @@ func TestEmptyReplicaThatItsGroupDoesNotListHasNoStatus(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.nodes[3].deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: makeMemberID(9, 3), PollRequest: &pollRequest{}})
 	s.runFor(time.Second)
-	if statuses := s.nodes[3].host.GetStatus(); s.nodes[3].host.findReplica(0) == nil || len(statuses) > 0 {
+	if statuses := s.nodes[3].manager.GetStatus(); s.nodes[3].manager.findReplica(0) == nil || len(statuses) > 0 {
 		t.Errorf("statuses=%+v, expected a replica that readiness does not wait for", statuses)
 	}
 }
@@ -191,7 +191,7 @@ func TestJointMembershipWaitsForWitnesses(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.waitForVoters(0, 0, 1, 2, 3)
 	s.waitForCommit(tickInterval, 0)
-	if problem := s.nodes[3].host.GetStatus()[0].Problem; !strings.Contains(problem, "witnesses=[fra-4 fra-5]") {
+	if problem := s.nodes[3].manager.GetStatus()[0].Problem; !strings.Contains(problem, "witnesses=[fra-4 fra-5]") {
 		t.Errorf("problem=%q does not name the witnesses", problem)
 	}
 	s.nodes[4].maxDiskDelay = time.Millisecond
@@ -201,10 +201,10 @@ func TestJointMembershipWaitsForWitnesses(t *testing.T) {
 
 func TestMessageForAHigherMemberIDDeletesNothing(t *testing.T) {
 	s := startTestSite(t, 3, 1)
-	current := s.nodes[1].host.findReplica(0)
+	current := s.nodes[1].manager.findReplica(0)
 	s.nodes[1].deliverEnvelope(&envelope{From: makeMemberID(7, 3), To: makeMemberID(9, 1), PollRequest: &pollRequest{}})
 	s.runFor(time.Second)
-	if s.nodes[1].host.findReplica(0) != current {
+	if s.nodes[1].manager.findReplica(0) != current {
 		t.Error("the replica was replaced")
 	}
 }
@@ -221,9 +221,9 @@ func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 	s.runFor(4 * time.Second)
 	s.model.isDivergenceAllowed = true
 	node.restartWith(originalDisk)
-	expected := node.host.GetStatus()[0].LastIndex
+	expected := node.manager.GetStatus()[0].LastIndex
 	s.runFor(2 * time.Second)
-	if status := node.host.GetStatus()[0]; status.LastIndex != expected || !strings.Contains(status.Problem, "another incarnation") {
+	if status := node.manager.GetStatus()[0]; status.LastIndex != expected || !strings.Contains(status.Problem, "another incarnation") {
 		t.Errorf("status=%+v, expected lastIndex=%d and a report", status, expected)
 	}
 
@@ -238,20 +238,20 @@ func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 
 func TestMembershipOfAnotherIncarnationDeletesNothing(t *testing.T) {
 	s := startTestSite(t, 3, 1)
-	current, sender := s.nodes[1].host.findReplica(0), makeMemberID(7, 3)
+	current, sender := s.nodes[1].manager.findReplica(0), makeMemberID(7, 3)
 	foreign := membership{Version: 9, Position: position{Term: 9, Index: 1 << 20}, Voters: []memberID{sender}, Incarnation: 2}
 	s.nodes[1].deliverEnvelope(&envelope{From: sender, To: current.id, PollRequest: &pollRequest{Newest: foreign}})
 	s.runFor(time.Second)
-	if s.nodes[1].host.findReplica(0) != current {
+	if s.nodes[1].manager.findReplica(0) != current {
 		t.Error("the replica was replaced")
 	}
 }
 
 func TestReplayKeepsTheIncarnationOfAMembership(t *testing.T) {
-	host := startTestSite(t, 3, 0).nodes[0].host
-	empty := host.newCheckpoint(0, makeMemberID(0, 0))
+	manager := startTestSite(t, 3, 0).nodes[0].manager
+	empty := manager.newCheckpoint(0, makeMemberID(0, 0))
 	empty.Newest.Incarnation = 1
-	r, learned := newReplica(host, empty), membership{Version: 1, Voters: empty.Newest.Voters, Incarnation: 2}
+	r, learned := newReplica(manager, empty), membership{Version: 1, Voters: empty.Newest.Voters, Incarnation: 2}
 	if err := r.replayRecord(&logRecord{Newest: &learned}); err != nil || r.newest.Incarnation != learned.Incarnation {
 		t.Errorf("membership=%+v err=%v, expected incarnation=%d", r.newest, err, learned.Incarnation)
 	}
@@ -275,7 +275,7 @@ func TestIncarnationWaitsWhereAnotherHasServed(t *testing.T) {
 	}
 	s.startAll()
 	s.requireNoLeader(3 * time.Second)
-	if status := s.nodes[0].host.GetStatus()[0]; !status.CanVouch || !strings.Contains(status.Problem, "another incarnation") {
+	if status := s.nodes[0].manager.GetStatus()[0]; !status.CanVouch || !strings.Contains(status.Problem, "another incarnation") {
 		t.Errorf("status=%+v, expected it to name the other incarnation", status)
 	}
 }
@@ -318,8 +318,8 @@ func TestWitnessQuorumsIntersect(t *testing.T) {
 }
 
 func TestWitnessRecordLeavesAnAbandonedFork(t *testing.T) {
-	host := startTestSite(t, 3, 1).nodes[3].host
-	known := host.witness.getEvidence(0)
+	manager := startTestSite(t, 3, 1).nodes[3].manager
+	known := manager.witness.getEvidence(0)
 	report := func(term, indexOffset uint64, version uint32) evidence {
 		return evidence{
 			Incarnation: known.Incarnation, HasServed: true,
@@ -328,9 +328,9 @@ func TestWitnessRecordLeavesAnAbandonedFork(t *testing.T) {
 		}
 	}
 	fork, expected := report(9, 5, 3), report(2, 50, 1)
-	host.serveWitnessRequest(0, 0, &witnessMessage{Evidence: fork, Checked: known.Committed, CheckedRecords: known.Records})
-	host.serveWitnessRequest(0, 0, &witnessMessage{Evidence: expected, Checked: fork.Committed})
-	if saved := host.witness.getEvidence(0); saved.Committed != expected.Committed || saved.Membership.Version != 1 {
+	manager.serveWitnessRequest(0, 0, &witnessMessage{Evidence: fork, Checked: known.Committed, CheckedRecords: known.Records})
+	manager.serveWitnessRequest(0, 0, &witnessMessage{Evidence: expected, Checked: fork.Committed})
+	if saved := manager.witness.getEvidence(0); saved.Committed != expected.Committed || saved.Membership.Version != 1 {
 		t.Errorf("committed=%v version=%d, expected %v and 1", saved.Committed, saved.Membership.Version, expected.Committed)
 	}
 }
@@ -371,7 +371,7 @@ func TestIdleLeaderReportsToAWipedWitness(t *testing.T) {
 	s.runFor(3 * reportInterval)
 	witness := s.nodes[3]
 	witness.restartWith(disk.NewMemoryFS())
-	s.waitUntil(2*time.Second, "node 3 has a record", func() bool { return witness.host.witness.getEvidence(0).Committed.Index > 0 })
+	s.waitUntil(2*time.Second, "node 3 has a record", func() bool { return witness.manager.witness.getEvidence(0).Committed.Index > 0 })
 }
 
 // Node 2 learns of a commit that it lacks, but it has heard of every later run all the same.
@@ -413,7 +413,7 @@ func TestSpareIsNotNewToADiskOfAnEarlierFormat(t *testing.T) {
 	s.isDropped = func(topology.NodeID, topology.NodeID, *envelope) bool { return true }
 	s.startAll()
 	for _, node := range s.nodes[:3] {
-		node.host.findReplica(0).recovery.witnessedNodeCount = 0 // As loaded from format 3.
+		node.manager.findReplica(0).recovery.witnessedNodeCount = 0 // As loaded from format 3.
 	}
 	s.isDropped = nil
 	s.requireNoLeader(3 * time.Second)
@@ -432,7 +432,7 @@ func TestWitnessWithADamagedWALConfirmsNothingUntilTheNextReport(t *testing.T) {
 	s.runFor(time.Second)
 	witness.crash()
 	s.startAll()
-	if witness.host.witness.getEvidence(0).Committed.Index == 0 {
+	if witness.manager.witness.getEvidence(0).Committed.Index == 0 {
 		t.Fatal("the damage has left no record, expected an earlier one")
 	}
 	s.requireNoLeader(3 * time.Second)

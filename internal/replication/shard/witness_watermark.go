@@ -33,62 +33,62 @@ func (stored watermark) getEvidence() evidence {
 
 // GetWitnessWatermarkSize returns the size of Config.WitnessWatermarks.
 func GetWitnessWatermarkSize(cluster *topology.Cluster) int {
-	return len(cluster.ListShards()) * watermarkSlotSize
+	return 8 * 512 * watermarkSlotSize
 }
 
-func (h *Host) getWitnessWatermarkSlot(shard topology.ShardID) []byte {
-	sites, index := h.config.Cluster.Sites, shard.GetIndex()
+func (m *ReplicaManager) getWitnessWatermarkSlot(shard topology.ShardID) []byte {
+	sites, index := m.config.Cluster.Sites, shard.GetIndex()
 	for siteIndex := range shard.GetSiteIndex() {
-		index += sites[siteIndex].ShardCount
+		index += sites[siteIndex].GetInitialShardCount() + topology.MaxAddedShardCount
 	}
-	return h.config.WitnessWatermarks[index*watermarkSlotSize:][:watermarkSlotSize]
+	return m.config.WitnessWatermarks[index*watermarkSlotSize:][:watermarkSlotSize]
 }
 
 // deferWitnessWatermark follows a report or a succession. The evidence that a halt saves gets none: it belongs to the
 // directory that halted.
-func (h *Host) deferWitnessWatermark(shard topology.ShardID) {
-	h.witness.watermarks = append(h.witness.watermarks, deferredWitnessWatermark{h.witness.writtenOffset, shard, h.witness.getRecord(shard).getWatermark()})
+func (m *ReplicaManager) deferWitnessWatermark(shard topology.ShardID) {
+	m.witness.watermarks = append(m.witness.watermarks, deferredWitnessWatermark{m.witness.writtenOffset, shard, m.witness.getRecord(shard).getWatermark()})
 }
 
 // storeDurableWitnessWatermarks must precede the responses to the reports that they cover.
-func (h *Host) storeDurableWitnessWatermarks() {
-	for w := &h.witness; len(w.watermarks) > 0 && w.watermarks[0].offset <= h.log.durableOffset; w.watermarks = w.watermarks[1:] {
-		h.encodeWatermark(h.getWitnessWatermarkSlot(w.watermarks[0].shard), &w.watermarks[0].watermark)
+func (m *ReplicaManager) storeDurableWitnessWatermarks() {
+	for w := &m.witness; len(w.watermarks) > 0 && w.watermarks[0].offset <= m.log.durableOffset; w.watermarks = w.watermarks[1:] {
+		m.encodeWatermark(m.getWitnessWatermarkSlot(w.watermarks[0].shard), &w.watermarks[0].watermark)
 	}
 }
 
 // checkWitnessWatermarks runs at the start, after every other check of the disk.
-func (h *Host) checkWitnessWatermarks() {
-	for _, record := range slices.Clone(h.witness.records) {
-		if h.config.Cluster.HasShard(record.Shard) {
-			h.checkWitnessWatermark(record)
+func (m *ReplicaManager) checkWitnessWatermarks() {
+	for _, record := range slices.Clone(m.witness.records) {
+		if m.config.Cluster.HasShard(record.Shard) {
+			m.checkWitnessWatermark(record)
 		}
 	}
 }
 
-func (h *Host) checkWitnessWatermark(record witnessRecord) {
-	slot, own := h.getWitnessWatermarkSlot(record.Shard), record.Evidence
-	loaded, isRemote := decodeWatermark(slot), record.Shard.GetSiteIndex() != h.config.Node.GetSiteIndex()
+func (m *ReplicaManager) checkWitnessWatermark(record witnessRecord) {
+	slot, own := m.getWitnessWatermarkSlot(record.Shard), record.Evidence
+	loaded, isRemote := decodeWatermark(slot), record.Shard.GetSiteIndex() != m.config.Node.GetSiteIndex()
 	synced := loaded.getEvidence()
-	if r := h.findReplica(record.Shard); !isRemote && (r == nil || r.phase == phaseRemoved) {
+	if r := m.findReplica(record.Shard); !isRemote && (r == nil || r.phase == phaseRemoved) {
 		// The node may have been a voter since its last report. If that report is later, a vouch may have given the replica up.
-		if former := h.loadWatermark(record.Shard); !former.Committed.isBefore(loaded.Committed) {
+		if former := m.loadWatermark(record.Shard); !former.Committed.isBefore(loaded.Committed) {
 			synced = synced.merge(former.getEvidence())
 		}
 	}
 	latest := own.merge(synced)
 	// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
-	lacksProof := h.witness.hasOldDisk && isRemote && latest.getPoint() != synced.getPoint()
+	lacksProof := m.witness.hasOldDisk && isRemote && latest.getPoint() != synced.getPoint()
 	switch {
 	case lacksProof || loaded == passedOnWatermark || areDifferentIncarnations(synced.Incarnation, own.Incarnation):
 		if !record.IsOutdated {
 			record.IsOutdated = true
-			h.replaceWitnessRecord(record)
+			m.replaceWitnessRecord(record)
 		}
 	case latest.getPoint() != own.getPoint() && !failpoint.IsEnabled("witness_watermark_ignored"):
 		// The membership stays old until the next report, but a log that reaches the commit point has every change before it.
-		h.extendWitnessRecord(record, latest, record.IsOutdated)
+		m.extendWitnessRecord(record, latest, record.IsOutdated)
 	case isRemote && !record.IsOutdated: // A record of this site may be a halt's evidence.
-		h.encodeWatermark(slot, new(record.getWatermark()))
+		m.encodeWatermark(slot, new(record.getWatermark()))
 	}
 }

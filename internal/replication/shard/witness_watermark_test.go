@@ -70,12 +70,12 @@ func TestWatermarkSizeMatchesReleasedVersions(t *testing.T) {
 
 func TestEachShardHasItsOwnWitnessWatermarkSlot(t *testing.T) {
 	cluster := &topology.Cluster{Sites: []topology.Site{{ShardCount: 3}, {ShardCount: 5}, {ShardCount: 4}}}
-	h := &Host{config: Config{Cluster: cluster, WitnessWatermarks: make([]byte, GetWitnessWatermarkSize(cluster))}}
+	m := &ReplicaManager{config: Config{Cluster: cluster, WitnessWatermarks: make([]byte, GetWitnessWatermarkSize(cluster))}}
 	for _, shard := range cluster.ListShards() {
-		h.encodeWatermark(h.getWitnessWatermarkSlot(shard), &watermark{Incarnation: uint64(shard) + 1})
+		m.encodeWatermark(m.getWitnessWatermarkSlot(shard), &watermark{Incarnation: uint64(shard) + 1})
 	}
 	for _, shard := range cluster.ListShards() {
-		if loaded := decodeWatermark(h.getWitnessWatermarkSlot(shard)); loaded.Incarnation != uint64(shard)+1 {
+		if loaded := decodeWatermark(m.getWitnessWatermarkSlot(shard)); loaded.Incarnation != uint64(shard)+1 {
 			t.Errorf("shard=%d has incarnation=%d, expected %d", shard, loaded.Incarnation, shard+1)
 		}
 	}
@@ -85,13 +85,13 @@ func TestEachShardHasItsOwnWitnessWatermarkSlot(t *testing.T) {
 func TestReportOfALaterTermSupersedesAFormerReplicasWatermark(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	witness := s.nodes[3]
-	lost := witness.host.witness.getRecord(0).getWatermark()
+	lost := witness.manager.witness.getRecord(0).getWatermark()
 	lost.Committed.Index, lost.Records.Length = lost.Committed.Index+1e6, lost.Records.Length+1e9
 	s.nodes[0].kill()
 	s.waitForCommit(2*time.Second, 0)
 	s.nodes[0].start()
 	s.runFor(2 * reportInterval)
-	witness.host.writeWatermark(0, &lost)
+	witness.manager.writeWatermark(0, &lost)
 	witness.kill()
 	witness.start()
 	s.runFor(2 * reportInterval)

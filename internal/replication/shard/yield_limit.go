@@ -28,7 +28,7 @@ const (
 	maxYieldIdleTicks = 2
 )
 
-// returnBackoff keeps leadership from a replica that has lost it. Times are Host.clock values.
+// returnBackoff keeps leadership from a replica that has lost it. Times are ReplicaManager.clock values.
 type returnBackoff struct {
 	duration, deadline time.Duration
 }
@@ -46,24 +46,24 @@ func (b *returnBackoff) recordLoss(clock, minDuration time.Duration) {
 	b.deadline = clock + b.duration
 }
 
-// leaderChanges is the period in which the site's leaders are not stable. Times are Host.clock values.
+// leaderChanges is the period in which the site's leaders are not stable. Times are ReplicaManager.clock values.
 type leaderChanges struct {
 	unstableFrom, unstableUntil time.Duration
 }
 
 // ReportLeaderChange says that a shard of this site has moved to another node. Every node of the site learns that, so
 // the limit on yields is site-wide.
-func (h *Host) ReportLeaderChange() {
-	if h.clock >= h.leaderChanges.unstableUntil {
-		h.leaderChanges.unstableFrom = h.clock + incidentDuration
+func (m *ReplicaManager) ReportLeaderChange() {
+	if m.clock >= m.leaderChanges.unstableUntil {
+		m.leaderChanges.unstableFrom = m.clock + incidentDuration
 	}
-	h.leaderChanges.unstableUntil = h.clock + stablePeriod
+	m.leaderChanges.unstableUntil = m.clock + stablePeriod
 }
 
 // getConfirmationDelay returns for how long candidate must have been much faster before this node yields to it.
 func (s *supervisor) getConfirmationDelay(candidate *follower) time.Duration {
-	h, isBackingOff := s.replica.host, candidate.health.IsBackingOff
-	isUnstable := h.clock >= h.leaderChanges.unstableFrom && h.clock < h.leaderChanges.unstableUntil
+	m, isBackingOff := s.replica.manager, candidate.health.IsBackingOff
+	isUnstable := m.clock >= m.leaderChanges.unstableFrom && m.clock < m.leaderChanges.unstableUntil
 	switch {
 	case (isUnstable || isBackingOff) && s.getOwnMedianLatency() < severeLatency:
 		return mildConfirmationDelay
@@ -79,5 +79,5 @@ func (s *supervisor) startYieldBackoff() {
 	if s.healthyTicks >= minHealthyTicks {
 		r.returnBackoff = returnBackoff{}
 	}
-	r.returnBackoff.recordLoss(r.host.clock, minYieldBackoff)
+	r.returnBackoff.recordLoss(r.manager.clock, minYieldBackoff)
 }

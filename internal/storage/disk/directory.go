@@ -142,6 +142,13 @@ func (d *Directory) List() ([]string, error) {
 // SyncDirectory implements FS.
 func (d *Directory) SyncDirectory() error { return d.handle.Sync() }
 
+// MeasureSpace implements FS.
+func (d *Directory) MeasureSpace() (sizeBytes, availableBytes uint64, err error) {
+	var info syscall.Statfs_t
+	err = os.NewSyscallError("statfs", syscall.Statfs(d.path, &info))
+	return info.Blocks * uint64(info.Bsize), info.Bavail * uint64(info.Bsize), err
+}
+
 type osFile struct {
 	*os.File
 	// isSynchronous reports that the file has directFlags, so that every write syncs itself.

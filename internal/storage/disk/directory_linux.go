@@ -44,3 +44,12 @@ func IsCached(file File, offset int64) bool {
 		return err
 	}) == nil
 }
+
+func (f osFile) wouldBlock(buffer []byte, offset int64) (wouldBlock bool) {
+	_ = f.runWithDescriptor("read", func(descriptor uintptr) error { // The caller's read reports any error.
+		count, err := unix.Preadv2(int(descriptor), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
+		wouldBlock = errors.Is(err, unix.EAGAIN) || err == nil && count < len(buffer)
+		return nil
+	})
+	return wouldBlock
+}

@@ -27,6 +27,8 @@ type FS interface {
 	List() ([]string, error)
 	SyncDirectory() error
 	GetFileTimes(name string) (FileTimes, error)
+	// MeasureSpace returns the size of the file system, and the part that this process can still write.
+	MeasureSpace() (sizeBytes, availableBytes uint64, err error)
 }
 
 // File is an open file. A write or truncation is durable only after Sync.
@@ -50,6 +52,12 @@ func WriteAndSync(file File, data []byte, offset int64) error {
 		return nil
 	}
 	return file.Sync()
+}
+
+// WouldBlock reports whether filling buffer from offset is known to wait for the disk. It may overwrite buffer.
+func WouldBlock(file File, buffer []byte, offset int64) bool {
+	prober, canProbe := file.(interface{ wouldBlock([]byte, int64) bool })
+	return canProbe && prober.wouldBlock(buffer, offset)
 }
 
 // Executor runs blocking work on behalf of an event loop.

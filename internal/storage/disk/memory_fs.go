@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -19,6 +21,8 @@ type Faults struct {
 	// DiskFull fails file creation, and writes that extend a file, with ENOSPC.
 	// The part of such a write that fits in the file is applied.
 	DiskFull bool
+	// SizeBytes, unless it is 0, is the size that MeasureSpace reports. It fails no write.
+	SizeBytes uint64
 	// FailRead fails ReadAt with EIO.
 	FailRead bool
 	// FailSync fails Sync and SyncDirectory with EIO. As on Linux, the writes of
@@ -162,7 +166,7 @@ func (fs *MemoryFS) openAligned(name string, alignment int64) (file File, err er
 			}
 			fs.recordChange(directoryChange{newName: name, inode: &inode{}})
 		}
-		file = &memoryFile{fs: fs, name: name, inode: fs.files[name], generation: fs.generation, alignment: alignment}
+		file = &memoryFile{fs: fs, name: name, inode: fs.files[name], sizeAtOpen: fs.files[name].current.size, generation: fs.generation, alignment: alignment}
 		return nil
 	})
 	return file, err
@@ -193,6 +197,18 @@ func (fs *MemoryFS) List() (names []string, err error) {
 		return nil
 	})
 	return names, err
+}
+
+// MeasureSpace implements FS.
+func (fs *MemoryFS) MeasureSpace() (sizeBytes, availableBytes uint64, err error) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	sizeBytes = cmp.Or(fs.faults.SizeBytes, math.MaxInt64)
+	availableBytes = sizeBytes
+	for _, file := range fs.files {
+		availableBytes -= min(availableBytes, uint64(file.current.size))
+	}
+	return sizeBytes, availableBytes, nil
 }
 
 // SyncDirectory implements FS.

@@ -87,9 +87,9 @@ func (f *bufferedFile) getSize() int64 { return f.durableSize + int64(f.getBuffe
 // readAt fills buffer from a range that must lie within getSize.
 func (f *bufferedFile) readAt(buffer []byte, offset int64) error {
 	if offset < f.durableSize {
-		count, err := f.file.ReadAt(buffer[:min(int64(len(buffer)), f.durableSize-offset)], offset)
+		count, err := storage.ReadFileAt(f.file, buffer[:min(int64(len(buffer)), f.durableSize-offset)], offset)
 		if errors.Is(err, io.EOF) {
-			return storage.NewCorruptionError(f.name, "no data at offset=%d, expected size=%d", offset+int64(count), f.durableSize)
+			return storage.NewCorruptionError(f.name, "no data at fileOffset=%d, expected size=%d", offset+int64(count), f.durableSize)
 		}
 		if err != nil {
 			return err

@@ -118,7 +118,7 @@ func (c *Compaction) inspectRange(done func(error)) {
 			return nil
 		}
 		err := reader.scan(c.offset, func(offset int64, _ uint32, current record) bool {
-			c.offset, isFound = offset+current.getLength(), !current.isGap() && c.filter.IsObsolete(current.getKey(), current.getValue())
+			c.offset, isFound = offset+current.getLength(), current.isData() && c.filter.IsObsolete(current.getKey(), current.getValue())
 			return !isFound
 		})
 		if isFound {
@@ -175,7 +175,7 @@ func (c *Compaction) copyRange(done func(error)) {
 	var dropped []indexEntry
 	s.submitWork(func() error {
 		err := reader.scan(c.offset, func(offset int64, previousChecksum uint32, current record) bool {
-			isDropped := !current.isGap() && c.filter.IsObsolete(current.getKey(), current.getValue())
+			isDropped := current.isData() && c.filter.IsObsolete(current.getKey(), current.getValue())
 			if isDropped {
 				dropped = append(dropped, indexEntry{s.hashRecordKey(current.getKey()), offset})
 			}

@@ -3,6 +3,7 @@ package recordlog
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +20,11 @@ const (
 	outputSuffix = ".compacting"
 )
 
-// recordFiles is the files of one Store: name, and those that start with name and a dot.
+// storeSuffixPattern matches only what a Store appends to its name. Open deletes the files that it does not need, and
+// any other file may be a quarantined one, or an operator's.
+var storeSuffixPattern = regexp.MustCompile(`^((\.[0-9a-f]{10}(-[0-9a-f]{10})?)?(\.tail)?|\.generation|\.compacting)(\.tmp)?$`)
+
+// recordFiles is the files of one Store.
 type recordFiles struct {
 	fs   disk.FS
 	name string
@@ -31,7 +36,13 @@ type recordFiles struct {
 
 // IsStoreFile reports whether fileName belongs to the store storeName.
 func IsStoreFile(storeName, fileName string) bool {
-	return fileName == storeName || strings.HasPrefix(fileName, storeName+".")
+	suffix, found := strings.CutPrefix(fileName, storeName)
+	return found && storeSuffixPattern.MatchString(suffix)
+}
+
+// ContainsStore reports whether any of fileNames belongs to the store storeName.
+func ContainsStore(fileNames []string, storeName string) bool {
+	return slices.ContainsFunc(fileNames, func(fileName string) bool { return IsStoreFile(storeName, fileName) })
 }
 
 // Remove unlinks the files of a store that is not open. They need not exist.
@@ -48,7 +59,7 @@ func (f *recordFiles) listNames() ([]string, error) {
 
 func (f *recordFiles) removeFiles(names []string) (err error) {
 	for _, name := range names {
-		err = errors.Join(err, ignoreNotExist(f.fs.Remove(name)))
+		err = errors.Join(err, storage.IgnoreNotExist(f.fs.Remove(name)))
 	}
 	return err
 }
@@ -94,7 +105,7 @@ func (f *recordFiles) changeNames(change func() error) error {
 // createFile returns an empty file. It blocks.
 func (f *recordFiles) createFile(name string) (file disk.File, err error) {
 	err = f.changeNames(func() error {
-		if err := ignoreNotExist(f.fs.Remove(name)); err != nil {
+		if err := storage.IgnoreNotExist(f.fs.Remove(name)); err != nil {
 			return err
 		}
 		file, err = f.fs.OpenFile(name)

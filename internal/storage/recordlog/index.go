@@ -6,6 +6,8 @@ const (
 	// maxRunLength is the number of entries with one hash beyond which an insert
 	// reads the log to replace a superseded one. Below it, inserts read nothing.
 	maxRunLength = 8
+	// insertGroupSize is the number of inserts whose cache misses overlap.
+	insertGroupSize = 64
 )
 
 // recordIndex maps key hashes to log offsets by extendible hashing: the leading
@@ -14,7 +16,8 @@ type recordIndex struct {
 	directory []*indexTable // 1<<depth elements; a table of lower depth repeats
 	depth     int
 	isSameKey func(firstOffset, secondOffset int64) bool
-	insertQueue
+	// queued holds the entries that are not in a table yet, oldest first.
+	queued []indexEntry
 	// prefetchSum keeps the compiler from removing the loads that fill the cache.
 	prefetchSum byte
 }
@@ -22,6 +25,28 @@ type recordIndex struct {
 type indexEntry struct {
 	hash   uint64
 	offset int64
+}
+
+// addEntry is a deferred insertEntry. Lookups and removals must follow insertQueuedEntries.
+func (x *recordIndex) addEntry(hash uint64, offset int64) {
+	if x.queued = append(x.queued, indexEntry{hash, offset}); len(x.queued) == insertGroupSize {
+		x.insertQueuedEntries()
+	}
+}
+
+func (x *recordIndex) insertQueuedEntries() {
+	x.prefetchEntries(x.queued)
+	for _, entry := range x.queued {
+		x.insertEntry(entry.hash, entry.offset)
+	}
+	x.queued = x.queued[:0]
+}
+
+// prefetchEntries overlaps the misses of the cache and the TLB that each access to a large index has.
+func (x *recordIndex) prefetchEntries(entries []indexEntry) {
+	for _, entry := range entries {
+		x.prefetchSum += x.getTable(entry.hash).prefetchSlots(entry.hash)
+	}
 }
 
 func (x *recordIndex) getTable(hash uint64) *indexTable {
@@ -39,28 +64,22 @@ func (x *recordIndex) appendOffsets(offsets []int64, hash uint64) []int64 {
 }
 
 // insertEntry requires offset to exceed the offsets already stored under hash.
-func (x *recordIndex) insertEntry(hash uint64, offset int64) { x.tryInsertEntry(hash, offset, true) }
-
-func (x *recordIndex) tryInsertEntry(hash uint64, offset int64, mayReadLog bool) (isInserted bool) {
+func (x *recordIndex) insertEntry(hash uint64, offset int64) {
 	if x.getTable(hash).isFull() {
 		x.growTable(hash)
 	}
 	table := x.getTable(hash)
 	start, end := table.findRun(hash)
 	if end-start >= maxRunLength {
-		if !mayReadLog {
-			return false
-		}
 		for slot := end - 1; slot >= start; slot-- { // The oldest goes, as ReadVersions requires.
 			if x.isSameKey(table.slots.getOffset(slot), offset) {
 				table.shiftAndSet(start, slot, hash, offset)
-				return true
+				return
 			}
 		}
 	}
 	table.shiftAndSet(start, table.findEmptySlot(end), hash, offset)
 	table.entryCount++
-	return true
 }
 
 // growTable replaces the table of hash with a larger one, or with two.
@@ -101,9 +120,8 @@ func (x *recordIndex) createTable(hash uint64, depth, entryCount int) *indexTabl
 }
 
 func (x *recordIndex) release() {
-	x.discardQueuedEntries()
 	for _, table := range x.directory {
 		table.region.release()
 	}
-	x.directory = nil
+	x.directory, x.queued = nil, nil
 }

@@ -13,7 +13,7 @@ import (
 // It reads the disk only if the key's 48-bit hash is in the index. A damaged
 // record that might belong to key is storage.ErrCorrupt.
 func (s *Store) Get(key string) (value []byte, found bool, err error) {
-	if s.isClosed() {
+	if s.isClosed {
 		return nil, false, s.err
 	}
 	for _, offset := range s.findOffsets(key) {
@@ -24,7 +24,7 @@ func (s *Store) Get(key string) (value []byte, found bool, err error) {
 		case string(candidate.getKey()) == key:
 			return candidate.getValue(), true, nil
 		case s.hashRecordKey(candidate.getKey()) != s.hashRecordKey(s.keyBuffer):
-			return nil, false, newRecordError(s.files.name, offset) // A misdirected write replaced it.
+			return nil, false, s.newLookupError(offset) // A misdirected write replaced it.
 		}
 	}
 	return nil, false, nil
@@ -32,7 +32,7 @@ func (s *Store) Get(key string) (value []byte, found bool, err error) {
 
 // IsCached reports whether Get can return without waiting for the disk. If not, ReadVersions makes it so.
 func (s *Store) IsCached(key string) bool {
-	if s.isClosed() {
+	if s.isClosed {
 		return true
 	}
 	offsets := s.findOffsets(key)
@@ -87,14 +87,21 @@ func (s *Store) readEnclosingRecord(offset int64) (found record, startOffset int
 			break
 		}
 	}
-	return nil, 0, 0, newRecordError(segment.content.name, offset)
+	return nil, 0, 0, s.newLookupError(offset)
+}
+
+// newLookupError names the part of a file that a lookup of offset reads.
+func (s *Store) newLookupError(offset int64) error {
+	segment := s.findSegment(offset)
+	points, endPosition := segment.findRange(offset, 0)
+	return storage.NewCorruptionError(segment.content.name, "a record is damaged within size=%d bytes from fileOffset=%d", endPosition-points[0].position, points[0].position)
 }
 
 // readRecord returns the verified record of an index entry, in readBuffer.
 func (s *Store) readRecord(offset int64) (record, error) {
 	found, startOffset, _, err := s.readEnclosingRecord(offset)
 	if err == nil && (startOffset != offset || found.isGap()) {
-		return nil, newRecordError(s.files.name, offset)
+		return nil, s.newLookupError(offset)
 	}
 	return found, err
 }

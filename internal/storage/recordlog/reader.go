@@ -55,7 +55,7 @@ func (s *Store) submitWork(read func() error, done func(error), readers ...*rang
 		for _, reader := range readers {
 			s.releaseSegment(reader.segment)
 		}
-		if s.isClosed() {
+		if s.isClosed {
 			err = s.err
 		}
 		done(err)
@@ -83,7 +83,7 @@ func (r *rangeReader) scan(startOffset int64, visit func(offset int64, previousC
 			return isActive
 		})
 		if isActive && size < len(data) {
-			return newRecordError(r.content.name, offset)
+			return newRecordError(r.content.name, start+int64(storage.ChecksumSize+size))
 		}
 	}
 	return nil
@@ -116,7 +116,7 @@ func (s *Store) Scan(offset int64, size int, visit func(Record) bool, done func(
 				return false
 			}
 			endOffset = start + current.getLength()
-			return current.isGap() || visit(Record{start, endOffset, current.getKey(), current.getValue()})
+			return !current.isData() || visit(Record{start, endOffset, current.getKey(), current.getValue()})
 		})
 		return errors.Join(err, offsetErr)
 	}, func(err error) { done(endOffset, err) }, reader)
@@ -125,7 +125,7 @@ func (s *Store) Scan(offset int64, size int, visit func(Record) bool, done func(
 // ReadVersions reads records off the event loop, which also brings them into the page cache. The result has the
 // latest records of each key, newest first: all of them, or at least three.
 func (s *Store) ReadVersions(keys []string, done func(versions map[string][]Record, err error)) {
-	if s.isClosed() {
+	if s.isClosed {
 		done(nil, s.err)
 		return
 	}
@@ -155,7 +155,7 @@ func (s *Store) ReadVersions(keys []string, done func(versions map[string][]Reco
 }
 
 func (s *Store) checkOffset(offset int64) error {
-	if s.isClosed() {
+	if s.isClosed {
 		return s.err
 	}
 	if offset < 0 || offset > s.GetLength() {
@@ -168,6 +168,6 @@ func (s *Store) newOffsetError(offset int64) error {
 	return fmt.Errorf("file %q: offset=%d: %w", s.files.name, offset, ErrInvalidOffset)
 }
 
-func newRecordError(name string, offset int64) error {
-	return storage.NewCorruptionError(name, "no intact record at offset=%d", offset)
+func newRecordError(name string, position int64) error {
+	return storage.NewCorruptionError(name, "no intact record at fileOffset=%d", position)
 }

@@ -29,6 +29,10 @@ const (
 	RecordOverhead = recordHeaderSize + storage.ChecksumSize
 )
 
+// DigestKey is the key of the records that exist only for their effect on the checksums. No lookup or scan returns
+// them, and compaction keeps them, so GetChecksum is always known at the end of one.
+const DigestKey = "\x00"
+
 // record is one complete encoded record or gap.
 type record []byte
 
@@ -87,6 +91,9 @@ func getLastChecksum(data []byte) uint32 {
 }
 
 func (r record) isGap() bool { return storage.ByteOrder.Uint16(r)&gapFlag != 0 }
+
+// isData is false for a gap and a digest.
+func (r record) isData() bool { return !r.isGap() && string(r.getKey()) != DigestKey }
 
 // getLength returns what the record adds to the log's length.
 func (r record) getLength() int64 {

@@ -1,6 +1,7 @@
 package recordlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -111,6 +112,9 @@ func (l *recordLoader) loadSegments() error {
 			return err
 		}
 	}
+	if expected := s.options.DurableChecksum; expected != nil && s.active != nil && s.GetLength() == s.options.DurableLength && *expected != s.lastChecksum {
+		return storage.NewCorruptionError(s.files.name, "checksum=%08x at length=%d, expected %08x: it is another log", s.lastChecksum, s.GetLength(), *expected)
+	}
 	s.index = l.index.buildIndex(s.isSameKey)
 	return nil
 }
@@ -124,7 +128,9 @@ func (l *recordLoader) loadSegment(startOffset int64) error {
 	}
 	segment := s.newSegment(name, startOffset)
 	if !l.keepFiles(segment.listFileNames()...) || compactedEnd > s.options.DurableLength {
-		return storage.NewCorruptionError(name, "no segment continues offset=%d toward DurableLength=%d", startOffset, s.options.DurableLength)
+		// The previous segment may be truncated at the end of a record.
+		return storage.NewCorruptionError(cmp.Or(s.active, segment).content.name, "no data at fileOffset=%d, and no file %q continues offset=%d toward DurableLength=%d",
+			l.position, name, startOffset, s.options.DurableLength)
 	}
 	s.active, s.segments = segment, append(s.segments, segment)
 	if err := segment.content.open(); err != nil {
@@ -137,7 +143,7 @@ func (l *recordLoader) loadSegment(startOffset int64) error {
 		return err
 	}
 	if segment.endOffset == startOffset || compactedEnd > 0 && segment.endOffset != compactedEnd {
-		return newRecordError(name, segment.endOffset)
+		return newRecordError(name, l.position)
 	}
 	segment.isSealed = compactedEnd > 0 || segment.endOffset < s.options.DurableLength
 	return nil
@@ -146,7 +152,7 @@ func (l *recordLoader) loadSegment(startOffset int64) error {
 func (l *recordLoader) checkHeader(content *bufferedFile) error {
 	header := l.store.files.encodeSegmentHeader(content.name, 0)
 	if l.position = int64(len(header)); content.getSize() < l.position {
-		return storage.NewCorruptionError(content.name, "size=%d is less than that of a header", content.getSize())
+		return storage.NewCorruptionError(content.name, "no header at fileOffset=0, size=%d", content.getSize())
 	}
 	if err := content.readAt(header, 0); err != nil {
 		return err
@@ -176,7 +182,7 @@ func (l *recordLoader) scanSegment(segment *recordSegment) error {
 			reader.Go(func() { l.nextChunk, err = readChunk(content, directFile, l.nextChunk, start+scanStride) })
 		}
 		scanRecords(l.chunk[l.position-start:], s.lastChecksum, func(current record) bool {
-			if isLastGap = current.isGap(); !isLastGap {
+			if isLastGap = current.isGap(); current.isData() {
 				l.index.addEntry(s.hashRecordKey(current.getKey()), segment.endOffset)
 			}
 			segment.addRecord(l.position, current.getLength())
@@ -188,7 +194,7 @@ func (l *recordLoader) scanSegment(segment *recordSegment) error {
 		case segment.endOffset == durableLength || segment.endOffset > durableLength && isLastGap:
 			return nil
 		case segment.endOffset > durableLength || l.position < requiredPosition:
-			return newRecordError(content.name, segment.endOffset)
+			return newRecordError(content.name, l.position)
 		}
 		l.chunk, l.nextChunk = l.nextChunk, l.chunk
 	}
@@ -205,6 +211,6 @@ func readChunk(content *bufferedFile, directFile disk.File, buffer []byte, start
 	if start+scanChunkSize > content.durableSize || disk.IsCached(content.file, start+scanChunkSize-1) {
 		return buffer[:size], content.readAt(buffer[:size], start)
 	}
-	_, err := directFile.ReadAt(buffer[:size], start)
+	_, err := storage.ReadFileAt(directFile, buffer[:size], start)
 	return buffer[:size], err
 }

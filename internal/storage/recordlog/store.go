@@ -26,6 +26,9 @@ type Options struct {
 	// DurableLength is a value of GetLength that a completed Sync covered, or 0.
 	// Anything beyond it is dropped.
 	DurableLength int64
+	// DurableChecksum, unless it is nil, is the value of GetChecksum at a DurableLength above 0. It tells this log
+	// from another intact one, and is ignored if DurableLength is inside a gap.
+	DurableChecksum *uint32
 	// HashKey keys the index's hash. It must be unpredictable to whoever chooses
 	// the record keys, and may differ on every open.
 	HashKey [2]uint64
@@ -52,6 +55,7 @@ type Store struct {
 	lastChecksum uint32
 	// err is storage.ErrClosed, or the write error of an earlier segment.
 	err                 error
+	isClosed            bool
 	compactedGeneration uint64
 
 	keyBuffer, readBuffer []byte
@@ -114,7 +118,7 @@ func (s *Store) finishAppend(current record) {
 	size := s.active.content.getSize()
 	offset := s.GetLength()
 	s.active.addRecord(size-int64(len(current)), current.getLength())
-	if s.lastChecksum = getLastChecksum(current); !current.isGap() {
+	if s.lastChecksum = getLastChecksum(current); current.isData() {
 		s.index.addEntry(s.hashRecordKey(current.getKey()), offset)
 	}
 	if size >= s.options.SegmentSize {
@@ -163,6 +167,7 @@ func (s *Store) IsBacklogged() bool {
 // Close frees the index and closes the files without syncing. Outstanding syncs fail.
 func (s *Store) Close() (err error) {
 	s.release()
+	s.files.stopChanges()
 	for _, segment := range s.segments {
 		if segment.content.file != nil {
 			err = errors.Join(err, segment.content.file.Close())
@@ -171,27 +176,28 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
-// Remove closes the store and unlinks its files. The name is free on return, but
-// the removal is durable only after the next directory sync.
-func (s *Store) Remove() error {
+// StartRemoval closes the store without blocking. The result blocks, so it must run off the event loop: it unlinks the
+// files. The removal is durable only after the next directory sync.
+func (s *Store) StartRemoval() (finish func() error) {
 	s.release()
-	err := Remove(s.files.fs, s.files.name)
 	for _, segment := range s.segments {
 		s.releaseSegment(segment)
 	}
-	return err
+	files := s.files
+	return func() error {
+		files.stopChanges()
+		return Remove(files.fs, files.name)
+	}
 }
 
 func (s *Store) release() {
-	s.files.stopChanges()
+	s.isClosed = true
 	s.err = fmt.Errorf("file %q: %w", s.files.name, storage.ErrClosed)
 	for _, segment := range s.segments {
 		segment.content.err = s.err
 	}
 	s.index.release()
 }
-
-func (s *Store) isClosed() bool { return s.files.isClosed }
 
 func (s *Store) getWriteError() error {
 	if s.err != nil {

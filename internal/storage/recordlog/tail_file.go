@@ -1,9 +1,6 @@
 package recordlog
 
 import (
-	"errors"
-	"os"
-
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
@@ -19,7 +16,7 @@ const (
 func (f *bufferedFile) readTail() (block []byte, offset int64, err error) {
 	payload, err := storage.ReadAtomicFile(f.files.fs, f.name+tailSuffix)
 	if len(payload) < tailOffsetSize {
-		return nil, 0, ignoreNotExist(err)
+		return nil, 0, storage.IgnoreNotExist(err)
 	}
 	return payload[tailOffsetSize:], int64(storage.ByteOrder.Uint64(payload)), nil
 }
@@ -29,11 +26,4 @@ func (f *bufferedFile) writeTail(block []byte, offset int64) error {
 	return f.files.changeNames(func() error {
 		return storage.WriteAtomicFile(f.files.fs, f.name+tailSuffix, append(storage.ByteOrder.AppendUint64(nil, uint64(offset)), block...))
 	})
-}
-
-func ignoreNotExist(err error) error {
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return err
 }

@@ -1,4 +1,4 @@
-package storage
+package recordlog
 
 import (
 	"fmt"
