@@ -129,8 +129,8 @@ func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topolog
 	if hasRecord && record.savedAt == 0 && shard.GetSiteIndex() == m.config.Node.GetSiteIndex() {
 		hasRecord = !slices.ContainsFunc(m.replicas, (*replica).isHaltPending) // The record is as old as that replica.
 	}
-	if known.Committed.Index == 0 { // The directory may have been emptied since the last report.
-		known = decodeWatermark(m.getWitnessWatermarkSlot(shard)).getEvidence()
+	if !isReport && !failpoint.IsEnabled("watermark_needs_record") { // An emptied or restored directory may have no record to extend.
+		known = known.merge(m.loadWatermarkEvidence(shard))
 	}
 	if r := m.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
 		hasRecord = hasRecord || r.hasLog(r.id)

@@ -57,6 +57,18 @@ func (m *ReplicaManager) storeDurableWitnessWatermarks() {
 	}
 }
 
+// loadWatermarkEvidence returns the commit point in the watermarks of shard's witness record and of a former replica.
+func (m *ReplicaManager) loadWatermarkEvidence(shard topology.ShardID) evidence {
+	reported := decodeWatermark(m.getWitnessWatermarkSlot(shard)).getEvidence()
+	if r := m.findReplica(shard); shard.GetSiteIndex() == m.config.Node.GetSiteIndex() && (r == nil || r.phase > phaseDiverged) {
+		// The node may have been a voter since its last report. If that report is later, a vouch may have given the replica up.
+		if former := m.loadWatermark(shard); !former.Committed.isBefore(reported.Committed) {
+			return reported.merge(former.getEvidence())
+		}
+	}
+	return reported
+}
+
 // checkWitnessWatermarks runs at the start, after every other check of the disk.
 func (m *ReplicaManager) checkWitnessWatermarks() {
 	for _, record := range slices.Clone(m.witness.records) {
@@ -69,13 +81,7 @@ func (m *ReplicaManager) checkWitnessWatermarks() {
 func (m *ReplicaManager) checkWitnessWatermark(record witnessRecord) {
 	slot, own := m.getWitnessWatermarkSlot(record.Shard), record.Evidence
 	loaded, isRemote := decodeWatermark(slot), record.Shard.GetSiteIndex() != m.config.Node.GetSiteIndex()
-	synced := loaded.getEvidence()
-	if r := m.findReplica(record.Shard); !isRemote && (r == nil || r.phase == phaseRemoved) {
-		// The node may have been a voter since its last report. If that report is later, a vouch may have given the replica up.
-		if former := m.loadWatermark(record.Shard); !former.Committed.isBefore(loaded.Committed) {
-			synced = synced.merge(former.getEvidence())
-		}
-	}
+	synced := m.loadWatermarkEvidence(record.Shard)
 	latest := own.merge(synced)
 	// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
 	lacksProof := m.witness.hasOldDisk && isRemote && latest.getPoint() != synced.getPoint()

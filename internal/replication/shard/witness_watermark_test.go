@@ -43,6 +43,48 @@ func TestSurvivingWatermarkOfAPromotedSpareHaltsRestoredVoters(t *testing.T) {
 	s.requireNoLeader(2 * time.Second)
 }
 
+// The spare is not one of the first maxLocalWitnesses nodes, so its snapshot has neither a replica nor a record.
+func TestWatermarkOfAPromotedSpareWithoutARecordHaltsRestoredVoters(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(maxLocalWitnesses, 1, 3))
+	s.writeInterval = 200 * time.Millisecond
+	s.startAll()
+	s.runFor(3 * reportInterval)
+	snapshots := s.cloneDisks()
+	s.setDrained(2, true)
+	s.waitForVoters(20*time.Second, 0, 1, maxLocalWitnesses)
+	s.nodes[maxLocalWitnesses].restartWith(s.nodes[maxLocalWitnesses].fs) // Erases the watermarks of the reports during the drain.
+	s.runFor(2 * time.Second)
+	s.restoreDisksAndRebootAllButLast(snapshots)
+	s.setDrained(2, false)
+	s.startAll()
+	if s.runFor(3 * time.Second); !s.nodes[0].manager.findReplica(0).isHalted() {
+		t.Errorf("shard 0 is not halted on old disks\n%s", s.describe())
+	}
+}
+
+// The snapshot of node 2 is from its time as a voter. It saves a record of that log when it learns of its removal.
+func TestRecordOfARemovedVoterHidesNoWitnessWatermark(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	witness, voters := s.nodes[2], []*testNode{s.nodes[0], s.nodes[1], s.nodes[3]}
+	voterSnapshot := witness.fs.Clone()
+	s.setDrained(2, true)
+	s.waitForVoters(20*time.Second, 0, 1, 3)
+	s.runFor(3 * time.Second)
+	witness.restartWith(witness.fs) // Erases the watermark of its replica.
+	snapshots := s.cloneDisks()
+	s.runFor(2 * reportInterval)
+	witness.kill()
+	witness.fs = voterSnapshot
+	for range 2 { // The second restore erases what the voters have learned from the witness.
+		for _, voter := range voters {
+			voter.crash()
+			voter.fs = snapshots[voter.id].Clone()
+		}
+		s.startAll()
+		s.requireNoLeader(3 * time.Second)
+	}
+}
+
 func (s *testSite) cloneDisks() (snapshots []*disk.MemoryFS) {
 	for _, node := range s.nodes {
 		snapshots = append(snapshots, node.fs.Clone())
