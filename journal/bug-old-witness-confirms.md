@@ -20,6 +20,6 @@ In the remedy for a halt of four or more nodes, two empty directories can catch 
 which would lack later records. Another site that has been stopped throughout then needs a vouch. It resumed by itself before this fix; the oversell was worse.
 Since records have [their own watermarks](bug-restored-witness-unnoticed.md), that takes a reboot. `TestKnownBugRemedyForAHaltLeavesAnotherSiteStalled` is expected to fail.
 
-**Not covered.** A node that loses power between marking an old disk and its next sync of the WAL.
+**Not covered** until [a later fix](bug-halted-witness-confirms.md): a halted node, and one that loses power between marking an old disk and its next sync of the WAL.
 
 **Tests.** `TestCopiedWitnessConfirmsNoRestoredVolumes`, `TestHaltedNodesConfirmNoOtherShardOfTheirSite` and `TestWitnessesBehindTheirWatermarksConfirmNothing` fail without the fix.

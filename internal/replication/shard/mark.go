@@ -136,7 +136,8 @@ func (m *ReplicaManager) advanceMarks() {
 			m.marks.current[r.shard.GetIndex()] &= byte(markDamaged) // A lost checkpoint may have been that of a later member.
 		}
 	}
-	if m.err != nil || m.marks.isWriting || slices.Equal(m.marks.current, m.marks.saved) {
+	// The records that a halt has outdated are synced first, so that no disk has only the halt's mark.
+	if m.err != nil || m.marks.isWriting || m.witness.outdatedOffset > m.log.durableOffset || slices.Equal(m.marks.current, m.marks.saved) {
 		return
 	}
 	fs, marks := m.config.FS, slices.Clone(m.marks.current)
@@ -158,6 +159,8 @@ func (r *replica) getMark() diskMark {
 	return diskMark(r.manager.marks.current[r.shard.GetIndex()])
 }
 
+func (r *replica) isMarkedOld() bool { return r.getMark()&markOld != 0 }
+
 func (r *replica) clearMark() { r.manager.marks.current[r.shard.GetIndex()] = 0 }
 
 func (r *replica) hasSavedMark() bool { return r.manager.marks.saved[r.shard.GetIndex()] != 0 }
@@ -173,9 +176,12 @@ func (r *replica) selectMark(point commitPoint) diskMark {
 	return markOld
 }
 
-// markHaltedDirectory marks this replica, and those that its halt holds back. A conflict does not show which of the
-// two histories has the old directory, so it marks no other replica.
+// markHaltedDirectory marks the witness records, this replica, and those that its halt holds back. A conflict does not
+// show which of the two histories has the old directory, so it marks no other replica.
 func (r *replica) markHaltedDirectory() {
+	if !failpoint.IsEnabled("halted_witness_confirms") {
+		r.manager.markRecordsOutdated()
+	}
 	r.distrustDisk(r.selectMark(r.getEvidence().getPoint()))
 	for _, other := range r.manager.replicas {
 		if r.recovery.conflict == nil && other.findHaltedNeighbor() != nil {

@@ -89,8 +89,8 @@ func (r *replica) sendPolls() {
 	}
 	witnesses := r.listSilentWitnesses()
 	for _, node := range r.witnesses.listConfirming() {
-		// One that had no record may have got its disk back. A cluster that awaits its bootstrap has none to find.
-		if r.hasWitnessResponded(node) && !r.recovery.witnessHasRecord[node] && r.knowsOfCommit() {
+		// It may have got its disk back, or have found it to be old. A cluster that awaits its bootstrap has no record to find.
+		if r.hasWitnessResponded(node) && r.knowsOfCommit() {
 			witnesses = append(witnesses, node)
 		}
 	}

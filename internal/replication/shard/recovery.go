@@ -72,9 +72,7 @@ func (r *replica) beginRecovery() {
 	if r.isBehindWatermark(loaded) {
 		failpoint.Count("disk_behind_watermark")
 		r.logger.Warn("the disk lacks writes of this node's previous process", "last", r.log.getLast().Index, "committed", loaded.Committed.Index)
-		mark := r.selectMark(commitPoint{loaded.Committed, loaded.Records})
-		r.manager.addMark(r.shard, mark)
-		r.manager.witness.hasOldDisk = r.manager.witness.hasOldDisk || mark == markOld
+		r.manager.addMark(r.shard, r.selectMark(commitPoint{loaded.Committed, loaded.Records}))
 	}
 	r.markFormerDisk()
 	r.beginRun(max(loaded.RunID, r.runs.getID(r.id)))
@@ -150,7 +148,7 @@ func (r *replica) awaitEvidence() (mayResume bool) {
 // mayHalt reports whether a further response can halt the shard. A silent voter may be the only one to know that a write
 // which an old disk lacks was committed.
 func (r *replica) mayHalt() bool {
-	isEvidencePending := r.getMark()&markOld != 0 && len(r.listSilentVoters()) > 0
+	isEvidencePending := r.isMarkedOld() && len(r.listSilentVoters()) > 0
 	return r.phase <= phaseCatchingUp && r.leader == 0 && (isEvidencePending || r.lacksCommittedLog(r.findLongestLog(r.hasAnswered)))
 }
 
@@ -174,7 +172,7 @@ func (r *replica) findHaltedNeighbor() *replica {
 
 // isHaltPending reports whether the disk is known to be old, and only a silent voter can hold what it lacks.
 func (r *replica) isHaltPending() bool {
-	return r.phase == phasePolling && r.getMark()&markOld != 0 && r.lacksCommittedLog(r.findLongestLog(r.hasAnswered))
+	return r.phase == phasePolling && r.isMarkedOld() && r.lacksCommittedLog(r.findLongestLog(r.hasAnswered))
 }
 
 // haveAllWitnessesResponded ignores the voters, so that one which is down does not delay the other two.

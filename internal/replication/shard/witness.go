@@ -12,12 +12,11 @@ import (
 // an old state: former members, or restored copies.
 type witness struct {
 	records []witnessRecord
-	// writtenOffset is the sharedLog offset after the last write of a record.
-	writtenOffset int
-	responses     []deferredWitnessResponse
-	watermarks    []deferredWitnessWatermark
-	// hasOldDisk means that a replica was behind its watermark at the start, and has markOld for it.
-	hasOldDisk bool
+	// writtenOffset is the sharedLog offset after the last write of a record, and outdatedOffset after markRecordsOutdated.
+	writtenOffset, outdatedOffset int
+
+	responses  []deferredWitnessResponse
+	watermarks []deferredWitnessWatermark
 
 	// successors holds the nodes that have yet to confirm a record of this former witness.
 	successors     map[topology.ShardID]topology.NodeID
@@ -89,12 +88,17 @@ func (m *ReplicaManager) updateWitnessRecord(shard topology.ShardID, known evide
 	}
 }
 
-// markRecordsOutdated follows evidence that the WAL is damaged or a copy, so that the node may have had later ones.
+// markRecordsOutdated follows evidence that the disk is damaged, a copy or old, so that the node may have had later
+// records than those which it has loaded.
 func (m *ReplicaManager) markRecordsOutdated() {
 	for index := range m.witness.records {
-		m.witness.records[index].IsOutdated = true
+		if record := &m.witness.records[index]; record.savedAt == 0 {
+			record.IsOutdated = true
+			delete(m.witness.successors, record.Shard) // The successor would confirm with it.
+		}
 	}
 	m.saveWitnessRecords(m.witness.records)
+	m.witness.outdatedOffset = m.witness.writtenOffset
 }
 
 // isDeselected reports whether this node is in another site than shard, and is not one of its witnesses.

@@ -84,7 +84,7 @@ func (m *ReplicaManager) checkWitnessWatermark(record witnessRecord) {
 	synced := m.loadWatermarkEvidence(record.Shard)
 	latest := own.merge(synced)
 	// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
-	lacksProof := m.witness.hasOldDisk && isRemote && latest.getPoint() != synced.getPoint()
+	lacksProof := isRemote && latest.getPoint() != synced.getPoint() && slices.ContainsFunc(m.replicas, (*replica).isMarkedOld)
 	switch {
 	case lacksProof || loaded == passedOnWatermark || areDifferentIncarnations(synced.Incarnation, own.Incarnation):
 		if !record.IsOutdated {

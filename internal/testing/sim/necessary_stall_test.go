@@ -42,6 +42,7 @@ func TestOldDirectoryThatReturnsLastConfirmsNoOtherSite(t *testing.T) {
 			restores[index]()
 			scenario.Start(id)
 			if scenario.RunFor(3 * time.Second); index > 0 {
+				scenario.vouchForSite(0) // If node 2 has halted site 1, that confirms no disk.
 				scenario.grantAtShard(0, 5)
 			}
 		}

@@ -51,7 +51,7 @@ type disaster struct {
 	keptIndexes map[topology.ShardID]uint64
 	// watermarkBootCounts holds the boot in which a node's watermark had such a commit.
 	watermarkBootCounts map[replicaKey]int
-	// hadOutdatedDisk means that a voter was lagging or had lost its disk before the disaster, or the only witness had.
+	// hadOutdatedDisk means that a voter's disk was lagging, hung or lost before the disaster, or the only witness's was lost.
 	hadOutdatedDisk bool
 	applyRemedy     func()
 }
@@ -213,7 +213,7 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 		return run.countNodes(run.ListSiteNodes(0), func(node *node) bool {
 			committed, record := run.getGroup(id).status, node.replicas[id]
 			if slices.Contains(committed.Voters, node.id) {
-				return !node.isIntact(id) || record == nil || record.appliedIndex < committed.AppliedIndex
+				return !node.isIntact(id) || node.isDiskHung || record == nil || record.appliedIndex < committed.AppliedIndex
 			}
 			return len(run.cluster.Sites) == 1 && !node.isIntact(id) && !node.isInformed(id, 0)
 		}) > 0

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// twoRestoredSites has sites 0 and 1 powered off on old volumes. Only site 2 knows of their later grants.
+type twoRestoredSites struct {
+	*scenario
+	// witnesses holds the nodes of site 1, and latestRestores the functions that return their latest disks.
+	witnesses      []topology.NodeID
+	latestRestores []func()
+	grant          *Call // Of site 0.
+}
+
+func restoreTwoSites(t *testing.T, shardCounts ...int) *twoRestoredSites {
+	scenario := newScenario(t, Config{ShardCounts: shardCounts, SkipsStateChecks: true}, 900)
+	scenario.RunFor(3 * time.Second)
+	sites := &twoRestoredSites{scenario: scenario, witnesses: scenario.ListSiteNodes(1)}
+	nodes := slices.Concat(founders, sites.witnesses)
+	restoreOld := scenario.BackUpDisks(nodes)
+	if len(shardCounts) > 3 { // Site 3 misses the grants.
+		defer scenario.Partition(scenario.ListSiteNodes(3))()
+	}
+	sites.grant = scenario.grantAtShard(0, 5)
+	scenario.grantAtShard(topology.MakeShardID(1, 0), 5)
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, nodes)
+	for _, id := range sites.witnesses {
+		sites.latestRestores = append(sites.latestRestores, scenario.BackUpDisk(id))
+	}
+	restoreOld()
+	return sites
+}
+
+// haltWitnesses starts site 1, and cuts site 2 off once that has halted it.
+func (sites *twoRestoredSites) haltWitnesses() {
+	sites.startNodes(sites.witnesses)
+	sites.RunFor(3 * time.Second)
+	for _, id := range sites.witnesses {
+		status, _ := sites.nodes[id].findReplica(topology.MakeShardID(1, 0))
+		sites.require(status.IsHalted, "status=%+v, expected a halted shard", status)
+	}
+	sites.Partition(sites.ListSiteNodes(2))
+}
+
+// vouchForSite ignores the refusals of the replicas that are not waiting.
+func (simulator *Simulator) vouchForSite(siteIndex int) {
+	for _, id := range simulator.listSiteShards(siteIndex) {
+		for _, node := range simulator.ListSiteNodes(siteIndex) {
+			_ = simulator.Vouch(node, id)
+		}
+	}
+}
+
+func TestHaltedSiteConfirmsNoOtherSite(t *testing.T) {
+	t.Parallel()
+	sites := restoreTwoSites(t, 3, 3, 3)
+	sites.haltWitnesses()
+	sites.startNodes(founders)
+	sites.requireNoLoss(0, sites.grant)
+}
+
+// Without their third voter, the two witnesses of shard 0 do not halt again.
+func TestHaltedWitnessesConfirmNothingAfterAReboot(t *testing.T) {
+	t.Parallel()
+	sites := restoreTwoSites(t, 3, 3, 3)
+	sites.haltWitnesses()
+	sites.stopAndBackUp((*Simulator).Crash, sites.witnesses)
+	sites.startNodes(slices.Concat(founders, sites.witnesses[:2]))
+	sites.requireNoLoss(0, sites.grant)
+}
+
+// The witness of shard 0 in site 1 keeps its old volume, and its replicas lose their marks.
+func TestHaltedWitnessConfirmsNothingAfterItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	sites := restoreTwoSites(t, 3, 3, 3, 3)
+	sites.haltWitnesses()
+	for _, restoreLatest := range sites.latestRestores[1:] {
+		restoreLatest()
+	}
+	sites.startNodes(sites.witnesses)
+	sites.RunFor(time.Second)
+	sites.vouchForSite(1)
+	for _, id := range sites.listSiteShards(1) {
+		sites.WaitUntil("the replica has caught up", progressDelay, func() bool {
+			status, _ := sites.nodes[sites.witnesses[0]].findReplica(id)
+			return status.IsProven
+		})
+	}
+	sites.RunFor(time.Second)
+	sites.startNodes(founders)
+	sites.requireNoLoss(0, sites.grant)
+}
+
+// Site 0 has the confirmations of site 1, and still waits for site 2, when the third voter of site 1 starts.
+func TestHaltWithdrawsAConfirmation(t *testing.T) {
+	t.Parallel()
+	sites := restoreTwoSites(t, 3, 3, 3)
+	sites.startNodes(sites.witnesses[:2])
+	sites.RunFor(2 * time.Second)
+	sites.Partition(sites.ListSiteNodes(2))
+	sites.startNodes(founders[:2])
+	sites.RunFor(2 * time.Second)
+	sites.startNodes(sites.witnesses)
+	sites.RunFor(2 * time.Second)
+	sites.startNodes(founders)
+	sites.requireNoLoss(0, sites.grant)
+}
+
+// The start saves the marks at once, and the outdated records only with the WAL's first flush.
+func TestWitnessesMarkedAsOldConfirmNothingAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 900)
+	scenario.RunFor(3 * time.Second)
+	nodes, witnesses := scenario.GetCluster().ListNodes(), scenario.ListSiteNodes(1)
+	restoreOld, grant := scenario.BackUpDisks(nodes), scenario.grantAtShard(0, 5)
+	scenario.grantAtShard(topology.MakeShardID(1, 0), 5)
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	restoreOld()
+	scenario.startNodes(witnesses)
+	scenario.stopAndBackUp((*Simulator).Crash, witnesses)
+	scenario.startNodes(nodes)
+	scenario.requireNoLoss(0, grant)
+}
