@@ -29,8 +29,8 @@ type Config struct {
 	Random   *rand.Rand
 	Logger   *slog.Logger
 	Tuning   shard.Tuning
-	// Watermarks is described in shard.Config.
-	Watermarks, WitnessWatermarks []byte
+	// OpenWatermarks is described in shard.Config.
+	OpenWatermarks func(shard.WatermarkFile) ([]byte, error)
 	// DiskWrittenAt is the time of the last write to FS before this process started, or zero.
 	DiskWrittenAt time.Time
 	// Send transmits a packet, which is valid only during the call.
@@ -87,7 +87,7 @@ func New(config Config) (*Engine, error) {
 	engine.replicas, err = shard.NewReplicaManager(shard.Config{
 		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
-		Watermarks: config.Watermarks, WitnessWatermarks: config.WitnessWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
+		OpenWatermarks: config.OpenWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
 		Retention: ledger.Retention{},
 	})
 	if err != nil {

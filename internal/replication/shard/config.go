@@ -18,12 +18,10 @@ type Config struct {
 	Node     topology.NodeID
 	FS       disk.FS
 	Executor disk.Executor
-	// Watermarks has GetWatermarkSize bytes. It must keep every store across restarts of the process, and must be
-	// zeroed whenever it may have missed one. It is no part of FS, and no copy of it is ever restored.
-	// If it is nil, every start counts as one after a reboot.
-	Watermarks []byte
-	// WitnessWatermarks is the same for the witness records, and has GetWitnessWatermarkSize bytes.
-	WitnessWatermarks []byte
+	// OpenWatermarks returns the file's memory, and is called again for an open file. The memory must keep every store across
+	// restarts of the process, and must be zeroed whenever it may have missed one. It is no part of FS, and no copy of it
+	// is ever restored. If OpenWatermarks is nil, every start counts as one after a reboot.
+	OpenWatermarks func(WatermarkFile) ([]byte, error)
 	// RankRow defines the indexes of the rows. Followers keep them too, so that any of them can lead at once.
 	RankRow rowtable.RankFunc
 	// ReadIncarnation returns the random number that a shard's rows have held since its creation, or 0, and

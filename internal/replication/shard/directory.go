@@ -190,7 +190,7 @@ func (m *ReplicaManager) startLoadingReplica(shard topology.ShardID, damages map
 // founding member before any WAL record.
 func (m *ReplicaManager) findMissingCheckpoints(shards []topology.ShardID, names []string, damages map[topology.ShardID]replicaDamage) error {
 	for _, shard := range shards {
-		isExpected := recordlog.ContainsStore(names, getRecordsName(shard)) || (m.isFounder(shard) && m.log.wal.GetSize() > 0)
+		isExpected := recordlog.ContainsStore(names, getRecordsName(shard)) || (m.isCreatedWithDirectory(shard) && m.log.wal.GetSize() > 0)
 		if isExpected && !slices.Contains(names, getCheckpointName(shard)) {
 			err := fmt.Errorf("%w: file=%q is missing", storage.ErrCorrupt, getCheckpointName(shard))
 			if !m.isReplicated() {

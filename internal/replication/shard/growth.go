@@ -7,14 +7,20 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// createAddedReplicas starts this node's empty initial members of the shards that previous does not list. Like those of
-// a new cluster, they wait for Bootstrap.
-func (m *ReplicaManager) createAddedReplicas(previous *topology.Cluster) {
-	for _, shard := range listSiteShards(m.config.Cluster, m.config.Node) {
-		if !previous.HasShard(shard) && slices.Contains(m.config.Cluster.GetInitialReplicas(shard), m.config.Node) {
+// createAddedReplicas starts this node's empty initial members of addedShards. Like those of a new cluster, they wait
+// for Bootstrap.
+func (m *ReplicaManager) createAddedReplicas(addedShards []topology.ShardID) {
+	for _, shard := range addedShards {
+		if m.isFounder(shard) {
 			m.createEmptyReplica(shard, makeMemberID(0, m.config.Node))
 		}
 	}
+}
+
+// isCreatedWithDirectory reports whether this node's first start creates a replica of shard. A shard can be added to a
+// site while one of its initial voters is down.
+func (m *ReplicaManager) isCreatedWithDirectory(shard topology.ShardID) bool {
+	return m.isFounder(shard) && shard.GetIndex() < m.config.Cluster.Sites[shard.GetSiteIndex()].GetInitialShardCount()
 }
 
 // checkShardsAreListed refuses a configuration that is older than one of the directory's replicas, whose WAL records

@@ -55,6 +55,7 @@ type ReplicaManager struct {
 	leaderChanges leaderChanges
 	tickDueAt     time.Duration // nextTick as a value of now.
 
+	watermarkFiles map[WatermarkFile][]byte
 	// creationStates holds the responses to Bootstrap.
 	creationStates map[topology.ShardID]creationState
 	// pongTimes holds the clock value at which each node last answered a ping.
@@ -66,11 +67,8 @@ type ReplicaManager struct {
 // NewReplicaManager checks the data directory's identity and replays its files. It blocks.
 func NewReplicaManager(config Config) (*ReplicaManager, error) {
 	config.Tuning = config.Tuning.applyDefaults()
-	if config.Watermarks == nil {
-		config.Watermarks = make([]byte, GetWatermarkSize(config.Cluster, config.Node))
-	}
-	if config.WitnessWatermarks == nil {
-		config.WitnessWatermarks = make([]byte, GetWitnessWatermarkSize(config.Cluster))
+	if config.OpenWatermarks == nil {
+		config.OpenWatermarks = MemoryWatermarks{}.Open
 	}
 	m := &ReplicaManager{
 		config:    config,
@@ -80,6 +78,10 @@ func NewReplicaManager(config Config) (*ReplicaManager, error) {
 		pongTimes: map[topology.NodeID]time.Duration{},
 
 		creationStates: map[topology.ShardID]creationState{},
+		watermarkFiles: map[WatermarkFile][]byte{},
+	}
+	if err := m.openWatermarkFiles(); err != nil {
+		return nil, err
 	}
 	if err := m.loadDirectory(); err != nil {
 		return nil, errors.Join(err, m.Close())
@@ -90,7 +92,7 @@ func NewReplicaManager(config Config) (*ReplicaManager, error) {
 	if err := errors.Join(m.saveMarks(), m.beginCanary()); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
-	m.checkWitnessWatermarks()
+	m.checkWitnessWatermarks(config.Cluster.ListShards())
 	m.planSuccessions() // The next write of a record saves the result.
 	m.beginDiscovery()
 	m.findAwaitedShards()
@@ -252,9 +254,13 @@ func (m *ReplicaManager) refreshLeaderships() {
 
 // SetCluster adopts a legal successor of the current layout.
 func (m *ReplicaManager) SetCluster(cluster *topology.Cluster) {
-	previous := m.config.Cluster
+	addedShards := slices.DeleteFunc(cluster.ListShards(), m.config.Cluster.HasShard)
 	m.config.Cluster = cluster
-	m.createAddedReplicas(previous)
+	if m.setError(m.openWatermarkFiles()) {
+		return
+	}
+	m.createAddedReplicas(addedShards)
+	m.checkWitnessWatermarks(addedShards) // The node may have started on an old configuration.
 	m.saveWitnessRecords(m.planSuccessions())
 	for _, r := range m.replicas {
 		r.witnesses = selectWitnesses(cluster, r.shard, m.config.Node)

@@ -242,7 +242,7 @@ func TestFormerMachinesOfASequentialMoveElectNoLeader(t *testing.T) {
 				node.crash()
 			}
 			machines = append(machines, *node)
-			node.fs, node.watermarks = disk.NewMemoryFS(), make([]byte, len(node.watermarks))
+			node.fs, node.watermarks = disk.NewMemoryFS(), MemoryWatermarks{}
 			node.start()
 			s.requireSteadyState(10 * time.Second)
 		}

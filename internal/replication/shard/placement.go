@@ -41,16 +41,28 @@ func (s *supervisor) selectPlacement(founding []topology.NodeID) (placement []to
 	return placement
 }
 
-// ListReplacementNodes returns the site's spare nodes, then its founding nodes. Both lists are rotated by
-// the shard's index, which spreads the replicas of a dead node.
-func ListReplacementNodes(cluster *topology.Cluster, shard topology.ShardID) (nodes []topology.NodeID) {
+// ListReplacementNodes returns the site's spare nodes, and then its initial and its added leaders, those of the shard's
+// own kind first. Each list is rotated by the shard's index, which spreads the replicas of a dead node. The initial nodes
+// are thus in the order of the witnesses, so that a poll asks the one that has become a voter.
+func ListReplacementNodes(cluster *topology.Cluster, shard topology.ShardID) []topology.NodeID {
 	site := &cluster.Sites[shard.GetSiteIndex()]
-	spareCount := len(site.Nodes) - site.ShardCount
-	for offset := range spareCount {
-		nodes = append(nodes, topology.MakeNodeID(shard.GetSiteIndex(), site.ShardCount+(shard.GetIndex()+offset)%spareCount))
+	var spares, sameKind, otherKind []topology.NodeID
+	for index := range site.Nodes {
+		node := topology.MakeNodeID(shard.GetSiteIndex(), index)
+		switch _, isLeader := cluster.FindPreferredShard(node); {
+		case !isLeader:
+			spares = append(spares, node)
+		case (index < site.GetInitialShardCount()) == (shard.GetIndex() < site.GetInitialShardCount()):
+			sameKind = append(sameKind, node)
+		default:
+			otherKind = append(otherKind, node)
+		}
 	}
-	for offset := range site.ShardCount {
-		nodes = append(nodes, topology.MakeNodeID(shard.GetSiteIndex(), (shard.GetIndex()+offset)%site.ShardCount))
+	nodes := make([]topology.NodeID, 0, len(site.Nodes))
+	for _, group := range [][]topology.NodeID{spares, sameKind, otherKind} {
+		for offset := range group {
+			nodes = append(nodes, group[(shard.GetIndex()+offset)%len(group)])
+		}
 	}
 	return nodes
 }

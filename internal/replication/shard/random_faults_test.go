@@ -29,7 +29,7 @@ type faultInjector struct {
 
 type machine struct {
 	fs         *disk.MemoryFS
-	watermarks []byte
+	watermarks MemoryWatermarks
 }
 
 func runSeeds(t *testing.T, runSeed func(t *testing.T, seed uint64)) {

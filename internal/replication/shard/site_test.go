@@ -55,7 +55,7 @@ type testNode struct {
 	id           topology.NodeID
 	fs           *disk.MemoryFS
 	births       map[string]int64 // If it is not nil, fs has birth times. See timedFS.
-	watermarks   []byte
+	watermarks   MemoryWatermarks
 	manager      *ReplicaManager
 	maxDiskDelay time.Duration
 	crashCount   int
@@ -116,7 +116,7 @@ func startTestSite(t testing.TB, shardCount, spareCount int) *testSite {
 }
 
 func (s *testSite) addNode(id topology.NodeID) *testNode {
-	node := &testNode{site: s, id: id, fs: disk.NewMemoryFS(), watermarks: make([]byte, GetWatermarkSize(s.cluster, id)+GetWitnessWatermarkSize(s.cluster)), maxDiskDelay: time.Millisecond}
+	node := &testNode{site: s, id: id, fs: disk.NewMemoryFS(), watermarks: MemoryWatermarks{}, maxDiskDelay: time.Millisecond}
 	s.nodes = append(s.nodes, node)
 	return node
 }
@@ -249,7 +249,7 @@ func (n *testNode) getConfig() Config {
 	}
 	return Config{
 		Cluster: s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
-		Watermarks: n.watermarks[:GetWatermarkSize(n.site.cluster, n.id)], WitnessWatermarks: n.watermarks[GetWatermarkSize(n.site.cluster, n.id):],
+		OpenWatermarks:  n.watermarks.Open,
 		ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
 		Logger: slog.New(handler).With("node", n.id),
 		Send:   func(to topology.NodeID, message []byte) { s.send(n.id, to, message) },
@@ -287,7 +287,7 @@ func (n *testNode) kill() {
 // crash cuts the machine's power.
 func (n *testNode) crash() {
 	n.kill()
-	n.watermarks = make([]byte, len(n.watermarks))
+	n.watermarks = MemoryWatermarks{}
 	n.fs.Crash(n.site.random)
 }
 

@@ -10,22 +10,13 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// Config.Watermarks has a slot for each shard of the site. A slot holds two copies of a watermark, so that a process
+// A WatermarkFile has a slot for each of its shards. A slot holds two copies of a watermark, so that a process
 // which is killed during a store leaves one of them intact. A copy is a checksum and a MessagePack tuple.
 const (
 	watermarkChecksumSize = 4
 	watermarkCopySize     = 64
 	watermarkSlotSize     = 2 * watermarkCopySize
 )
-
-// GetWatermarkSize returns the size of a node's Config.Watermarks.
-func GetWatermarkSize(cluster *topology.Cluster, node topology.NodeID) int {
-	return (cluster.Sites[node.GetSiteIndex()].GetInitialShardCount() + topology.MaxAddedShardCount) * watermarkSlotSize
-}
-
-func (m *ReplicaManager) getWatermarkSlot(shard topology.ShardID) []byte {
-	return m.config.Watermarks[shard.GetIndex()*watermarkSlotSize:][:watermarkSlotSize]
-}
 
 func (m *ReplicaManager) loadWatermark(shard topology.ShardID) watermark {
 	return decodeWatermark(m.getWatermarkSlot(shard))

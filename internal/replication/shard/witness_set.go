@@ -45,6 +45,7 @@ func selectLocalWitnesses(cluster *topology.Cluster, shard topology.ShardID) []t
 }
 
 func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected witnessSet) {
+	cluster = limitToWitnessSites(cluster, shard)
 	cluster = cluster.LimitToMapVersion(cluster.GetShardMapVersion(shard))
 	selected.local = slices.DeleteFunc(selectLocalWitnesses(cluster, shard), func(id topology.NodeID) bool { return id == self })
 	for siteIndex := range cluster.Sites {
@@ -68,6 +69,12 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 	return selected
 }
 
+// limitToWitnessSites omits the sites that were added after shard. A quorum that included them need not intersect the
+// one that saved the shard's last record.
+func limitToWitnessSites(cluster *topology.Cluster, shard topology.ShardID) *topology.Cluster {
+	return cluster.LimitToMapVersion(cluster.GetShardMapVersion(shard))
+}
+
 // listFoundersFirst returns a site's founders, rotated by the shard's index, and then its spares.
 func listFoundersFirst(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) (nodes []topology.NodeID) {
 	site := &cluster.Sites[siteIndex]
@@ -82,6 +89,9 @@ func listFoundersFirst(cluster *topology.Cluster, shard topology.ShardID, siteIn
 
 // selectRemoteWitnesses takes the site's founders before its spares, so that an added node displaces no witness.
 func selectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) []topology.NodeID {
+	if cluster = limitToWitnessSites(cluster, shard); siteIndex >= len(cluster.Sites) {
+		return nil
+	}
 	nodes := slices.DeleteFunc(listFoundersFirst(cluster, shard, siteIndex), func(id topology.NodeID) bool { return cluster.GetNode(id).Drained })
 	remoteSiteCount := len(cluster.Sites) - 1
 	return nodes[:min(len(nodes), (minRemoteWitnesses+remoteSiteCount-1)/remoteSiteCount)]

@@ -27,6 +27,9 @@ func (m *ReplicaManager) planSuccessions() (changed []witnessRecord) {
 	m.witness.successors = map[topology.ShardID]topology.NodeID{}
 	for index := range m.witness.records {
 		record := &m.witness.records[index]
+		if !m.config.Cluster.HasShard(record.Shard) { // The configuration is older than the record.
+			continue
+		}
 		if selection := m.selectSiteWitnesses(record.Shard, record.Selection); !slices.Equal(selection, record.Selection) {
 			record.Selection = selection
 			changed = append(changed, *record)

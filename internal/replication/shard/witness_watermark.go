@@ -31,19 +31,6 @@ func (stored watermark) getEvidence() evidence {
 	return evidence{Incarnation: stored.Incarnation, HasServed: stored.HasServed, Committed: stored.Committed, Records: stored.Records}
 }
 
-// GetWitnessWatermarkSize returns the size of Config.WitnessWatermarks.
-func GetWitnessWatermarkSize(cluster *topology.Cluster) int {
-	return 8 * 512 * watermarkSlotSize
-}
-
-func (m *ReplicaManager) getWitnessWatermarkSlot(shard topology.ShardID) []byte {
-	sites, index := m.config.Cluster.Sites, shard.GetIndex()
-	for siteIndex := range shard.GetSiteIndex() {
-		index += sites[siteIndex].GetInitialShardCount() + topology.MaxAddedShardCount
-	}
-	return m.config.WitnessWatermarks[index*watermarkSlotSize:][:watermarkSlotSize]
-}
-
 // deferWitnessWatermark follows a report or a succession. The evidence that a halt saves gets none: it belongs to the
 // directory that halted.
 func (m *ReplicaManager) deferWitnessWatermark(shard topology.ShardID) {
@@ -69,10 +56,10 @@ func (m *ReplicaManager) loadWatermarkEvidence(shard topology.ShardID) evidence 
 	return reported
 }
 
-// checkWitnessWatermarks runs at the start, after every other check of the disk.
-func (m *ReplicaManager) checkWitnessWatermarks() {
+// checkWitnessWatermarks runs at the start, after every other check of the disk, and for the shards that a new layout adds.
+func (m *ReplicaManager) checkWitnessWatermarks(shards []topology.ShardID) {
 	for _, record := range slices.Clone(m.witness.records) {
-		if m.config.Cluster.HasShard(record.Shard) {
+		if slices.Contains(shards, record.Shard) {
 			m.checkWitnessWatermark(record)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -100,26 +99,6 @@ func (s *testSite) restoreDisksAndRebootAllButLast(snapshots []*disk.MemoryFS) {
 			node.crash()
 		}
 		node.fs = snapshots[index]
-	}
-}
-
-// Released versions keep the file's birth time after these bytes. At another offset, a copy of the file would go unnoticed.
-func TestWatermarkSizeMatchesReleasedVersions(t *testing.T) {
-	if size := GetWatermarkSize(newTestCluster(3, 0, 3), 0); size != 3*128 {
-		t.Errorf("size=%d, expected 128 bytes for each of 3 shards", size)
-	}
-}
-
-func TestEachShardHasItsOwnWitnessWatermarkSlot(t *testing.T) {
-	cluster := &topology.Cluster{Sites: []topology.Site{{ShardCount: 3}, {ShardCount: 5}, {ShardCount: 4}}}
-	m := &ReplicaManager{config: Config{Cluster: cluster, WitnessWatermarks: make([]byte, GetWitnessWatermarkSize(cluster))}}
-	for _, shard := range cluster.ListShards() {
-		m.encodeWatermark(m.getWitnessWatermarkSlot(shard), &watermark{Incarnation: uint64(shard) + 1})
-	}
-	for _, shard := range cluster.ListShards() {
-		if loaded := decodeWatermark(m.getWitnessWatermarkSlot(shard)); loaded.Incarnation != uint64(shard)+1 {
-			t.Errorf("shard=%d has incarnation=%d, expected %d", shard, loaded.Incarnation, shard+1)
-		}
 	}
 }
 

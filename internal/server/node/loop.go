@@ -26,8 +26,8 @@ func (node *Node) openEngine() (err error) {
 		DiskWrittenAt: loadLastWriteTime(node.directory, node.config.DataDirectory),
 
 		Cluster: node.GetCluster(), Node: node.config.Node, FS: node.directory, Executor: node.executor,
-		Watermarks: node.watermarks.Bytes, WitnessWatermarks: node.witnessWatermarks.Bytes,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
+		OpenWatermarks: node.openWatermarkFile,
+		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
 		Send:     node.sendPacket,
 		ReadSite: node.startSiteRead,
 		Respond: func(token uint64, response *protocol.Response) {

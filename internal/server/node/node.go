@@ -17,6 +17,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/engine"
+	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 	"github.com/escrowd/escrowd/internal/server/transport"
 	"github.com/escrowd/escrowd/internal/server/transport/emulation"
@@ -44,21 +45,20 @@ type Config struct {
 
 // Node is safe for concurrent use.
 type Node struct {
-	config     Config
-	cluster    atomic.Pointer[topology.Cluster]
-	startedAt  time.Time
-	directory  *disk.Directory
-	watermarks *disk.BootMemory
-	// witnessWatermarks is a second file, because earlier versions expect the birth time at the end of the first.
-	witnessWatermarks *disk.BootMemory
-	transport         *transport.Transport
-	aggregator        *poolview.Aggregator
-	inbox             inbox
-	stopped           chan struct{}
-	refusals          refusalPacer
-	surveys           singleflight.Group
-	querySlots        chan struct{}
-	lastStatus        atomic.Pointer[protocol.NodeStatus]
+	config    Config
+	cluster   atomic.Pointer[topology.Cluster]
+	startedAt time.Time
+	directory *disk.Directory
+	// watermarks belongs to the event loop while that runs.
+	watermarks map[shard.WatermarkFile]*disk.BootMemory
+	transport  *transport.Transport
+	aggregator *poolview.Aggregator
+	inbox      inbox
+	stopped    chan struct{}
+	refusals   refusalPacer
+	surveys    singleflight.Group
+	querySlots chan struct{}
+	lastStatus atomic.Pointer[protocol.NodeStatus]
 	// openedEngine is engine, for its methods that are safe for concurrent use.
 	openedEngine atomic.Pointer[engine.Engine]
 	diskSpace    atomic.Pointer[protocol.DiskSpace]
@@ -127,7 +127,7 @@ func (node *Node) close() {
 }
 
 func (node *Node) releaseLocks() error {
-	return errors.Join(node.watermarks.Close(), node.witnessWatermarks.Close(), node.directory.Close())
+	return errors.Join(node.closeWatermarks(), node.directory.Close())
 }
 
 // runOnLoop waits until the loop has run action, and reports false if the loop ended first.

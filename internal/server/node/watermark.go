@@ -14,30 +14,46 @@ import (
 // DefaultWatermarkDirectory is a tmpfs on Linux.
 const DefaultWatermarkDirectory = "/dev/shm"
 
-const (
-	watermarkCheckInterval = time.Second
-	witnessKeySuffix       = " witness"
-)
+const watermarkCheckInterval = time.Second
 
-func formatWatermarkKey(cluster *topology.Cluster, id topology.NodeID) string {
-	return fmt.Sprintf("%q %d", cluster.ID, id)
+func formatWatermarkKey(cluster *topology.Cluster, id topology.NodeID, file shard.WatermarkFile) string {
+	return fmt.Sprintf("%q %d%s", cluster.ID, id, file.FormatSuffix())
 }
 
-func (node *Node) openWatermarks() (err error) {
-	config := &node.config
-	key, size := formatWatermarkKey(config.Cluster, config.Node), shard.GetWatermarkSize(config.Cluster, config.Node)
-	if node.watermarks, err = disk.OpenBootMemory(config.WatermarkDirectory, key, size); err != nil {
-		return err
+func (node *Node) openWatermarks() error {
+	config, hasWatermark := &node.config, false
+	node.watermarks = map[shard.WatermarkFile]*disk.BootMemory{}
+	for _, file := range shard.ListWatermarkFiles(config.Cluster, config.Node) {
+		slots, err := node.openWatermarkFile(file)
+		if err != nil {
+			return errors.Join(err, node.closeWatermarks())
+		}
+		hasWatermark = hasWatermark || slices.Max(slots) != 0
 	}
-	if node.witnessWatermarks, err = disk.OpenBootMemory(config.WatermarkDirectory, key+witnessKeySuffix, shard.GetWitnessWatermarkSize(config.Cluster)); err != nil {
-		return errors.Join(err, node.watermarks.Close())
-	}
-	hasWatermark := slices.ContainsFunc(node.watermarks.Bytes, func(value byte) bool { return value != 0 })
 	if names, _ := node.directory.List(); len(names) > 0 && !hasWatermark { // The engine reports an error of List.
 		config.Logger.Warn("found no watermark, so this start counts as a reboot; unless it is one, --watermark-dir must be a tmpfs that outlives the process",
 			"watermark_directory", config.WatermarkDirectory)
 	}
 	return nil
+}
+
+// openWatermarkFile implements shard.Config.OpenWatermarks.
+func (node *Node) openWatermarkFile(file shard.WatermarkFile) ([]byte, error) {
+	if config := &node.config; node.watermarks[file] == nil {
+		memory, err := disk.OpenBootMemory(config.WatermarkDirectory, formatWatermarkKey(config.Cluster, config.Node, file), file.GetSize())
+		if err != nil {
+			return nil, err
+		}
+		node.watermarks[file] = memory
+	}
+	return node.watermarks[file].Bytes, nil
+}
+
+func (node *Node) closeWatermarks() (err error) {
+	for _, memory := range node.watermarks {
+		err = errors.Join(err, memory.Close())
+	}
+	return err
 }
 
 // keepWatermarkFile undoes a deletion of the file, such as by systemd's RemoveIPC, until the node stops.
@@ -56,16 +72,19 @@ func (node *Node) keepWatermarkFile() {
 }
 
 func (node *Node) restoreWatermarkFiles() (wasDeleted bool, err error) {
-	wasDeleted, err = node.watermarks.RestoreFile()
-	wasWitnessFileDeleted, witnessErr := node.witnessWatermarks.RestoreFile()
-	return wasDeleted || wasWitnessFileDeleted, errors.Join(err, witnessErr)
+	for _, memory := range node.watermarks {
+		wasFileDeleted, fileErr := memory.RestoreFile()
+		wasDeleted, err = wasDeleted || wasFileDeleted, errors.Join(err, fileErr)
+	}
+	return wasDeleted, err
 }
 
 // RemoveWatermarks deletes the watermarks of a stopped cluster. Each node's next start then counts as a reboot.
 func RemoveWatermarks(directory string, cluster *topology.Cluster) (err error) {
 	for _, id := range cluster.ListNodes() {
-		key := formatWatermarkKey(cluster, id)
-		err = errors.Join(err, disk.RemoveBootMemory(directory, key), disk.RemoveBootMemory(directory, key+witnessKeySuffix))
+		for _, file := range shard.ListWatermarkFiles(cluster, id) {
+			err = errors.Join(err, disk.RemoveBootMemory(directory, formatWatermarkKey(cluster, id, file)))
+		}
 	}
 	return err
 }

@@ -21,7 +21,7 @@ func restoreTwoSites(t *testing.T, shardCounts ...int) *twoRestoredSites {
 	scenario := newScenario(t, Config{ShardCounts: shardCounts, SkipsStateChecks: true}, 900)
 	scenario.RunFor(3 * time.Second)
 	sites := &twoRestoredSites{scenario: scenario, witnesses: scenario.ListSiteNodes(1)}
-	nodes := slices.Concat(founders, sites.witnesses)
+	nodes := slices.Concat(initialVoters, sites.witnesses)
 	restoreOld := scenario.BackUpDisks(nodes)
 	if len(shardCounts) > 3 { // Site 3 misses the grants.
 		defer scenario.Partition(scenario.ListSiteNodes(3))()
@@ -61,7 +61,7 @@ func TestHaltedSiteConfirmsNoOtherSite(t *testing.T) {
 	t.Parallel()
 	sites := restoreTwoSites(t, 3, 3, 3)
 	sites.haltWitnesses()
-	sites.startNodes(founders)
+	sites.startNodes(initialVoters)
 	sites.requireNoLoss(0, sites.grant)
 }
 
@@ -71,7 +71,7 @@ func TestHaltedWitnessesConfirmNothingAfterAReboot(t *testing.T) {
 	sites := restoreTwoSites(t, 3, 3, 3)
 	sites.haltWitnesses()
 	sites.stopAndBackUp((*Simulator).Crash, sites.witnesses)
-	sites.startNodes(slices.Concat(founders, sites.witnesses[:2]))
+	sites.startNodes(slices.Concat(initialVoters, sites.witnesses[:2]))
 	sites.requireNoLoss(0, sites.grant)
 }
 
@@ -93,7 +93,7 @@ func TestHaltedWitnessConfirmsNothingAfterItHasCaughtUp(t *testing.T) {
 		})
 	}
 	sites.RunFor(time.Second)
-	sites.startNodes(founders)
+	sites.startNodes(initialVoters)
 	sites.requireNoLoss(0, sites.grant)
 }
 
@@ -104,11 +104,11 @@ func TestHaltWithdrawsAConfirmation(t *testing.T) {
 	sites.startNodes(sites.witnesses[:2])
 	sites.RunFor(2 * time.Second)
 	sites.Partition(sites.ListSiteNodes(2))
-	sites.startNodes(founders[:2])
+	sites.startNodes(initialVoters[:2])
 	sites.RunFor(2 * time.Second)
 	sites.startNodes(sites.witnesses)
 	sites.RunFor(2 * time.Second)
-	sites.startNodes(founders)
+	sites.startNodes(initialVoters)
 	sites.requireNoLoss(0, sites.grant)
 }
 
@@ -121,7 +121,7 @@ func TestWitnessesMarkedAsOldConfirmNothingAfterAPowerLoss(t *testing.T) {
 	restoreOld, grant := scenario.BackUpDisks(nodes), scenario.grantAtShard(0, 5)
 	scenario.grantAtShard(topology.MakeShardID(1, 0), 5)
 	scenario.RunFor(witnessDelay)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	restoreOld()
 	scenario.startNodes(witnesses)
 	scenario.stopAndBackUp((*Simulator).Crash, witnesses)

@@ -83,7 +83,7 @@ func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 // A snapshot of the memory restores the watermark with the disk.
 func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
-		restoreOld, watermarks := scenario.BackUpDisk(1), slices.Clone(scenario.nodes[1].watermarks)
+		restoreOld, watermarks := scenario.BackUpDisk(1), scenario.nodes[1].watermarks.Clone()
 		scenario.Partition(founders)
 		reconnect := scenario.Partition(founders[2:])
 		grant := scenario.grantAtShard(0, 5)

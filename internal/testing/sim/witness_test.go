@@ -414,7 +414,7 @@ func TestRestoreDoesNotUndoASuccession(t *testing.T) {
 	scenario.stopAndBackUp((*Simulator).Kill, remoteNodes)
 	for _, id := range remoteNodes[:2] {
 		scenario.Undrain(id)
-		clear(scenario.nodes[id].watermarks[:shard.GetWatermarkSize(scenario.cluster, id)]) // As on a node without replicas.
+		clear(scenario.nodes[id].watermarks[shard.ListWatermarkFiles(scenario.cluster, id)[0]]) // As on a node without replicas.
 	}
 	restoreOld()
 	scenario.startNodes(restoredNodes)
