@@ -184,32 +184,20 @@ type Demand struct {
 	Received uint64
 	// RequestsCount asks a member for a CountReport.
 	RequestsCount bool
-	// Claims are the parts of Waiting that carts need, in the order of their ranks.
+	// Claims are the parts of Waiting that carts and starved requests lack, in the order of their ranks.
 	Claims []UnitClaim
-	// Priority is the part of Waiting that the receiver must serve before its newer requests.
-	Priority PriorityNeed
 }
 
-// Priority is a waiting request's position in an order that all shards share. The lower one is served first.
-type Priority struct {
-	Sequence int64
-	Home     topology.ShardID
-}
-
-// PriorityNeed is the number of units that requests with priority lack, and the position of the first one.
-type PriorityNeed struct {
-	First Priority
-	Units int64
-	// FirstQuantity is the size of a member's first such request.
-	FirstQuantity int64
-}
-
-// UnitClaim is the units of one pool that the waiting carts of one rank need: see spec/carts.md.
+// UnitClaim is the units of one pool that a shard's waiting requests of one rank need: see spec/priority.md.
 type UnitClaim struct {
 	// Rank and then Home order the claims. The lowest is served first.
 	Rank  int64
 	Home  topology.ShardID
 	Units int64
+	// IsExclusive keeps later requests from taking the units.
+	IsExclusive bool
+	// FirstQuantity is the quantity of the first of those requests that is not a cart, or 0.
+	FirstQuantity int64
 }
 
 // PoolNoticeKind selects what a PoolNotice says.

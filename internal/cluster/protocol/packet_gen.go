@@ -148,8 +148,8 @@ func (z CountReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Direction))
 	o = msgp.AppendInt64(o, z.Waiting)
@@ -161,16 +161,11 @@ func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.RequestsCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
 	for za0001 := range z.Claims {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt64(o, z.Claims[za0001].Rank)
-		o = msgp.AppendUint32(o, uint32(z.Claims[za0001].Home))
-		o = msgp.AppendInt64(o, z.Claims[za0001].Units)
-	}
-	o, err = z.Priority.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Priority")
-		return
+		o, err = z.Claims[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0001)
+			return
+		}
 	}
 	return
 }
@@ -276,57 +271,11 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Claims = make([]UnitClaim, zb0003)
 		}
 		for za0001 := range z.Claims {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Claims[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Claims", za0001)
 				return
 			}
-			for zb0004 > 0 {
-				z.Claims[za0001].Rank, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001, "Rank")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				{
-					var zb0005 uint32
-					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Claims", za0001, "Home")
-						return
-					}
-					z.Claims[za0001].Home = topology.ShardID(zb0005)
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Claims[za0001].Units, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001, "Units")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Priority.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Priority")
-			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -345,7 +294,10 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Demand) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Claims) * (17 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size)) + z.Priority.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Claims {
+		s += z.Claims[za0001].Msgsize()
+	}
 	return
 }
 
@@ -2236,158 +2188,6 @@ func (z PoolNoticeKind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Priority) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Sequence)
-	o = msgp.AppendUint32(o, uint32(z.Home))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Priority) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Sequence, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sequence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Home")
-				return
-			}
-			z.Home = topology.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Priority) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *PriorityNeed) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.First.Sequence)
-	o = msgp.AppendUint32(o, uint32(z.First.Home))
-	o = msgp.AppendInt64(o, z.Units)
-	o = msgp.AppendInt64(o, z.FirstQuantity)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PriorityNeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "First")
-			return
-		}
-		for zb0002 > 0 {
-			z.First.Sequence, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "First", "Sequence")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			{
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "First", "Home")
-					return
-				}
-				z.First.Home = topology.ShardID(zb0003)
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Units")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.FirstQuantity, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FirstQuantity")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PriorityNeed) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -2705,13 +2505,15 @@ func (z *Transfer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z UnitClaim) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *UnitClaim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.Rank)
 	o = msgp.AppendUint32(o, uint32(z.Home))
 	o = msgp.AppendInt64(o, z.Units)
+	o = msgp.AppendBool(o, z.IsExclusive)
+	o = msgp.AppendInt64(o, z.FirstQuantity)
 	return
 }
 
@@ -2752,6 +2554,22 @@ func (z *UnitClaim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsExclusive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExclusive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstQuantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstQuantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2765,7 +2583,7 @@ func (z *UnitClaim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z UnitClaim) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
+func (z *UnitClaim) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }

@@ -1,7 +1,6 @@
 package allocator
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -12,12 +11,8 @@ import (
 
 // "Gathering" in spec/carts.md.
 
-const (
-	// epochMillis covers an invalidation, the transfers of its units, and the floors that follow their grants.
-	epochMillis = 750
-	// contentionTime exceeds the wait of a cart that fetches its units without competition.
-	contentionTime = 200 * time.Millisecond
-)
+// contentionTime exceeds the wait of a cart that fetches its units without competition.
+const contentionTime = 200 * time.Millisecond
 
 // cart is a parked grant over several pools. It has a waiter in each of them, and takes no unit until it can take all.
 type cart struct {
@@ -27,6 +22,8 @@ type cart struct {
 type cartItem struct {
 	pool  *pool
 	units int64
+	// waiter is nil until the cart is parked.
+	waiter *waiter
 	// wasCovered ends the demand for an item while the cart is not obtainable.
 	wasCovered bool
 	// isObtainable is unset while the pool may not exist, the units may be unreachable, or an oversized quantity waits for a bound.
@@ -42,7 +39,7 @@ func newCartRecord(request *protocol.Request) ledger.Record {
 	return record
 }
 
-func (item cartItem) isShort() bool { return item.units > item.pool.rights.Account.GetFree() }
+func (item cartItem) isShort() bool { return item.units > item.pool.getAvailableUnits(item.waiter) }
 
 func (cart *cart) isCovered() bool { return !slices.ContainsFunc(cart.items, cartItem.isShort) }
 
@@ -59,14 +56,6 @@ func (cart *cart) isContended(now, age time.Duration) bool {
 		}
 	}
 	return scarceCount > 1
-}
-
-// getRank orders claims by the epoch of their arrival, and then by site, so that the last units of all pools meet in one
-// site. Each epoch has another first site.
-func (leader *leader) getRank(age time.Duration) int64 {
-	const siteBitCount = 16
-	epoch := (leader.now.WallMillis - age.Milliseconds()) / epochMillis
-	return epoch<<siteBitCount + (epoch+int64(leader.shard.GetSiteIndex()))%int64(len(leader.Cluster.Sites))
 }
 
 // acquireCart decides a new cart, or makes it wait.
@@ -113,47 +102,35 @@ func (decider *decider) parkCart(slotOwner *pool, current *call, items []cartIte
 	parked.cart = &cart{items: append([]cartItem(nil), items...)} // slices.Clone would move the items of every cart to the heap.
 	for index, item := range items {
 		decider.pools.getProof(item.pool)
-		item.pool.waiters = append(item.pool.waiters, &waiter{call: parked, itemIndex: index, rank: decider.getRank(0)})
+		parked.cart.items[index].waiter = decider.addWaiter(item.pool, parked, index)
 	}
 }
 
-// gatherItem claims the units of a cart's item, and takes them from unclaimedUnits if those cover it. It reports whether
-// they should instead be demanded from other shards.
-func (decider *decider) gatherItem(waiter *waiter, need *broker.Need, unclaimedUnits *int64, needsBound bool) (isDemanded bool) {
-	cart := waiter.cart
-	item := &cart.items[waiter.itemIndex]
-	if !item.isShort() {
-		waiter.shortageSince = 0
-	}
-	isObtainable := (item.pool.rights.Account != nil || item.pool.isKnownToExist) && waiter.shortageSince == 0 && !needsBound
-	if isObtainable != item.isObtainable {
+func (decider *decider) setObtainable(waiter *waiter, isObtainable bool) {
+	if item := &waiter.cart.items[waiter.itemIndex]; isObtainable != item.isObtainable {
 		item.isObtainable = isObtainable
-		decider.pools.touchCart(cart)
+		decider.pools.touchCart(waiter.cart)
 	}
-	isCovered := item.units <= *unclaimedUnits
+}
+
+// gatherItem adds an item to need.CoveredUnits if the remaining free units cover it. It reports whether its units should
+// instead be demanded from other shards.
+func (cart *cart) gatherItem(itemIndex int, need *broker.Need) (isDemanded bool) {
+	item := &cart.items[itemIndex]
+	isCovered := item.units <= item.pool.rights.Account.GetFree()-need.CoveredUnits && !item.isShort()
 	if item.wasCovered = item.wasCovered || isCovered; !cart.isObtainable() {
 		return !item.wasCovered
 	}
-	need.AddClaim(protocol.UnitClaim{Rank: waiter.rank, Home: decider.shard, Units: item.units})
 	if isCovered {
-		*unclaimedUnits -= item.units
+		need.CoveredUnits += item.units
 	}
 	return !isCovered
-}
-
-// claimIfStarved makes a grant of one pool compete like a cart once it has waited for an epoch. Overlapping carts that
-// are each refused for another pool could otherwise retain its units for ever.
-func (decider *decider) claimIfStarved(waiter *waiter, need *broker.Need, age time.Duration) {
-	if age >= epochMillis*time.Millisecond && waiter.cart == nil && waiter.request.Operation == protocol.OperationGrant {
-		waiter.rank = cmp.Or(waiter.rank, decider.getRank(age))
-		need.AddClaim(protocol.UnitClaim{Rank: waiter.rank, Home: decider.shard, Units: waiter.getUnits()})
-	}
 }
 
 // hasOtherItems reports whether the free units that claimedUnits leaves cover all the items but that of matchedPool.
 func (cart *cart) hasOtherItems(matchedPool *pool, claimedUnits map[*pool]int64) bool {
 	return !slices.ContainsFunc(cart.items, func(item cartItem) bool {
-		return item.pool != matchedPool && item.units > item.pool.rights.Account.GetFree()-claimedUnits[item.pool]
+		return item.pool != matchedPool && item.units > item.pool.getAvailableUnits(item.waiter)-claimedUnits[item.pool]
 	})
 }
 

@@ -114,11 +114,11 @@ func (current *call) newRecord() ledger.Record {
 // acquireUnits decides a call that consumes free units, or makes it wait.
 func (decider *decider) acquireUnits(pool *pool, current *call) {
 	switch units := current.getUnits(); {
-	case units <= pool.rights.Account.GetFree():
+	case units <= pool.getSpareUnits():
 		decider.consumeUnits(pool, current)
 	case !decider.refuseIfSoldOut(pool, current, units):
 		if parked := decider.calls.parkCall(pool, current); parked != nil {
-			pool.waiters = append(pool.waiters, &waiter{call: parked})
+			decider.addWaiter(pool, parked, 0)
 		}
 	}
 }

@@ -86,7 +86,7 @@ func (releaser *releaser) applyGroup(pool *pool, group []*decrement, requests ma
 			minUnits = 1
 		}
 		if len(requests.requests) > 0 && group[0].isMatchable() {
-			matched = requests.TakeMatch(minUnits, units+pool.rights.Account.GetFree())
+			matched = requests.TakeMatch(minUnits, units+pool.getSpareUnits())
 		}
 		if len(matched) == 0 {
 			return false

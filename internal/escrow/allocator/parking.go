@@ -86,19 +86,13 @@ func (calls *callTable) rejectCall(pool *pool, current *call) {
 	calls.completeWithCode(current, protocol.CodeOverloaded)
 }
 
-<<<<<<< HEAD
 // holdsExcessSlot reports whether a call that can wait for a whole outage should return its slot. Shares become equal
 // only where slots turn over.
-func (allocator *Allocator) holdsExcessSlot(pool *pool, parked *call) bool {
-	return len(parked.blockedCalls) == 0 && allocator.slots.selectTable(parked).ExceedsShare(pool)
+func (calls *callTable) holdsExcessSlot(pool *pool, parked *call) bool {
+	return len(parked.blockedCalls) == 0 && calls.slots.selectTable(parked).ExceedsShare(pool)
 }
 
-func (allocator *Allocator) unparkCall(parked *call) {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (allocator *Allocator) unparkCall(parked *call) {
-=======
 func (calls *callTable) unparkCall(parked *call) {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	parked.isParked = false
 	delete(calls.parkedByID, parked.request.ID)
 	calls.releaseSlot(parked)

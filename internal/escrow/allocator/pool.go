@@ -16,7 +16,9 @@ type pool struct {
 	// proof is nil unless the pool is near its limit.
 	proof *proof.Pool
 
-	waiters          []*waiter
+	waiters []*waiter
+	// exclusiveUnits is the sum of the waiters' exclusive claims.
+	exclusiveUnits   int64
 	decrements       []*decrement
 	detachedHandoffs []*detachedHandoff
 	// neededSlack is the uncovered units of the decrements that are invalidating leases.

@@ -10,7 +10,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// "Gathering" in spec/carts.md.
+// The brokers' part of spec/priority.md.
 
 // maxClaimCount bounds the claims of one Need or Demand. Progress needs only the first.
 const maxClaimCount = 16
@@ -28,7 +28,9 @@ func (need *Need) AddClaim(claim protocol.UnitClaim) {
 		index--
 	}
 	if index > 0 && compareClaims(claim, need.claims[index-1]) == 0 {
-		need.claims[index-1].Units = min(need.claims[index-1].Units+claim.Units, protocol.MaxUnits)
+		merged := &need.claims[index-1]
+		merged.Units, merged.IsExclusive = min(merged.Units+claim.Units, protocol.MaxUnits), merged.IsExclusive || claim.IsExclusive
+		merged.FirstQuantity = cmp.Or(merged.FirstQuantity, claim.FirstQuantity)
 	} else if index < maxClaimCount {
 		need.claims = slices.Insert(need.claims[:min(len(need.claims), maxClaimCount-1)], index, claim)
 	}
@@ -51,17 +53,60 @@ func subtractUnits(claims []protocol.UnitClaim, units int64) []protocol.UnitClai
 	return claims
 }
 
+// rangePeerClaims yields what the claims of reachable peers still lack.
+func (pool *Pool) rangePeerClaims(yield func(pendingClaim) bool) {
+	for index := range pool.inbound {
+		if demand := &pool.inbound[index]; len(demand.Claims) > 0 && pool.tree.Peers.IsReachable(demand.peer) {
+			for _, claim := range subtractUnits(demand.Claims, pool.getInFlight(demand)) {
+				if !yield(pendingClaim{claim, demand}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (pool *Pool) precedesRank(claim pendingClaim, rank int64) bool {
+	return compareClaims(claim.UnitClaim, protocol.UnitClaim{Rank: rank, Home: pool.tree.Shard}) < 0
+}
+
+func (claim pendingClaim) isFromMember() bool {
+	return claim.demand != nil && claim.demand.Direction == protocol.DirectionUp
+}
+
+// GetAvailableUnits returns the free units that the peers' exclusive claims leave to a request of this shard with rank. If its
+// claim isExclusive too, it yields only to a broker's members: units that followed the first claim from site to site could be
+// neither granted nor proven to be allocated.
+func (pool *Pool) GetAvailableUnits(rank int64, isExclusive bool) int64 {
+	units := pool.Account.GetFree()
+	if units == 0 {
+		return 0
+	}
+	for claim := range pool.rangePeerClaims {
+		if claim.IsExclusive && pool.precedesRank(claim, rank) && (!isExclusive || claim.isFromMember()) {
+			units = max(0, units-claim.Units)
+		}
+	}
+	return units
+}
+
+// IsYielding reports whether free units will go to a peer's claim that precedes rank.
+func (pool *Pool) IsYielding(rank int64) bool {
+	for claim := range pool.rangePeerClaims {
+		if pool.precedesRank(claim, rank) {
+			return true
+		}
+	}
+	return false
+}
+
 // listClaims returns the shard's own claims and those of its reachable peers, in order.
 func (pool *Pool) listClaims(need *Need) (claims []pendingClaim) {
 	for _, claim := range need.claims {
 		claims = append(claims, pendingClaim{UnitClaim: claim})
 	}
-	for index := range pool.inbound {
-		if demand := &pool.inbound[index]; len(demand.Claims) > 0 && pool.tree.Peers.IsReachable(demand.peer) {
-			for _, claim := range subtractUnits(demand.Claims, pool.getInFlight(demand)) {
-				claims = append(claims, pendingClaim{claim, demand})
-			}
-		}
+	for claim := range pool.rangePeerClaims {
+		claims = append(claims, claim)
 	}
 	if !failpoint.IsEnabled("own_claims_come_first") {
 		slices.SortStableFunc(claims, func(left, right pendingClaim) int { return compareClaims(left.UnitClaim, right.UnitClaim) })
@@ -72,6 +117,7 @@ func (pool *Pool) listClaims(need *Need) (claims []pendingClaim) {
 // serveClaims transfers or retains the free units for the claims, in order. It returns what the claims still lack, and
 // adds to need the units that its requests have lost.
 func (pool *Pool) serveClaims(now time.Duration, need *Need) (unmet []pendingClaim) {
+	pool.completeMemberRequests(now, need)
 	var lackingUnits int64
 	for _, claim := range pool.listClaims(need) {
 		units := min(claim.Units, pool.getSpareUnits())
@@ -93,6 +139,20 @@ func (pool *Pool) serveClaims(now time.Duration, need *Need) (unmet []pendingCla
 	return unmet
 }
 
+// completeMemberRequests serves the exclusive claims of a broker's members before other sites, while the free units
+// complete the site's first such request.
+func (pool *Pool) completeMemberRequests(now time.Duration, need *Need) {
+	for _, claim := range pool.listClaims(need) {
+		switch free := pool.Account.GetFree(); {
+		case !claim.IsExclusive || claim.demand != nil && !claim.isFromMember():
+		case claim.demand == nil || claim.FirstQuantity == 0 || claim.FirstQuantity > free:
+			return
+		default:
+			pool.serveDemand(now, claim.demand, min(claim.Units, free))
+		}
+	}
+}
+
 // selectClaims returns the first unmet claims that peer should serve. Another site gets only those of this site.
 func (pool *Pool) selectClaims(unmet []pendingClaim, peer topology.ShardID) (claims []protocol.UnitClaim) {
 	siteIndex := pool.tree.GetSiteIndex()
@@ -101,20 +161,36 @@ func (pool *Pool) selectClaims(unmet []pendingClaim, peer topology.ShardID) (cla
 		isForwarded := source == nil || source.peer != peer &&
 			(source.Direction == protocol.DirectionUp || source.Direction == protocol.DirectionAcross && peer.GetSiteIndex() == siteIndex)
 		if isForwarded && len(claims) < maxClaimCount {
+			if source != nil || peer.GetSiteIndex() != siteIndex {
+				claim.FirstQuantity = 0 // Only a member's own broker reads it, so its changes need no other message.
+			}
 			claims = append(claims, claim.UnitClaim)
 		}
 	}
 	return claims
 }
 
-// areClaimsOutdated reports whether a peer that has known should get current at once: if the first claim has another
-// rank, or the units have doubled or halved. Units that it sent for decided carts would lose a round trip.
-func areClaimsOutdated(known, current []protocol.UnitClaim) bool {
+// areClaimsOutdated reports whether a peer that got sent, and has since delivered deliveredUnits, should get current at once.
+// It would otherwise send too few units, or send them in the wrong order, or lose a round trip with units for decided requests.
+func areClaimsOutdated(sent, current []protocol.UnitClaim, deliveredUnits int64) bool {
+	known := subtractUnits(sent, deliveredUnits)
 	if len(known) == 0 || len(current) == 0 {
 		return len(known) != len(current)
 	}
 	knownUnits, currentUnits := sumClaims(known), sumClaims(current)
-	return compareClaims(known[0], current[0]) != 0 || currentUnits > 2*knownUnits || knownUnits > 2*currentUnits
+	knownExclusive, currentExclusive := sumExclusiveClaims(known), sumExclusiveClaims(current)
+	return compareClaims(known[0], current[0]) != 0 || known[0].FirstQuantity != current[0].FirstQuantity ||
+		currentUnits > 2*knownUnits || knownUnits > 2*currentUnits ||
+		currentExclusive > 2*knownExclusive || currentExclusive > knownExclusive && deliveredUnits > 0
+}
+
+func sumExclusiveClaims(claims []protocol.UnitClaim) (units int64) {
+	for _, claim := range claims {
+		if claim.IsExclusive {
+			units += claim.Units
+		}
+	}
+	return units
 }
 
 func sumClaims(claims []protocol.UnitClaim) (units int64) {

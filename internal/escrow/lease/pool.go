@@ -69,15 +69,11 @@ func (pool *Pool) GetOwnFloor() (floor protocol.Floor, isStable bool) {
 	}
 	floor = protocol.Floor{Count: pool.stableCount.value, HasOrigin: pool.isOrigin && pool.account != nil}
 	if floor.HasOrigin {
-<<<<<<< HEAD
+		floor.ClosedUntilMillis = pool.account.GetClosedUntilMillis()
 		floor.RequiredSites = pool.account.GetRow().OverdraftSites
 	}
 	if pool.isBroker && pool.account != nil { // Without an account no grant is recorded, so the floor binds no overdraft.
 		floor.Sites = protocol.MakeSiteSet(pool.leader.shard.GetSiteIndex())
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
-		floor.ClosedUntilMillis = pool.account.GetClosedUntilMillis()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	if failpoint.IsEnabled("origin_leases_before_creation") {
 		floor.HasOrigin = pool.isOrigin

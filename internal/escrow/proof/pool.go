@@ -19,16 +19,8 @@ type Need struct {
 	MaxQuantity               int64
 	FirstArrival, LastArrival time.Duration
 	sums                      uint64
-<<<<<<< HEAD
-	// RequestsCounts, RequestsPause and RequestsEstimate are as in protocol.Shortage.
-	RequestsCounts, RequestsPause, RequestsEstimate bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	// RequestsCounts and RequestsPause are as in protocol.Shortage.
-	RequestsCounts, RequestsPause bool
-=======
 	// These are as in protocol.Shortage.
-	RequestsCounts, RequestsPause, RequestsAlignment bool
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	RequestsCounts, RequestsPause, RequestsEstimate, RequestsAlignment bool
 	// Slack is how far the shard's count should be able to fall.
 	Slack int64
 }

@@ -31,13 +31,8 @@ func (subscriber *subscriber) requestsAlignment(now time.Duration) bool {
 func (pool *Pool) getOwnShortage(now time.Duration) protocol.Shortage {
 	return protocol.Shortage{
 		Quantity: pool.need.MaxQuantity, Sums: pool.need.sums, Rate: pool.shortages.GetEventRate(now),
-<<<<<<< HEAD
 		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause, RequestsEstimate: pool.need.RequestsEstimate,
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause,
-=======
-		RequestsCounts: pool.need.RequestsCounts, RequestsPause: pool.need.RequestsPause, RequestsAlignment: now < pool.alignmentEndsAt,
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+		RequestsAlignment: now < pool.alignmentEndsAt,
 	}
 }
 
@@ -65,17 +60,15 @@ func (pool *Pool) IsPauseRequested(now time.Duration) bool {
 	})
 }
 
-<<<<<<< HEAD
 // AreRaisesPaused is like IsPauseRequested, but includes the origin's own requests. Even a raise within the slack prevents
 // refusals: it keeps the floors from rising, and its units are spread over the sites. A nil pool has no waiting request.
 func (pool *Pool) AreRaisesPaused(now time.Duration) bool {
 	return pool != nil && (pool.need.RequestsPause || pool.IsPauseRequested(now))
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
+}
+
 // IsAlignmentRequested reports whether carts have recently competed for the last units of this pool and another.
 func (pool *Pool) IsAlignmentRequested(now time.Duration) bool {
 	return now < pool.alignmentEndsAt || slices.ContainsFunc(pool.subscribers, func(current *subscriber) bool { return current.requestsAlignment(now) })
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 func (pool *Pool) areCountsRequested(now time.Duration) bool {

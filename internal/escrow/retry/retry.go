@@ -5,11 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
-<<<<<<< HEAD
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	"github.com/escrowd/escrowd/internal/cluster/timing"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -58,17 +54,9 @@ func (timer *Timer) GetDueTime(now, interval time.Duration, peers Peers, peer to
 		return timer.sentAt
 	}
 	const maxDoublingCount = 3
-<<<<<<< HEAD
-	dueAt := Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), MaxInterval))
-	if dueAt <= now && !peers.ConfirmDelivery(peer, timer.sentAt) {
-		return deadline.AlignUp(now+1, UrgentInterval)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	return Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), MaxInterval))
-=======
 	dueAt := Align(timer.sentAt + min(interval<<min(timer.sendCount-1, maxDoublingCount), timing.MaxRetryInterval))
 	if dueAt <= now && !peers.ConfirmDelivery(peer, timer.sentAt) {
 		return deadline.AlignUp(now+1, timing.UrgentRetryInterval)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
 	return dueAt
 }
