@@ -21,7 +21,7 @@ func TestManualNamesOnlyDeclaredIdentifiers(t *testing.T) {
 		t.Fatal("the pattern matches no identifier")
 	}
 	for _, match := range matches {
-		if name := string(match[1]); !regexp.MustCompile(`(?m)^(\t|type |func (\(.*\) )?)` + name + `\b`).Match(declarations) {
+		if name := string(match[1]); !regexp.MustCompile(`(?m)^(\t|type |var |func (\(.*\) )?)` + name + `\b`).Match(declarations) {
 			t.Errorf("docs/client.md has name=%s, which the package does not export", name)
 		}
 	}

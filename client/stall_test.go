@@ -56,7 +56,7 @@ func TestBalancerStreamsLeaveAPartitionedNode(t *testing.T) {
 	}
 }
 
-// The first node's copy of the call may have taken effect before the pool's deletion. Without a grant it cannot have.
+// The first node's copy of the call may have taken effect before the pool's deletion, which frees the pool's ids.
 func TestNotFoundAfterAnAbandonedAttemptLeavesAWriteUnknown(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -67,7 +67,7 @@ func TestNotFoundAfterAnAbandonedAttemptLeavesAWriteUnknown(t *testing.T) {
 	}{
 		{`{"op":"grant","id":"@fra/0:a","pool":"show","quantity":1}`, protocol.CodePoolNotFound, client.ErrUnavailable, client.ErrPoolNotFound, 0},
 		{`{"op":"release","grant_id":"@fra/0:a"}`, protocol.CodePoolNotFound, client.ErrUnavailable, client.ErrPoolNotFound, 0},
-		{`{"op":"release","grant_id":"@fra/0:a"}`, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable, 404},
+		{`{"op":"release","grant_id":"@fra/0:a"}`, protocol.CodeGrantNotFound, client.ErrUnavailable, client.ErrGrantNotFound, 0},
 		{`{"op":"get","grant_id":"@fra/0:a"}`, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable, 404},
 	} {
 		t.Run(test.item, func(t *testing.T) {

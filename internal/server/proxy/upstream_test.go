@@ -13,7 +13,6 @@ import (
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
-	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
