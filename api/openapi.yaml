@@ -281,6 +281,12 @@ paths:
       summary: Delete a pool and retire its name (role admin)
       parameters:
         - {name: force, in: query, description: Delete even while units are allocated., schema: {type: boolean}}
+        - name: Idempotency-Key
+          in: header
+          description: >-
+            A repeat with the same key and force gets the saved result. Once a deletion without a key has been refused,
+            every other one with the same force and no key is refused too.
+          schema: {type: string}
       responses:
         "204": {description: Deleted.}
         "404": {$ref: "#/components/responses/NotFound"}

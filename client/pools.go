@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -87,15 +88,18 @@ func (client *Client) AdjustPool(ctx context.Context, adjustment Adjustment) (re
 	return isReplayed(result.header), err
 }
 
-// DeletePool deletes a pool and retires its name. Without force it returns ErrPoolInUse while units
-// are allocated. It returns ErrPoolNotFound if the pool was never created, or was deleted before the call.
+// DeletePool deletes a pool and retires its name. Without force it returns ErrPoolInUse while units are allocated. It
+// returns ErrPoolNotFound if the pool was never created, or another call has deleted it. Each call has its own
+// Idempotency-Key, so none of its attempts can take effect after those errors. After ErrUnavailable one still can.
 func (client *Client) DeletePool(ctx context.Context, name string, force bool) error {
-	_, err := client.executeCall(ctx, makePoolCall(http.MethodDelete, name, "", nil, nil, fmt.Sprintf("force=%t", force)))
+	deletion := makePoolCall(http.MethodDelete, name, "", nil, nil, fmt.Sprintf("force=%t", force))
+	deletion.header = http.Header{"Idempotency-Key": {rand.Text()}}
+	_, err := client.executeCall(ctx, deletion)
 	switch problem, _ := errors.AsType[*Error](err); {
 	case err == nil:
 		return client.verifyDeletion(ctx, name)
-	case problem != nil && problem.maskedRefusal != nil && problem.maskedRefusal.Is(ErrPoolNotFound) && problem.maskedRefusal.Replayed:
-		return nil // The retry found a finished deletion, which may be that of the earlier attempt.
+	case problem != nil && problem.maskedRefusal != nil && problem.maskedRefusal.Is(ErrPoolNotFound):
+		return problem.maskedRefusal // The success of an earlier attempt would have been replayed.
 	}
 	return err
 }

@@ -63,7 +63,7 @@ func runMeasurement(ctx context.Context, name string) (err error) {
 		file.Cluster.SiteCount = 1
 	}
 	var bed testbed
-	if bed.Cluster, err = bench.StartCluster(ctx, &file.Cluster, *workDirectory, devcluster.Options{Executable: *executable}); err != nil {
+	if bed.Cluster, err = bench.StartCluster(ctx, &file.Cluster, *workDirectory, devcluster.Options{Executable: *executable, EventRetention: new(time.Duration)}); err != nil {
 		return err
 	}
 	defer func() {

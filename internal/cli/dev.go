@@ -12,7 +12,10 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
 )
 
-const defaultDevDirectory = "escrowd-dev"
+const (
+	defaultDevDirectory = "escrowd-dev"
+	eventRetentionUsage = "how long a deleted pool keeps its events and its space"
+)
 
 func newDevCommand() *cobra.Command {
 	var options devcluster.Options
@@ -34,6 +37,7 @@ resumes with its data, layout, ports and round trips. Use "escrowd fault" to inj
 	flags.IntVar(&options.MaxBrokerCount, "brokers", config.DefaultMaxBrokerCount, "largest number of a site's shards that broker pools")
 	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first port; each node uses two")
 	flags.DurationVar(&roundTrip, "rtt", devcluster.DefaultRoundTrip, "round trip between sites")
+	eventRetention := flags.Duration("event-retention", config.DefaultEventRetention, eventRetentionUsage)
 	flags.BoolVar(&options.IsTemporary, "temporary", false, "delete the nodes' watermarks at the end, for a test that then deletes DIR")
 	flags.Lookup("temporary").Hidden = true
 
@@ -48,6 +52,9 @@ resumes with its data, layout, ports and round trips. Use "escrowd fault" to inj
 			} else if *value < 1 {
 				return fmt.Errorf("--%s=%d must be positive", name, *value)
 			}
+		}
+		if flags.Changed("event-retention") {
+			options.EventRetention = eventRetention
 		}
 		if flags.Changed("rtt") {
 			options.RoundTrip = func(int, int) time.Duration { return roundTrip }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,10 +17,11 @@ import (
 
 type initOptions struct {
 	siteOptions
-	directory    string
-	replicaCount int
-	basePort     int
-	sharedNames  []string
+	directory      string
+	replicaCount   int
+	basePort       int
+	sharedNames    []string
+	eventRetention time.Duration
 }
 
 func newInitCommand() *cobra.Command {
@@ -41,6 +43,7 @@ Each site needs as many hosts as a shard has replicas.`,
 	flags.StringVar(&options.directory, "dir", "cluster", "output directory, which must be empty or missing")
 	options.addFlags(command)
 	flags.IntVar(&options.replicaCount, "replicas", config.DefaultReplicaCount, "replicas per shard: 3, or 1 for a single copy")
+	flags.DurationVar(&options.eventRetention, "event-retention", config.DefaultEventRetention, eventRetentionUsage)
 	flags.IntVar(&options.basePort, "base-port", config.DefaultBasePort, "first port on each host; each node uses two")
 	addSharedNameFlag(command, &options.sharedNames)
 	return command
@@ -85,7 +88,7 @@ func (options *initOptions) writeFiles(file *config.File) error {
 }
 
 func (options *initOptions) buildCluster(siteArguments []string) (*topology.Cluster, error) {
-	cluster := &topology.Cluster{ID: rand.Text(), ReplicaCount: options.replicaCount, SharedNames: options.sharedNames}
+	cluster := &topology.Cluster{ID: rand.Text(), ReplicaCount: options.replicaCount, SharedNames: options.sharedNames, EventRetention: options.eventRetention}
 	for _, argument := range siteArguments {
 		if _, err := options.appendSite(cluster, argument, options.basePort, 0); err != nil {
 			return nil, err

@@ -252,73 +252,36 @@ func TestRequestsLeaveASilentNode(t *testing.T) {
 	}
 }
 
-// A deletion has no id. If a repeat were refused, the first copy could still delete the pool later.
-func TestBalancersDoNotRepeatADeletion(t *testing.T) {
+// The first copy waits in a paused node until the pool is empty.
+func TestDeletionThatABalancerDeliversLateHasNoEffect(t *testing.T) {
 	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
 		t.Run(configName, func(t *testing.T) {
 			fixture := startNodes(t)
 			fixture.startBalancer("../../deploy/"+configName, terminationHost)
 			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "a/b", "10"))
-			requireNoError(t, fixture.runCLI(t.Context(), "grant", "create", "a/b", "1"))
+			requireNoError(t, fixture.runCLI(t.Context(), "grant", "create", "a/b", "1", "--id", "order"))
 			var calls sync.WaitGroup
-			var undecidedCount atomic.Int64
-			startDeletions := func() {
+			var refusedCount atomic.Int64
+			startDeletions := func(target string) {
 				for range 12 {
 					calls.Go(func() {
-						if status, _, _ := fixture.sendRequest(http.MethodDelete, fixture.balancerURL+"/v1/pools/a%2Fb", ""); status == 0 || status == http.StatusBadGateway || status == http.StatusGatewayTimeout {
-							undecidedCount.Add(1)
-						} else if status != http.StatusConflict && status != http.StatusServiceUnavailable {
-							t.Errorf("a deletion got status=%d", status)
+						if status, _, _ := fixture.sendRequest(http.MethodDelete, fixture.balancerURL+target, ""); status == http.StatusConflict {
+							refusedCount.Add(1)
 						}
 					})
 				}
 			}
-			startDeletions() // This opens connections to every node.
+			startDeletions("/v1/pools/absent") // This opens connections to every node.
 			calls.Wait()
 			node := fixture.deployment.ListNodes()[0]
 			requireNoError(t, fixture.deployment.PauseNode(node))
-			undecidedCount.Store(0)
-			startDeletions()
-			time.Sleep(time.Second)
-			requireNoError(t, fixture.deployment.KillNode(node))
-			if calls.Wait(); undecidedCount.Load() == 0 {
-				t.Error("every deletion got a node's response, so those at the dead node were repeated")
+			for deadline := time.Now().Add(time.Minute); refusedCount.Load() == 0 && time.Now().Before(deadline); time.Sleep(time.Second) {
+				startDeletions("/v1/pools/a%2Fb")
 			}
-		})
-	}
-}
-
-func TestAbandonedDeletionIsClosedAtItsNode(t *testing.T) {
-	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
-		t.Run(configName, func(t *testing.T) {
-			fixture := startNodes(t)
-			fixture.startBalancer("../../deploy/"+configName, terminationHost)
-			requireNoError(t, fixture.runCLI(t.Context(), "pool", "create", "show", "10"))
-			sendAll := func(method string, timeout time.Duration) {
-				var calls sync.WaitGroup
-				for range 12 {
-					calls.Go(func() {
-						request, _ := http.NewRequestWithContext(t.Context(), method, fixture.balancerURL+"/v1/pools/show", nil) // The URL is valid.
-						request.Header.Set("Authorization", "Bearer "+fixture.token)
-						if response, err := (&http.Client{Transport: fixture.http.Transport, Timeout: timeout}).Do(request); err == nil {
-							_ = response.Body.Close()
-						}
-					})
-				}
-				calls.Wait()
-			}
-			sendAll(http.MethodGet, callTimeout) // This opens connections to every node.
-			nodes := fixture.deployment.ListNodes()
-			for _, node := range nodes {
-				requireNoError(t, fixture.deployment.PauseNode(node))
-			}
-			sendAll(http.MethodDelete, 500*time.Millisecond)
-			time.Sleep(time.Second) // The balancer passes the closes on.
-			for _, node := range nodes {
-				requireNoError(t, fixture.deployment.ResumeNode(node))
-			}
-			time.Sleep(3 * time.Second)
-			requireNoError(t, fixture.runCLI(t.Context(), "grant", "create", "show", "1"))
+			requireNoError(t, fixture.runCLI(t.Context(), "grant", "cancel", "order"))
+			requireNoError(t, fixture.deployment.ResumeNode(node))
+			calls.Wait()
+			requireNoError(t, fixture.runCLI(t.Context(), "grant", "create", "a/b", "1"))
 		})
 	}
 }

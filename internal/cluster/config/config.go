@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -16,6 +17,8 @@ const (
 	DefaultReplicaCount = 3
 	// DefaultMaxBrokerCount applies to each site of a new cluster. See journal/pool-affinity.md.
 	DefaultMaxBrokerCount = 40
+	// DefaultEventRetention applies when the file has no event_retention key.
+	DefaultEventRetention = 24 * time.Hour
 	// NodeDomain keeps node identities apart from the host names that the same certificate carries.
 	NodeDomain = ".node.escrowd.internal"
 
@@ -38,12 +41,13 @@ type Security struct {
 }
 
 type fileDocument struct {
-	Version     int            `toml:"version"`
-	ClusterID   string         `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, shards and brokers are fixed once a node has started."`
-	Replicas    int            `toml:"replicas"`
-	SharedNames []string       `toml:"shared_names,omitempty"`
-	Security    *Security      `toml:"security,omitempty"`
-	Sites       []siteDocument `toml:"sites"`
+	Version        int            `toml:"version"`
+	ClusterID      string         `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, shards and brokers are fixed once a node has started."`
+	Replicas       int            `toml:"replicas"`
+	SharedNames    []string       `toml:"shared_names,omitempty"`
+	EventRetention string         `toml:"event_retention"`
+	Security       *Security      `toml:"security,omitempty"`
+	Sites          []siteDocument `toml:"sites"`
 }
 
 type siteDocument struct {
@@ -74,7 +78,7 @@ func Load(path string) (*File, error) {
 }
 
 func parseFile(path string, content []byte) (*File, error) {
-	document := fileDocument{Version: formatVersion, Replicas: DefaultReplicaCount}
+	document := fileDocument{Version: formatVersion, Replicas: DefaultReplicaCount, EventRetention: DefaultEventRetention.String()}
 	if err := decodeTOML(path, content, &document); err != nil {
 		return nil, err
 	}
@@ -121,7 +125,11 @@ func (file *File) ResolvePath(path string) string {
 }
 
 func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
-	cluster := &topology.Cluster{ID: document.ClusterID, ReplicaCount: document.Replicas, SharedNames: document.SharedNames}
+	retention, err := time.ParseDuration(document.EventRetention)
+	if err != nil {
+		return nil, fmt.Errorf(`event_retention=%q must be a duration in h, m or s, such as "48h"`, document.EventRetention)
+	}
+	cluster := &topology.Cluster{ID: document.ClusterID, ReplicaCount: document.Replicas, SharedNames: document.SharedNames, EventRetention: retention}
 	for siteIndex, siteEntry := range document.Sites {
 		site := topology.Site{Name: siteEntry.Name, ShardCount: siteEntry.Shards, BrokerCount: siteEntry.Brokers, MapVersion: siteEntry.MapVersion}
 		for index, entry := range siteEntry.Nodes {
@@ -144,11 +152,12 @@ func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
 
 func (file *File) buildDocument() *fileDocument {
 	document := &fileDocument{
-		Version:     formatVersion,
-		ClusterID:   file.Cluster.ID,
-		Replicas:    file.Cluster.ReplicaCount,
-		SharedNames: file.Cluster.SharedNames,
-		Security:    file.Security,
+		Version:        formatVersion,
+		ClusterID:      file.Cluster.ID,
+		Replicas:       file.Cluster.ReplicaCount,
+		SharedNames:    file.Cluster.SharedNames,
+		EventRetention: file.Cluster.EventRetention.String(),
+		Security:       file.Security,
 	}
 	for _, site := range file.Cluster.Sites {
 		siteEntry := siteDocument{

@@ -83,6 +83,9 @@ func (seen keysByValue) requireUnique(key, value string) error {
 }
 
 func validateCluster(cluster *topology.Cluster) error {
+	if cluster.EventRetention < 0 {
+		return fmt.Errorf("event_retention=%v must not be negative", cluster.EventRetention)
+	}
 	if err := requireValue("cluster_id", cluster.ID); err != nil {
 		return err
 	}

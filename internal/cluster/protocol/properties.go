@@ -35,7 +35,6 @@ var operationProperties = [1 << 8]OperationProperties{
 	OperationListGrants:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationReadEvents:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationVerifyRaise:   {Executor: ExecutorOrigin, RequiresQuery: true},
-	OperationFenceDeletion: {Executor: ExecutorOrigin, RequiresQuery: true},
 	OperationReadSite:      {Executor: ExecutorQueriedShard, RequiresQuery: true},
 }
 

@@ -28,7 +28,7 @@ const (
 	OperationCancel        Operation = 5  // ID, IfHeld
 	OperationAdjust        Operation = 6  // ID, Pool, Quantity (the signed delta)
 	OperationCreatePool    Operation = 7  // Pool, Quantity (the limit), Query.SiteWeights and Query.OpensAtMillis (optional)
-	OperationDeletePool    Operation = 8  // Pool, Query.Force
+	OperationDeletePool    Operation = 8  // Pool, Query.Force, Query.DeletionKey, Query.Rejection
 	OperationReadPools     Operation = 9  // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
 	OperationListGrants    Operation = 10 // Query.Shard, Pool, Query.Cursor
 	OperationReadSite      Operation = 11 // Query.Shard, Query.Pools, Query.Cursor, Query.Force, Query.AuditID; executed by the shard's node
@@ -94,7 +94,7 @@ type Query struct {
 	// Claim is the Response.Claim of a raise's first step, and ClaimCallID the call id of that step.
 	Claim       uint32
 	ClaimCallID uint64
-	// Rejection is the code with which the origin rejected Claim.
+	// Rejection is the code with which the origin rejected Claim, or with which a node's audit refuses a deletion.
 	Rejection Code
 	// SiteWeights holds one relative share per site, by site index.
 	SiteWeights []int64
@@ -110,6 +110,8 @@ type Query struct {
 	SelectsBusiest bool
 	// Position is 0, or a position in the shard's event feed.
 	Position uint64
+	// DeletionKey is scoped to the pool and to Force. All deletions without a key share "".
+	DeletionKey string
 }
 
 // Code is the result of a Request.
@@ -213,8 +215,7 @@ type Report struct {
 	Grants []Grant
 	// NextCursor is "" on the last page.
 	NextCursor string
-	// AgeMillis and Incomplete describe the cached sums in a response to OperationReadSite. In a response to
-	// OperationFenceDeletion, AgeMillis is a time for which no node has reported a refusal.
+	// AgeMillis and Incomplete describe the cached sums in a response to OperationReadSite.
 	AgeMillis  int64
 	Incomplete bool
 	// PendingSites is set only by a deletion that is saved but unfinished. It names the sites that may still sell.

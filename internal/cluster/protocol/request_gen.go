@@ -1077,8 +1077,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1101,6 +1101,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.OpensAtMillis)
 	o = msgp.AppendBool(o, z.SelectsBusiest)
 	o = msgp.AppendUint64(o, z.Position)
+	o = msgp.AppendString(o, z.DeletionKey)
 	return
 }
 
@@ -1283,6 +1284,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DeletionKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletionKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1301,7 +1310,7 @@ func (z *Query) Msgsize() (s int) {
 	for za0001 := range z.Pools {
 		s += msgp.StringPrefixSize + len(z.Pools[za0001])
 	}
-	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.IntSize + msgp.StringPrefixSize + len(z.SaleCallID) + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.IntSize + msgp.StringPrefixSize + len(z.SaleCallID) + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.DeletionKey)
 	return
 }
 

@@ -14,7 +14,8 @@ func assertNumberedFrom[Enum ~uint8](t *testing.T, first Enum, values ...Enum) {
 func TestStoredNumbersAreThoseOfReleasedFormats(t *testing.T) {
 	assertNumberedFrom(t, 1, OperationGrant, OperationGetGrant, OperationConfirm, OperationRelease, OperationCancel,
 		OperationAdjust, OperationCreatePool, OperationDeletePool, OperationReadPools, OperationListGrants,
-		OperationReadSite, OperationIncreaseLimit, OperationHandoff, OperationExpire, OperationUnclaim, OperationFenceDeletion, OperationExtend)
+		OperationReadSite, OperationIncreaseLimit, OperationHandoff, OperationExpire, OperationUnclaim)
+	assertNumberedFrom(t, 17, OperationExtend)
 	assertNumberedFrom(t, 1, CodeOK, CodeSoldOut, CodeCancelled, CodeExpired, CodeReleased, CodeIDConflict,
 		CodeReleaseExceedsGrant, CodeLimitTooLarge, CodeGrantNotFound, CodePoolNotFound, CodePoolExists, CodePoolDeleted,
 		CodePoolInUse, CodeInvalidRequest, CodeUnsafeName, CodeRightsUnreachable, CodeHomeUnreachable, CodeOverloaded, CodeTimeout,

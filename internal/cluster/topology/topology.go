@@ -5,6 +5,7 @@ package topology
 import (
 	"cmp"
 	"iter"
+	"time"
 )
 
 // NodeID identifies a node: the site index in the high 16 bits, the index in the site's node list
@@ -47,6 +48,8 @@ type Cluster struct {
 	Sites []Site
 	// SharedNames are the DNS names and IP addresses that lead to any node, such as a load balancer's.
 	SharedNames []string
+	// EventRetention is how long a deleted pool's events stay readable, and its records use space.
+	EventRetention time.Duration
 }
 
 // Site is a region.

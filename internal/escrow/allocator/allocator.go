@@ -89,7 +89,7 @@ func New(now Time, config Config) (*Allocator, error) {
 		return nil, fmt.Errorf("load shard=%s: %w", config.Cluster.FormatShard(shard), err)
 	}
 	leader := newLeader(now, config, loaded)
-	allocator := &Allocator{leader: leader, registration: &registration{leader: leader}, reporter: &reporter{leader: leader}, lifecycle: newPoolLifecycle(leader)}
+	allocator := &Allocator{leader: leader, registration: &registration{leader: leader}, reporter: &reporter{leader: leader}, lifecycle: &poolLifecycle{leader}}
 	allocator.decider = &decider{leader: leader, lifecycle: allocator.lifecycle}
 	allocator.sales = &saleController{leader: leader, decider: allocator.decider}
 	allocator.releaser = &releaser{leader: leader, decider: allocator.decider}

@@ -24,7 +24,7 @@ type call struct {
 	isRejected bool
 	// isIDClosed is set if the call's id must never be granted: see ledger.SaveRefusal.
 	isIDClosed bool
-	// isReplay is set on an open or close call whose id the shard already had.
+	// isReplay is set on an open, close or delete call whose id the shard already had.
 	isReplay bool
 	// slotOwner is the pool whose slot the call holds while it is parked or blocked.
 	slotOwner *pool
@@ -39,7 +39,7 @@ type call struct {
 // isRevocable reports whether a request that got this final code could succeed if it ran again.
 func isRevocable(code protocol.Code) bool {
 	return code == protocol.CodePoolNotFound || code == protocol.CodeGrantNotFound ||
-		code == protocol.CodePoolInUse || code == protocol.CodeLimitTooLarge || code == protocol.CodeIDConflict
+		code == protocol.CodeLimitTooLarge || code == protocol.CodeIDConflict
 }
 
 func (calls *callTable) completeCall(current *call, response *protocol.Response) {

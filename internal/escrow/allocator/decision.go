@@ -163,16 +163,14 @@ func (decider *decider) consumeUnits(pool *pool, current *call) {
 		decider.completeDecision(current, &record, false)
 	default:
 		failpoint.Count("unforced_deletion_acquired_all_units")
-		if !decider.lifecycle.rejectFencedDeletion(current) {
-			decider.lifecycle.startDeletion(pool, current)
-		}
+		decider.lifecycle.decideDeletion(pool, current, protocol.CodeOK)
 	}
 }
 
 // refuse completes a call for which the bound proves that the pool has too few units.
 func (decider *decider) refuse(pool *pool, current *call) {
 	if current.request.Operation == protocol.OperationDeletePool {
-		decider.calls.completeWithCode(current, protocol.CodePoolInUse)
+		decider.lifecycle.decideDeletion(pool, current, protocol.CodePoolInUse)
 		return
 	}
 	record := current.newRecord()

@@ -40,8 +40,6 @@ func (allocator *Allocator) dispatch(current *call) {
 		if pool, needsAllUnits := allocator.lifecycle.executeDelete(current); needsAllUnits {
 			allocator.decider.acquireUnits(pool, current)
 		}
-	case protocol.OperationFenceDeletion:
-		allocator.lifecycle.executeFenceDeletion(current)
 	case protocol.OperationOpenPool, protocol.OperationClosePool:
 		allocator.sales.executeSaleCall(current)
 	case protocol.OperationReadPools:

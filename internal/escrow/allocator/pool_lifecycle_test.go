@@ -1,7 +1,6 @@
 package allocator
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -38,19 +37,5 @@ func TestMemberOfSlowBrokerDoesNotQueryOrigin(t *testing.T) {
 	member.requestUnits(1)
 	if linked.runFor(remoteBroker.sendDelay / 2); member.allocator.pools.getPool(linkedPool).queryTimer.IsRunning() {
 		t.Error("the member has queried the origin, although its broker knows the pool")
-	}
-}
-
-func TestRefusedDeletionsUseBoundedMemory(t *testing.T) {
-	linked := newLinkedShards(t)
-	origin, _, _ := linked.getRoles()
-	linked.runFor(time.Second)
-	for index := range 2 * maxFenceTimes {
-		origin.allocator.Execute(linked.now, Caller{CallID: uint64(index)}, &protocol.Request{
-			Operation: protocol.OperationFenceDeletion, Pool: fmt.Sprint(index), Query: &protocol.Query{Rejection: protocol.CodePoolNotFound},
-		})
-	}
-	if count, age := len(origin.allocator.lifecycle.fenceAdvancedAt), origin.allocator.lifecycle.getFenceAge(deletionKey{pool: "0"}); count > maxFenceTimes || age != 0 {
-		t.Errorf("count=%d age=%v, expected at most %d times, and no fence older than its refusal", count, age, maxFenceTimes)
 	}
 }

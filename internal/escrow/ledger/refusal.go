@@ -58,25 +58,3 @@ func GetRefusalKey(request *protocol.Request) string {
 	}
 	return string(key)
 }
-
-// GetDeletionFence returns 1 plus the number of refusals of the deletion with the Pool and Query.Force of request.
-func (ledger *Ledger) GetDeletionFence(request *protocol.Request) (fence uint32, err error) {
-	value, found, err := ledger.store.GetRecord(getDeletionFenceKey(request))
-	if !found {
-		return 1, err
-	}
-	fence, _, err = msgp.ReadUint32Bytes(value)
-	return fence, err
-}
-
-// AdvanceDeletionFence counts a refusal. It treats a read error as SaveRefusal does.
-func (ledger *Ledger) AdvanceDeletionFence(request *protocol.Request) {
-	if fence, err := ledger.GetDeletionFence(request); err == nil {
-		ledger.store.PutRecord(getDeletionFenceKey(request), msgp.AppendUint32(nil, fence+1))
-	}
-}
-
-// getDeletionFenceKey returns the key of a refusal with an empty id.
-func getDeletionFenceKey(request *protocol.Request) string {
-	return fmt.Sprintf("%s\x00%s\x00%t", refusalRecordPrefix, request.Pool, request.Query.Force)
-}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -131,11 +132,15 @@ func appendRefusal(output []byte, request *protocol.Request, response *protocol.
 	case response.Code == protocol.CodeIDConflict && request.ReleaseID != "":
 		value = request.ReleaseID
 	}
+	explanation := refusal.explanation
+	if request.Operation == protocol.OperationDeletePool && request.Query.DeletionKey == "" {
+		explanation = cmp.Or(keylessDeletionExplanations[response.Code], explanation)
+	}
 	output = append(output, refusal.problem.prefix...)
 	output = append(output, subject...)
 	output = appendEscaped(output, value)
 	output = append(output, ' ')
-	output = append(append(output, refusal.explanation...), '"')
+	output = append(append(output, explanation...), '"')
 	if request.Cart != nil && pool != "" {
 		output = appendString(append(output, `,"pool":`...), pool)
 	}

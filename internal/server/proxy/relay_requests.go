@@ -18,8 +18,6 @@ const (
 	// relayExportTimeout replaces it in an export's body. That is silent for six rounds of 4 s if 1,000 shards time out.
 	relayExportTimeout = 30 * time.Second
 	relayChunkSize     = 16 << 10
-	// callerPollInterval is less than a caller needs for a retry.
-	callerPollInterval = time.Millisecond
 )
 
 var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authenticate", httpapi.ReplayedHeader}
@@ -28,12 +26,6 @@ var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authen
 func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Route, upstream *upstream) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer exchange.RunAfterResponse(cancel)
-	if route.Method == http.MethodDelete {
-		if relay.RejectAbandonedDeletion(exchange) {
-			return
-		}
-		defer watchCaller(exchange.GetSocket(), callerPollInterval, cancel)()
-	}
 	waitTime, _ := exchange.ParseWaitTime() // The node rejects an invalid value.
 	if waitTime > 0 {                       // A long poll must neither delay a shutdown nor outlast its caller.
 		defer context.AfterFunc(relay.lifetime, cancel)()

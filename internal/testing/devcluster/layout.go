@@ -53,6 +53,8 @@ type Options struct {
 	MaxBrokerCount int
 	// BasePort is the first client port. The peer ports follow the last client port.
 	BasePort int
+	// EventRetention replaces event_retention of the configuration.
+	EventRetention *time.Duration
 	// RoundTrip is called for each pair of distinct site indexes.
 	RoundTrip func(siteA, siteB int) time.Duration
 	Logger    *slog.Logger
@@ -72,6 +74,9 @@ func prepareDirectory(options Options) (*config.File, *emulation.Table, error) {
 		}
 	} else if err == nil {
 		err = checkResumable(file, linksPath, options)
+	}
+	if err == nil && options.EventRetention != nil {
+		file.Cluster.EventRetention = *options.EventRetention
 	}
 	if err == nil && options.BasePort != 0 {
 		err = assignPorts(file.Cluster, options.BasePort)
@@ -111,7 +116,7 @@ func buildLayout(options Options) (*topology.Cluster, error) {
 	if maxNodeCount := math.MaxUint16 / portsPerNode; siteCount < 1 || nodesPerSite < 1 || siteCount > maxNodeCount/nodesPerSite {
 		return nil, fmt.Errorf("sites=%d and nodes-per-site=%d must be positive, with at most %d nodes in all", siteCount, nodesPerSite, maxNodeCount)
 	}
-	cluster := &topology.Cluster{ID: "dev-" + rand.Text(), ReplicaCount: cmp.Or(options.ReplicaCount, config.DefaultReplicaCount)}
+	cluster := &topology.Cluster{ID: "dev-" + rand.Text(), ReplicaCount: cmp.Or(options.ReplicaCount, config.DefaultReplicaCount), EventRetention: config.DefaultEventRetention}
 	if options.ReplicaCount == 0 && nodesPerSite < cluster.ReplicaCount {
 		cluster.ReplicaCount = 1
 		options.Logger.Warn("using replicas=1 because a site has fewer than 3 nodes; a node's share is unavailable while it is down",

@@ -197,7 +197,13 @@ func (simulator *Simulator) checkCallResult(call *Call) {
 	simulator.checkMapCoverage(call)
 	switch {
 	case code == protocol.CodePoolInUse:
-		if pool := simulator.committed.getPool(request.Pool); pool.totals.Allocated == 0 && pool.lastAllocatedAt < call.Start {
+		first, calls := call, simulator.recorder.calls
+		if call.Response.Replayed {
+			first = calls[slices.IndexFunc(calls, func(other *Call) bool {
+				return other.Request.Operation == request.Operation && other.Request.Pool == request.Pool && other.Request.Query.DeletionKey == request.Query.DeletionKey
+			})]
+		}
+		if pool := simulator.committed.getPool(request.Pool); pool.totals.Allocated == 0 && pool.lastAllocatedAt < first.Start {
 			simulator.reportViolation("false refusal: %v, but allocated=0 since %v", call, pool.lastAllocatedAt)
 		}
 	case code == protocol.CodeSoldOut && isClaim(request):

@@ -299,5 +299,6 @@ func (workload *workload) deletePool(pool string) {
 		return
 	}
 	request := protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool, Query: &protocol.Query{Force: drawBool(workload.random, 0.4)}}
+	request.Query.DeletionKey = fmt.Sprint(len(simulator.recorder.calls))
 	workload.sendRequest(workload.drawSite(), request, nil)
 }

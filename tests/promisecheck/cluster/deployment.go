@@ -48,7 +48,7 @@ func CreateDeployment(ctx context.Context, binary, directory string, sites []Sit
 }
 
 func (deployment *Deployment) writeFiles(sites []Site) error {
-	arguments := []string{"init", "--dir", deployment.directory, "--base-port", deployment.ports.basePort}
+	arguments := []string{"init", "--dir", deployment.directory, "--base-port", deployment.ports.basePort, "--event-retention", "0s"}
 	if brokerCount := sites[0].BrokerCount; brokerCount > 0 {
 		arguments = append(arguments, "--brokers", fmt.Sprint(brokerCount))
 	}

@@ -1,0 +1,123 @@
+package allocator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// "Deletion" and "Delayed deletions" of spec/adjustments.md.
+
+// executeDelete reports whether the call must acquire all the units of the pool before decideDeletion.
+func (lifecycle *poolLifecycle) executeDelete(current *call) (_ *pool, needsAllUnits bool) {
+	pool, query := lifecycle.pools.touchPool(current.request.Pool), current.request.Query
+	switch account := pool.rights.Account; {
+	case slices.ContainsFunc(pool.waiters, func(waiter *waiter) bool { return waiter.caller == current.caller }):
+		// An earlier copy of this call is waiting, and its response serves both.
+	case lifecycle.replayDeletion(pool, current):
+	case account == nil:
+		lifecycle.decideDeletion(pool, current, protocol.CodePoolNotFound)
+	case account.IsDeleted() && !account.GetRow().IsDeleting:
+		// An earlier copy of this call may be what deleted the pool.
+		code := cmp.Or(lifecycle.ledger.GetResult(current.caller).Code, protocol.CodePoolNotFound)
+		lifecycle.calls.completeCall(current, &protocol.Response{Code: code, Replayed: code == protocol.CodePoolNotFound})
+	case query.Rejection != 0 && !account.IsDeleted():
+		lifecycle.decideDeletion(pool, current, query.Rejection)
+	case account.IsDeleted() || query.Force:
+		lifecycle.decideDeletion(pool, current, protocol.CodeOK)
+	default:
+		// Holding the whole limit in one place proves that no unit is allocated, or can be.
+		current.deletedAccount = account
+		needsAllUnits = true
+	}
+	return pool, needsAllUnits
+}
+
+// decideDeletion saves and applies code, unless another attempt with the same key was decided while this one waited.
+func (lifecycle *poolLifecycle) decideDeletion(pool *pool, current *call, code protocol.Code) {
+	if lifecycle.replayDeletion(pool, current) {
+		return
+	}
+	if lifecycle.ledger.SaveDeletionResult(&current.request, code); code != protocol.CodeOK {
+		lifecycle.calls.completeWithCode(current, code)
+		return
+	}
+	pool.rights.Account.SetDeleted(true)
+	lifecycle.ledger.SaveResult(current.caller, ledger.Result{Code: protocol.CodeOK})
+	lifecycle.addDeleter(pool, current)
+}
+
+// replayDeletion reports whether the call's key has a saved result, which the call then gets.
+func (lifecycle *poolLifecycle) replayDeletion(pool *pool, current *call) bool {
+	account, hasKey := pool.rights.Account, current.request.Query.DeletionKey != ""
+	code, err := lifecycle.ledger.GetDeletionResult(&current.request)
+	switch {
+	case lifecycle.recordError(err):
+	case code == 0 || !hasKey && account.IsDeleted():
+		return false
+	case code == protocol.CodeOK && account.GetRow().IsDeleting:
+		current.isReplay = true
+		lifecycle.addDeleter(pool, current)
+	case code == protocol.CodePoolNotFound && !hasKey && account != nil:
+		// This may be a new request, whose caller must not take the pool for deleted.
+		lifecycle.calls.completeWithCode(current, protocol.CodePoolExists)
+	default:
+		lifecycle.calls.completeCall(current, &protocol.Response{Code: code, Replayed: true})
+	}
+	return true
+}
+
+func (lifecycle *poolLifecycle) addDeleter(pool *pool, current *call) {
+	if parked := lifecycle.calls.parkCall(pool, current); parked != nil {
+		pool.deleters = append(pool.deleters, parked)
+	}
+}
+
+// joinWaitingDeletions gives unforced deletions the response of a forced one. Other shards can sell until that has finished.
+func (lifecycle *poolLifecycle) joinWaitingDeletions(pool *pool) {
+	for _, waiter := range pool.waiters {
+		if waiter.isParked && waiter.request.Operation == protocol.OperationDeletePool {
+			lifecycle.decideDeletion(pool, waiter.call, protocol.CodeOK)
+		}
+	}
+}
+
+// advanceDeletion spreads the tombstone to every shard, since a transfer in flight could give
+// rights to one that has none yet. It returns the next deadline.
+func (lifecycle *poolLifecycle) advanceDeletion(pool *pool) time.Duration {
+	now := lifecycle.now.Monotonic
+	if !pool.rights.Account.GetRow().IsDeleting {
+		return deadline.Never
+	}
+	if pool.tombstone == nil {
+		pool.tombstone = new(lifecycle.newBroadcast())
+	}
+	isFinished := pool.tombstone.isFinished()
+	pool.deleters = slices.DeleteFunc(pool.deleters, func(deleter *call) bool {
+		if isFinished {
+			lifecycle.calls.completeCall(deleter, &protocol.Response{Code: protocol.CodeOK, Replayed: deleter.isReplay})
+		} else if now-deleter.arrivedAt >= timing.ShardCallTimeout {
+			lifecycle.completeAsPending(deleter, pool.tombstone)
+		}
+		return !deleter.isParked
+	})
+	if isFinished {
+		pool.rights.Account.SetDeleted(false)
+		return deadline.Never
+	}
+	return lifecycle.repeatBroadcast(pool.tombstone, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeDelete})
+}
+
+func (lifecycle *poolLifecycle) handleTombstone(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
+	if lifecycle.pools.openAccount(pool, 0); !pool.rights.Account.IsDeleted() { // The origin must keep spreading its own.
+		pool.rights.Account.SetDeleted(false)
+	}
+	notice.Kind = protocol.PoolNoticeDeleteAck
+	lifecycle.sendPoolNotice(from, notice)
+}
