@@ -19,6 +19,8 @@ const (
 	EventExpired   = "expired"
 	EventCancelled = "cancelled"
 	EventAdjusted  = "adjusted"
+	// EventPurged says that the consumer may have missed events of a deleted pool, whose retention has ended.
+	EventPurged = "purged"
 )
 
 // Event is one committed change to one pool.

@@ -824,7 +824,7 @@ components:
       required: [event_id, type, time, pool, quantity]
       properties:
         event_id: {type: string, description: Unique in the cluster.}
-        type: {type: string, enum: [granted, held, confirmed, extended, released, expired, cancelled, adjusted]}
+        type: {type: string, enum: [granted, held, confirmed, extended, released, expired, cancelled, adjusted, purged], description: "purged says that the consumer may have missed events of a deleted pool, whose retention has ended."}
         time: {type: string, format: date-time, description: "By the deciding node's clock. 1970-01-01T00:00:00Z if the change predates stored times."}
         pool: {type: string}
         quantity: {type: integer, format: int64, description: The units that the change affects. Signed for an adjustment.}

@@ -14,11 +14,13 @@ const (
 	EventExpired   EventType = 6
 	EventCancelled EventType = 7
 	EventAdjusted  EventType = 8
+	EventPurged    EventType = 9 // The retention of a deleted pool's earlier events had ended when the reader got here.
 )
 
 var eventTypeNames = [1 << 8]string{
 	EventGranted: "granted", EventHeld: "held", EventConfirmed: "confirmed", EventExtended: "extended",
 	EventReleased: "released", EventExpired: "expired", EventCancelled: "cancelled", EventAdjusted: "adjusted",
+	EventPurged: "purged",
 }
 
 // String returns the name in the HTTP API.

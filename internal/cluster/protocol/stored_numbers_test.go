@@ -20,7 +20,7 @@ func TestStoredNumbersAreThoseOfReleasedFormats(t *testing.T) {
 		CodeReleaseExceedsGrant, CodeLimitTooLarge, CodeGrantNotFound, CodePoolNotFound, CodePoolExists, CodePoolDeleted,
 		CodePoolInUse, CodeInvalidRequest, CodeUnsafeName, CodeRightsUnreachable, CodeHomeUnreachable, CodeOverloaded, CodeTimeout,
 		CodeConfirmed, CodePoolRequired, CodePoolNotInGrant)
-	assertNumberedFrom(t, 0, EventNone, EventGranted, EventHeld, EventConfirmed, EventExtended, EventReleased, EventExpired, EventCancelled, EventAdjusted)
+	assertNumberedFrom(t, 0, EventNone, EventGranted, EventHeld, EventConfirmed, EventExtended, EventReleased, EventExpired, EventCancelled, EventAdjusted, EventPurged)
 	assertNumberedFrom(t, 20, OperationOpenPool, OperationClosePool)
 	assertNumberedFrom(t, 24, CodePoolClosed, CodeTooManySaleCalls)
 	assertNumberedFrom(t, 1, OutcomeGranted, OutcomeSoldOut, OutcomeCancelled)

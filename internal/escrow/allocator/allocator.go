@@ -110,6 +110,7 @@ func (allocator *Allocator) Advance(now Time) error {
 		allocator.loader.resumeCalls(allocator.dispatch)
 		allocator.expiries.expireHolds()
 		allocator.expiries.sweepHolds()
+		allocator.freeDuePools()
 		allocator.pools.touchPoolsAwaitingCommit()
 		allocator.pools.resumePools()
 		allocator.advancePools()
@@ -160,7 +161,8 @@ func (allocator *Allocator) GetNextDeadline() time.Duration {
 	if !allocator.outbox.hasRoom(maxPeerBacklog) {
 		return deadline.Never
 	}
-	return min(allocator.pools.poolTimers.GetEarliest(), allocator.expiries.getExpiryDeadline(), allocator.expiries.getSweepDeadline(), allocator.pools.nextResumptionAt)
+	return min(allocator.pools.poolTimers.GetEarliest(), allocator.expiries.getExpiryDeadline(), allocator.expiries.getSweepDeadline(),
+		allocator.getRetentionDeadline(), allocator.pools.nextResumptionAt)
 }
 
 // Stop sends every caller without a response to the next leader, which finds out what was committed.

@@ -115,7 +115,11 @@ func (lifecycle *poolLifecycle) advanceDeletion(pool *pool) time.Duration {
 }
 
 func (lifecycle *poolLifecycle) handleTombstone(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
-	if lifecycle.pools.openAccount(pool, 0); !pool.rights.Account.IsDeleted() { // The origin must keep spreading its own.
+	if pool.rights.Account == nil {
+		lifecycle.pools.openAccount(pool, 0)
+		pool.rights.Account.MarkAsUnused()
+	}
+	if !pool.rights.Account.IsDeleted() { // The origin must keep spreading its own.
 		pool.rights.Account.SetDeleted(false)
 	}
 	notice.Kind = protocol.PoolNoticeDeleteAck

@@ -20,21 +20,22 @@ func (pool *Pool) SetDeleted(isDeleting bool) {
 	}
 }
 
-// Purge reduces a deleted pool to its tombstone, and makes the replicas compact their records. The shard must
+// Purge reduces a deleted pool to its tombstone, and starts the retention of its events. The shard must
 // handle no further transfer, lease or handoff of the pool.
 func (pool *Pool) Purge() {
 	if pool.row.IsPurged {
 		return
 	}
 	ledger := pool.ledger
-	ledger.putDeletionRow(DeletionRow{Generation: ledger.deletions.Generation + 1, HasStaleHolds: ledger.deletions.HasStaleHolds || pool.row.Held > 0})
-	if pool.row.Held > 0 {
-		ledger.sweep = holdSweep{generation: ledger.deletions.Generation}
+	if ledger.deletions.Generation++; pool.row.Held > 0 {
+		ledger.deletions.HasStaleHolds, ledger.sweep = true, holdSweep{generation: ledger.deletions.Generation}
 	}
+	ledger.putDeletionRow()
 	for _, link := range pool.links {
 		ledger.store.DeleteRow(link.getRowKey())
 	}
-	*pool.editRow() = PoolRow{IsDeleted: true, IsDeleting: pool.row.IsDeleting, IsPurged: true}
+	*pool.editRow() = PoolRow{IsDeleted: true, IsDeleting: pool.row.IsDeleting, IsPurged: true, PurgeGeneration: ledger.deletions.Generation}
+	pool.retainEvents()
 	pool.free, pool.reportedCount, pool.links, pool.dirtyLinks = 0, 0, nil, nil
 }
 
@@ -51,9 +52,8 @@ func (pool *Pool) Evict() bool {
 	return committed.isFinal()
 }
 
-func (ledger *Ledger) putDeletionRow(row DeletionRow) {
-	ledger.deletions = row
-	ledger.store.PutRow(deletionRowPrefix, ledger.encode(&row))
+func (ledger *Ledger) putDeletionRow() {
+	ledger.store.PutRow(deletionRowPrefix, ledger.encode(&ledger.deletions))
 }
 
 func readDeletionRow(rows *rowtable.Table) (row DeletionRow) {
@@ -98,7 +98,8 @@ func (ledger *Ledger) SweepHolds(rowCount int) error {
 			ledger.RemoveHold(id, &Record{ExpiresAtMillis: expiryMillis})
 		}
 	}
-	ledger.putDeletionRow(DeletionRow{Generation: ledger.deletions.Generation})
+	ledger.deletions.HasStaleHolds = false
+	ledger.putDeletionRow()
 	return nil
 }
 
@@ -107,14 +108,12 @@ func (ledger *Ledger) isPoolDeleted(name []byte) bool {
 	if pool := ledger.pools[string(name)]; pool != nil {
 		return pool.row.IsDeleted
 	}
-	return hasTombstone(ledger.rows, string(name))
+	return readPoolRow(ledger.rows, string(name)).IsDeleted
 }
 
-func hasTombstone(rows *rowtable.Table, name string) bool {
-	value, found := rows.Get(poolRowPrefix + name)
-	if !found {
-		return false
+func readPoolRow(rows *rowtable.Table, name string) (row PoolRow) {
+	if value, found := rows.Get(poolRowPrefix + name); found {
+		row, _ = decodePoolRow(value) // A leader reports a malformed row when it loads the ledger.
 	}
-	row, err := decodePoolRow(value)
-	return err == nil && row.IsDeleted
+	return row
 }

@@ -25,7 +25,7 @@ func getFirstPosition(offset int64) uint64 { return uint64(offset) << poolIndexB
 
 // EventCollector builds one page of a shard's event feed from consecutive committed records. It needs no event loop.
 type EventCollector struct {
-	deleted       *deletedPools
+	freed         *freedPools
 	startPosition uint64
 	limit         int
 	events        []protocol.Event
@@ -40,7 +40,7 @@ type EventCollector struct {
 
 // NewEventCollector collects up to limit events from startPosition on. rows must not change.
 func NewEventCollector(rows *rowtable.Table, startPosition uint64, limit int) *EventCollector {
-	return &EventCollector{deleted: newDeletedPools(rows), startPosition: startPosition, limit: max(limit, 1)}
+	return &EventCollector{freed: newFreedPools(rows), startPosition: startPosition, limit: max(limit, 1)}
 }
 
 // AddRecord reports whether the page has room for further events.
@@ -53,11 +53,11 @@ func (c *EventCollector) AddRecord(stored recordlog.Record) bool {
 		c.err = c.addHeaderlessRecord(stored.Offset, string(stored.Key), body)
 	case header.eventType != protocol.EventNone:
 		event := protocol.Event{Position: getFirstPosition(stored.Offset), Type: header.eventType, TimeMillis: header.timeMillis, ChangeID: string(header.changeID)}
-		if event.Type != protocol.EventAdjusted {
+		if event.Type != protocol.EventAdjusted && event.Type != protocol.EventPurged {
 			event.GrantID = strings.TrimPrefix(string(stored.Key), itemEventRecordPrefix)
 		}
 		for name, units := range header.rangePools() {
-			if pool := c.deleted.findPool(name); units != 0 && !pool.isDeleted {
+			if pool := c.freed.findPool(name); units != 0 && !pool.isFreed || event.Type == protocol.EventPurged && pool.isFreed {
 				event.Pool, event.Quantity = pool.name, units
 				c.addEvent(&event)
 			}

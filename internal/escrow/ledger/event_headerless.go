@@ -27,7 +27,7 @@ func (c *EventCollector) addHeaderlessRecord(offset int64, key string, body []by
 		}
 	case isOutcomeKey(key) && len(body) > 0:
 		var record Record
-		if _, err = record.UnmarshalMsg(body); record.Outcome == protocol.OutcomeGranted && !c.deleted.findPool([]byte(record.Pool)).isDeleted {
+		if _, err = record.UnmarshalMsg(body); record.Outcome == protocol.OutcomeGranted && !c.freed.findPool([]byte(record.Pool)).isFreed {
 			lookupKeys = record.inferEvent(key, &event)
 		}
 	}
@@ -76,9 +76,10 @@ func (c *EventCollector) completeEvent(event *protocol.Event, versions map[strin
 	}
 	// A release needs any version of its grant. A cancel or an expiry needs the one before it, which is among the last three.
 	grants := versions[event.GrantID]
-	index := slices.IndexFunc(grants, func(version recordlog.Record) bool {
-		return version.Offset < offset || event.Type == protocol.EventReleased
-	})
+	index := slices.IndexFunc(grants, func(version recordlog.Record) bool { return version.Offset < offset })
+	if event.Type == protocol.EventReleased {
+		index = len(grants) - 1
+	}
 	var grant Record
 	if index >= 0 {
 		header, body, err := splitRecord(grants[index].Value)
@@ -90,7 +91,7 @@ func (c *EventCollector) completeEvent(event *protocol.Event, versions map[strin
 		}
 	}
 	switch event.Pool = grant.Pool; {
-	case !grant.PredatesHeaders || c.deleted.findPool([]byte(grant.Pool)).isDeleted:
+	case !grant.PredatesHeaders || c.freed.findPool([]byte(grant.Pool)).isFreed:
 		event.Type = protocol.EventNone // The id has been forgotten, and perhaps used again.
 	case event.Type != protocol.EventReleased:
 		event.Quantity = grant.Remaining

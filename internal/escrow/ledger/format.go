@@ -31,6 +31,7 @@ const (
 	holdRowPrefix        = "h" // + id: expiry in Unix milliseconds, and from format 6 on the name of its first pool
 	deletionRowPrefix    = "d" // DeletionRow
 	saleRowPrefix        = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale
+	retentionRowPrefix   = "f" // + big-endian PoolRow.PurgeGeneration: the time of that purge, until the pool is freed
 	resultRowPrefix      = "a" // + big-endian slot: ResultRow
 )
 
@@ -39,6 +40,7 @@ const (
 	releaseRecordPrefix   = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
 	extensionRecordPrefix = "\x04" // + grant id + "\x00" + extension id: ExtensionRecord
 	itemEventRecordPrefix = "\x05" // + grant id: no body, only the event of one item of a cart
+	purgeRecordPrefix     = "\x06" // + pool name: no body, only the event
 	handoffRecordPrefix   = "\x03" // + big-endian home shard and handoff id: whether it was applied
 	increaseRecordPrefix  = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if applied
 	unclaimRecordPrefix   = "\x0e" // + id: the number of its rejected claims
@@ -120,6 +122,8 @@ type PoolRow struct {
 
 	// IsPurged is set once a deleted pool has no counters and no other rows but holds.
 	IsPurged bool
+	// PurgeGeneration is the DeletionRow.Generation that the purge began.
+	PurgeGeneration uint64
 }
 
 // DeletionRow tracks what the deleted pools of a shard leave to be freed.
@@ -127,6 +131,8 @@ type DeletionRow struct {
 	// Generation counts the purged pools.
 	Generation    uint64
 	HasStaleHolds bool
+	// FreedGeneration counts the purged pools whose event retention has ended.
+	FreedGeneration uint64
 }
 
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.

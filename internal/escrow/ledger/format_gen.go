@@ -145,10 +145,11 @@ func (z *CartReleaseRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z DeletionRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendBool(o, z.HasStaleHolds)
+	o = msgp.AppendUint64(o, z.FreedGeneration)
 	return
 }
 
@@ -177,6 +178,14 @@ func (z *DeletionRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FreedGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreedGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -191,7 +200,7 @@ func (z *DeletionRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z DeletionRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -931,8 +940,8 @@ func (z *LinkRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -965,6 +974,7 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.DetachedCount)
 	o = msgp.AppendUint64(o, z.SettledCount)
 	o = msgp.AppendBool(o, z.IsPurged)
+	o = msgp.AppendUint64(o, z.PurgeGeneration)
 	return
 }
 
@@ -1197,6 +1207,14 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PurgeGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PurgeGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1215,7 +1233,7 @@ func (z *PoolRow) Msgsize() (s int) {
 	for za0002 := range z.IncludedDecreases {
 		s += z.IncludedDecreases[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

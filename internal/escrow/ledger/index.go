@@ -30,6 +30,10 @@ func RankRow(key, value string) (ranks rowtable.Ranks) {
 			ranks[expiryIndex] = rowtable.Rank{Value: expiresAtMillis, IsIndexed: true}
 			return ranks
 		}
+	case strings.HasPrefix(key, retentionRowPrefix):
+		if _, _, err := msgp.ReadInt64Bytes([]byte(value)); err == nil {
+			return ranks
+		}
 	case strings.HasPrefix(key, poolRowPrefix):
 		if row, err := decodePoolRow(value); err == nil {
 			if row.IsLeased || row.IsDeleted && !row.isFinal() || row.NeedsOverdraft || row.needsUpgrade() {

@@ -44,6 +44,8 @@ type Ledger struct {
 	cartReleases map[string]*CartReleaseRow
 	deletions    DeletionRow
 	sweep        holdSweep
+	// oldestPurge caches the value of the first retention row, or is "".
+	oldestPurge  string
 	dirtyPools   []*Pool
 	dirtyCartIDs []string
 	buffer       []byte
@@ -79,7 +81,7 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 		_, err = ledger.identity.UnmarshalMsg(value)
 	case incarnationRowPrefix:
 		ledger.incarnations[decodePeer(suffix)], _, err = msgp.ReadUint64Bytes(value)
-	case poolRowPrefix, linkRowPrefix, holdRowPrefix, saleRowPrefix:
+	case poolRowPrefix, linkRowPrefix, holdRowPrefix, saleRowPrefix, retentionRowPrefix:
 		err = fmt.Errorf("value=%x is malformed", value) // Valid ones are not in preloadIndex.
 	case handoffRowPrefix:
 		loaded := LoadedHandoff{GrantID: suffix}

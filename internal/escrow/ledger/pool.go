@@ -28,6 +28,8 @@ type Pool struct {
 	rowKey     string
 	isDirty    bool
 	dirtyLinks []*Link
+	// hasOnlyTombstone is set by MarkAsUnused.
+	hasOnlyTombstone bool
 }
 
 // GetRow returns the durable counters. The caller must not modify them.

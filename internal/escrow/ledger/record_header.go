@@ -61,8 +61,8 @@ func appendHeader(buffer []byte, timeMillis int64, owner *Record, cause *change)
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, headerMarker), uint64(max(timeMillis, 0)))
 	typeAndCount := buffer[len(buffer)-2:]
 	typeAndCount[0], typeAndCount[1] = byte(cause.eventType), byte(len(owner.Items))
-	if owner.IsAdjustment {
-		// The steps of a raise run on two shards, which learn of a deletion at different times.
+	// The steps of a raise run on two shards, which learn of a deletion at different times.
+	if owner.IsAdjustment || cause.eventType == protocol.EventPurged {
 		typeAndCount[0] |= permanentFlag
 	}
 	if len(owner.Items) == 0 && owner.Pool != "" {

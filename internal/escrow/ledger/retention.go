@@ -8,8 +8,8 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
-// isObsolete reports whether a record has outlived all its pools. Reads and compaction share this rule, so no
-// response depends on what a replica has compacted.
+// isObsolete reports whether a record has outlived all its pools. Reads apply this rule before compaction
+// does, so no response depends on what a replica has compacted.
 func isObsolete[Key string | []byte](key Key, header *recordHeader, body []byte, isDeleted func(pool []byte) bool) bool {
 	if !header.isPresent {
 		var record Record
@@ -35,16 +35,18 @@ func isOutcomeKey[Key string | []byte](key Key) bool { return len(key) > 0 && ke
 // Retention tells the replicas of a shard which records they can drop.
 type Retention struct{}
 
-// GetGeneration returns the number of pools that the shard has purged.
-func (Retention) GetGeneration(rows *rowtable.Table) uint64 { return readDeletionRow(rows).Generation }
+// GetGeneration returns the number of pools that the shard has freed.
+func (Retention) GetGeneration(rows *rowtable.Table) uint64 {
+	return readDeletionRow(rows).FreedGeneration
+}
 
-// NewFilter selects the records that have outlived their pools.
+// NewFilter selects the records that have outlived their pools and the retention of their events.
 func (Retention) NewFilter(rows *rowtable.Table) recordlog.Filter {
-	return &recordFilter{deletedPools: newDeletedPools(rows)}
+	return &recordFilter{freedPools: newFreedPools(rows)}
 }
 
 type recordFilter struct {
-	*deletedPools
+	*freedPools
 	// releasePrefix starts the release keys of the last obsolete grant without a header. Such a release names
 	// no pool, but follows the record of its grant if it returned any units.
 	releasePrefix []byte
@@ -56,7 +58,7 @@ func (filter *recordFilter) IsObsolete(key, value []byte) bool {
 	switch {
 	case err != nil:
 		return false
-	case !isObsolete(key, &header, body, filter.isDeleted):
+	case !isObsolete(key, &header, body, filter.isFreed):
 		return !header.isPresent && filter.releasePrefix != nil && bytes.HasPrefix(key, filter.releasePrefix)
 	case !header.isPresent:
 		filter.releasePrefix = append(filter.releasePrefix[:0], getReleaseKey(string(key), "")...)
@@ -64,17 +66,17 @@ func (filter *recordFilter) IsObsolete(key, value []byte) bool {
 	return true
 }
 
-func (filter *recordFilter) isDeleted(pool []byte) bool {
+func (filter *recordFilter) isFreed(pool []byte) bool {
 	if failpoint.IsEnabled("compaction_drops_existing_pool") {
 		return true
 	}
-	return filter.findPool(pool).isDeleted
+	return filter.findPool(pool).isFreed
 }
 
 // TakeSummary returns one line for each pool for which a record was kept.
 func (filter *recordFilter) TakeSummary() (summary []byte) {
 	for name, pool := range filter.byName {
-		if !pool.isDeleted {
+		if !pool.isFreed {
 			summary = append(append(summary, name...), '\n')
 		}
 	}
@@ -84,34 +86,9 @@ func (filter *recordFilter) TakeSummary() (summary []byte) {
 
 func (filter *recordFilter) IsSummaryCurrent(summary []byte) bool {
 	for line := range bytes.Lines(summary) {
-		if hasTombstone(filter.rows, string(line[:len(line)-1])) {
+		if filter.isPoolFreed(string(line[:len(line)-1])) {
 			return false
 		}
 	}
 	return true
-}
-
-// deletedPools finds the tombstones in rows that do not change.
-type deletedPools struct {
-	rows   *rowtable.Table
-	byName map[string]knownPool
-}
-
-type knownPool struct {
-	name      string
-	isDeleted bool
-}
-
-func newDeletedPools(rows *rowtable.Table) *deletedPools {
-	return &deletedPools{rows, map[string]knownPool{}}
-}
-
-func (pools *deletedPools) findPool(name []byte) knownPool {
-	pool, found := pools.byName[string(name)]
-	if !found {
-		pool.name = string(name)
-		pool.isDeleted = hasTombstone(pools.rows, pool.name)
-		pools.byName[pool.name] = pool
-	}
-	return pool
 }

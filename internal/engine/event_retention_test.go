@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+func (node *singleNode) readEvents(position uint64) (descriptions []string, nextPosition uint64) {
+	page := node.execute(protocol.Request{Operation: protocol.OperationReadEvents, Query: &protocol.Query{Position: position, PageSize: 100}}).Report.Events
+	events, err := page.DecodeEvents()
+	if err != nil {
+		node.t.Fatal(err)
+	}
+	for _, event := range events {
+		descriptions = append(descriptions, fmt.Sprint(event.Type, " ", event.Pool))
+	}
+	return descriptions, page.NextPosition
+}
+
+func (node *singleNode) advanceTime(duration time.Duration) {
+	const step = 50 * time.Millisecond
+	for range duration / step {
+		node.now = Time{Monotonic: node.now.Monotonic + step, WallMillis: node.now.WallMillis + step.Milliseconds()}
+		node.executor.Drain()
+		if err := node.engine.Advance(node.now); err != nil {
+			node.t.Fatal(err)
+		}
+	}
+}
+
+func TestEventsOfADeletedPoolLastForTheRetention(t *testing.T) {
+	const retention = 10 * time.Minute
+	path := t.TempDir()
+	node, closeNode := openSingleNode(t, path)
+	node.engine.config.Cluster.EventRetention = retention
+	expectEvents := func(position uint64, expected ...string) (nextPosition uint64) {
+		t.Helper()
+		actual, nextPosition := node.readEvents(position)
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("position=%d: events=%q, expected %q", position, actual, expected)
+		}
+		return nextPosition
+	}
+	for _, pool := range []string{"first", "second"} {
+		node.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: 1})
+		node.execute(protocol.Request{Operation: protocol.OperationGrant, ID: "reused", Pool: pool, Quantity: 1})
+		node.execute(protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool, Query: &protocol.Query{Force: true}})
+		node.advanceTime(retention * 4 / 10)
+	}
+	endPosition := expectEvents(0, "granted first", "granted second")
+	recordCount, wallMillis := node.engine.GetStatus().Storage.RecordCount, node.now.WallMillis
+	closeNode()
+
+	node, closeNode = openSingleNode(t, path)
+	defer closeNode()
+	node.engine.config.Cluster.EventRetention, node.now.WallMillis = retention, wallMillis
+	node.advanceTime(retention * 4 / 10)
+	expectEvents(0, "purged first", "granted second")
+	expectEvents(endPosition)
+	if status := node.engine.GetStatus(); status.Counters.Compactions != 1 || status.Storage.RecordCount >= recordCount {
+		t.Errorf("compactions=%d recordCount=%d, expected one compaction and under %d records", status.Counters.Compactions, status.Storage.RecordCount, recordCount)
+	}
+	node.advanceTime(retention * 4 / 10)
+	expectEvents(0, "purged first", "purged second")
+}

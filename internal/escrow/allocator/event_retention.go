@@ -1,0 +1,23 @@
+package allocator
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+)
+
+// freeDuePools ends the event retention of deleted pools.
+func (leader *leader) freeDuePools() {
+	for count := 0; count < maxPoolsPerAdvance && leader.getRetentionDeadline() <= leader.now.Monotonic; count++ {
+		leader.ledger.FreeOldestPool()
+	}
+}
+
+func (leader *leader) getRetentionDeadline() time.Duration {
+	purgedAtMillis, found := leader.ledger.GetOldestPurgeTime()
+	if !found || !leader.outbox.hasRoom(maxExpiryBacklog) {
+		return deadline.Never
+	}
+	age := time.Duration(max(leader.now.WallMillis-purgedAtMillis, 0)) * time.Millisecond
+	return leader.now.Monotonic + leader.Cluster.EventRetention - age
+}
