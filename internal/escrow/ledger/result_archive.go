@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // A result that leaves the ring becomes a record, so a flood of results for one pool cannot erase another's.
