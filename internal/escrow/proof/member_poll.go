@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
@@ -15,7 +16,7 @@ import (
 // requests wait for its Availability.
 
 // unitsReportLifetime spans two polls, so that one lost message changes nothing.
-const unitsReportLifetime = 2*retry.Interval + retry.UrgentInterval
+const unitsReportLifetime = 2*timing.RetryInterval + timing.UrgentRetryInterval
 
 // polledMember is a fallback broker's record of another shard of its site.
 type polledMember struct {
@@ -78,14 +79,14 @@ func (pool *Pool) pollMembers(now time.Duration) time.Duration {
 	for index := range pool.members {
 		member := &pool.members[index]
 		// All pools have the same ticks, so their queries share one packet per member.
-		isDue := now/retry.Interval > member.reportedAt/retry.Interval
-		if isDue && peers.IsReachable(member.shard) && member.timer.GetDueTime(now, retry.UrgentInterval, peers, member.shard) <= now {
+		isDue := now/timing.RetryInterval > member.reportedAt/retry.Interval
+		if isDue && peers.IsReachable(member.shard) && member.timer.GetDueTime(now, timing.UrgentRetryInterval, peers, member.shard) <= now {
 			member.timer.RecordSend(now, peers.GetLeaderTerm(member.shard))
 			envelope := peers.GetEnvelope(member.shard)
 			envelope.PoolNotices = append(envelope.PoolNotices, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeUnitsQuery})
 		}
 	}
-	return deadline.AlignUp(now+1, retry.Interval)
+	return deadline.AlignUp(now+1, timing.RetryInterval)
 }
 
 // sumPolledUnits returns what the reachable members hold. isComplete is set if each has reported recently.
