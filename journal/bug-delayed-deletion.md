@@ -44,3 +44,21 @@ A creation needs none of this: its refusals are permanent.
 its sending half before the response, as `nc -N` does, gets `408`. Every `DELETE` is now logged, also one that the audit refuses.
 
 **Tests.** `TestAbandonedDeletionIsNotSubmitted`, `TestDeletionThatArrivedBeforeARefusalHasNoEffect` and their neighbors in `httpapi`; `TestDelayedDeletionIsFencedByTheRefusalOfItsRetry` and `TestWaitingDeletionIsFencedByALaterRefusal` in the simulator.
+
+## The key replaces the fence
+
+The sections above describe `ac715e8`. Their argument that no rule can tell a late attempt from a new request is right. The wrong guess was that the new request must
+therefore succeed. Refusing both is safe, and costs a caller one header.
+
+The origin now saves each deletion's result under its pool, `force` and `Idempotency-Key`. All deletions without a key share the empty key, so an optional key does protect
+existing programs. The fence, its second round trip, the kernel's arrival times, the 0.5 s delay, the check for a closed connection and the balancers' special case are deleted.
+
+| Choice | Why |
+| --- | --- |
+| A success is saved too | The Go client took a replayed `404` for its own success, although another caller may have deleted the pool |
+| Without a key, a saved `404` becomes `409 pool_exists` once the pool exists | A cleanup script takes `404` for "gone", and would leave a pool on sale |
+| Without a key, a deleted pool gives `404` whatever was saved | No attempt can have an effect any more, and `409 pool_in_use` would be false |
+| A node's audit passes its refusal to the origin | Only the origin can order it with an attempt that is gathering units. That attempt checks again before it saves the tombstone |
+| The fence counts of format 5 are ignored | The upgrade stops every node, which ends the attempts that they counted |
+
+The tests are in `internal/testing/sim/deletion_key_test.go`.
