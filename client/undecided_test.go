@@ -14,7 +14,6 @@ import (
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // connectAfterTimeouts returns a client whose first timeoutCount attempts get 503 timeout, and all others response.
@@ -148,14 +147,4 @@ func TestRefusalOfARepeatedVouchIsUnknown(t *testing.T) {
 			t.Errorf("lostResponseCount=%d: got err=%v, expected %v", lostResponseCount, err, expected)
 		}
 	}
-}
-
-// The client cannot tell whether its first attempt created the pool before the deletion.
-func TestKnownBugCreationOfADeletedPoolIsUndecidedAfterAFailover(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected ErrPoolDeleted", func(t *testing.T) {
-		connected := connectAfterTimeouts(t, 1, protocol.Response{Code: protocol.CodePoolDeleted})
-		if err := callCreatePool(makeContext(t), connected); !errors.Is(err, client.ErrPoolDeleted) {
-			t.Errorf("got err=%v, expected ErrPoolDeleted", err)
-		}
-	})
 }

@@ -28,5 +28,24 @@ The masked codes break no promise: the outcome is unknown, and the documents say
 **Tests.** `TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent` and `TestSavedRefusalOfARaiseIsFinalAfterAnUndecidedAttempt` fail without the fix.
 Both scenarios that showed the bug passed one run each with it.
 
-**Still open.** A model that repeated the promise check saw one creation of a deleted pool get `503` in a failover, where a decided response is promised.
-The refusal could be false, so it stays masked. `TestKnownBugCreationOfADeletedPoolIsUndecidedAfterAFailover` shows it.
+**Limit.** A model that repeated the promise check saw one creation of a deleted pool get `503` in a failover, where a decided response is promised.
+The refusal could be false, so it stays masked. That is now a documented convention, and a row of the first test.
+
+## Once deleted pools forget their ids
+
+**Found by** a model that read this fix beside compaction, which frees the ids of a deleted pool. Records are no longer permanent, so two rows above became false.
+
+| Code | Returned | Why |
+| --- | --- | --- |
+| `grant_not_found` | No longer | A confirm that succeeded before the pool's deletion gets it on its retry |
+| `id_conflict` | No longer | Another request can take the freed id |
+| `pool_closed` | No | It is not saved, so a delayed copy is granted once the pool opens |
+| `confirmed` | Yes | A repeat of a successful extension replays it, and a confirmed grant is never held again. A sweeper needs this code after a failover |
+
+The first symptom is therefore back, as a convention. Avoiding it needs a record of every id for ever, which is what compaction removes.
+
+The proxy reported a masked refusal as `home_unreachable`, with "the proxy got no response from a node". Both were false. It is now `timeout`, which already means that an attempt got no
+response and may have been decided, and its `detail` quotes the refusal. A new reason would be more precise, but clients that are generated from the OpenAPI enumeration would reject it.
+
+**Tests.** The new rows of `TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent`, and `TestRefusalAfterAnUndecidedAttemptIsReportedAsATimeout`, fail without these changes.
+`TestSavedRefusalChangesOnlyAnUnusedID` checks the documented table of saved refusals, which had claimed that a `404` frees or closes any id.

@@ -19,3 +19,14 @@ With the checksum inside the record, as at first, a reviewer oversold with the c
 A dangling symbolic link is an error. The cost: before a new cluster is created beside an earlier version's record, that must be deleted.
 
 **Test.** `TestBootstrapCreatesTheShardsOnce`, which fails on a record of NULs without the checksum, and `TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap`. `TestKnownBugSecondBootstrapOnEmptyDirectories` is expected to fail.
+
+## Added shards
+
+With its record the command created nothing, so shards and sites that were added later never started. A model found that by reading.
+
+**Fix.** With a record, the command asks for creations only if the layout has added shards, and only for 3 s after a status in which every initial shard serves. A serving shard cannot be
+created again, and no cluster reboots onto unmounted directories within 3 s. The wait costs nothing, because an added shard serves only once every older one has registered it.
+
+**Rejected.** A flag in the bootstrap message for "added shards only" would still create those on unmounted directories. Preventing that needs the map version in the record, which is a second thing to lose.
+
+**Test.** `TestRecordedBootstrapCreatesOnlyAddedShards` fails if the command creates nothing, and also if it does not wait.
