@@ -61,8 +61,8 @@ paths:
                 ttl_ms: {$ref: "#/components/schemas/TTL"}
       responses:
         "201":
-          description: Granted.
-          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          description: Granted. A replay has the original body, so check Escrowd-Grant-State.
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}, Escrowd-Grant-State: {$ref: "#/components/headers/GrantState"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Decision"}}}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
@@ -437,6 +437,9 @@ paths:
           content: {application/x-ndjson: {}}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
+        "505":
+          description: http_version_not_supported. The request arrived as HTTP/1.0, in which a truncated export would look complete.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/cluster/status:
     get:
@@ -618,7 +621,7 @@ components:
       schema: {type: string}
   headers:
     Replayed: {description: Present if the answer was saved by an earlier request., schema: {type: boolean}}
-    GrantState: {description: "The current state, beside a replayed confirm or extension.", schema: {$ref: "#/components/schemas/State"}}
+    GrantState: {description: "The current state, beside a replayed grant, confirm or extension.", schema: {$ref: "#/components/schemas/State"}}
   responses:
     DashboardData:
       description: Input of the dashboard. Its members may change in any release.
@@ -673,7 +676,8 @@ components:
         1 to 255 bytes of UTF-8 without control characters. An id of the form @SITE:REST is decided in that site,
         and one of the form @SITE/17:REST by its shard 17. An unknown site or shard, or a leading zero or sign, is 400.
         A new pool name, grant id or adjustment id must not begin or end with a slash or a backslash, nor have
-        "." or ".." as one of the segments that those characters separate.
+        "." or ".." as one of the segments that those characters separate. A new pool name must also not end in one of
+        those characters followed by adjustments, audit, close, grants, open, placement or schedule.
     Units: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
     Quantity: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
     Delta: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, description: Not 0.}
@@ -704,7 +708,8 @@ components:
           type: string
           enum: [sold_out, cancelled, expired, released, confirmed, id_conflict, release_exceeds_grant, grant_not_found,
             pool_not_found, pool_exists, pool_deleted, pool_in_use, pool_closed, upgrade_incomplete, vouch_refused, unavailable, not_ready,
-            invalid_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout, too_large, upgrade_required]
+            invalid_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout, too_large, upgrade_required,
+            http_version_not_supported]
         reason: {type: string, enum: [rights_unreachable, home_unreachable, overloaded, timeout]}
         pool: {type: string, description: The item that made a cart fail.}
         pending_sites:

@@ -27,7 +27,7 @@ type Response struct {
 	Status int
 	// Replayed is set if an earlier request saved this response.
 	Replayed bool
-	// GrantState is the current state, beside a replayed confirm or extension.
+	// GrantState is the current state, beside a replayed grant, confirm or extension.
 	GrantState State
 	// Body is a JSON document, exactly as the node sent it.
 	Body []byte

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func connectThroughProxy(t *testing.T, respond respondFunc) (*client.Client, *apitest.Proxy) {
@@ -110,17 +108,16 @@ func TestPoolNamedLikeARouteIsReadThroughAProxyThatDecodesSlashes(t *testing.T) 
 	}
 }
 
-func TestKnownBugProxyThatDecodesSlashesTurnsAStatusIntoAnAudit(t *testing.T) {
-	knownbug.ExpectFailure(t, `"balanced":`, func(t *testing.T) {
-		_, proxy := connectThroughProxy(t, func(_ topology.NodeID, request protocol.Request) protocol.Response {
-			return apitest.RespondWithSuccess(request)
-		})
-		request, err := http.NewRequestWithContext(makeContext(t), http.MethodGet, proxy.URL+"/v1/pools/show%2Faudit", nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if body := apitest.SendRequest(t, proxy.Client(), request).Body; !strings.Contains(body, `"name":"show/audit"`) {
-			t.Errorf("got body=%s, expected the status of show/audit", body)
-		}
+func TestExportThroughAnHTTP10ProxyFailsWithoutARetry(t *testing.T) {
+	connected, proxy := connectThroughProxy(t, nil)
+	proxy.Response.Store(&apitest.ProxyResponse{
+		Status: http.StatusHTTPVersionNotSupported, ContentType: "application/problem+json", Body: `{"status":505,"code":"http_version_not_supported"}`,
 	})
+	var err error
+	for _, err = range connected.ExportGrants(makeContext(t), "show") {
+		break
+	}
+	if problem, isProblem := errors.AsType[*client.Error](err); !isProblem || problem.Status != http.StatusHTTPVersionNotSupported || errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("err=%v, expected status=505", err)
+	}
 }

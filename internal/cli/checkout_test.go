@@ -33,6 +33,7 @@ func TestCheckout(t *testing.T) {
 			{"pool export parking", 0, "EXPIRES cart parking 1 granted confirmed 1"},
 			{"grant cancel cart", 0, "cart parking 1 granted released 0"},
 			{"grant confirm cart --json", 0, `"grant_state":"released"`},
+			{"grant create parking 1 floor 2 --id cart --ttl 1m", 0, "now has state=released"},
 		})
 	})
 	t.Run("HTTP", func(t *testing.T) { checkCartOverHTTP(t, url) })
@@ -56,7 +57,8 @@ func checkCartOverHTTP(t *testing.T, url string) {
 		{"POST /v1/grants", `{"id":"g","items":[` + strings.Repeat(`{"pool":"a","quantity":1},`, 16) + `{}]}`, 400, "more than 16", ""},
 		{"POST /v1/grants", `{"id":"g","items":[{"pool":"a","quantity":1},{"pool":"c","quantity":1}]}`, 404, `"pool":"c"`, ""},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":` + reordered + `}`, 201, `{"id":"g","items":` + items + `,"outcome":"granted","expires_at"`, ""},
-		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":` + items + `}`, 201, items, ""},
+		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":` + reordered + `}`, 201, items, "held"},
+		{"POST /v1/batch", `{"requests":[{"op":"grant","id":"g","ttl_ms":60000,"items":` + items + `}]}`, 200, `"status":201,"replayed":true,"grant_state":"held","body":{"id":"g","items":` + items, ""},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":[{"pool":"a","quantity":3}]}`, 422, "id_conflict", ""},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"pool":"a","quantity":5}`, 422, "id_conflict", ""},
 		{"POST /v1/grants", `{"id":"late","items":` + items + `}`, 409, `"pool":"b"`, ""},
@@ -79,6 +81,7 @@ func checkCartOverHTTP(t *testing.T, url string) {
 		{"GET /v1/pools/a/grants", "", 200, `{"id":"g","pool":"a","quantity":3,"outcome":"granted","state":"confirmed","remaining":2,"items":[`, ""},
 		{"POST /v1/grants/g/releases", "", 200, `{"released":2,"remaining":0}`, ""},
 		{"POST /v1/grants/g/confirm", "", 200, "", "released"},
+		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":` + reordered + `}`, 201, "expires_at", "released"},
 		{"POST /v1/batch", `{"requests":[{"op":"extend","grant_id":"g","id":"e","ttl_ms":90000}]}`, 200, `"status":200,"replayed":true,"grant_state":"released"`, ""},
 	} {
 		response := apitest.SendRequest(t, http.DefaultClient, apitest.MakeRequest(t, url, step.call, strings.NewReader(step.body)))

@@ -35,7 +35,7 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 			response := node.execute(request)
 			expected, isRepeat := originals[request]
 			expected.Replayed = true
-			if isRepeat && request.Operation == protocol.OperationConfirm {
+			if isRepeat && (request.Operation == protocol.OperationConfirm || request == hold && response.Code == protocol.CodeOK) {
 				expected.GrantState = node.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: request.ID}).Grant.State
 			}
 			switch {

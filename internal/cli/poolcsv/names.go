@@ -20,6 +20,8 @@ func checkName(name string) error {
 		return fmt.Errorf(`name=%.80q is not UTF-8: save the file as "CSV UTF-8"`, name)
 	case !pathname.IsSafe(name):
 		return fmt.Errorf(`name=%.80q must not have a segment "." or "..", nor begin or end with a slash or a backslash`, name)
+	case pathname.IsReservedPoolName(name):
+		return fmt.Errorf("name=%.80q must not end in a slash or a backslash and one of %s", name, strings.Join(pathname.PoolRouteSegments, ", "))
 	case totalNamePattern.MatchString(name):
 		return fmt.Errorf("name=%q looks like a row of totals: remove the row", name)
 	}

@@ -141,6 +141,7 @@ const (
 	CodeConfirmed           Code = 20 // An extension or a conditional cancel found a confirmed grant.
 	CodePoolRequired        Code = 21 // A release of a cart has a quantity, but no pool.
 	CodePoolNotInGrant      Code = 22 // A release names a pool that its grant does not have.
+	CodeReservedPoolName    Code = 23 // A new pool name satisfies pathname.IsReservedPoolName.
 	CodePoolClosed          Code = 24 // It is not saved, so another copy of the request can be granted later.
 	CodeTooManySaleCalls    Code = 25
 )
@@ -160,7 +161,7 @@ type Response struct {
 	// Released is the number of units that a release returned.
 	Released int64
 	Report   *Report
-	// GrantState is the current state, beside a replayed confirm or extension.
+	// GrantState is the current state, beside a replayed grant, confirm or extension.
 	GrantState State
 }
 

@@ -187,6 +187,9 @@ func (decider *decider) completeDecision(current *call, record *ledger.Record, i
 		Code: getOutcomeCode(record.Outcome), Replayed: isReplay, Routing: decider.getRouting(current),
 		Grant: protocol.Grant{Pool: record.ShortPool, ExpiresAtMillis: record.ExpiresAtMillis, Outcome: record.Outcome},
 	}
+	if isReplay && !record.IsAdjustment {
+		response.GrantState = record.State
+	}
 	decider.calls.completeCall(current, &response)
 }
 

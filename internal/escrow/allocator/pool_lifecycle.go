@@ -24,6 +24,9 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 	case pool.rights.Account == nil && !pathname.IsSafe(request.Pool):
 		lifecycle.calls.completeWithCode(current, protocol.CodeUnsafeName)
 		return
+	case pool.rights.Account == nil && pathname.IsReservedPoolName(request.Pool):
+		lifecycle.calls.completeWithCode(current, protocol.CodeReservedPoolName)
+		return
 	case pool.rights.Account == nil:
 		lifecycle.pools.openAccount(pool, request.Quantity)
 		if query.OpensAtMillis != 0 {

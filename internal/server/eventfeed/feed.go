@@ -40,6 +40,8 @@ type Query struct {
 	Limit  int
 	// WaitTime is the longest wait for a first event.
 	WaitTime time.Duration
+	// AdmitWait, unless it is nil, precedes each interval of the wait. If it returns false, the page ends without events.
+	AdmitWait func() bool
 }
 
 // Event is an event of one shard.
@@ -72,6 +74,9 @@ func (feed *Feed) ReadPage(query Query, stop <-chan struct{}) (Page, error) {
 	waitEnd := builder.notBefore.Add(query.WaitTime)
 	for interval := minPollInterval; err == nil; interval = min(2*interval, maxPollInterval) {
 		if err = builder.readSite(); err != nil || len(builder.Events) > 0 || time.Until(waitEnd) <= 0 {
+			break
+		}
+		if query.AdmitWait != nil && !query.AdmitWait() {
 			break
 		}
 		builder.notBefore = time.Now()

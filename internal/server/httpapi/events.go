@@ -20,7 +20,16 @@ func (server *Server) handleEvents(exchange *Exchange) {
 		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
+	isAdmitted := true
+	query.AdmitWait = func() bool {
+		isAdmitted = server.admitLongPoll(exchange)
+		return isAdmitted && !exchange.GetSocket().HasPeerClosed()
+	}
 	page, err := server.feed.ReadPage(query, exchange.http.Done())
+	if !isAdmitted { // A consumer would repeat an empty page at once.
+		server.rejectExcessRead(exchange)
+		return
+	}
 	cluster := server.backend.GetCluster()
 	siteName := cluster.Sites[query.SiteIndex].Name
 	if err != nil {

@@ -40,7 +40,9 @@ type Exchange struct {
 	body       bytes.Buffer
 	bodyReader io.LimitedReader
 	// upload is nil unless the body exceeds smallBodySize.
-	upload   *upload
+	upload *upload
+	// readSlot is valid only on a route that has isLargeRead.
+	readSlot *readSlot
 	decoder  bodyDecoder
 	object   object
 	request  [1]protocol.Request

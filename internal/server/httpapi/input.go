@@ -22,6 +22,11 @@ func (front *Frontend) AdmitInput(exchange *Exchange, route *Route) bool {
 	if !route.isAPI {
 		return true
 	}
+	if route.requiresChunks && !exchange.http.Request.Header.IsHTTP11() {
+		front.Reject(exchange, problemHTTPVersion, "an export needs HTTP/1.1, because a truncated HTTP/1.0 response looks complete; in nginx, set proxy_http_version 1.1")
+		closeAfterResponse(exchange.http)
+		return false
+	}
 	err := exchange.checkFraming(route)
 	if err == nil {
 		err = exchange.parseQuery(route)

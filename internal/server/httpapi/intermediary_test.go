@@ -1,14 +1,14 @@
 package httpapi
 
 import (
-	"bufio"
-	"io"
-	"net/http"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 func TestHealthRoutesAcceptTheMethodsOfHealthChecks(t *testing.T) {
@@ -48,25 +48,25 @@ func TestStreamedResponseDisablesProxyBuffering(t *testing.T) {
 	}
 }
 
-func TestHTTP10ExportIsNotChunkedAndFailsVisibly(t *testing.T) {
-	for _, isComplete := range []bool{true, false} {
-		fixture := startFixture(t, func(request protocol.Request) protocol.Response {
-			if !isComplete && request.Query.Shard.GetSiteIndex() == 1 {
-				return protocol.Response{Code: protocol.CodeHomeUnreachable}
-			}
-			return respondWithSuccess(request)
-		})
-		conn := dialAndSend(t, fixture.address, "GET /v1/pools/show/grants?partial=true HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
-		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		body, err := io.ReadAll(response.Body)
-		response.Body.Close()
-		if response.StatusCode != http.StatusOK || response.TransferEncoding != nil || !strings.HasPrefix(string(body), "{") || (err == nil) != isComplete {
-			t.Errorf("isComplete=%t gave status=%d encoding=%v body=%s error=%v", isComplete, response.StatusCode, response.TransferEncoding, body, err)
-		}
+func TestHTTP10ExportIsRefused(t *testing.T) {
+	fixture := startFixture(t, respondWithSuccess)
+	for _, target := range []string{"/v1/pools/show/grants", "/v1/pools/-/grants?pool_name=show&partial=true"} {
+		apitest.SendRawRequest(t, fixture.address, "GET "+target+" HTTP/1.0\r\n\r\n").AssertContains(t, 505, `"code":"http_version_not_supported"`)
 	}
+	if requests := fixture.takeRequests(); len(requests) > 0 {
+		t.Errorf("requests=%+v reached the shards", requests)
+	}
+}
+
+func TestHTTP10StreamedBatchIsNotChunked(t *testing.T) {
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+		time.Sleep(2 * heartbeatInterval) // The response starts before its result.
+		return respondWithSuccess(request)
+	})
+	batch := makeGrantBatch(1)
+	response := apitest.SendRawRequest(t, fixture.address, fmt.Sprintf(
+		"POST /v1/batch HTTP/1.0\r\nConnection: keep-alive\r\nAccept: %s\r\nContent-Length: %d\r\n\r\n%s", ContentTypeJSONLines, len(batch), batch))
+	response.AssertContains(t, 200, `{"index":0,"status":201`)
 }
 
 func TestSharedNameIsAnAllowedHost(t *testing.T) {

@@ -33,7 +33,7 @@ func (exchange *Exchange) AcceptsLines() bool {
 }
 
 // supportHTTP10 sends the streamed responses of handleRequest to HTTP/1.0 clients without chunks, which fasthttp
-// cannot. The end of the connection then ends the body, so a failure or a crash must reset it.
+// cannot. The end of the connection then ends the body. A truncated batch lacks an index, and truncated JSON is invalid.
 func supportHTTP10(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandler {
 	return func(request *fasthttp.RequestCtx) {
 		handleRequest(request)
@@ -41,20 +41,13 @@ func supportHTTP10(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandle
 		if !response.IsBodyStream() || request.Request.Header.IsHTTP11() || request.IsHead() {
 			return
 		}
-		socket := getSocket(conn)
-		socket.SetResetOnClose(true)
 		response.Header.Del(fasthttp.HeaderTransferEncoding)
 		response.SetConnectionClose()
 		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // A failure shows in the write.
-		_, err := response.Header.WriteTo(conn)
-		if err == nil {
-			_, err = io.Copy(conn, response.BodyStream())
+		if _, err := response.Header.WriteTo(conn); err == nil {
+			_, _ = io.Copy(conn, response.BodyStream()) // The connection closes either way.
 		}
-		if cmp.Or(err, response.CloseBodyStream()) == nil {
-			socket.SetResetOnClose(false)
-		} else {
-			_ = socket.Close() // Closing conn would send TLS's close_notify, which marks the body as complete.
-		}
+		_ = response.CloseBodyStream() // lineStream.Close does not fail.
 		request.HijackSetNoResponse(true)
 		request.Hijack(func(net.Conn) {})
 	}

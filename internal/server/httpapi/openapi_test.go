@@ -98,7 +98,7 @@ func TestSuccessesMatchDescription(t *testing.T) {
 
 func TestEveryRefusalMatchesDescriptionAndReplaysIdentically(t *testing.T) {
 	description := loadDescription(t)
-	for code := protocol.CodeOK; code <= protocol.CodePoolNotInGrant; code++ {
+	for code := protocol.CodeOK; int(code) < len(refusals); code++ {
 		var isReplay atomic.Bool
 		fixture := startFixture(t, func(protocol.Request) protocol.Response {
 			return protocol.Response{Code: code, Replayed: isReplay.Swap(true)}

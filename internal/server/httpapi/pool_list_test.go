@@ -13,7 +13,7 @@ import (
 func startFixtureWithPools(t *testing.T, names ...string) *fixture {
 	return startFixture(t, func(request protocol.Request) protocol.Response {
 		query, report := request.Query, &protocol.Report{}
-		if query.AuditID != "" || query.IncludeLinks {
+		if query.AuditID != "" || query.IncludeLinks && len(query.Pools) > 0 {
 			return respondWithSuccess(request)
 		}
 		for _, name := range names {
@@ -51,7 +51,8 @@ func TestExportStateParameter(t *testing.T) {
 	if response := fixture.sendCall("GET /v1/pools/show/grants?state=held", ""); response.status != 200 || response.body != "" {
 		t.Errorf("got response=%+v, expected no grants", response)
 	}
-	for _, state := range []string{"", "none", "HELD"} {
+	fixture.sendCall("GET /v1/pools/show/grants?state=", "").assertContains(t, 400, "has 0 bytes")
+	for _, state := range []string{"none", "HELD"} {
 		fixture.sendCall("GET /v1/pools/show/grants?state="+state, "").assertContains(t, 400, "must be held")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
@@ -47,6 +48,7 @@ var (
 	problemUpgradeRequired  = newProblem(http.StatusUpgradeRequired, "upgrade_required", "")
 	problemTooLarge         = newProblem(http.StatusRequestEntityTooLarge, "too_large", "")
 	problemHeaderTooLarge   = newProblem(http.StatusRequestHeaderFieldsTooLarge, "too_large", "")
+	problemHTTPVersion      = newProblem(http.StatusHTTPVersionNotSupported, "http_version_not_supported", "")
 	problemNotReady         = newProblem(http.StatusServiceUnavailable, "not_ready", "")
 	problemOverloaded       = newUnavailableProblem("overloaded")
 )
@@ -88,6 +90,8 @@ var refusals = [...]refusal{
 	protocol.CodeInvalidRequest: {problemInvalidRequest, false, "names a site that is not in the cluster"},
 	protocol.CodeUnsafeName: {problemInvalidRequest, false,
 		"must not have a segment '.' or '..', nor begin or end with a slash or a backslash, because proxies normalise paths"},
+	protocol.CodeReservedPoolName: {problemInvalidRequest, true, "must not end in a slash or a backslash and one of " +
+		strings.Join(pathname.PoolRouteSegments, ", ") + ", because a proxy that decodes the path would address another pool"},
 	protocol.CodePoolClosed:       {newProblem(http.StatusLocked, "pool_closed", ""), true, "is closed; the same id can be granted once it opens"},
 	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d open and close calls", protocol.MaxSaleCalls)},
 	protocol.CodeRightsUnreachable: {newUnavailableProblem("rights_unreachable"), false,

@@ -46,9 +46,10 @@ func getStatusCode(request *protocol.Request, response *protocol.Response) int {
 	}
 }
 
-// getGrantState returns the current state beside a replayed confirm or extension, and otherwise "".
+// getGrantState returns the current state beside a replayed confirm, extension or successful grant, and otherwise "".
 func getGrantState(request *protocol.Request, response *protocol.Response) string {
-	if response.Replayed && (request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationExtend) {
+	isGranted := request.Operation == protocol.OperationGrant && response.Code == protocol.CodeOK
+	if response.Replayed && (isGranted || request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationExtend) {
 		return stateNames[response.GrantState]
 	}
 	return ""

@@ -32,6 +32,8 @@ type Route struct {
 	HasBody    bool
 	// isLargeRead marks a route that reads every node or shard, and holds memory in proportion.
 	isLargeRead bool
+	// requiresChunks marks a route whose truncated response only the lack of a final chunk reveals.
+	requiresChunks bool
 
 	index int
 	isAPI bool
@@ -58,9 +60,9 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodPost, Pattern: "/v1/pools/{pool}/open", Role: credentials.RoleAdmin, handle: makeSaleHandler(protocol.OperationOpenPool, "pool opening"), HasBody: true},
 	{Method: http.MethodPost, Pattern: "/v1/pools/{pool}/close", Role: credentials.RoleAdmin, handle: makeSaleHandler(protocol.OperationClosePool, "pool closing"), HasBody: true},
 	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/audit", Role: credentials.RoleRead, handle: (*Server).handleAudit},
-	{Method: http.MethodGet, Pattern: eventsPath, Role: credentials.RoleRead, handle: (*Server).handleEvents, QueryNames: []string{"site", "cursor", "limit", "wait_ms"}},
+	{Method: http.MethodGet, Pattern: eventsPath, Role: credentials.RoleRead, handle: (*Server).handleEvents, QueryNames: []string{"site", "cursor", "limit", "wait_ms"}, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: "/v1/audits", Role: credentials.RoleRead, handle: (*Server).handleAuditPage, QueryNames: []string{"prefix", "cursor", "limit"}},
-	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/grants", Role: credentials.RoleRead, handle: (*Server).handleExport, QueryNames: []string{"state", "partial"}, isLargeRead: true},
+	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/grants", Role: credentials.RoleRead, handle: (*Server).handleExport, QueryNames: []string{"state", "partial"}, isLargeRead: true, requiresChunks: true},
 	{Method: http.MethodGet, Pattern: linestream.Path, Role: credentials.RoleRead, handle: (*Server).handleStream},
 	{Method: http.MethodGet, Pattern: "/v1/cluster", Role: credentials.RoleRead, handle: (*Server).handleGetCluster},
 	{Method: http.MethodPost, Pattern: "/v1/cluster/bootstrap", Role: credentials.RoleAdmin, handle: (*Server).handleBootstrap},

@@ -75,6 +75,7 @@ type Server struct {
 	subsetCount atomic.Uint32
 	// largeReadCounts is indexed like routes.
 	largeReadCounts []atomic.Int32
+	longPollCount   atomic.Int32
 }
 
 // NewServer returns a server that is not yet listening.

@@ -109,15 +109,6 @@ func (conn *Conn) GetIdleTime() (idleTime time.Duration) {
 	return idleTime
 }
 
-// SetResetOnClose selects whether Close, or the end of the process, resets the connection and discards unsent data.
-func (conn *Conn) SetResetOnClose(isReset bool) {
-	lingerSeconds := -1
-	if isReset {
-		lingerSeconds = 0
-	}
-	_ = conn.Conn.(*net.TCPConn).SetLinger(lingerSeconds) // Fails only if this end is closed.
-}
-
 func (conn *Conn) runTransfer(transfer *transfer, operation string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil

@@ -1,7 +1,9 @@
 package apitest
 
 import (
+	"bufio"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -40,6 +42,31 @@ func SendRequest(t testing.TB, client *http.Client, request *http.Request) Respo
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
+	return readResponse(t, response)
+}
+
+// SendRawRequest is SendRequest for a request that net/http cannot send. It refuses chunks in response to HTTP/1.0.
+func SendRawRequest(t testing.TB, address, request string) Response {
+	t.Helper()
+	connection, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	_, _ = io.WriteString(connection, request) // A failure shows in the read.
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.TransferEncoding != nil && strings.Contains(request, " HTTP/1.0\r\n") {
+		t.Errorf("an HTTP/1.0 request got Transfer-Encoding=%q", response.TransferEncoding)
+	}
+	return readResponse(t, response)
+}
+
+func readResponse(t testing.TB, response *http.Response) Response {
+	t.Helper()
 	body, err := io.ReadAll(response.Body)
 	if err != nil {
 		t.Fatal(err)
