@@ -13,7 +13,7 @@ import (
 func startFixtureWithPools(t *testing.T, names ...string) *fixture {
 	return startFixture(t, func(request protocol.Request) protocol.Response {
 		query, report := request.Query, &protocol.Report{}
-		if query.AuditID != "" || query.IncludeLinks && len(query.Pools) > 0 {
+		if len(query.Pools) > 0 && (query.AuditID != "" || query.IncludeLinks) {
 			return respondWithSuccess(request)
 		}
 		for _, name := range names {
