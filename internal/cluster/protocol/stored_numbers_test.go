@@ -19,13 +19,8 @@ func TestStoredNumbersAreThoseOfReleasedFormats(t *testing.T) {
 	assertNumberedFrom(t, 1, CodeOK, CodeSoldOut, CodeCancelled, CodeExpired, CodeReleased, CodeIDConflict,
 		CodeReleaseExceedsGrant, CodeLimitTooLarge, CodeGrantNotFound, CodePoolNotFound, CodePoolExists, CodePoolDeleted,
 		CodePoolInUse, CodeInvalidRequest, CodeUnsafeName, CodeRightsUnreachable, CodeHomeUnreachable, CodeOverloaded, CodeTimeout,
-<<<<<<< HEAD
-		CodeConfirmed, CodePoolRequired, CodePoolNotInGrant)
-	assertNumberedFrom(t, 0, EventNone, EventGranted, EventHeld, EventConfirmed, EventExtended, EventReleased, EventExpired, EventCancelled, EventAdjusted, EventPurged)
-=======
 		CodeConfirmed, CodePoolRequired, CodePoolNotInGrant, CodeReservedPoolName)
-	assertNumberedFrom(t, 0, EventNone, EventGranted, EventHeld, EventConfirmed, EventExtended, EventReleased, EventExpired, EventCancelled, EventAdjusted)
->>>>>>> 29bb261 (Bound the feed's readers, and refuse ambiguous names and exports)
+	assertNumberedFrom(t, 0, EventNone, EventGranted, EventHeld, EventConfirmed, EventExtended, EventReleased, EventExpired, EventCancelled, EventAdjusted, EventPurged)
 	assertNumberedFrom(t, 20, OperationOpenPool, OperationClosePool)
 	assertNumberedFrom(t, 24, CodePoolClosed, CodeTooManySaleCalls)
 	assertNumberedFrom(t, 1, OutcomeGranted, OutcomeSoldOut, OutcomeCancelled)
