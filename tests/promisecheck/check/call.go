@@ -17,16 +17,10 @@ type call struct {
 	body record.Body
 	// exportLines holds the body of a successful export.
 	exportLines []record.Body
-<<<<<<< HEAD
-	// isBeforeUpgrade is set if an earlier release may have responded. Those saved no 404 and no 422.
-	isBeforeUpgrade bool
-	// isDiscarded is set if indexDeletions has removed the call's final response.
-	isDiscarded bool
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	// page holds the body of a successful list or feed read.
 	page record.Page
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	// isBeforeUpgrade is set if an earlier release may have responded. Those saved no 404 and no 422.
+	isBeforeUpgrade bool
 }
 
 // getOutcome returns the outcome that the response shows for the call's id, or "".
@@ -60,23 +54,19 @@ func (call *call) showsCurrentState() bool { return call.showsRemaining() && !ca
 
 // isSaved reports whether every repeat of this write must get the same response.
 func (call *call) isSaved() bool {
-<<<<<<< HEAD
-	return call.IsSuccess() || call.Status == http.StatusConflict ||
+	return call.IsSuccess() || call.Status == http.StatusConflict && call.Operation != record.CancelIfHeld ||
 		!call.isBeforeUpgrade && (call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
 }
 
 // closesID reports whether the call is a write that found no grant, after which its id is never granted.
 func (call *call) closesID() bool {
 	return call.body.Code == "grant_not_found" && !call.Operation.IsRead() && call.isSaved()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (call *call) isSaved() bool { return call.IsSuccess() || call.Status == http.StatusConflict }
-=======
-	return call.IsSuccess() || call.Status == http.StatusConflict && call.Operation != record.CancelIfHeld
 }
 
-// isProvisional reports whether the call was refused for a reason that can end, so that a later repeat can succeed.
+// isProvisional reports whether the call's refusal is not saved, so that a delayed copy or a repeat can still succeed.
 func (call *call) isProvisional() bool {
-	return call.Status == http.StatusNotFound || call.Status == http.StatusLocked || call.Status == http.StatusConflict && !call.isSaved()
+	return call.Status == http.StatusLocked || call.Status == http.StatusConflict && !call.isSaved() ||
+		call.isBeforeUpgrade && call.body.Code == "grant_not_found"
 }
 
 // getExpiry returns the expires_at of the response, or 0.
@@ -85,7 +75,6 @@ func (call *call) getExpiry() record.Time {
 		return 0
 	}
 	return record.ConvertTime(call.body.ExpiresAt)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 func (call *call) getMidpoint() record.Time { return call.Start + (call.End-call.Start)/2 }
@@ -125,7 +114,7 @@ func (calls callList) findState(state string) *call {
 func (calls callList) getFirstStart(operation record.Operation) record.Time {
 	start := never
 	for _, call := range calls {
-		if call.Operation == operation && (call.Status != http.StatusLocked || !call.IsSingleAttempt()) {
+		if call.Operation == operation {
 			start = min(start, call.Start)
 		}
 	}

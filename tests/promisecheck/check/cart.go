@@ -5,13 +5,16 @@ import "github.com/escrowd/escrowd/tests/promisecheck/record"
 // projectCalls returns an id's calls as they concern one pool, so that every check of a grant applies to each item of
 // a cart. A cart that got only some of its items then fails the audit of a pool, and one that kept units after its
 // refusal makes a sold_out false.
-func projectCalls(calls callList, pool *poolHistory) callList {
+func projectCalls(calls callList, pool *poolHistory, hasOtherPools bool) callList {
 	var projected callList
 	for _, call := range calls {
 		if call.Operation == record.Release && call.Pool != "" && call.Pool != pool.name {
 			continue
 		}
-		if call = discardResponseAfter(call, pool.deletionStart); !call.body.Items.IsEmpty() && call.body.Pool != pool.name {
+		if hasOtherPools && call.End >= pool.deletionStart && call.body.Code != "sold_out" { // The cart outlasts this item.
+			call = discardResponse(call)
+		}
+		if !call.body.Items.IsEmpty() && call.body.Pool != pool.name {
 			copied, item := *call, call.body.Items.FindItem(pool.name)
 			copied.body.Pool, copied.body.Quantity, copied.body.Remaining = item.Pool, item.Quantity, item.Remaining
 			call = &copied

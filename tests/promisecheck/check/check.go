@@ -19,28 +19,6 @@ type Promise string
 
 // Promises.
 const (
-<<<<<<< HEAD
-	NoOversell     Promise = "no oversell"
-	Durability     Promise = "acknowledged means saved"
-	OneOutcome     Promise = "one id, one outcome"
-	Lifecycle      Promise = "a grant changes only as requested"
-	TrueSoldOut    Promise = "sold_out is true"
-	Progress       Promise = "progress"
-	Expiry         Promise = "holds expire on time"
-	Deletion       Promise = "a pool is deleted only as requested"
-	Reports        Promise = "audits and exports agree"
-	KnownResponses Promise = "responses are documented"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	NoOversell     Promise = "no oversell"
-	Durability     Promise = "acknowledged means saved"
-	OneOutcome     Promise = "one id, one outcome"
-	Lifecycle      Promise = "a grant changes only as requested"
-	TrueSoldOut    Promise = "sold_out is true"
-	Progress       Promise = "progress"
-	Expiry         Promise = "holds expire on time"
-	Reports        Promise = "audits and exports agree"
-	KnownResponses Promise = "responses are documented"
-=======
 	NoOversell        Promise = "no oversell"
 	Durability        Promise = "acknowledged means saved"
 	OneOutcome        Promise = "one id, one outcome"
@@ -55,9 +33,8 @@ const (
 	ConditionalCancel Promise = "a conditional cancel takes only holds"
 	ReplayState       Promise = "a replay carries the current state"
 	SaleWindow        Promise = "a pool sells only while open"
-	Deletion          Promise = "a deleted pool is gone"
+	Deletion          Promise = "a pool is deleted exactly as requested"
 	Feed              Promise = "the feed has every change once"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // Options holds the limits of a check.
@@ -73,18 +50,10 @@ type Options struct {
 
 // Report is the result of a check.
 type Report struct {
-<<<<<<< HEAD
 	Violations                                                        map[Promise][]string
 	CallCount, UndecidedCount, GrantedCount, SoldOutCount, StallCount int
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	Violations                                            map[Promise][]string
-	CallCount, UndecidedCount, GrantedCount, SoldOutCount int
-=======
-	Violations                                            map[Promise][]string
-	CallCount, UndecidedCount, GrantedCount, SoldOutCount int
 	// Coverage counts the cases that the checks have seen, by name.
 	Coverage map[string]int
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	// LongestWait and LongestExpiryDelay count only the time in which the cluster had to be available.
 	LongestWait, LongestExpiryDelay time.Duration
 	// SlowestRecovery is zero if the record has no Recovery event.
@@ -128,22 +97,12 @@ func VerifyRecord(input record.Record, options Options) Report {
 	for _, pool := range checker.pools {
 		checker.checkOversell(pool)
 		checker.checkSoldOut(pool)
-<<<<<<< HEAD
+		checker.checkSaleWindow(pool)
 		checker.checkDeletions(pool)
 		checker.checkAudits(pool)
 		checker.checkExports(pool)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		checker.checkAudits(pool)
-		checker.checkExports(pool)
-=======
-		checker.checkSaleWindow(pool)
-		if pool.isLive() {
-			checker.checkAudits(pool)
-			checker.checkExports(pool)
-		}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	}
-	checker.checkDeletions()
+	checker.checkMissingPools()
 	checker.checkLists()
 	checker.checkFeeds()
 	checker.countCoverage()

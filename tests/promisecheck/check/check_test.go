@@ -75,6 +75,7 @@ func makeCorrectFixture() fixture {
 	calls.addCall("create", 1, record.Request{Operation: record.CreatePool, Pool: "p", Quantity: 10}, 201, `{}`)
 	calls.addCall("sale", 2, makeGrant("sale", 6, 0), 201, formatGrant("sale", 6, ""))
 	calls.addCall("replay", 3, makeGrant("sale", 6, 0), 201, formatGrant("sale", 6, "")).IsReplayed = true
+	calls["replay"].GrantState = "confirmed"
 	calls.addCall("hold", 4, makeGrant("hold", 3, 10_000), 201, formatGrant("hold", 3, expiresAt14))
 	calls.addCall("read held", 5, makeRequest(record.GetGrant, "hold"), 200, heldBody)
 	calls.addCall("refusal", 6, makeGrant("refused", 2, 0), 409, soldOutBody)

@@ -69,12 +69,12 @@ func (checker *checker) checkConditionalCancels(grant *grantHistory) {
 	}
 }
 
-// checkReplayStates checks the state beside each replayed confirm and extension.
+// checkReplayStates checks the state beside each replayed grant, confirm and extension.
 func (checker *checker) checkReplayStates(grant *grantHistory) {
 	for _, call := range grant.calls {
-		isRequired := call.IsReplayed && call.IsSuccess() && (call.Operation == record.Confirm || call.Operation == record.Extend)
+		isRequired := call.IsReplayed && call.IsSuccess() && (call.Operation == record.Grant || call.Operation == record.Confirm || call.Operation == record.Extend)
 		switch {
-		case checker.isBeforeUpgrade(call):
+		case call.isBeforeUpgrade:
 		case call.GrantState == "" && isRequired:
 			checker.addViolation(ReplayState, "a replay lacks the grant's state: %v", call)
 		case call.GrantState != "" && !grant.canHaveState(call.GrantState, call):

@@ -25,9 +25,8 @@ func formatCart(state string, remaining int, otherMembers string) string {
 }
 
 const (
-	expiresAt18     = `,"expires_at":"1970-01-01T00:00:18Z"`
-	closedBody      = `{"code":"pool_closed"}`
-	missingPoolBody = `{"code":"pool_not_found"}`
+	expiresAt18 = `,"expires_at":"1970-01-01T00:00:18Z"`
+	closedBody  = `{"code":"pool_closed"}`
 )
 
 // checkoutEvents is the feed of makeCheckoutFixture.
@@ -94,6 +93,8 @@ func TestEachPlantedCheckoutDefectIsReported(t *testing.T) {
 		{ConditionalCancel, "confirmed grant was cancelled", insertCall(60, makeRequest(record.CancelIfHeld, "cart"), 200, formatCart("released", 0, ""))},
 		{ConditionalCancel, "was not confirmed", moveCall("sweep", 10)},
 		{ReplayState, "lacks the grant's state", setGrantState("")},
+		{ReplayState, "lacks the grant's state", func(calls fixture) { calls["cart"].IsReplayed = true }},
+		{OneOutcome, "a write found no grant", insertCall(3, makeExtension("early", 1000), 404, `{"code":"grant_not_found"}`)},
 		{ReplayState, "grant_state=held", setGrantState("held")},
 		{ReplayState, "grant_state=released", setGrantState("released")},
 	})
@@ -105,7 +106,6 @@ func TestEachPlantedSaleDefectIsReported(t *testing.T) {
 		{SaleWindow, "decided while pool=p was closed", insertSale(2.25, 1)},
 		{SaleWindow, "decided while pool=p was closed", insertSale(31, 1)},
 		{SaleWindow, "decided while pool=p was closed", insertCall(31, grant, 409, soldOutBody)},
-		{SaleWindow, "decided while pool=p was closed", deleteCalls("cart")},
 		{SaleWindow, "refused while pool=p was open", insertCall(3, grant, 423, closedBody)},
 		{SaleWindow, "refused while pool=p was open", insertCall(37, grant, 423, closedBody)},
 		{SaleWindow, "expected open=true", replaceInBody("status p", `"open":true`, `"open":false`)},
@@ -117,6 +117,14 @@ func TestEachPlantedSaleDefectIsReported(t *testing.T) {
 	})
 }
 
+func TestDelayedCopyOfARequestForAClosedPoolMayBeGranted(t *testing.T) {
+	calls := makeCheckoutFixture()
+	delete(calls, "cart")
+	if report := calls.verifyRecord(testOptions); len(report.Violations) > 0 {
+		t.Fatal(report)
+	}
+}
+
 // makeDeletionFixture deletes pool q of makeCheckoutFixture at 40 s.
 func makeDeletionFixture() fixture {
 	calls := makeCheckoutFixture()
@@ -124,18 +132,26 @@ func makeDeletionFixture() fixture {
 	replaceInBody("list end", `{"name":"q"}`, "")(calls)
 	calls.addCall("delete", 40, makePoolRequest(record.DeletePool, "q"), 204, "").IsForced = true
 	calls.addCall("audit q", 51, makePoolRequest(record.Audit, "q"), 404, missingPoolBody)
-	calls.addFeed("feed", 45, checkoutEvents[0], checkoutEvents[2], checkoutEvents[4])
+	calls.addFeed("feed", 45, checkoutEvents[0], checkoutEvents[2], checkoutEvents[4], formatEvent("purged", "q", 0, "", ""))
 	return calls
 }
 
 func TestEachPlantedDeletionDefectIsReported(t *testing.T) {
 	grant := record.Request{Operation: record.Grant, GrantID: "late", Pool: "q", Quantity: 1}
 	requireViolations(t, makeDeletionFixture, []plantedDefect{
-		{Deletion, "still responds", insertCall(41, grant, 201, `{"outcome":"granted"}`)},
-		{Deletion, "still responds", insertCall(41, makePoolRequest(record.CreatePool, "q"), 201, `{}`)},
+		{Deletion, "responds after its deletion", insertCall(41, grant, 201, `{"outcome":"granted"}`)},
+		{Deletion, "responds after its deletion", insertCall(41, makePoolRequest(record.CreatePool, "q"), 201, `{}`)},
 		{TrueSoldOut, "unallocated>=1", insertCall(40.25, grant, 409, soldOutBody)},
 		{Deletion, "a new cart", insertCall(41, makeCart("late", 0), 201, formatCart("", 0, ""))},
-		{Deletion, "the feed still has", setFeed("feed", checkoutEvents...)},
+		{Feed, "neither a purged event", combineMutations(setFeed("feed", checkoutEvents[0], checkoutEvents[2], checkoutEvents[4]),
+			insertCall(20, record.Request{Operation: record.Grant, GrantID: "@fra:a", Pool: "q", Quantity: 1}, 201, `{"outcome":"granted"}`))},
+		{Feed, "belongs to no request", replaceInBody("feed", `"q"`, `"p"`)},
+		{OneOutcome, "another response", func(calls fixture) {
+			calls["delete"].ID = "key"
+			calls.addCall("repeat", 41, calls["delete"].Request, 404, missingPoolBody)
+		}},
+		{OneOutcome, "another response", combineMutations(
+			insertCall(39.75, makeCart("late", 0), 404, `{"code":"pool_not_found","pool":"q"}`), insertCall(40, makeCart("late", 0), 409, `{"code":"sold_out","pool":"q"}`))},
 		{Deletion, "without force", func(calls fixture) { calls["delete"].IsForced = false }},
 		{Durability, "pool is missing", moveCall("audit q", 39)},
 		{Durability, "pool is missing", insertCall(41, makePoolRequest(record.Audit, "p"), 404, missingPoolBody)},

@@ -12,12 +12,16 @@ type feedSubject struct{ grantID, adjustmentID string }
 
 type eventsBySubject map[feedSubject][]record.FeedEvent
 
+type poolGrant struct{ pool, grantID string }
+
 // consumer is one reader of a site's feed, which starts at the beginning and follows next_cursor.
 type consumer struct {
 	site, cursor string
 	isReceived   map[string]bool
 	// events omits deleted pools, and those that the record does not cover.
 	events eventsBySubject
+	// deletedGrants holds the grants of deleted pools that have had an event, and each purged pool with the id "".
+	deletedGrants map[poolGrant]bool
 	// hasFinished is set if the consumer reached the end of the feed while the cluster was idle.
 	hasFinished bool
 }
@@ -37,6 +41,7 @@ func (checker *checker) checkFeeds() {
 			isComplete = false
 			continue
 		}
+		checker.checkDeletedEvents(consumer)
 		expected := references[consumer.site].events
 		for _, subjects := range []eventsBySubject{expected, consumer.events} {
 			for subject := range subjects {
@@ -61,6 +66,21 @@ func (checker *checker) checkFeeds() {
 	checker.compareFeedWithCalls(events)
 }
 
+// checkDeletedEvents checks that a finished consumer has each grant of a deleted pool, or knows that it may have missed some.
+func (checker *checker) checkDeletedEvents(consumer *consumer) {
+	for _, pool := range checker.pools {
+		if pool.isLive() || consumer.deletedGrants[poolGrant{pool: pool.name}] {
+			continue
+		}
+		for _, grant := range pool.grants {
+			isOfSite := strings.HasPrefix(grant.id, "@") && canBeHomeSite(consumer.site, grant.id)
+			if isOfSite && grant.firstGranted != nil && !consumer.deletedGrants[poolGrant{pool.name, grant.id}] {
+				checker.addViolation(Feed, "pool=%s has neither a purged event nor one for %v", pool.name, grant.firstGranted)
+			}
+		}
+	}
+}
+
 // collectConsumers checks each delivery of an event by itself, and returns the consumers by name.
 func (checker *checker) collectConsumers() map[string]*consumer {
 	consumers, eventsByID := map[string]*consumer{}, map[string]record.FeedEvent{}
@@ -69,7 +89,7 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 			continue
 		}
 		if consumers[read.ID] == nil {
-			consumers[read.ID] = &consumer{site: read.Site, isReceived: map[string]bool{}, events: eventsBySubject{}}
+			consumers[read.ID] = &consumer{site: read.Site, isReceived: map[string]bool{}, events: eventsBySubject{}, deletedGrants: map[poolGrant]bool{}}
 		}
 		if !read.IsSuccess() {
 			continue
@@ -91,6 +111,8 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 			eventsByID[event.EventID], consumer.isReceived[event.EventID] = event, true
 			if pool := checker.pools[event.Pool]; pool != nil && pool.isLive() {
 				consumer.events.addEvent(event)
+			} else if event.Type == "granted" || event.Type == "held" || event.Type == "purged" {
+				consumer.deletedGrants[poolGrant{event.Pool, event.GrantID}] = true
 			}
 		}
 	}

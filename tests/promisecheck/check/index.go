@@ -25,16 +25,10 @@ func (checker *checker) indexRecord(input record.Record) {
 		parsed.isBeforeUpgrade = slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return parsed.Start < event.End })
 		checker.calls = append(append(checker.calls, parsed), convertExportToReads(parsed)...)
 		if parsed.Operation == record.CreatePool && parsed.IsSuccess() {
-<<<<<<< HEAD
-			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity, deletionStart: never, deletionEnd: never}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity}
-=======
 			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity, opensAt: parsed.OpensAt, deletionStart: never, deletionEnd: never}
 		}
 		if parsed.Operation == record.Grant {
 			checker.grantItems[parsed.GrantID] = parsed.GetItems()
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		}
 		if !parsed.IsDecided() {
 			checker.report.UndecidedCount++
@@ -43,15 +37,16 @@ func (checker *checker) indexRecord(input record.Record) {
 	slices.SortStableFunc(checker.calls, func(left, right *call) int { return cmp.Compare(left.End, right.End) })
 	checker.indexDeletions()
 
-	checker.indexDeletions()
-
 	grantCalls := map[string]callList{}
 	for _, call := range checker.calls {
-		call = discardResponseAfter(call, checker.getLastDeletionStart(call))
+		if checker.mayShowDeletion(call) {
+			call = discardResponse(call)
+		}
 		if call.GrantID != "" {
 			grantCalls[call.GrantID] = append(grantCalls[call.GrantID], call)
 		}
-		if !call.Operation.IsRead() && call.Operation != record.CreatePool && call.Operation != record.DeletePool {
+		isKeylessDeletion := call.Operation == record.DeletePool && call.ID == "" // Its success is repeated as 404.
+		if !call.Operation.IsRead() && call.Operation != record.CreatePool && !isKeylessDeletion {
 			checker.writes[call.Request] = append(checker.writes[call.Request], call)
 		}
 		if call.Operation == record.ListPools || call.Pool == "" || !call.IsSuccess() {
@@ -82,8 +77,9 @@ func (checker *checker) indexGrant(id string, calls callList) {
 	if calls.findOutcome("granted") != nil {
 		checker.report.GrantedCount++
 	}
-	for _, pool := range checker.listPools(calls[0]) {
-		grant := checker.buildGrantHistory(id, pool.name, projectCalls(calls, pool))
+	pools := checker.listPools(calls[0])
+	for _, pool := range pools {
+		grant := checker.buildGrantHistory(id, pool.name, projectCalls(calls, pool, len(pools) > 1))
 		checker.grants[id], pool.grants = append(checker.grants[id], grant), append(pool.grants, grant)
 	}
 	if checker.grants[id] == nil {

@@ -9,14 +9,8 @@ func (checker *checker) checkDurability(grant *grantHistory) {
 	for _, call := range grant.calls {
 		switch {
 		case decided == nil || call.Start <= decided.End:
-<<<<<<< HEAD
 		case call.closesID() && call.IsReplayed && decided.getOutcome() == "cancelled":
-		case call.body.Code == "grant_not_found":
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		case call.body.Code == "grant_not_found":
-=======
 		case call.body.Code == "grant_not_found" || call.body.Code == "pool_closed":
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 			checker.addViolation(Durability, "an outcome is lost: %v, then %v", decided, call)
 		case !call.showsCurrentState():
 		case call.body.Remaining > grant.remaining.upper.getValue(call.Start):
@@ -46,10 +40,19 @@ func (checker *checker) checkLifecycle(grant *grantHistory) {
 			checker.addViolation(Lifecycle, "expected released=%d: %v", call.Quantity, call)
 		case body.Code == "release_exceeds_grant" && call.Quantity <= minimum:
 			checker.addViolation(Lifecycle, "a release was refused with remaining>=%d: %v", minimum, call)
-		case body.Code == "cancelled" && min(grant.calls.getFirstStart(record.Cancel), grant.calls.getFirstStart(record.CancelIfHeld)) > call.End:
+		case body.Code == "cancelled" && !grant.canBeCancelledAt(call.End):
 			checker.addViolation(Lifecycle, "an id is cancelled without a request: %v", call)
 		case call.getState() == "confirmed" && grant.getTTL() > 0 && grant.calls.getFirstStart(record.Confirm) > call.End:
 			checker.addViolation(Lifecycle, "a hold is confirmed without a request: %v", call)
 		}
 	}
+}
+
+// canBeCancelledAt reports whether a cancel has begun by instant, or a write that may have found no grant and closed the id.
+func (grant *grantHistory) canBeCancelledAt(instant record.Time) bool {
+	return grant.calls.findFirst(func(call *call) bool {
+		isCancel := call.Operation == record.Cancel || call.Operation == record.CancelIfHeld
+		isUndecidedEdit := !call.IsDecided() && !call.Operation.IsRead() && call.Operation != record.Grant
+		return call.Start <= instant && (isCancel || isUndecidedEdit || call.closesID())
+	}) != nil
 }

@@ -39,13 +39,7 @@ func (checker *checker) checkReplays(attempts callList) {
 	marked := attempts.findFirst((*call).requiresReplayHeader)
 	for _, call := range attempts {
 		switch {
-<<<<<<< HEAD
-		case !call.IsDecided(), call.isBeforeUpgrade && call.body.Code == "grant_not_found" && call.Start <= first.End:
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		case !call.IsDecided(), call.body.Code == "grant_not_found" && call.Start <= first.End:
-=======
 		case !call.IsDecided(), call.isProvisional() && call.Start <= first.End:
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		case call.Status != first.Status || call.body != first.body:
 			checker.addViolation(OneOutcome, "a repeat got another response: %v and %v", first, call)
 		case call.isSaved() && !call.IsReencoded && call.Body != verbatim.Body:
@@ -60,22 +54,9 @@ func (checker *checker) checkReplays(attempts callList) {
 
 // requiresReplayHeader reports whether later repeats of the call must be marked as replays. The first release did not
 // store that a confirm had been refused.
-<<<<<<< HEAD
 func (call *call) requiresReplayHeader() bool {
 	if call.isBeforeUpgrade && call.Operation == record.Confirm {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (checker *checker) requiresReplayHeader(call *call) bool {
-	isBeforeUpgrade := slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return call.Start < event.End })
-	if isBeforeUpgrade && call.Operation == record.Confirm {
-=======
-func (checker *checker) requiresReplayHeader(call *call) bool {
-	if checker.isBeforeUpgrade(call) && call.Operation == record.Confirm {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 		return call.IsSuccess()
 	}
 	return call.isSaved()
-}
-
-func (checker *checker) isBeforeUpgrade(call *call) bool {
-	return slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return call.Start < event.End })
 }

@@ -12,9 +12,7 @@ type poolHistory struct {
 	name         string
 	initialLimit int64
 	opensAt      record.Time
-	// The deletion takes effect between these instants, which may be never.
-	deletionStart, deletionEnd record.Time
-	grants                     []*grantHistory
+	grants       []*grantHistory
 	// writes holds the attempts of each write that names the pool.
 	writes []callList
 	// reads holds the successful audits, exports and status reads.

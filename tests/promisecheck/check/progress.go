@@ -18,7 +18,7 @@ func (checker *checker) checkProgress() {
 	finalAttempts := map[retryLoop]*call{}
 	for _, call := range checker.calls {
 		loop := retryLoop{call.Request, call.RetryLoopStart}
-		if previous := finalAttempts[loop]; loop.start != 0 && (previous == nil || !previous.IsDecided() && !previous.isDiscarded) {
+		if previous := finalAttempts[loop]; loop.start != 0 && (previous == nil || !previous.IsDecided()) {
 			finalAttempts[loop] = call
 		}
 		if call.Status != http.StatusServiceUnavailable || call.body.Reason == "overloaded" {

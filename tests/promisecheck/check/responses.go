@@ -11,31 +11,7 @@ import (
 
 // decidedResponses lists the statuses and codes for a valid, authorized request on an existing pool.
 var decidedResponses = map[record.Operation][]string{
-<<<<<<< HEAD
-	record.CreatePool: {"200", "201", "409 pool_deleted"},
-	record.DeletePool: {"204", "409 pool_in_use"},
-	record.Adjust:     {"201", "409 sold_out"},
-	record.Grant:      {"201", "409 sold_out", "409 cancelled", "422 id_conflict"},
-	record.Confirm:    {"200", "404 grant_not_found", "409 expired", "409 released", "409 cancelled", "409 sold_out"},
-	record.Release:    {"200", "404 grant_not_found", "422 release_exceeds_grant"},
-	record.Cancel:     {"200"},
-	record.GetGrant:   {"200", "404 grant_not_found"},
-	record.GetPool:    {"200"},
-	record.Audit:      {"200"},
-	record.Export:     {"200"},
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	record.CreatePool: {"200", "201"},
-	record.Adjust:     {"201", "409 sold_out"},
-	record.Grant:      {"201", "409 sold_out", "409 cancelled", "422 id_conflict"},
-	record.Confirm:    {"200", "404 grant_not_found", "409 expired", "409 released", "409 cancelled", "409 sold_out"},
-	record.Release:    {"200", "404 grant_not_found", "422 release_exceeds_grant"},
-	record.Cancel:     {"200"},
-	record.GetGrant:   {"200", "404 grant_not_found"},
-	record.GetPool:    {"200"},
-	record.Audit:      {"200"},
-	record.Export:     {"200"},
-=======
-	record.CreatePool:   {"200", "201"},
+	record.CreatePool:   {"200", "201", "409 pool_deleted"},
 	record.OpenPool:     {"200"},
 	record.ClosePool:    {"200"},
 	record.DeletePool:   {"204", "409 pool_in_use"},
@@ -52,7 +28,6 @@ var decidedResponses = map[record.Operation][]string{
 	record.GetPool:      {"200"},
 	record.Audit:        {"200"},
 	record.Export:       {"200"},
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 var undecidedResponses = []string{"503 unavailable", "408 request_timeout"}
@@ -68,14 +43,7 @@ func (checker *checker) parseCall(recorded record.Call) *call {
 	switch {
 	case err != nil:
 		checker.addViolation(KnownResponses, "malformed body: %v: %v", err, parsed)
-<<<<<<< HEAD
-	case response == "404 pool_not_found": // See indexDeletions.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	case parsed.body.Code == "pool_not_found":
-		checker.addViolation(Durability, "a created pool is missing: %v", parsed)
-=======
-	case parsed.showsMissingPool(): // See checkDeletions.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	case response == "404 pool_not_found": // See checkMissingPools.
 	case !slices.Contains(decidedResponses[parsed.Operation], response) && !slices.Contains(undecidedResponses, response):
 		checker.addViolation(KnownResponses, "unexpected status or code: %v", parsed)
 	}
@@ -84,8 +52,6 @@ func (checker *checker) parseCall(recorded record.Call) *call {
 
 func (call *call) parseBody() (err error) {
 	switch {
-	case call.Status == http.StatusNoContent:
-		return nil
 	case call.IsSuccess() && (call.Operation == record.ListPools || call.Operation == record.ReadFeed):
 		call.page, err = record.ParsePage(call.Body)
 		return err

@@ -1,15 +1,18 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"net"
+	"os"
+	"strconv"
 )
 
 // These ports are below the ephemeral range, so no outgoing connection takes the port of a stopped node.
 const (
-	firstPort     = 14000
-	lastPort      = 15999
-	portBlockSize = 32
+	defaultFirstPort = 14000
+	portRangeSize    = 1000
+	portBlockSize    = 32
 )
 
 // portBlock is a range of free ports. A listener on the port below it excludes concurrent clusters of any process.
@@ -18,7 +21,13 @@ type portBlock struct {
 	lock     net.Listener
 }
 
+// reservePorts searches from ESCROWD_TEST_BASE_PORT, or else from defaultFirstPort.
 func reservePorts() (portBlock, error) {
+	firstPort, err := strconv.Atoi(cmp.Or(os.Getenv("ESCROWD_TEST_BASE_PORT"), strconv.Itoa(defaultFirstPort)))
+	if err != nil {
+		return portBlock{}, fmt.Errorf("ESCROWD_TEST_BASE_PORT: %w", err)
+	}
+	lastPort := firstPort + portRangeSize - 1
 	for lockPort := firstPort; lockPort+portBlockSize <= lastPort; lockPort += portBlockSize {
 		lock, err := listenOnPort(lockPort)
 		if err != nil {

@@ -70,7 +70,9 @@ var senders = map[record.Operation]func(context.Context, *client.Client, record.
 		for index := range grant.Items {
 			grant.Items[index].Remaining = 0
 		}
-		return encodeResponse(http.StatusCreated, convertGrant(grant), grant.Replayed, err)
+		response := encodeResponse(http.StatusCreated, convertGrant(grant), grant.Replayed, err)
+		response.GrantState = string(grant.CurrentState)
+		return response
 	},
 	record.Release: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
 		release, err := escrow.Release(ctx,

@@ -14,30 +14,6 @@ type Operation string
 
 // Operations.
 const (
-<<<<<<< HEAD
-	CreatePool Operation = "create_pool"
-	DeletePool Operation = "delete_pool"
-	Adjust     Operation = "adjust"
-	Grant      Operation = "grant"
-	Confirm    Operation = "confirm"
-	Release    Operation = "release"
-	Cancel     Operation = "cancel"
-	GetGrant   Operation = "get_grant"
-	GetPool    Operation = "get_pool"
-	Audit      Operation = "audit"
-	Export     Operation = "export"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	CreatePool Operation = "create_pool"
-	Adjust     Operation = "adjust"
-	Grant      Operation = "grant"
-	Confirm    Operation = "confirm"
-	Release    Operation = "release"
-	Cancel     Operation = "cancel"
-	GetGrant   Operation = "get_grant"
-	GetPool    Operation = "get_pool"
-	Audit      Operation = "audit"
-	Export     Operation = "export"
-=======
 	CreatePool   Operation = "create_pool"
 	Adjust       Operation = "adjust"
 	Grant        Operation = "grant"
@@ -55,7 +31,6 @@ const (
 	DeletePool   Operation = "delete_pool"
 	ListPools    Operation = "list_pools"
 	ReadFeed     Operation = "read_feed"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 )
 
 // IsRead reports whether the operation changes nothing.
@@ -67,18 +42,13 @@ func (operation Operation) IsRead() bool {
 type Request struct {
 	Operation Operation `json:"operation"`
 	GrantID   string    `json:"grant_id,omitempty"`
-	// ID is the id of a release, extension, adjustment, open or close, or the name of a feed's consumer.
+	// ID is the id of a release, extension, adjustment, open or close, the key of a deletion, or the name of a feed's consumer.
 	ID string `json:"id,omitempty"`
 	// Pool is also the prefix of ListPools.
 	Pool string `json:"pool,omitempty"`
 	// Quantity is also the limit of CreatePool, the delta of Adjust and the size of a page. A release with 0 releases everything.
 	Quantity  int64 `json:"quantity,omitempty"`
 	TTLMillis int64 `json:"ttl_ms,omitempty"`
-<<<<<<< HEAD
-	// IsForced is the parameter force of DeletePool.
-	IsForced bool `json:"force,omitempty"`
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	Items     Items `json:"items,omitzero"`
 	OpensAt   Time  `json:"opens_at,omitempty"`
 	IsForced  bool  `json:"force,omitempty"`
@@ -91,7 +61,6 @@ type Request struct {
 // GetTTL returns TTLMillis as a duration.
 func (request Request) GetTTL() time.Duration {
 	return time.Duration(request.TTLMillis) * time.Millisecond
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Response is the result of a call. Status is 0, and Error is set, if no complete response arrived.
@@ -157,11 +126,6 @@ type Call struct {
 	End    Time   `json:"end"`
 	// RetryLoopStart is when the client began to repeat the request until it is decided, or 0 for a single attempt.
 	RetryLoopStart Time `json:"retry_loop_start,omitempty"`
-}
-
-// IsSingleAttempt reports whether the call reached at most one node, once. The Go client and the proxy retry by themselves.
-func (call Call) IsSingleAttempt() bool {
-	return call.Driver == "http" || call.Driver == "batch" || call.Driver == "stream"
 }
 
 func (call Call) String() string {

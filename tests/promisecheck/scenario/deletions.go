@@ -52,6 +52,9 @@ func (run *run) sellAndDeletePool(ctx context.Context, pool string, index int) e
 		return err
 	}
 	deletion := record.Request{Operation: record.DeletePool, Pool: pool}
+	if index%3 > 0 {
+		deletion.ID = "key"
+	}
 	var race, later errgroup.Group
 	for order := range orderCount {
 		requests := []record.Request{run.makeGrant(run.sites[order%len(run.sites)].Name, pool, 1)}

@@ -132,16 +132,8 @@ func startSiteWithoutDisks(run *run, interruptNodes func(...string)) {
 
 // startWithoutDisks starts and interrupts stopped nodes on empty directories, and then puts their own back.
 func (run *run) startWithoutDisks(names []string, startCount int, interruptNodes func(...string)) {
-<<<<<<< HEAD
-	run.applyToNodes("unmount the disk of", cluster.UnmountDisk, stopped, names)
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	run.backUpDisks(names...)
-	run.wipeDisks(names...)
-=======
 	run.hasDisaster = true
-	run.backUpDisks(names...)
-	run.wipeDisks(names...)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
+	run.applyToNodes("unmount the disk of", cluster.UnmountDisk, stopped, names)
 	for range startCount {
 		run.startNodes(names...)
 		run.waitUntilListening(names...)

@@ -61,7 +61,7 @@ func resumeSiteWithBacklog(run *run) {
 	var orders errgroup.Group
 	for range pauseSeconds {
 		for index := range ordersPerSecond {
-			route := traffic.Route{Endpoint: endpoints[index%len(endpoints)], IsPinned: true}
+			route := traffic.Route{Endpoint: endpoints[index%len(endpoints)], HasFixedEndpoint: true}
 			orders.Go(func() error {
 				_, err := run.client.SendUntilDecided(ctx, route, run.makeGrant(route.Endpoint.Site, pool, 1))
 				return err

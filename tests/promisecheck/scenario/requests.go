@@ -2,14 +2,8 @@ package scenario
 
 import (
 	"context"
-<<<<<<< HEAD
-	"fmt"
 	"maps"
 	"slices"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	"fmt"
-=======
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"sync"
 	"sync/atomic"
 	"time"

@@ -42,46 +42,24 @@ type run struct {
 	proxies       *cluster.Proxies
 	sites         []cluster.Site
 	isOnOldBinary bool
-<<<<<<< HEAD
-	nodeStates    map[string]nodeState
-	isSlow        map[string]bool
-	statusDriver  *traffic.HTTPDriver
-	client        *traffic.Client
-	load          *traffic.Load
-	lastAction    string
-	err           error
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	nodeStates    map[string]nodeState
-	statusDriver  *traffic.HTTPDriver
-	client        *traffic.Client
-	load          *traffic.Load
-	lastAction    string
-	err           error
-=======
 	// hasDisaster is set once the script has lost or restored several disks of a shard, which may halt it.
 	hasDisaster  bool
 	nodeStates   map[string]nodeState
+	isSlow       map[string]bool
 	statusDriver *traffic.HTTPDriver
 	client       *traffic.Client
 	load         *traffic.Load
 	lastAction   string
 	err          error
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 }
 
 // Execute runs the scenario in an empty directory, and leaves record.jsonl and the cluster's files there.
 // The error describes a step that failed; the report is valid also then.
 func (scenario Scenario) Execute(ctx context.Context, directory string, options Options) (check.Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
-<<<<<<< HEAD
-	run := &run{ctx: ctx, options: options, nodeStates: map[string]nodeState{}, isSlow: map[string]bool{}}
+	run := &run{ctx: ctx, options: options, directory: directory, nodeStates: map[string]nodeState{}, isSlow: map[string]bool{}}
 	stallErr := make(chan error, 1)
 	go func() { stallErr <- run.recordStalls(directory) }()
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	run := &run{ctx: ctx, options: options, nodeStates: map[string]nodeState{}}
-=======
-	run := &run{ctx: ctx, options: options, directory: directory, nodeStates: map[string]nodeState{}}
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	var script sync.WaitGroup
 	script.Go(func() {
 		run.startCluster(scenario, filepath.Join(directory, "cluster"))
@@ -130,33 +108,10 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	}
 	run.statusDriver = traffic.NewHTTPDriver(credentials)
 	run.waitUntilReady()
-<<<<<<< HEAD
-	endpoints := run.listEndpoints(run.listNodes(running)...)
-	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
-	run.requireSuccess(err)
-	if scenario.IsUpgrade { // The old binary has no stream.
-		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, writeOnlyDriver{goDriver})
-	} else {
-		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
-		run.startProxies(filepath.Dir(directory), endpoints, credentials)
-	}
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-	endpoints := run.listEndpoints(run.listNodes(running)...)
-	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
-	run.requireSuccess(err)
-	if scenario.IsUpgrade { // The old binary has no stream.
-		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver)
-	} else {
-		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
-		run.startProxies(filepath.Dir(directory), endpoints, credentials)
-	}
-=======
 	run.connectClient(credentials)
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	run.createPool(probePool, probePoolLimit)
 }
 
-<<<<<<< HEAD
 // writeOnlyDriver leaves reads to the other drivers. The Go client reads an id with a slash through a query parameter,
 // which the first release ignores.
 type writeOnlyDriver struct{ traffic.Driver }
@@ -165,16 +120,12 @@ func (driver writeOnlyDriver) SupportsOperation(operation record.Operation) bool
 	return !operation.IsRead() && driver.Driver.SupportsOperation(operation)
 }
 
-func (run *run) releaseResources() {
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-func (run *run) releaseResources() {
-=======
 func (run *run) connectClient(credentials traffic.Credentials) {
 	endpoints := run.listEndpoints(run.listNodes(running)...)
 	goDriver, err := goclient.Connect(run.ctx, endpoints, credentials)
 	run.requireSuccess(err)
 	if run.isOnOldBinary { // The old binary has no stream.
-		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver)
+		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, writeOnlyDriver{goDriver})
 	} else {
 		run.client = traffic.NewClient(&run.recorder, endpoints, credentials, goDriver, traffic.NewStreamDriver(credentials))
 		run.startProxies(run.directory, endpoints, credentials)
@@ -182,7 +133,6 @@ func (run *run) connectClient(credentials traffic.Credentials) {
 }
 
 func (run *run) closeClient() {
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	run.stopLoad()
 	if run.client != nil {
 		run.client.Close()

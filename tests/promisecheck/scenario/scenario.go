@@ -46,7 +46,7 @@ var Catalog = []Scenario{
 	{Name: "restarts", IsShort: true, sites: twoSites, script: restartAndRebootNodes},
 	{Name: "sale-during-cut", script: openAndCloseDuringCut},
 	{Name: "competing-carts", IsShort: true, script: raceCartsForLastUnits},
-	{Name: "overload", script: overloadShard},
+	{Name: "shard-overload", script: overloadShard},
 	{Name: "compaction", sites: twoSites, script: compactDeletedPools},
 	{Name: "added-shards", sites: twoSites, script: addShards},
 	{Name: "added-site", sites: twoSites, script: addSite},

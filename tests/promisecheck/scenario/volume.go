@@ -17,8 +17,8 @@ const (
 	streamDriverIndex = 3
 )
 
-// sendBurst sends requestCount new grants to fra at once, one attempt each, for the pools in turn.
-func (run *run) sendBurst(requestCount int, pools ...string) (grantedCount, overloadedCount int64) {
+// sendShardBurst sends requestCount new grants to fra at once, one attempt each, for the pools in turn.
+func (run *run) sendShardBurst(requestCount int, pools ...string) (grantedCount, overloadedCount int64) {
 	run.logAction("send %d grants for %v", requestCount, pools)
 	endpoints := run.listEndpoints(initialVoters...)
 	var granted, overloaded atomic.Int64
@@ -48,7 +48,7 @@ func overloadShard(run *run) {
 	run.injectFault("slow", "fra-0", "fra-1", "fra-2", "--stop", "130ms", "--run", "20ms")
 	var grantedTotal, overloadedTotal int64
 	for range burstCount {
-		grantedCount, overloadedCount := run.sendBurst(burstSize, "show")
+		grantedCount, overloadedCount := run.sendShardBurst(burstSize, "show")
 		grantedTotal, overloadedTotal = grantedTotal+grantedCount, overloadedTotal+overloadedCount
 	}
 	if grantedTotal == 0 || overloadedTotal == 0 {
@@ -66,7 +66,7 @@ func compactDeletedPools(run *run) {
 	}
 	run.startLoad()
 	for range 10 {
-		run.sendBurst(1000, pools...)
+		run.sendShardBurst(1000, pools...)
 	}
 	run.backUpRunningNodes("fra-1")
 	run.deletePool("deleted-1")

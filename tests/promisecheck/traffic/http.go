@@ -9,12 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-<<<<<<< HEAD
-	"strconv"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	"reflect"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"strings"
 	"time"
 
@@ -53,7 +48,11 @@ func (driver *HTTPDriver) Close() { driver.client.CloseIdleConnections() }
 // SendRequest implements Driver.
 func (driver *HTTPDriver) SendRequest(ctx context.Context, endpoint Endpoint, request record.Request) record.Response {
 	method, path, body := encodeRequest(request)
-	return driver.sendHTTP(ctx, method, endpoint.URL+path, body)
+	header := http.Header{}
+	if request.Operation == record.DeletePool && request.ID != "" {
+		header.Set("Idempotency-Key", request.ID)
+	}
+	return driver.sendHTTPWithHeader(ctx, method, endpoint.URL+path, header, body)
 }
 
 // requestBody is the union of the members of request bodies and batch items.
@@ -77,13 +76,6 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 	grantPath := "/v1/grants/" + url.PathEscape(request.GrantID)
 	switch request.Operation {
 	case record.CreatePool:
-<<<<<<< HEAD
-		return http.MethodPut, poolPath, &requestBody{Limit: request.Quantity}
-	case record.DeletePool:
-		return http.MethodDelete, poolPath + "?force=" + strconv.FormatBool(request.IsForced), nil
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-		return http.MethodPut, poolPath, &requestBody{Limit: request.Quantity}
-=======
 		body = &requestBody{Limit: request.Quantity}
 		if request.OpensAt != 0 {
 			body.OpensAt = time.Unix(0, int64(request.OpensAt))
@@ -96,7 +88,6 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 			poolPath += "?force=true"
 		}
 		return http.MethodDelete, poolPath, nil
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	case record.Adjust:
 		return http.MethodPost, poolPath + "/adjustments", &requestBody{ID: request.ID, Delta: request.Quantity}
 	case record.Grant:
@@ -151,6 +142,10 @@ func ShuffleItems(request record.Request) []record.Item {
 }
 
 func (driver *HTTPDriver) sendHTTP(ctx context.Context, method, address string, body *requestBody) record.Response {
+	return driver.sendHTTPWithHeader(ctx, method, address, http.Header{}, body)
+}
+
+func (driver *HTTPDriver) sendHTTPWithHeader(ctx context.Context, method, address string, header http.Header, body *requestBody) record.Response {
 	var encoded []byte
 	if body != nil {
 		encoded, _ = json.Marshal(body)
@@ -159,7 +154,7 @@ func (driver *HTTPDriver) sendHTTP(ctx context.Context, method, address string, 
 	if err != nil {
 		return record.Response{Error: err.Error()}
 	}
-	if driver.token != "" {
+	if request.Header = header; driver.token != "" {
 		request.Header.Set("Authorization", "Bearer "+driver.token)
 	}
 	response, err := driver.client.Do(request)

@@ -4,12 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-<<<<<<< HEAD
-	"slices"
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-=======
 	"net/http"
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,15 +29,8 @@ type readBack struct {
 type readBackStep func(ctx context.Context, route Route, request record.Request) error
 
 // ReadBack records the final state of a cluster that has no fault and no other load. It reads every id of calls,
-<<<<<<< HEAD
-// repeats every write, audits and exports every pool, and buys all remaining units. Each step has the timeout.
-// A pool for which calls has a deletion must be deleted.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-// repeats every write, audits and exports every pool, and buys all remaining units. Each step has the timeout.
-=======
 // repeats every write, audits, exports and lists every pool, reads every feed to its end, and buys all remaining units.
 // Each step has the timeout.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
 func (client *Client) ReadBack(ctx context.Context, calls []record.Call, timeout time.Duration) error {
 	defer client.recorder.AddEvent(record.Available, record.GetTime(), "read-back")
 	var grantReads, writes, audits, lists []record.Request
@@ -56,9 +44,6 @@ func (client *Client) ReadBack(ctx context.Context, calls []record.Call, timeout
 	for _, call := range calls {
 		if call.GrantID != "" {
 			appendOnce(&grantReads, record.Request{Operation: record.GetGrant, GrantID: call.GrantID})
-		}
-		if call.Operation == record.DeletePool {
-			audits = slices.DeleteFunc(audits, func(audit record.Request) bool { return audit.Pool == call.Pool })
 		}
 		if !call.Operation.IsRead() {
 			appendOnce(&writes, call.Request)

@@ -47,8 +47,8 @@ func (load *Load) runSales(ctx context.Context, pool *loadPool, random *rand.Ran
 		pool.name.Store(next.Pool)
 		if saleIndex%2 == 1 {
 			sendRequest(record.Request{Operation: record.ClosePool, Pool: name, ID: "end"})
-		} else if sendRequest(record.Request{Operation: record.DeletePool, Pool: name}).Status == http.StatusConflict {
-			sendRequest(record.Request{Operation: record.DeletePool, Pool: name, IsForced: true})
+		} else if sendRequest(record.Request{Operation: record.DeletePool, ID: "delete", Pool: name}).Status == http.StatusConflict {
+			sendRequest(record.Request{Operation: record.DeletePool, ID: "delete", Pool: name, IsForced: true})
 		}
 	}
 }
