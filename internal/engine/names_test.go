@@ -55,3 +55,28 @@ func TestStoredUnsafeNamesStayUsable(t *testing.T) {
 		}
 	}
 }
+
+// The fixture was written by a release that accepted such names. It holds the result of the first step.
+func TestOnlyNewPoolsCannotBeNamedLikeARoute(t *testing.T) {
+	const pool = "show/audit"
+	node, closeNode := openSingleNode(t, extractFixture(t, "testdata/reserved-pool-name.zip"))
+	defer closeNode()
+	for index, request := range []protocol.Request{
+		{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: 10},
+		{Operation: protocol.OperationGrant, ID: "order/cancel", Pool: pool, Quantity: 4},
+		{Operation: protocol.OperationAdjust, ID: "raise/audit", Pool: pool, Quantity: 1},
+		{Operation: protocol.OperationDeletePool, Pool: pool, Query: &protocol.Query{Force: true}},
+		{Operation: protocol.OperationCreatePool, Pool: "audit", Quantity: 1},
+		{Operation: protocol.OperationCreatePool, Pool: "show/audit/2", Quantity: 1},
+		{Operation: protocol.OperationCreatePool, Pool: "show/auditorium", Quantity: 1},
+	} {
+		if response := node.execute(request); response.Code != protocol.CodeOK || response.Replayed != (index == 0) {
+			t.Errorf("request=%+v got response=%+v", request, response)
+		}
+	}
+	for _, name := range []string{"gala/audit", "show/grants", `show\close`, "a/b/schedule"} {
+		if code := node.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: name, Quantity: 1}).Code; code != protocol.CodeReservedPoolName {
+			t.Errorf("name=%q got code=%d, expected CodeReservedPoolName", name, code)
+		}
+	}
+}

@@ -86,6 +86,14 @@ func TestSalesContinueThroughBalancerWhenNodeIsKilled(t *testing.T) {
 			if !test.usesHTTP10 && streamReadCount < clientRate {
 				t.Errorf("streamReadCount=%d, expected the Go client's calls to use streams", streamReadCount)
 			}
+			if test.usesHTTP10 {
+				if err := fixture.runCLI(t.Context(), "pool", "export", "show"); err == nil || !strings.Contains(err.Error(), "proxy_http_version 1.1") {
+					t.Errorf("an export gave error=%v, expected the setting that nginx lacks", err)
+				}
+				goClient, err = client.Connect(t.Context(), client.Config{Endpoints: []string{nodes[1].URL}, Token: fixture.token, TLS: fixture.tlsConfig})
+				requireNoError(t, err)
+				defer goClient.Close()
+			}
 			checkExport(t, goClient)
 			fixture.checkIDWithSlash()
 			requireNoError(t, fixture.deployment.KillNode(nodes[1]))

@@ -5,35 +5,28 @@ package balancertest
 import (
 	"bufio"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
-
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-func TestTruncatedHTTP10ExportNeverEndsLikeAWholeOne(t *testing.T) {
+// An HTTP/1.0 caller could not tell a truncated export from a whole one.
+func TestHTTP10ExportIsRefusedInEveryMode(t *testing.T) {
 	for _, configName := range []string{"nginx.conf", "haproxy.cfg"} {
-		t.Run(configName, func(t *testing.T) { checkTruncatedHTTP10Export(t, configName, terminationHost) })
+		for _, host := range []string{terminationHost, passthroughHost} {
+			t.Run(configName+" "+host, func(t *testing.T) { checkHTTP10ExportIsRefused(t, configName, host) })
+		}
 	}
 }
 
-func TestKnownBugPassthroughHidesTheResetOfAnHTTP10Export(t *testing.T) {
-	knownbug.ExpectFailure(t, "ended without a reset", func(t *testing.T) { checkTruncatedHTTP10Export(t, "nginx.conf", passthroughHost) })
-}
-
-func checkTruncatedHTTP10Export(t *testing.T, configName, host string) {
+func checkHTTP10ExportIsRefused(t *testing.T, configName, host string) {
 	fixture := startNodes(t)
 	fixture.startBalancer("../../deploy/"+configName, host)
-	fixture.fillPool(40_000) // The export exceeds the buffers on its path.
+	fixture.fillPool(1000)
 	address := net.JoinHostPort(host, fixture.port)
-	conn, err := tls.DialWithDialer(&net.Dialer{Control: limitReceiveBuffer}, "tcp", address, fixture.tlsConfig)
+	conn, err := tls.Dial("tcp", address, fixture.tlsConfig)
 	requireNoError(t, err)
 	defer conn.Close()
 	requireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -41,13 +34,7 @@ func checkTruncatedHTTP10Export(t *testing.T, configName, host string) {
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	requireNoError(t, err)
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusHTTPVersionNotSupported {
-		return
-	}
-	for _, node := range fixture.deployment.ListNodes() {
-		requireNoError(t, fixture.deployment.KillNode(node))
-	}
-	if body, err := io.ReadAll(response.Body); !errors.Is(err, syscall.ECONNRESET) {
-		t.Errorf("an export with status=%d ended without a reset: lineCount=%d error=%v", response.StatusCode, strings.Count(string(body), "\n"), err)
+	if response.StatusCode != http.StatusHTTPVersionNotSupported {
+		t.Errorf("status=%d, expected 505", response.StatusCode)
 	}
 }
