@@ -110,17 +110,6 @@ func (r *replica) getRank() (rank int) {
 	return rank
 }
 
-// getPreference orders members for leadership, lowest first: around the site's ring from the preferred
-// node, with drained nodes last.
-func (r *replica) getPreference(member memberID) int {
-	const ringSize = 1 << 16
-	preference := (member.getNode().GetIndex() - r.shard.GetIndex() + ringSize) % ringSize
-	if r.manager.isDrained(member.getNode()) {
-		preference += ringSize
-	}
-	return preference
-}
-
 // recordSentMessage gives an election a full timeout from when its request or vote leaves this node.
 func (r *replica) recordSentMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgVote || (message.GetType() == raftpb.MsgVoteResp && !message.GetReject()) {

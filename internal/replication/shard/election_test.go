@@ -110,6 +110,7 @@ func TestEarlierSlowFlushExtendsNoReturnOfLeadership(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.setDrained(0, true)
 	s.runFor(time.Second)
+	s.setDrained(0, false)
 	manager := s.nodes[1].manager
 	leader := manager.findReplica(0).supervisor
 	manager.log.flushDuration = time.Second

@@ -39,7 +39,7 @@ func (s *supervisor) checkHandOver() {
 // shouldReturnLeadership is false while commits are slow: the hand-over would stop the shard for seconds, and could fail and repeat.
 func (s *supervisor) shouldReturnLeadership(successor memberID) bool {
 	r := s.replica
-	return successor.getNode() == r.manager.config.Cluster.GetPreferredLeader(r.shard) && s.getFollower(successor).currentTicks >= stableTicks &&
+	return successor.getNode() == r.getPreferredLeader() && s.getFollower(successor).currentTicks >= stableTicks &&
 		s.isFitToLead(s.getFollower(successor)) && s.commits.getCurrentSummary().Median < handOverTimeout
 }
 
@@ -50,7 +50,7 @@ func (s *supervisor) listSuccessors() []memberID {
 		// A new leader has not yet heard which followers decline.
 		return id == r.id || s.getFollower(id).currentTicks == 0 || s.getFollower(id).isDeclining || r.manager.isDrained(id.getNode())
 	})
-	slices.SortFunc(successors, func(left, right memberID) int { return r.getPreference(left) - r.getPreference(right) })
+	slices.SortFunc(successors, r.comparePreferences)
 	return successors
 }
 
@@ -75,7 +75,7 @@ func (s *supervisor) resetHandOverTimer() {
 	r := s.replica
 	s.handOverDeadline = r.manager.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
 	// A return to the preferred node starts only while commits are fast, so a slow flush is then out of date.
-	if s.handOverTarget.getNode() != r.manager.config.Cluster.GetPreferredLeader(r.shard) || r.manager.isDrained(r.id.getNode()) {
+	if s.handOverTarget.getNode() != r.getPreferredLeader() || r.manager.isDrained(r.id.getNode()) {
 		s.handOverDeadline += r.getElectionTimeout(r.manager.log.flushDuration) - electionTimeout
 	}
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval

@@ -38,6 +38,7 @@ type ReplicaManager struct {
 	marks       diskMarks
 	canary      canary
 	discovery   discovery
+	preferences leaderPreferences
 	quarantine  quarantine
 	compactor   compactor
 	replicas    []*replica // Ordered by shard. Includes the tombstones of removed replicas.
@@ -78,6 +79,7 @@ func NewReplicaManager(config Config) (*ReplicaManager, error) {
 		pongTimes: map[topology.NodeID]time.Duration{},
 
 		creationStates: map[topology.ShardID]creationState{},
+		preferences:    newLeaderPreferences(config.Cluster, config.Node),
 		watermarkFiles: map[WatermarkFile][]byte{},
 	}
 	if err := m.openWatermarkFiles(); err != nil {
@@ -255,7 +257,7 @@ func (m *ReplicaManager) refreshLeaderships() {
 // SetCluster adopts a legal successor of the current layout.
 func (m *ReplicaManager) SetCluster(cluster *topology.Cluster) {
 	addedShards := slices.DeleteFunc(cluster.ListShards(), m.config.Cluster.HasShard)
-	m.config.Cluster = cluster
+	m.config.Cluster, m.preferences = cluster, newLeaderPreferences(cluster, m.config.Node)
 	if m.setError(m.openWatermarkFiles()) {
 		return
 	}

@@ -414,7 +414,7 @@ func (s *testSite) hasFoundingPlacement(shard topology.ShardID) bool {
 			return false
 		}
 	}
-	return s.findLeader(shard) == s.nodes[shard.GetIndex()]
+	return s.findLeader(shard) == s.nodes[s.cluster.GetPreferredLeader(shard)]
 }
 
 // requireSteadyState waits until every shard has its founding voters and its preferred leader, and commits.
@@ -443,7 +443,7 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 }
 
 func (s *testSite) hasConverged(shard topology.ShardID) bool {
-	last := s.nodes[shard.GetIndex()].manager.findReplica(shard).log.getLast()
+	last := s.nodes[s.cluster.GetPreferredLeader(shard)].manager.findReplica(shard).log.getLast()
 	for _, node := range s.nodes {
 		names, _ := node.fs.List()
 		if slices.Contains(s.cluster.GetInitialReplicas(shard), node.id) {

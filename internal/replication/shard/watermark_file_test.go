@@ -15,8 +15,8 @@ func TestWatermarkSizeMatchesReleasedVersions(t *testing.T) {
 	cluster := newTestCluster(3, 1, 3)
 	cluster.Sites = append(cluster.Sites, topology.Site{ShardCount: 5}, topology.Site{ShardCount: 4, MapVersion: 1})
 	cluster.AppendShards(0, 1)
-	for index, expected := range []string{`"" 384`, `" witness" 1024`} {
-		if file := ListWatermarkFiles(cluster, 0)[index]; fmt.Sprintf("%q %d", file.FormatSuffix(), file.GetSize()) != expected {
+	for isWitness, expected := range map[bool]string{false: `"" 384`, true: `" witness" 1024`} {
+		if file, _ := locateWatermark(cluster, 0, isWitness); fmt.Sprintf("%q %d", file.FormatSuffix(), file.GetSize()) != expected {
 			t.Errorf("suffix=%q size=%d, expected %s", file.FormatSuffix(), file.GetSize(), expected)
 		}
 	}
