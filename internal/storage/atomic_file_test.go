@@ -9,20 +9,21 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
 func TestAtomicFileSurvivesCrashes(t *testing.T) {
-	checkCrashScenario(t, func(random *rand.Rand, ambient disk.Faults) error {
+	storagetest.CheckCrashScenario(t, func(random *rand.Rand, ambient disk.Faults) error {
 		fs := disk.NewMemoryFS()
 		fs.SetFaults(ambient)
 		var expected []byte // nil until the file exists
 		for range 10 {
-			payload := generateBytes(random, 3000)
+			payload := storagetest.GenerateBytes(random, 3000)
 			fs.HaltAfter(random.IntN(7))
 			if WriteAtomicFile(fs, "state", payload) == nil {
 				expected = payload
 			}
-			endProcess(fs, random, ambient)
+			storagetest.EndProcess(fs, random, ambient)
 			actual, err := ReadAtomicFile(fs, "state")
 			if expected == nil && errors.Is(err, os.ErrNotExist) {
 				continue
@@ -42,24 +43,22 @@ func TestAtomicFileSurvivesCrashes(t *testing.T) {
 func TestAtomicFileDetectsEveryBitFlip(t *testing.T) {
 	const payload = "payload"
 	fs := disk.NewMemoryFS()
-	requireNoError(t, WriteAtomicFile(fs, "state", []byte(payload)))
+	storagetest.RequireNoError(t, WriteAtomicFile(fs, "state", []byte(payload)))
 	for bit := range 8 * (FileHeaderSize + len(payload) + ChecksumSize) {
 		damaged := fs.Clone()
 		damaged.FlipBit("state", int64(bit/8), bit%8)
 		_, err := ReadAtomicFile(damaged, "state")
-		requireError(t, err, ErrCorrupt)
+		storagetest.RequireError(t, err, ErrCorrupt)
 	}
 }
 
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	fs, executor := disk.NewMemoryFS(), &disk.QueueExecutor{}
-	writeFile(t, fs, "state", encodeFutureHeader(AtomicFileMagic))
-	writeFile(t, fs, "records", encodeFutureHeader(RecordStoreMagic))
-	writeFile(t, fs, formatSegmentName(1), encodeFutureHeader(WALMagic))
+	storagetest.WriteFile(t, fs, "state", EncodeFileHeader(AtomicFileMagic, FormatVersion+1))
+	storagetest.WriteFile(t, fs, formatSegmentName(1), EncodeFileHeader(WALMagic, FormatVersion+1))
 	_, fileErr := ReadAtomicFile(fs, "state")
-	_, storeErr := OpenRecordStore(fs, executor, "records", RecordStoreOptions{DurableLength: 100})
 	_, _, walErr := OpenWAL(fs, executor, WALOptions{KeepValidPrefix: true}, nil)
-	for _, err := range []error{fileErr, storeErr, walErr} {
+	for _, err := range []error{fileErr, walErr} {
 		if !errors.Is(err, ErrUnsupportedVersion) || errors.Is(err, ErrCorrupt) {
 			t.Errorf("error=%v, expected only ErrUnsupportedVersion", err)
 		}
@@ -71,12 +70,12 @@ func FuzzReadAtomicFile(f *testing.F) {
 	f.Add(AppendChecksum(append(EncodeFileHeader(AtomicFileMagic, FormatVersion), "payload"...)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fs := disk.NewMemoryFS()
-		writeFile(t, fs, "state", data)
+		storagetest.WriteFile(t, fs, "state", data)
 		payload, err := ReadAtomicFile(fs, "state")
 		if err != nil {
 			return
 		}
-		requireNoError(t, WriteAtomicFile(fs, "state", payload))
+		storagetest.RequireNoError(t, WriteAtomicFile(fs, "state", payload))
 		if encoded, _ := ReadFile(fs, "state"); !bytes.Equal(encoded, data) {
 			t.Fatalf("accepted data=%x, which encodes as %x", data, encoded)
 		}

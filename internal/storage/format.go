@@ -71,7 +71,7 @@ func EncodeFileHeader(magic string, version uint32) []byte {
 // DecodeFileHeader validates the header at the start of data, read from name.
 func DecodeFileHeader(name, magic string, data []byte) (version uint32, err error) {
 	if len(data) < FileHeaderSize || !HasValidChecksum(data[:FileHeaderSize]) || string(data[:len(magic)]) != magic {
-		return 0, NewCorruptionError(name, "no valid %s header", magic)
+		return 0, NewCorruptionError(name, "no valid %s header at fileOffset=0", magic)
 	}
 	if version = ByteOrder.Uint32(data[len(magic):]); version < FirstFormatVersion || version > FormatVersion {
 		return 0, fmt.Errorf("file %q: %w: version=%d, this build reads versions %d to %d",

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
 // goroutineExecutor delivers done functions to the goroutine that receives from it.
@@ -40,7 +41,7 @@ func BenchmarkWALFlush(b *testing.B) {
 		b.Run(mode, func(b *testing.B) {
 			path := b.TempDir()
 			directory, err := disk.OpenDirectory(path)
-			requireNoError(b, err)
+			storagetest.RequireNoError(b, err)
 			defer directory.Close()
 			fs, putCount := writeModeFS{directory, directory.OpenDirectFile}, 0
 			switch mode {
@@ -63,9 +64,9 @@ func BenchmarkWALFlush(b *testing.B) {
 func measureFlushes(b *testing.B, fs disk.FS, putCount int) {
 	executor, data := make(goroutineExecutor, 8), make([]byte, 1000)
 	log, _, err := OpenWAL(fs, executor, WALOptions{}, nil)
-	requireNoError(b, err)
+	storagetest.RequireNoError(b, err)
 	store, err := OpenRecordStore(fs, executor, storeName, RecordStoreOptions{})
-	requireNoError(b, err)
+	storagetest.RequireNoError(b, err)
 	var latencies []time.Duration
 	for b.Loop() {
 		for range putCount {
@@ -81,14 +82,14 @@ func measureFlushes(b *testing.B, fs disk.FS, putCount int) {
 			(<-executor)()
 		}
 		latencies = append(latencies, time.Since(start))
-		requireNoError(b, err)
+		storagetest.RequireNoError(b, err)
 		log.RemoveSegmentsBefore(log.GetSegment())
 	}
 	for log.isMaintaining || store.log.isWriting {
 		(<-executor)()
 	}
-	requireNoError(b, log.Close())
-	requireNoError(b, store.Close())
+	storagetest.RequireNoError(b, log.Close())
+	storagetest.RequireNoError(b, store.Close())
 	slices.Sort(latencies)
 	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")

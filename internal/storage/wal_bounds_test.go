@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
 func TestWALReportsTheLossOfAnyUsedSegment(t *testing.T) {
@@ -15,7 +16,7 @@ func TestWALReportsTheLossOfAnyUsedSegment(t *testing.T) {
 	for _, lostNumbers := range [][]uint64{{1}, {2}, {3}, {1, 2}, {3, 4}, {1, 2, 3}, {1, 2, 3, 4}} {
 		damaged := fs.Clone()
 		for _, number := range lostNumbers {
-			requireNoError(t, damaged.Remove(formatSegmentName(number)))
+			storagetest.RequireNoError(t, damaged.Remove(formatSegmentName(number)))
 		}
 		for range 2 {
 			if _, err := openTestWAL(damaged, WALOptions{}); !errors.Is(err, ErrCorrupt) {
@@ -23,8 +24,8 @@ func TestWALReportsTheLossOfAnyUsedSegment(t *testing.T) {
 			}
 		}
 		log, err := openTestWAL(damaged, WALOptions{KeepValidPrefix: true})
-		requireNoError(t, err)
-		requireError(t, log.recovery.Corruption, ErrCorrupt)
+		storagetest.RequireNoError(t, err)
+		storagetest.RequireError(t, log.recovery.Corruption, ErrCorrupt)
 		requireWAL(t, damaged, WALOptions{}, log.replayed)
 	}
 }
@@ -32,9 +33,9 @@ func TestWALReportsTheLossOfAnyUsedSegment(t *testing.T) {
 // zeroFrom overwrites the log from a frame to its end.
 func zeroFrom(t *testing.T, fs disk.FS, firstSegment uint64, offset int64) {
 	numbers, err := listSegments(fs)
-	requireNoError(t, err)
+	storagetest.RequireNoError(t, err)
 	for _, number := range numbers[slices.Index(numbers, firstSegment):] {
-		requireNoError(t, UseFile(fs, formatSegmentName(number), func(file disk.File) error {
+		storagetest.RequireNoError(t, UseFile(fs, formatSegmentName(number), func(file disk.File) error {
 			size, _ := file.GetSize()
 			return disk.WriteAndSync(file, make([]byte, size-offset), offset)
 		}))
@@ -63,7 +64,7 @@ func TestWALReportsZerosUpToItsEnd(t *testing.T) {
 func TestWALRepairDeletesNoFrame(t *testing.T) {
 	fs, records := createSmallLog(t)
 	for seed := range 200 {
-		random, damaged := newRandom(seed), fs.Clone()
+		random, damaged := storagetest.NewRandom(seed), fs.Clone()
 		frameIndex := random.IntN(5)
 		damaged.FlipBit(formatSegmentName(records[frameIndex].segment), getTestFrameOffset(frameIndex), 0)
 		original := damaged.Clone()
@@ -93,10 +94,10 @@ func FuzzReadBounds(f *testing.F) {
 	original, records := createSmallLog(f)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		fs := original.Clone()
-		requireNoError(t, fs.Remove(boundsName))
-		writeFile(t, fs, boundsName, content)
+		storagetest.RequireNoError(t, fs.Remove(boundsName))
+		storagetest.WriteFile(t, fs, boundsName, content)
 		if log, err := openTestWAL(fs, WALOptions{KeepValidPrefix: true}); err != nil {
-			requireError(t, err, ErrUnsupportedVersion)
+			storagetest.RequireError(t, err, ErrUnsupportedVersion)
 		} else if !areRecordsEqual(log.replayed, records) {
 			t.Fatalf("replayed %d of %d records", len(log.replayed), len(records))
 		}
@@ -107,12 +108,12 @@ func FuzzReadBounds(f *testing.F) {
 func TestWALIgnoresSegmentsThatItHadReleased(t *testing.T) {
 	fs, records := createSmallLog(t)
 	leftover, err := ReadFile(fs, formatSegmentName(1))
-	requireNoError(t, err)
+	storagetest.RequireNoError(t, err)
 	log := requireWAL(t, fs, WALOptions{}, records)
 	expected := append(slices.Clone(records[4:]), log.appendRecord([]byte("record")))
 	log.RemoveSegmentsBefore(3)
-	requireNoError(t, log.flushAndWait())
-	writeFile(t, fs, formatSegmentName(1), leftover)
+	storagetest.RequireNoError(t, log.flushAndWait())
+	storagetest.WriteFile(t, fs, formatSegmentName(1), leftover)
 	requireWAL(t, fs, WALOptions{}, expected)
 	if numbers, _ := listSegments(fs); numbers[0] != 3 {
 		t.Errorf("numbers=%v, expected the first to be 3", numbers)

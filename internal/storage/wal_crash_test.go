@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
 // walModel is the expected content of a WAL.
@@ -19,7 +20,7 @@ type walModel struct {
 }
 
 func TestWALSurvivesCrashes(t *testing.T) {
-	checkCrashScenario(t, func(random *rand.Rand, ambient disk.Faults) error {
+	storagetest.CheckCrashScenario(t, func(random *rand.Rand, ambient disk.Faults) error {
 		fs, model := disk.NewMemoryFS(), &walModel{}
 		fs.SetFaults(ambient)
 		for range 8 {
@@ -39,7 +40,7 @@ func TestWALSurvivesCrashes(t *testing.T) {
 			if err != nil && !errors.Is(err, disk.ErrHalted) {
 				return err
 			}
-			endProcess(fs, random, ambient)
+			storagetest.EndProcess(fs, random, ambient)
 		}
 		return nil
 	})
@@ -68,10 +69,10 @@ func (m *walModel) runWorkload(log *testWAL, fs *disk.MemoryFS, random *rand.Ran
 	var flushCount, callbackCount int
 	var hasFailed bool
 	for range random.IntN(200) {
-		injectRandomFault(fs, random, ambient)
+		storagetest.InjectRandomFault(fs, random, ambient)
 		switch roll := random.IntN(40); {
 		case roll < 10:
-			m.records = append(m.records, log.appendRecord(generateBytes(random, 3000)))
+			m.records = append(m.records, log.appendRecord(storagetest.GenerateBytes(random, 3000)))
 		case roll < 17:
 			flushIndex, recordCount := flushCount, len(m.records)
 			flushCount++

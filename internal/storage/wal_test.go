@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
 type walRecord struct {
@@ -34,7 +35,7 @@ func openTestWAL(fs disk.FS, options WALOptions) (log *testWAL, err error) {
 func requireWAL(t testing.TB, fs disk.FS, options WALOptions, expected []walRecord) *testWAL {
 	t.Helper()
 	log, err := openTestWAL(fs, options)
-	requireNoError(t, err)
+	storagetest.RequireNoError(t, err)
 	if !areRecordsEqual(log.replayed, expected) {
 		t.Fatalf("replayed %d records, which differ from the expected %d", len(log.replayed), len(expected))
 	}
@@ -69,9 +70,9 @@ func createSmallLog(t testing.TB) (fs *disk.MemoryFS, records []walRecord) {
 			log.Rotate()
 		}
 		records = append(records, log.appendRecord([]byte{byte(index)}))
-		requireNoError(t, log.flushAndWait())
+		storagetest.RequireNoError(t, log.flushAndWait())
 	}
-	requireNoError(t, walBounds{firstSegment: 1, lastSequence: 5}.ReplaceFile(fs))
+	storagetest.RequireNoError(t, walBounds{firstSegment: 1, lastSequence: 5}.ReplaceFile(fs))
 	return fs, records
 }
 
@@ -79,10 +80,10 @@ func TestWALGroupsFlushesDuringAWrite(t *testing.T) {
 	log := requireWAL(t, disk.NewMemoryFS(), WALOptions{KeepValidPrefix: true}, nil)
 	for range 100 {
 		log.Append([]byte("record"))
-		log.Flush(func(err error) { requireNoError(t, err) })
+		log.Flush(func(err error) { storagetest.RequireNoError(t, err) })
 	}
 	log.executor.Drain()
-	requireNoError(t, log.flushAndWait())
+	storagetest.RequireNoError(t, log.flushAndWait())
 	if count := log.GetSyncCount(); count != 4 {
 		t.Fatalf("syncCount=%d, expected 4: two frames and their bounds", count)
 	}
@@ -96,14 +97,14 @@ func TestWALReportsDamageBeforeTheLastFrame(t *testing.T) {
 		damaged.FlipBit(formatSegmentName(records[frameIndex].segment), getTestFrameOffset(frameIndex)+int64(position%testFrameSize), position%8)
 		for range 2 { // A refusal changes no file.
 			_, err := openTestWAL(damaged, WALOptions{})
-			requireError(t, err, ErrCorrupt)
+			storagetest.RequireError(t, err, ErrCorrupt)
 		}
 		log := requireWAL(t, damaged, WALOptions{KeepValidPrefix: true}, records[:frameIndex])
-		requireError(t, log.recovery.Corruption, ErrCorrupt)
+		storagetest.RequireError(t, log.recovery.Corruption, ErrCorrupt)
 
 		// A new frame of the same size must not revive the frames after the damage.
 		expected := append(slices.Clone(records[:frameIndex]), log.appendRecord([]byte{0xff}))
-		requireNoError(t, log.flushAndWait())
+		storagetest.RequireNoError(t, log.flushAndWait())
 		requireWAL(t, damaged, WALOptions{}, expected)
 	}
 }
@@ -111,12 +112,12 @@ func TestWALReportsDamageBeforeTheLastFrame(t *testing.T) {
 func TestWALRepairSurvivesCrashes(t *testing.T) {
 	fs, records := createSmallLog(t)
 	for seed := range 200 {
-		random, damaged := newRandom(seed), fs.Clone()
+		random, damaged := storagetest.NewRandom(seed), fs.Clone()
 		frameIndex := random.IntN(5)
 		damaged.FlipBit(formatSegmentName(records[frameIndex].segment), getTestFrameOffset(frameIndex), 0)
 		damaged.HaltAfter(random.IntN(20))
 		if _, err := openTestWAL(damaged, WALOptions{KeepValidPrefix: true}); err != nil {
-			requireError(t, err, disk.ErrHalted)
+			storagetest.RequireError(t, err, disk.ErrHalted)
 		}
 		damaged.Crash(random)
 		requireWAL(t, damaged, WALOptions{KeepValidPrefix: true}, records[:frameIndex])
@@ -137,12 +138,12 @@ func TestUnreplicatedWALReportsDamageToAnyAcknowledgedBlock(t *testing.T) {
 	var records []walRecord
 	for index := range 8 {
 		records = append(records, log.appendRecord([]byte{byte(index)}))
-		requireNoError(t, log.flushAndWait())
+		storagetest.RequireNoError(t, log.flushAndWait())
 		names, _ := fs.List()
 		for _, name := range names {
 			for offset := 0; offset < options.SegmentSize; offset += disk.BlockSize {
 				damaged := fs.Clone()
-				requireNoError(t, UseFile(damaged, name, func(file disk.File) error {
+				storagetest.RequireNoError(t, UseFile(damaged, name, func(file disk.File) error {
 					return disk.WriteAndSync(file, make([]byte, disk.BlockSize), int64(offset))
 				}))
 				reopened, err := openTestWAL(damaged, options)
@@ -157,9 +158,9 @@ func TestUnreplicatedWALReportsDamageToAnyAcknowledgedBlock(t *testing.T) {
 
 func TestWALReportsAMissingSegment(t *testing.T) {
 	fs, _ := createSmallLog(t)
-	requireNoError(t, fs.Remove(formatSegmentName(2)))
+	storagetest.RequireNoError(t, fs.Remove(formatSegmentName(2)))
 	_, err := openTestWAL(fs, WALOptions{})
-	requireError(t, err, ErrCorrupt)
+	storagetest.RequireError(t, err, ErrCorrupt)
 }
 
 func TestWALFailsPermanentlyAfterAFailedSync(t *testing.T) {
@@ -168,14 +169,14 @@ func TestWALFailsPermanentlyAfterAFailedSync(t *testing.T) {
 	log.executor.Drain()
 	fs.SetFaults(disk.Faults{FailSync: true})
 	records = append(records, log.appendRecord([]byte("readable, but not on disk")))
-	requireError(t, log.flushAndWait(), syscall.EIO)
+	storagetest.RequireError(t, log.flushAndWait(), syscall.EIO)
 	fs.SetFaults(disk.Faults{})
-	requireError(t, log.flushAndWait(), syscall.EIO)
+	storagetest.RequireError(t, log.flushAndWait(), syscall.EIO)
 
 	// Once a restart has replayed the record, a power loss must not lose it.
 	fs.Restart()
 	requireWAL(t, fs, WALOptions{}, records)
-	fs.Crash(newRandom(0))
+	fs.Crash(storagetest.NewRandom(0))
 	requireWAL(t, fs, WALOptions{}, records)
 }
 
@@ -190,15 +191,15 @@ func TestWALRecyclesSegments(t *testing.T) {
 			log.RemoveSegmentsBefore(log.GetSegment())
 		}
 		log.Append(make([]byte, 1000))
-		requireNoError(t, log.flushAndWait())
+		storagetest.RequireNoError(t, log.flushAndWait())
 	}
 }
 
 func getTotalSize(t testing.TB, fs disk.FS) (totalSize int64) {
 	names, err := fs.List()
-	requireNoError(t, err)
+	storagetest.RequireNoError(t, err)
 	for _, name := range names {
-		requireNoError(t, UseFile(fs, name, func(file disk.File) error {
+		storagetest.RequireNoError(t, UseFile(fs, name, func(file disk.File) error {
 			size, err := file.GetSize()
 			totalSize += size
 			return err
@@ -214,7 +215,7 @@ func TestWALFillsSegmentsGraduallyUnlessARotationIsRequested(t *testing.T) {
 	for len(records) < 1000 || log.filling.filledSize != MaxBulkWriteSize {
 		previousSize := getTotalSize(t, fs)
 		records = append(records, log.appendRecord([]byte("record")))
-		requireNoError(t, log.flushAndWait())
+		storagetest.RequireNoError(t, log.flushAndWait())
 		current, growth := log.findSegment(log.durableSegment), getTotalSize(t, fs)-previousSize
 		if growth > MaxBulkWriteSize || current.length > current.size {
 			t.Fatalf("flushCount=%d: growth=%d, segment=%+v, expected one bulk write at most and no extension", len(records), growth, current)
@@ -232,17 +233,17 @@ func TestWALFillsSegmentsGraduallyUnlessARotationIsRequested(t *testing.T) {
 }
 
 func TestWALOnTheOperatingSystem(t *testing.T) {
-	directory, random := openTemporaryDirectory(t), newRandom(0)
+	directory, random := storagetest.OpenTemporaryDirectory(t), storagetest.NewRandom(0)
 	var records []walRecord
 	for _, largeSize := range []int{0, 20 << 20, 0} {
 		log := requireWAL(t, directory, WALOptions{}, records)
 		records = append(records, log.appendRecord(bytes.Repeat([]byte{1}, largeSize)))
 		for range 30 {
-			records = append(records, log.appendRecord(generateBytes(random, 20_000)))
-			requireNoError(t, log.flushAndWait())
+			records = append(records, log.appendRecord(storagetest.GenerateBytes(random, 20_000)))
+			storagetest.RequireNoError(t, log.flushAndWait())
 		}
-		requireNoError(t, log.Close())
-		requireError(t, log.flushAndWait(), ErrClosed)
+		storagetest.RequireNoError(t, log.Close())
+		storagetest.RequireError(t, log.flushAndWait(), ErrClosed)
 	}
 }
 
@@ -257,12 +258,12 @@ func TestUnalignedWALSurvivesACrashDuringTheUpgrade(t *testing.T) {
 	content := slices.Concat(EncodeFileHeader(WALMagic, FirstFormatVersion),
 		encodeTestFrame(1, payload), encodeTestFrame(2, payload), make([]byte, disk.BlockSize))
 	for seed := range 200 {
-		fs, random := disk.NewMemoryFS(), newRandom(seed)
-		writeFile(t, fs, formatSegmentName(1), content)
-		requireNoError(t, fs.SyncDirectory())
+		fs, random := disk.NewMemoryFS(), storagetest.NewRandom(seed)
+		storagetest.WriteFile(t, fs, formatSegmentName(1), content)
+		storagetest.RequireNoError(t, fs.SyncDirectory())
 		fs.HaltAfter(random.IntN(12))
 		if _, err := openTestWAL(fs, WALOptions{}); err != nil {
-			requireError(t, err, disk.ErrHalted)
+			storagetest.RequireError(t, err, disk.ErrHalted)
 		}
 		fs.Crash(random)
 		requireWAL(t, fs, WALOptions{}, []walRecord{record, record})
@@ -286,10 +287,10 @@ func FuzzOpenWAL(f *testing.F) {
 		if isAligned {
 			header, frame = padToBlock(EncodeFileHeader(WALMagic, FormatVersion)), padToBlock(frame)
 		}
-		writeFile(t, fs, formatSegmentName(1), slices.Concat(header, frame, remainder))
+		storagetest.WriteFile(t, fs, formatSegmentName(1), slices.Concat(header, frame, remainder))
 		log, err := openTestWAL(fs, options)
 		if err != nil {
-			requireError(t, err, ErrCorrupt)
+			storagetest.RequireError(t, err, ErrCorrupt)
 			return
 		}
 		if recovery := requireWAL(t, fs, options, log.replayed).recovery; recovery.TornTail || recovery.Corruption != nil {

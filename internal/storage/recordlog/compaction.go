@@ -187,7 +187,7 @@ func (c *Compaction) copyRange(done func(error)) {
 	}, func(err error) {
 		if err == nil {
 			s.index.removeEntries(dropped)
-			s.lookupLength = 0
+			clear(s.lookups[:])
 			if c.offset == c.inputs[0].endOffset {
 				c.inputs = c.inputs[1:]
 			}

@@ -23,7 +23,7 @@ func (s *Store) Get(key string) (value []byte, found bool, err error) {
 			return nil, false, err
 		case string(candidate.getKey()) == key:
 			return candidate.getValue(), true, nil
-		case s.hashRecordKey(candidate.getKey()) != s.hashRecordKey(s.keyBuffer):
+		case s.hashRecordKey(candidate.getKey()) != s.hashRecordKey(s.lookups[0].key):
 			return nil, false, s.newLookupError(offset) // A misdirected write replaced it.
 		}
 	}
@@ -43,13 +43,25 @@ func (s *Store) IsCached(key string) bool {
 	return segment.content.isCached(s.readBuffer, point.position-storage.ChecksumSize)
 }
 
-// findOffsets keeps its result, so that IsCached and the Get after it share one lookup.
+// lookup is the index's entries for key, as of length, which is 0 if they are not valid.
+type lookup struct {
+	key     []byte
+	offsets []int64
+	length  int64
+}
+
+// findOffsets moves the lookup of key to lookups[0]. A write calls IsCached and then Get for two keys, and so probes the
+// index once for each.
 func (s *Store) findOffsets(key string) []int64 {
-	if s.lookupLength != s.GetLength() || string(s.keyBuffer) != key {
-		s.keyBuffer, s.lookupLength = append(s.keyBuffer[:0], key...), s.GetLength()
-		s.offsetBuffer = s.index.appendOffsets(s.offsetBuffer[:0], s.hashRecordKey(s.keyBuffer))
+	latest := &s.lookups[0]
+	if string(latest.key) != key {
+		s.lookups[0], s.lookups[1] = s.lookups[1], s.lookups[0]
 	}
-	return s.offsetBuffer
+	if latest.length != s.GetLength() || string(latest.key) != key {
+		latest.key, latest.length = append(latest.key[:0], key...), s.GetLength()
+		latest.offsets = s.index.appendOffsets(latest.offsets[:0], s.hashRecordKey(latest.key))
+	}
+	return latest.offsets
 }
 
 func (s *Store) hashRecordKey(key []byte) uint64 {

@@ -1,21 +1,24 @@
 package recordlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
 // The runbook copies two blocks from another replica, from the block of the error's fileOffset.
 func TestCorruptionErrorNamesTheBlockToRepair(t *testing.T) {
 	original := disk.NewMemoryFS()
-	store := requireStore(t, original, RecordStoreOptions{})
-	store.putRandomRecords(t, newRandom(0), 200, 200, 200)
-	options, content := RecordStoreOptions{DurableLength: store.GetLength()}, make([]byte, store.log.getSize())
-	requireNoError(t, store.log.readAt(content, 0))
+	store := requireStore(t, original, Options{})
+	store.putRandomRecords(t, storagetest.NewRandom(0), 200, 200, 200)
+	options, content := Options{DurableLength: store.GetLength()}, make([]byte, store.active.content.getSize())
+	storagetest.RequireNoError(t, store.active.content.readAt(content, 0))
 	zeroBlock := func(index int) []byte {
 		damaged := slices.Clone(content)
 		clear(damaged[index*disk.BlockSize:][:disk.BlockSize])
@@ -27,28 +30,58 @@ func TestCorruptionErrorNamesTheBlockToRepair(t *testing.T) {
 	}{
 		"first block":  {content: zeroBlock(0)},
 		"later block":  {content: zeroBlock(1)},
-		"short file":   {content: content[:store.log.durableSize-disk.BlockSize]},
-		"missing tail": {content: content[:store.log.durableSize], isTailMissing: true},
+		"short file":   {content: content[:store.active.content.durableSize-disk.BlockSize]},
+		"missing tail": {content: content[:store.active.content.durableSize], isTailMissing: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := original.Clone()
-			requireNoError(t, fs.Remove(storeName))
-			writeFile(t, fs, storeName, test.content)
+			storagetest.RequireNoError(t, fs.Remove(storeName))
+			storagetest.WriteFile(t, fs, storeName, test.content)
 			if test.isTailMissing {
-				requireNoError(t, fs.Remove(storeName+tailSuffix))
+				storagetest.RequireNoError(t, fs.Remove(storeName+tailSuffix))
 			}
 			_, err := openTestStore(fs, options)
-			requireError(t, err, ErrCorrupt)
+			storagetest.RequireError(t, err, storage.ErrCorrupt)
 			var offset int
 			_, suffix, _ := strings.Cut(err.Error(), "fileOffset=")
 			if _, scanErr := fmt.Sscanf(suffix, "%d", &offset); scanErr != nil {
 				t.Fatalf("err=%v has no fileOffset", err)
 			}
 			offset -= offset % disk.BlockSize
-			requireNoError(t, useFile(fs, storeName, func(file disk.File) error {
+			storagetest.RequireNoError(t, storage.UseFile(fs, storeName, func(file disk.File) error {
 				return disk.WriteAndSync(file, content[offset:min(offset+2*disk.BlockSize, len(content))], int64(offset))
 			}))
 			requireStore(t, fs, options)
 		})
+	}
+}
+
+// A wrong checksum would make the replica accuse an intact peer.
+func TestChecksumIsCorrectOrReportsDamage(t *testing.T) {
+	for seed := range 20 {
+		fs, random := disk.NewMemoryFS(), storagetest.NewRandom(seed)
+		store, checksums := requireStore(t, fs, Options{}), map[int64]uint32{}
+		for store.GetLength() < 20*seekInterval {
+			checksums[store.GetLength()] = store.lastChecksum
+			storagetest.RequireNoError(t, store.Put(storagetest.GenerateBytes(random, 20), storagetest.GenerateBytes(random, 2000)))
+		}
+		storagetest.RequireNoError(t, store.syncAndWait())
+		if seed%2 == 1 {
+			store = requireStore(t, fs, Options{DurableLength: store.GetLength()})
+		}
+		for length := int64(1); length < store.GetLength(); length += 997 { // A peer's length need not be a boundary.
+			_, _, err := store.GetChecksum(length)
+			storagetest.RequireNoError(t, err)
+		}
+		blockOffset := random.Int64N(store.GetLength()/disk.BlockSize) * disk.BlockSize
+		_, err := store.active.content.file.WriteAt(make([]byte, disk.BlockSize), blockOffset)
+		storagetest.RequireNoError(t, err)
+		for length, expected := range checksums {
+			checksum, _, err := store.GetChecksum(length)
+			isNearDamage := max(length-blockOffset, blockOffset-length) < 4*seekInterval
+			if (err != nil || checksum != expected) && (!isNearDamage || !errors.Is(err, storage.ErrCorrupt)) {
+				t.Fatalf("seed=%d length=%d blockOffset=%d: checksum=%x err=%v, expected %x", seed, length, blockOffset, checksum, err, expected)
+			}
+		}
 	}
 }

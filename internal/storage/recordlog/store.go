@@ -58,10 +58,8 @@ type Store struct {
 	isClosed            bool
 	compactedGeneration uint64
 
-	keyBuffer, readBuffer []byte
-	// offsetBuffer holds the index's entries for keyBuffer, as of lookupLength, which is 0 if it is not valid.
-	offsetBuffer []int64
-	lookupLength int64
+	readBuffer []byte
+	lookups    [2]lookup
 }
 
 // Usage is the size of a Store.

@@ -134,7 +134,7 @@ func TestRecordStoreReopensOnTheOperatingSystem(t *testing.T) {
 
 		store = requireStore(t, directory, Options{DurableLength: store.GetLength(), HashKey: [2]uint64{1, 2}})
 		store.requireContent(t, expected)
-		storagetest.RequireNoError(t, store.Remove())
+		storagetest.RequireNoError(t, store.StartRemoval()())
 		store.executor.Drain()
 		_, _, err := store.Get("key")
 		storagetest.RequireError(t, err, storage.ErrClosed)
@@ -224,7 +224,7 @@ func TestRemovedRecordStoreWritesNoTailFile(t *testing.T) {
 	fs := disk.NewMemoryFS()
 	store := requireStore(t, fs, Options{})
 	store.Sync(func(err error) { storagetest.RequireError(t, err, storage.ErrClosed) })
-	storagetest.RequireNoError(t, store.Remove())
+	storagetest.RequireNoError(t, store.StartRemoval()())
 	store.executor.Drain()
 	if names, _ := fs.List(); len(names) > 0 {
 		t.Fatalf("files=%v after Remove", names)

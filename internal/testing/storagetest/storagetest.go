@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -39,12 +38,9 @@ func RequireError(t testing.TB, actual, expected error) {
 // WriteFile writes data at the start of name, and syncs it.
 func WriteFile(t testing.TB, fs disk.FS, name string, data []byte) {
 	t.Helper()
-	RequireNoError(t, storage.UseFile(fs, name, func(file disk.File) error { return disk.WriteAndSync(file, data, 0) }))
-}
-
-// EncodeFutureHeader returns a valid header of a version that this build cannot read.
-func EncodeFutureHeader(magic string) []byte {
-	return storage.EncodeFileHeader(magic, storage.FormatVersion+1)
+	file, err := fs.OpenFile(name)
+	RequireNoError(t, err)
+	RequireNoError(t, errors.Join(disk.WriteAndSync(file, data, 0), file.Close()))
 }
 
 // OpenTemporaryDirectory returns a real directory that is removed after the test.
