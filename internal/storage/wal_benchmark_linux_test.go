@@ -1,4 +1,4 @@
-package storage
+package storage_test
 
 import (
 	"os"
@@ -8,18 +8,29 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
-// goroutineExecutor delivers done functions to the goroutine that receives from it.
-type goroutineExecutor chan func()
+// goroutineExecutor runs done functions on the goroutine that calls runCallback.
+type goroutineExecutor struct {
+	callbacks    chan func()
+	pendingCount int
+}
 
-func (e goroutineExecutor) Submit(work func() error, done func(error)) {
+func (e *goroutineExecutor) Submit(work func() error, done func(error)) {
+	e.pendingCount++
 	go func() {
 		err := work()
-		e <- func() { done(err) }
+		e.callbacks <- func() { done(err) }
 	}()
+}
+
+func (e *goroutineExecutor) runCallback() {
+	e.pendingCount--
+	(<-e.callbacks)()
 }
 
 // writeModeFS replaces OpenDirectFile, to compare the ways of writing a frame.
@@ -62,15 +73,15 @@ func BenchmarkWALFlush(b *testing.B) {
 
 // measureFlushes flushes 1,000 bytes at a time, each after putCount puts of 100 bytes.
 func measureFlushes(b *testing.B, fs disk.FS, putCount int) {
-	executor, data := make(goroutineExecutor, 8), make([]byte, 1000)
-	log, _, err := OpenWAL(fs, executor, WALOptions{}, nil)
+	executor, data := &goroutineExecutor{callbacks: make(chan func(), 8)}, make([]byte, 1000)
+	log, _, err := storage.OpenWAL(fs, executor, storage.WALOptions{}, nil)
 	storagetest.RequireNoError(b, err)
-	store, err := OpenRecordStore(fs, executor, storeName, RecordStoreOptions{})
+	store, err := recordlog.Open(fs, executor, "records", recordlog.Options{})
 	storagetest.RequireNoError(b, err)
 	var latencies []time.Duration
 	for b.Loop() {
 		for range putCount {
-			ByteOrder.PutUint64(data, uint64(store.GetLength()))
+			storage.ByteOrder.PutUint64(data, uint64(store.GetLength()))
 			if err := store.Put(data[:40], data[:52]); err != nil {
 				b.Fatal(err)
 			}
@@ -79,14 +90,14 @@ func measureFlushes(b *testing.B, fs disk.FS, putCount int) {
 		log.Append(data)
 		log.Flush(func(flushErr error) { isFlushed, err = true, flushErr })
 		for !isFlushed {
-			(<-executor)()
+			executor.runCallback()
 		}
 		latencies = append(latencies, time.Since(start))
 		storagetest.RequireNoError(b, err)
 		log.RemoveSegmentsBefore(log.GetSegment())
 	}
-	for log.isMaintaining || store.log.isWriting {
-		(<-executor)()
+	for executor.pendingCount > 0 {
+		executor.runCallback()
 	}
 	storagetest.RequireNoError(b, log.Close())
 	storagetest.RequireNoError(b, store.Close())

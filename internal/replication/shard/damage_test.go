@@ -208,27 +208,29 @@ func TestUndecodableCheckpointIsNotRepaired(t *testing.T) {
 	}
 }
 
+// restartWithCrash ends a first start after mutationCount changes to the disk.
+func (n *testNode) restartWithCrash(mutationCount int, isPowerLoss bool) {
+	n.kill()
+	n.fs.HaltAfter(mutationCount)
+	_, _ = NewReplicaManager(n.getConfig())
+	if n.kill(); isPowerLoss {
+		n.crash()
+	}
+	n.start()
+}
+
 // TestEveryRecordLogDamaged follows the runbook, with a crash at a random step of each repair.
 func TestEveryRecordLogDamaged(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		s := startSiteWithLongLog(t)
 		s.runFor(time.Duration(seed) * 7 * time.Millisecond)
-		restartWithCrash := func(node *testNode) {
-			node.kill()
-			node.fs.HaltAfter(s.random.IntN(60))
-			_, _ = NewReplicaManager(node.getConfig())
-			if node.kill(); seed%2 == 0 {
-				node.crash()
-			}
-			node.start()
-		}
 		for index, node := range s.nodes {
 			node.kill()
 			node.fs.FlipBit(getRecordsName(0), int64(index+1)*disk.BlockSize+9, 0)
 		}
 		s.tuning = testTuning
 		for _, node := range s.nodes {
-			restartWithCrash(node)
+			node.restartWithCrash(s.random.IntN(60), seed%2 == 0)
 		}
 		s.runFor(5 * time.Second) // The checkpoints of the other shards retire the WAL.
 		if s.findLeader(0) != nil {
@@ -243,7 +245,7 @@ func TestEveryRecordLogDamaged(t *testing.T) {
 			}
 			offset := int64(index+1) * disk.BlockSize
 			node.writeFileAt(repaired, s.nodes[2].readFile(quarantined)[offset:][:disk.BlockSize], offset)
-			restartWithCrash(node)
+			node.restartWithCrash(s.random.IntN(60), seed%2 == 0)
 		}
 		s.requireSteadyState(15 * time.Second) // It looks up every acknowledged write.
 	})

@@ -135,7 +135,7 @@ func (m *ReplicaManager) loadDirectory() error {
 		if err == nil && m.findReplica(shard) == nil {
 			err = m.createMissingReplica(shard, names)
 		}
-		if err == nil && recordlog.ContainsStore(names, getRepairedName(shard)) {
+		if err == nil && (recordlog.ContainsStore(names, getRepairedName(shard)) || recordlog.ContainsDonor(names, getRecordsName(shard))) {
 			err = m.restoreRepairedReplica(shard)
 		}
 		if err != nil {

@@ -43,6 +43,8 @@ type shardModel struct {
 	lastAcknowledged int
 	leaderTerms      map[uint64]bool
 	stateHashes      map[uint64]uint64
+	// deleted is the latest deletion that has been proposed.
+	deleted testFilter
 }
 
 type write struct {
@@ -70,7 +72,7 @@ func (m *model) getShard(shard topology.ShardID) *shardModel {
 func (m *shardModel) checkRecords(getRecord func(string) ([]byte, bool, error), term uint64, firstIndex int) {
 	for _, expected := range m.acknowledged[max(firstIndex, 0):] {
 		value, found, err := getRecord(expected.getKey())
-		if err == nil && expected.term < term && (!found || !bytes.Equal(value, expected.getValue())) {
+		if err == nil && expected.term < term && !m.deleted.includesWrite(expected.number) && (!found || !bytes.Equal(value, expected.getValue())) {
 			m.t.Fatalf("acknowledged write=%+v is lost in term=%d: found=%t", expected, term, found)
 		}
 	}

@@ -21,7 +21,7 @@ func getMergedName(shard topology.ShardID) string {
 	return getFilePrefix(shard) + "merged" + storage.QuarantineInfix
 }
 
-// getRepairedName returns the name under which an operator supplies that record log.
+// getRepairedName returns the name under which an operator, or recordlog.Salvage, supplies that record log.
 func getRepairedName(shard topology.ShardID) string { return getRecordsName(shard) + ".repaired" }
 
 // replicaDamage is the reason why a replica cannot be loaded.
@@ -104,7 +104,11 @@ func (m *ReplicaManager) checkRepairedRecords(shard topology.ShardID) (merged *c
 	if merged, err = m.readCheckpoint(shard, getMergedName(shard)); err != nil {
 		return nil, err
 	}
-	records, err := recordlog.Open(m.config.FS, m.config.Executor, getRepairedName(shard), m.makeRecordOptions(merged))
+	options := m.makeRecordOptions(merged)
+	if err := recordlog.Salvage(m.config.FS, getRecordsName(shard), getRepairedName(shard), options); err != nil {
+		return nil, err
+	}
+	records, err := recordlog.Open(m.config.FS, m.config.Executor, getRepairedName(shard), options)
 	if err != nil {
 		return nil, err
 	}

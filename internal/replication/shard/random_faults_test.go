@@ -54,7 +54,14 @@ func TestSeedReplaysExactly(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
-	s := newTestSite(t, seed, newTestCluster(3+int(seed%2), int(seed/2%3), 3))
+	return newRandomSite(t, seed).runRandomFaults()
+}
+
+func newRandomSite(t *testing.T, seed uint64) *testSite {
+	return newTestSite(t, seed, newTestCluster(3+int(seed%2), int(seed/2%3), 3))
+}
+
+func (s *testSite) runRandomFaults() (traceHash uint64) {
 	s.tuning.ReplacementTimeout = 300*time.Millisecond + s.drawDelay(2*time.Second)
 	s.writeInterval = s.drawDelay(40 * time.Millisecond)
 	s.startAll()

@@ -45,20 +45,3 @@ func TestKnownBugEventLoopReadsTheRecordLog(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownBugRecordLogKeepsObsoleteRecords(t *testing.T) {
-	knownbug.ExpectFailure(t, "includes obsolete records", func(t *testing.T) {
-		const valueBytes, writeCount = 32 << 10, 100
-		s := startTestSite(t, 3, 0)
-		s.writeInterval = 0
-		leader := s.nodes[0]
-		for range writeCount {
-			leader.runOnLoop(leader.manager, func() { leader.manager.findReplica(0).leadership.PutRecord("key", make([]byte, valueBytes)) })
-			s.runFor(20 * time.Millisecond)
-		}
-		s.runFor(5 * time.Minute)
-		if size := len(leader.readFile(getRecordsName(0))); size > writeCount*valueBytes/2 {
-			t.Errorf("fileSize=%d includes obsolete records", size)
-		}
-	})
-}

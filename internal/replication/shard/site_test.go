@@ -17,6 +17,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
 // testTuning reaches checkpoints and multi-chunk snapshots within a few dozen batches.
@@ -250,7 +251,7 @@ func (n *testNode) getConfig() Config {
 	return Config{
 		Cluster: s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
 		OpenWatermarks:  n.watermarks.Open,
-		ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
+		ReadIncarnation: readTestIncarnation, RankRow: rankTestRow, Retention: testRetention{},
 		Logger: slog.New(handler).With("node", n.id),
 		Send:   func(to topology.NodeID, message []byte) { s.send(n.id, to, message) },
 	}
@@ -450,7 +451,7 @@ func (s *testSite) hasConverged(shard topology.ShardID) bool {
 			if node.manager.findReplica(shard).state.applied != last {
 				return false
 			}
-		} else if slices.Contains(names, getRecordsName(shard)) {
+		} else if recordlog.ContainsStore(names, getRecordsName(shard)) {
 			return false
 		}
 	}

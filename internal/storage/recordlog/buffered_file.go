@@ -28,14 +28,14 @@ type bufferedFile struct {
 }
 
 // open sets the content to at least what the last sync covered.
-func (f *bufferedFile) open() (err error) {
+func (f *bufferedFile) open(tailName string) (err error) {
 	if f.file, err = f.files.fs.OpenFile(f.name); err != nil {
 		return err
 	}
 	if f.durableSize, err = f.file.GetSize(); err != nil {
 		return err
 	}
-	block, offset, err := f.readTail()
+	block, offset, err := readTail(f.files.fs, tailName)
 	if block != nil && offset <= f.durableSize {
 		f.durableSize, f.pending = offset, block
 	}

@@ -18,11 +18,13 @@ const (
 	generationSuffix = ".generation"
 	// outputSuffix names the incomplete output of a compaction.
 	outputSuffix = ".compacting"
+	// segmentSuffixPattern captures the start offset in a segment's name.
+	segmentSuffixPattern = `(?:\.([0-9a-f]{10})(?:-[0-9a-f]{10})?)?`
 )
 
 // storeSuffixPattern matches only what a Store appends to its name. Open deletes the files that it does not need, and
 // any other file may be a quarantined one, or an operator's.
-var storeSuffixPattern = regexp.MustCompile(`^((\.[0-9a-f]{10}(-[0-9a-f]{10})?)?(\.tail)?|\.generation|\.compacting)(\.tmp)?$`)
+var storeSuffixPattern = regexp.MustCompile(`^(` + segmentSuffixPattern + `(\.tail)?|\.generation|\.compacting)(\.tmp)?$`)
 
 // recordFiles is the files of one Store.
 type recordFiles struct {

@@ -133,7 +133,7 @@ func (l *recordLoader) loadSegment(startOffset int64) error {
 			l.position, name, startOffset, s.options.DurableLength)
 	}
 	s.active, s.segments = segment, append(s.segments, segment)
-	if err := segment.content.open(); err != nil {
+	if err := segment.content.open(name + tailSuffix); err != nil {
 		return err
 	}
 	if err := l.checkHeader(&segment.content); err != nil {

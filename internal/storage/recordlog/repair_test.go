@@ -85,3 +85,54 @@ func TestChecksumIsCorrectOrReportsDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreKeepsFilesThatOnlyShareItsPrefix(t *testing.T) {
+	fs := disk.NewMemoryFS()
+	store, _ := putBatches(t, fs, storagetest.NewRandom(0))
+	store.compactGroups(t, 3)
+	storagetest.RequireNoError(t, Quarantine(fs, storeName))
+	if names := listFiles(t, fs); slices.ContainsFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".quarantine-1") }) {
+		t.Fatalf("files=%q, expected all to be quarantined", names)
+	}
+	for _, suffix := range []string{".repaired", ".repaired.tail", ".repaired.0000001000", ".bak"} {
+		storagetest.WriteFile(t, fs, storeName+suffix, nil)
+	}
+	expected := listFiles(t, fs)
+	storagetest.RequireNoError(t, requireStore(t, fs, Options{}).StartRemoval()())
+	if names := listFiles(t, fs); !slices.Equal(names, expected) {
+		t.Errorf("files=%q, expected %q", names, expected)
+	}
+}
+
+func TestRenameSurvivesACrashAtEveryStep(t *testing.T) {
+	const newName = "renamed"
+	var log modelLog
+	original := disk.NewMemoryFS()
+	store := requireStore(t, original, Options{SegmentSize: 5000})
+	log.putRandomRecords(store, storagetest.NewRandom(0), 200, 0)
+	storagetest.WriteFile(t, original, newName+".0000000000-0000001000", nil) // Open would prefer it.
+	storagetest.RequireNoError(t, store.syncAndWait())
+	for mutationCount, isFinished := 0, false; !isFinished; mutationCount++ {
+		for seed := range 8 {
+			fs, name := original.Clone(), newName
+			fs.HaltAfter(mutationCount)
+			isFinished = Rename(fs, storeName, newName) == nil
+			storagetest.EndProcess(fs, storagetest.NewRandom(seed), disk.Faults{})
+			storagetest.RequireNoError(t, ResumeRename(fs, listFiles(t, fs), storeName, newName))
+			if !isFinished && ContainsStore(listFiles(t, fs), storeName) {
+				name = storeName
+			}
+			if _, err := Open(fs, &disk.QueueExecutor{}, name, Options{DurableLength: store.GetLength(), DurableChecksum: &store.lastChecksum}); err != nil {
+				t.Fatalf("mutationCount=%d seed=%d: %v", mutationCount, seed, err)
+			}
+		}
+	}
+}
+
+func TestRecordLogOfAnUnknownVersionIsNotCorruption(t *testing.T) {
+	fs := disk.NewMemoryFS()
+	storagetest.WriteFile(t, fs, storeName, storage.EncodeFileHeader(storage.RecordStoreMagic, storage.FormatVersion+1))
+	if _, err := openTestStore(fs, Options{DurableLength: 100}); !errors.Is(err, storage.ErrUnsupportedVersion) || errors.Is(err, storage.ErrCorrupt) {
+		t.Errorf("error=%v, expected only ErrUnsupportedVersion", err)
+	}
+}

@@ -2,6 +2,7 @@ package recordlog
 
 import (
 	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const (
@@ -13,8 +14,8 @@ const (
 // bufferedFile. Its payload is the block's offset, followed by the bytes.
 
 // readTail returns a nil block if there is no tail file.
-func (f *bufferedFile) readTail() (block []byte, offset int64, err error) {
-	payload, err := storage.ReadAtomicFile(f.files.fs, f.name+tailSuffix)
+func readTail(fs disk.FS, name string) (block []byte, offset int64, err error) {
+	payload, err := storage.ReadAtomicFile(fs, name)
 	if len(payload) < tailOffsetSize {
 		return nil, 0, storage.IgnoreNotExist(err)
 	}

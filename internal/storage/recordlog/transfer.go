@@ -12,6 +12,10 @@ import (
 // A chunk is the offset of its first record (8 bytes), the checksum before it (4), and records.
 const chunkHeaderSize = 8 + storage.ChecksumSize
 
+func appendChunkHeader(buffer []byte, offset int64, previousChecksum uint32) []byte {
+	return storage.ByteOrder.AppendUint32(storage.ByteOrder.AppendUint64(buffer, uint64(offset)), previousChecksum)
+}
+
 // ErrChunkMismatch reports that a chunk is damaged, or that the two logs have
 // different prefixes. It does not imply damage to the local files.
 var ErrChunkMismatch = errors.New("chunk does not continue the record log")
@@ -48,7 +52,7 @@ func (s *Store) ReadRaw(length int64, checksum uint32, maxSize int, done func(ch
 				return false
 			case chunk != nil:
 			case offset == length && previousChecksum == checksum, offset < length && current.isGap():
-				chunk = storage.ByteOrder.AppendUint32(storage.ByteOrder.AppendUint64(make([]byte, 0, maxSize), uint64(offset)), previousChecksum)
+				chunk = appendChunkHeader(make([]byte, 0, maxSize), offset, previousChecksum)
 			default:
 				mismatchErr = ErrChunkMismatch
 				return false
