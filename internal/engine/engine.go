@@ -198,8 +198,8 @@ func (engine *Engine) Advance(now Time) error {
 		}
 		hasWork = engine.hasNewLeader || len(engine.localEnvelopes) > 0 || len(engine.router.readyCalls) > 0
 	}
+	engine.replicas.FlushPacedWrites()
 	engine.packets.flush(engine.sendVersionedPacket)
-	engine.replicas.FlushLog()
 	return engine.versionGate.err
 }
 

@@ -79,7 +79,7 @@ func (pool *Pool) pollMembers(now time.Duration) time.Duration {
 	for index := range pool.members {
 		member := &pool.members[index]
 		// All pools have the same ticks, so their queries share one packet per member.
-		isDue := now/timing.RetryInterval > member.reportedAt/retry.Interval
+		isDue := now/timing.RetryInterval > member.reportedAt/timing.RetryInterval
 		if isDue && peers.IsReachable(member.shard) && member.timer.GetDueTime(now, timing.UrgentRetryInterval, peers, member.shard) <= now {
 			member.timer.RecordSend(now, peers.GetLeaderTerm(member.shard))
 			envelope := peers.GetEnvelope(member.shard)
