@@ -59,7 +59,7 @@ func (s *testSite) loadArchive(archive fs.FS, name string) error {
 				return err
 			}
 			_, err = file.WriteAt(data, 0)
-			if err := errors.Join(readErr, err, file.Close()); err != nil {
+			if err := errors.Join(readErr, err, file.Sync(), file.Close(), node.fs.SyncDirectory()); err != nil {
 				return err
 			}
 		}
@@ -76,9 +76,11 @@ func (s *testSite) loadArchive(archive fs.FS, name string) error {
 	return err
 }
 
-func openFormat1Archive(t *testing.T) fs.FS {
+func openFormat1Archive(t *testing.T) fs.FS { return openArchive(t, "testdata/format-1-sites.zip") }
+
+func openArchive(t *testing.T, archivePath string) fs.FS {
 	t.Helper()
-	archive, err := zip.OpenReader("testdata/format-1-sites.zip")
+	archive, err := zip.OpenReader(archivePath)
 	if err != nil {
 		t.Fatal(err)
 	}

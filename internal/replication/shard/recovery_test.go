@@ -265,3 +265,20 @@ func TestAnswersFromBeforeAnotherVotersRestartEndNoRound(t *testing.T) {
 	s.isDropped = nil
 	s.requireSteadyState(5 * time.Second)
 }
+
+// The witness's response is late, so it names entries that were committed after the follower's response.
+func TestRestartBesideARunningShardReportsNoHalt(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	s.nodes[2].kill()
+	s.runFor(500 * time.Millisecond)
+	startedAt := s.now
+	s.isDropped = func(from, to topology.NodeID, _ *envelope) bool {
+		return to == 2 && (from == 0 || (from == 1 && s.now > startedAt+tickInterval) || (from == 3 && s.now < startedAt+700*time.Millisecond))
+	}
+	s.nodes[2].start()
+	for range 200 {
+		if s.runFor(10 * time.Millisecond); s.nodes[2].manager.IsHalted(0) {
+			t.Fatalf("node 2 reports a halt\n%s", s.describe())
+		}
+	}
+}

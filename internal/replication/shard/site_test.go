@@ -67,6 +67,8 @@ type testNode struct {
 	// err is the error that last stopped the process. It fails the test unless mayFail is set.
 	err     error
 	mayFail bool
+	// isKilledOnFailure keeps the watermarks and unsynced writes after an error, which otherwise cuts the power.
+	isKilledOnFailure bool
 }
 
 func newTestCluster(shardCount, spareCount, replicaCount int) *topology.Cluster {
@@ -326,8 +328,11 @@ func (n *testNode) runOnLoop(manager *ReplicaManager, handleEvent func()) {
 		manager.FlushPacedWrites()
 	}
 	if err != nil {
-		n.recordFailure(err)
-		n.crash()
+		if n.recordFailure(err); n.isKilledOnFailure {
+			n.kill()
+		} else {
+			n.crash()
+		}
 		if errors.Is(err, storage.ErrCorrupt) {
 			n.start()
 		}
