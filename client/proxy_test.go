@@ -114,10 +114,11 @@ func TestExportThroughAnHTTP10ProxyFailsWithoutARetry(t *testing.T) {
 		Status: http.StatusHTTPVersionNotSupported, ContentType: "application/problem+json", Body: `{"status":505,"code":"http_version_not_supported"}`,
 	})
 	var err error
-	for _, err = range connected.ExportGrants(makeContext(t), "show") {
+	ctx := makeContext(t)
+	for _, err = range connected.ExportGrants(ctx, "show") {
 		break
 	}
-	if problem, isProblem := errors.AsType[*client.Error](err); !isProblem || problem.Status != http.StatusHTTPVersionNotSupported || errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("err=%v, expected status=505", err)
+	if problem, isProblem := errors.AsType[*client.Error](err); !isProblem || problem.Status != http.StatusHTTPVersionNotSupported || ctx.Err() != nil {
+		t.Errorf("err=%v, expected status=505 before the context's deadline", err)
 	}
 }
