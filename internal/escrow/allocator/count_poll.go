@@ -7,7 +7,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // countPoll asks the other sites' brokers which of them can apply the releases that an unreachable origin cannot. To

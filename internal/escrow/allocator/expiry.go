@@ -79,7 +79,7 @@ func (allocator *Allocator) executeExpiry(current *call, record *ledger.Record) 
 	if remaining := allocator.getTimeToExpiry(record); remaining > 0 {
 		allocator.postponedExpiries.Set(current.request.ID, allocator.now.Monotonic+remaining)
 	} else {
-		allocator.releaseUnits(current, record, record.Remaining)
+		allocator.releaser.releaseUnits(current, record, record.Remaining)
 	}
 }
 
