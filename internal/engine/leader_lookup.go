@@ -34,7 +34,7 @@ func (engine *Engine) queryLikelyReplica(notice protocol.LeaderNotice) {
 // listLikelyReplicas follows the order of placement. It omits this node and the presumed leader, which are asked anyway.
 func (engine *Engine) listLikelyReplicas(route *route) (candidates []topology.NodeID) {
 	config := &engine.config
-	for _, id := range append(config.Cluster.GetFoundingReplicas(route.shard), shard.ListReplacementNodes(config.Cluster, route.shard)...) {
+	for _, id := range append(config.Cluster.GetInitialReplicas(route.shard), shard.ListReplacementNodes(config.Cluster, route.shard)...) {
 		if len(candidates) < likelyReplicaCount && id != config.Node && id != route.node && !config.Cluster.GetNode(id).Drained && !slices.Contains(candidates, id) {
 			candidates = append(candidates, id)
 		}

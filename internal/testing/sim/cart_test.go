@@ -29,10 +29,6 @@ func (scenario *scenario) createPoolAt(siteIndex int, pool string, limit int64) 
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: limit, Query: query})
 }
 
-func (scenario *scenario) submitAtHome(request protocol.Request) *Call {
-	return scenario.Submit(scenario.GetLeader(scenario.getHome(request.ID)), request, nil)
-}
-
 func TestOneOfCompetingCartsWinsAtItsFirstAttempt(t *testing.T) {
 	runSeeds(t, 12, func(t *testing.T, seed uint64) {
 		const siteCount, roundTrip = 3, 150 * time.Millisecond
@@ -44,7 +40,7 @@ func TestOneOfCompetingCartsWinsAtItsFirstAttempt(t *testing.T) {
 		}
 		var calls []*Call
 		for siteIndex := range siteCount {
-			calls = append(calls, scenario.submitAtHome(makeCart(scenario.MakeID(siteIndex), 0, quantity, pools...)))
+			calls = append(calls, scenario.submitAtHome(makeCart(scenario.MakeID(siteIndex), 0, quantity, pools...), nil))
 		}
 		scenario.WaitForResponses(calls...)
 		scenario.require(len(selectCalls(calls, protocol.CodeOK)) == 1 && len(selectCalls(calls, protocol.CodeSoldOut)) == siteCount-1, "calls=%v, expected one grant and refusals", calls)
@@ -63,10 +59,10 @@ func TestCartsThatCannotCompleteLeaveTheLastUnitToOthers(t *testing.T) {
 			}
 			var single *Call
 			scenario.Schedule(3*time.Second, func() {
-				single = scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeID(1), Pool: "last", Quantity: 1})
+				single = scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeID(1), Pool: "last", Quantity: 1}, nil)
 			})
 			scenario.runArrivals(10*time.Millisecond, 7*time.Second, func() *Call {
-				return scenario.submitAtHome(makeCart(scenario.MakeID(0), 0, 1, "last", missingPool))
+				return scenario.submitAtHome(makeCart(scenario.MakeID(0), 0, 1, "last", missingPool), nil)
 			})
 			scenario.require(single.Response.Code == protocol.CodeOK && single.GetWait() < time.Second, "%v, expected a grant within 1s", single)
 			scenario.finish()
@@ -88,8 +84,8 @@ func TestOverlappingCartsThatWaitForProofsLeaveTheLastUnitToOthers(t *testing.T)
 	var single *Call
 	for index := range cartCount {
 		pool := fmt.Sprint("sold-out-", index)
-		if scenario.submitAtHome(makeCart(scenario.MakeShardID(scenario.cluster.GetBroker(pool, 0)), 0, 1, "last", pool)); index == 10 {
-			single = scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeID(1), Pool: "last", Quantity: 1})
+		if scenario.submitAtHome(makeCart(scenario.MakeShardID(scenario.cluster.GetBroker(pool, 0)), 0, 1, "last", pool), nil); index == 10 {
+			single = scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeID(1), Pool: "last", Quantity: 1}, nil)
 		}
 		scenario.RunFor(25 * time.Millisecond)
 	}
@@ -108,7 +104,7 @@ func TestCancelOfACartIsFinishedAfterAFailover(t *testing.T) {
 	// The refusal leaves a lease, which the cut keeps from being invalidated.
 	scenario.expectCode(protocol.CodeSoldOut, 1, makeGrant(scenario.MakeID(1), 1))
 	scenario.Partition(scenario.ListSiteNodes(1))
-	scenario.submitAtHome(protocol.Request{Operation: protocol.OperationCancel, ID: id})
+	scenario.submitAtHome(protocol.Request{Operation: protocol.OperationCancel, ID: id}, nil)
 	scenario.WaitUntil("one item is returned", time.Second, func() bool { return scenario.GetTotals("parking").Allocated == 0 })
 	scenario.expectUnits(1, 1)
 	scenario.Crash(scenario.GetLeader(home))
@@ -127,11 +123,11 @@ func TestReleasesAreMatchedOnlyWithCartsThatHaveTheirOtherItems(t *testing.T) {
 	scenario.expectCode(protocol.CodeOK, 0, makeRelease(first, "", 0))
 	scenario.expectCode(protocol.CodeSoldOut, 1, makeGrant(scenario.MakeID(1), 1))
 	scenario.require(scenario.GetFreeUnits(home, "parking") == 1, "the home shard lacks the unit of the other pool")
-	calls := []*Call{scenario.submitAtHome(makeRelease(second, "", 0))}
+	calls := []*Call{scenario.submitAtHome(makeRelease(second, "", 0), nil)}
 	for range 2 {
-		calls = append(calls, scenario.submitAtHome(makeCart(scenario.MakeHomedID(home), 0, 1, showPool, "parking")))
+		calls = append(calls, scenario.submitAtHome(makeCart(scenario.MakeHomedID(home), 0, 1, showPool, "parking"), nil))
 	}
-	calls = append(calls, scenario.submitAtHome(makeGrant(scenario.MakeHomedID(home), 1)))
+	calls = append(calls, scenario.submitAtHome(makeGrant(scenario.MakeHomedID(home), 1), nil))
 	scenario.WaitForResponses(calls...)
 	matchedCount := scenario.GetStatus(scenario.GetLeader(home)).Counters.MatchedReleases
 	scenario.require(matchedCount == 1 && calls[2].Response.Code == protocol.CodeSoldOut, "matchedCount=%d and calls=%v, expected a match without the second cart", matchedCount, calls)
@@ -195,7 +191,7 @@ func TestLargestCartsThatExpireTogetherAreOnSaleWithinTheLimit(t *testing.T) {
 	for range cartCount / 200 {
 		var calls []*Call
 		for range 200 {
-			calls = append(calls, scenario.submitAtHome(makeCart(scenario.MakeShardID(home), expiresAt-scenario.now, 1, pools...)))
+			calls = append(calls, scenario.submitAtHome(makeCart(scenario.MakeShardID(home), expiresAt-scenario.now, 1, pools...), nil))
 		}
 		scenario.WaitForResponses(calls...)
 	}
@@ -203,7 +199,7 @@ func TestLargestCartsThatExpireTogetherAreOnSaleWithinTheLimit(t *testing.T) {
 	// Refusals in the other site keep renewing the leases of every pool.
 	for ; scenario.now < expiresAt+1900*time.Millisecond; scenario.RunFor(100 * time.Millisecond) {
 		for _, pool := range pools {
-			scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeID(1), Pool: pool, Quantity: cartCount + 1})
+			scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeID(1), Pool: pool, Quantity: cartCount + 1}, nil)
 		}
 	}
 	for _, pool := range pools {

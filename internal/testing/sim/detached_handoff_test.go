@@ -70,7 +70,7 @@ func TestHandoffInFlightEndsDuringCut(t *testing.T) {
 			resale.Heal()
 			resale.RunFor(progressDelay)
 			resale.expectDetachedHandoff(resale.home, false, true)
-			if len(resale.stopBuyers()) == 0 {
+			if len(resale.stopRequests()) == 0 {
 				resale.expectCode(protocol.CodeOK, resale.requestSite, makeGrant(resale.MakeID(resale.requestSite), 1))
 			}
 			resale.expectCode(protocol.CodeSoldOut, resale.requestSite, makeGrant(resale.MakeID(resale.requestSite), 1))

@@ -61,17 +61,17 @@ func TestMoveRevertedDuringACutSellsNothing(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true}, 9000)
 	scenario.RunFor(3 * time.Second)
 	var moveBacks []func()
-	for _, id := range founders {
+	for _, id := range initialVoters {
 		moveBacks = append(moveBacks, scenario.MoveToNewMachine(id))
 	}
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.grantAtShard(0, 5)
 	scenario.RunFor(witnessDelay)
-	heal := scenario.Partition(founders)
+	heal := scenario.Partition(initialVoters)
 	for _, moveBack := range moveBacks {
 		moveBack()
 	}
-	scenario.startNodes(founders[:2])
+	scenario.startNodes(initialVoters[:2])
 	scenario.RunFor(10 * time.Second)
 	scenario.expectStoppedShard(0, "waiting for")
 	heal()
@@ -84,7 +84,7 @@ func TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 9000)
 	scenario.AddSpare(0)
 	scenario.RunFor(3 * time.Second)
-	nodes, restoreOld := scenario.ListSiteNodes(0), scenario.BackUpDisks(founders)
+	nodes, restoreOld := scenario.ListSiteNodes(0), scenario.BackUpDisks(initialVoters)
 	grant := scenario.grantAtShard(0, 20)
 	scenario.RunFor(witnessDelay)
 	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, nodes)
@@ -151,7 +151,7 @@ func TestSiteRestoredAfterWitnessReplacementSellsNothing(t *testing.T) {
 			if name != "empty directory" {
 				scenario.expectStoppedShard(0, "halted")
 				restoreLatest()
-				scenario.startNodes(founders)
+				scenario.startNodes(initialVoters)
 				scenario.expectReplay(grant)
 				return
 			}
@@ -322,13 +322,13 @@ func TestRepeatedBootstrapCreatesNoShardOfAWipedSite(t *testing.T) {
 func TestAddedNodesOnEmptyDirectoriesReportAHalt(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
-	for _, id := range founders {
+	for _, id := range initialVoters {
 		scenario.AddSpare(0)
 		scenario.Drain(id)
 		scenario.pollUntil("the node holds no replica", time.Minute, func() bool { return len(scenario.GetStatus(id).Replicas) == 0 })
 		scenario.Remove(id)
 	}
-	grant, voters := scenario.grantAtShard(0, 1), scenario.ListSiteNodes(0)[len(founders):]
+	grant, voters := scenario.grantAtShard(0, 1), scenario.ListSiteNodes(0)[len(initialVoters):]
 	scenario.RunFor(witnessDelay)
 	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, voters)
 	for _, id := range voters {

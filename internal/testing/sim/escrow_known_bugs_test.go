@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -71,7 +71,7 @@ func TestKnownBugSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 		sale.holder = sale.GetCluster().GetBroker(showPool, sale.holder.GetSiteIndex())
 		suspended, suspendedAt := sale.ListSiteNodes(sale.holder.GetSiteIndex()), sale.GetTime()
 		resume := sale.suspendNodes(suspended)
-		sale.RunFor(lease.Duration + time.Second)
+		sale.RunFor(timing.LeaseDuration + time.Second)
 		sale.releaseGrant()
 		sale.Partition(suspended)
 		for _, id := range suspended {

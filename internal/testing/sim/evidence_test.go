@@ -13,7 +13,7 @@ const idleTime = 12 * time.Second
 
 // stopShard crashes two of a shard's three voters.
 func (scenario *scenario) stopShard(id topology.ShardID) {
-	for _, replica := range scenario.GetCluster().GetFoundingReplicas(id)[:2] {
+	for _, replica := range scenario.GetCluster().GetInitialReplicas(id)[:2] {
 		scenario.Crash(replica)
 	}
 }

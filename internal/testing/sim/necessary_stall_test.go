@@ -18,13 +18,13 @@ func TestOldDirectoryThatReturnsLastConfirmsNoOtherSite(t *testing.T) {
 	runWithAndWithoutReboots(t, "remedy", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
 		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 9000)
 		scenario.RunFor(3 * time.Second)
-		remoteNodes, heal := scenario.ListSiteNodes(1), scenario.Partition(founders)
+		remoteNodes, heal := scenario.ListSiteNodes(1), scenario.Partition(initialVoters)
 		scenario.WipeDisk(0)
 		scenario.Start(0)
 		scenario.RunFor(3 * time.Second)
 		restoreRemoteSite := scenario.BackUpDisks(remoteNodes)
 		var restores []func()
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			restores = append(restores, scenario.stopAndBackUp(stopNode, []topology.NodeID{id}))
 		}
 		heal()
@@ -33,12 +33,12 @@ func TestOldDirectoryThatReturnsLastConfirmsNoOtherSite(t *testing.T) {
 		scenario.RunFor(witnessDelay)
 		scenario.stopAndBackUp((*Simulator).Crash, remoteNodes)
 		restoreRemoteSite()
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			stopNode(scenario.Simulator, id)
 			scenario.WipeDisk(id)
 		}
 		scenario.startNodes(scenario.GetCluster().ListNodes())
-		for index, id := range founders {
+		for index, id := range initialVoters {
 			restores[index]()
 			scenario.Start(id)
 			if scenario.RunFor(3 * time.Second); index > 0 {
@@ -120,9 +120,9 @@ func TestUndrainEndsTheStallAfterLocalWitnessesWereDrained(t *testing.T) {
 }
 
 func (scenario *scenario) drainLocalWitnessesDuringOutage() {
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	scenario.Drain(3)
 	scenario.Drain(4)
 	scenario.Kill(5)
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 }

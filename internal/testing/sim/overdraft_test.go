@@ -14,7 +14,7 @@ func (resale *resale) resellAll(seatCount int) []*Call {
 	resale.startRequests(2 * time.Millisecond)
 	resale.RunFor(time.Second)
 	resale.releaseAll(grants)
-	grants = resale.stopBuyers()
+	grants = resale.stopRequests()
 	count := resale.committed.getShard(resale.GetCluster().GetBroker(showPool, resale.requestSite)).ledger.GetPool(showPool).GetCount()
 	resale.require(len(grants) == seatCount && count < int64(seatCount), "grantCount=%d and count=%d, expected resales", len(grants), count)
 	return grants

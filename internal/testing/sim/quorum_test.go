@@ -12,7 +12,7 @@ func TestRevertedMoveOfWitnessesPermitsNoStall(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
 	scenario.runHashedGrantsAtInterval(100*time.Millisecond, 3*time.Second)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	for _, id := range scenario.ListSiteNodes(1) {
 		moveBack := scenario.MoveToNewMachine(id)
 		scenario.Start(id)
@@ -21,7 +21,7 @@ func TestRevertedMoveOfWitnessesPermitsNoStall(t *testing.T) {
 		scenario.Start(id)
 		scenario.RunFor(2 * time.Second)
 	}
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.require(scenario.canConfirmDisks(0) && !scenario.mayLackRecord(0), "canConfirmDisks=%t mayLackRecord=%t, expected true and false",
 		scenario.canConfirmDisks(0), scenario.mayLackRecord(0))
 	scenario.WaitForCommits("no witness is behind its watermark", 0)
@@ -35,7 +35,7 @@ func TestOneDrainedVoterDoesNotWaitForStoppedSpares(t *testing.T) {
 	scenario.runHashedGrantsAtInterval(100*time.Millisecond, 3*time.Second)
 	scenario.stopAndBackUp((*Simulator).Crash, scenario.ListSiteNodes(0))
 	scenario.Drain(0)
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.require(scenario.canConfirmDisks(0), "canConfirmDisks=false, expected true")
 	scenario.WaitForCommits("only one voter is drained", 0)
 }
@@ -52,8 +52,8 @@ func TestRestoredWitnessesConfirmAfterTheNextReport(t *testing.T) {
 		scenario.Start(id)
 	}
 	scenario.runHashedGrantsAtInterval(100*time.Millisecond, 5*time.Second)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
-	scenario.startNodes(founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+	scenario.startNodes(initialVoters)
 	scenario.require(scenario.canConfirmDisks(0), "canConfirmDisks=false, expected true")
 	scenario.WaitForCommits("every witness has had a report since its rollback", 0)
 }

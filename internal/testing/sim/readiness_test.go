@@ -135,15 +135,15 @@ func TestHaltedShardFailsReadinessOnlyWhileOtherReplicasWait(t *testing.T) {
 	runWithAndWithoutReboots(t, "three sites", func(t *testing.T, stopNode func(*Simulator, topology.NodeID)) {
 		scenario, _ := startSiteWithOneOldShard(t, 3, stopNode)
 		scenario.expectStoppedShard(1, "halted shard=s0/0")
-		scenario.require(scenario.countUnreadyChecks(20*time.Second, founders...) == 60, "a node was ready while all of its shards were stopped")
-		for _, id := range founders[:2] {
+		scenario.require(scenario.countUnreadyChecks(20*time.Second, initialVoters...) == 60, "a node was ready while all of its shards were stopped")
+		for _, id := range initialVoters[:2] {
 			for _, shard := range []topology.ShardID{1, 2} {
 				err := scenario.Vouch(id, shard)
 				scenario.require(err == nil, "the vouch failed: %v", err)
 			}
 		}
-		scenario.countUnreadyChecks(5*time.Second, founders...)
-		scenario.require(scenario.countUnreadyChecks(20*time.Second, founders...) == 0, "a node's readiness waited for the halted shard")
+		scenario.countUnreadyChecks(5*time.Second, initialVoters...)
+		scenario.require(scenario.countUnreadyChecks(20*time.Second, initialVoters...) == 0, "a node's readiness waited for the halted shard")
 		scenario.expectStoppedShard(0, "halted")
 	})
 }
@@ -156,7 +156,7 @@ func TestPowerLossAsSoonAsWipedWitnessesAreReady(t *testing.T) {
 				scenario := newScenario(t, Config{Seed: seed, ShardCounts: shardCounts}, 100)
 				scenario.RunFor(3*time.Second + time.Duration(seed)*200*time.Millisecond)
 				nodes := scenario.GetCluster().ListNodes()
-				for _, id := range nodes[len(founders):] {
+				for _, id := range nodes[len(initialVoters):] {
 					scenario.WipeDisk(id)
 					scenario.Start(id)
 					for end := scenario.GetTime() + 3*time.Second; !scenario.nodes[id].isReady(); scenario.RunFor(time.Millisecond) {
@@ -165,7 +165,7 @@ func TestPowerLossAsSoonAsWipedWitnessesAreReady(t *testing.T) {
 				}
 				scenario.stopAndBackUp((*Simulator).Crash, nodes)
 				if len(shardCounts) > 1 {
-					nodes = slices.Delete(nodes, len(founders), len(founders)+1) // The last two witnesses must have their records.
+					nodes = slices.Delete(nodes, len(initialVoters), len(initialVoters)+1) // The last two witnesses must have their records.
 				}
 				scenario.startNodes(nodes)
 				scenario.WaitForCommits("the voters and a quorum of witnesses run", 0)
@@ -177,7 +177,7 @@ func TestPowerLossAsSoonAsWipedWitnessesAreReady(t *testing.T) {
 func TestWipedWitnessOfAnUnreachableSiteBecomesReady(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 100)
-	scenario.Partition(founders)
+	scenario.Partition(initialVoters)
 	scenario.WipeDisk(0)
 	scenario.Start(0)
 	scenario.pollUntil("the wiped node is ready", 6*time.Second, scenario.nodes[0].isReady)

@@ -37,25 +37,25 @@ func expectScenarioFailure(t *testing.T, symptom string, shardCounts []int, run 
 
 func TestKnownBugVolumeRestoreAfterACut(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3, 3}, func(scenario *scenario) {
-		restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(founders)
+		restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(initialVoters)
 		grant := scenario.grantAtShard(0, 5)
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 		restoreOld()
 		heal()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.requireNoLoss(0, grant)
 	})
 }
 
 func TestKnownBugVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
-		restoreOld, heal := scenario.BackUpDisk(0), scenario.Partition(founders[2:])
+		restoreOld, heal := scenario.BackUpDisk(0), scenario.Partition(initialVoters[2:])
 		grant := scenario.grantAtShard(0, 5)
-		scenario.stopAndBackUp((*Simulator).Crash, founders[:2])
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters[:2])
 		restoreOld()
 		scenario.WipeDisk(1)
 		heal()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.requireNoLoss(0, grant)
 	})
 }
@@ -66,8 +66,8 @@ func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 		scenario.AddSpare(0)
 		scenario.AddSpare(0)
 		nodes := scenario.ListSiteNodes(0)
-		restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(nodes)
-		for _, id := range founders[1:] {
+		restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(nodes)
+		for _, id := range initialVoters[1:] {
 			scenario.Kill(id)
 			scenario.RunFor(20 * time.Second)
 		}
@@ -75,7 +75,7 @@ func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 		scenario.stopAndBackUp((*Simulator).Crash, nodes)
 		restoreOld()
 		heal()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.requireNoLoss(0, grant)
 	})
 }
@@ -84,8 +84,8 @@ func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
 		restoreOld, watermarks := scenario.BackUpDisk(1), scenario.nodes[1].watermarks.Clone()
-		scenario.Partition(founders)
-		reconnect := scenario.Partition(founders[2:])
+		scenario.Partition(initialVoters)
+		reconnect := scenario.Partition(initialVoters[2:])
 		grant := scenario.grantAtShard(0, 5)
 		scenario.Kill(0)
 		restoreOld()
@@ -99,15 +99,15 @@ func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
 func TestKnownBugRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		var moveBacks []func()
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			moveBacks = append(moveBacks, scenario.MoveToNewMachine(id))
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		grant := scenario.grantAtShard(0, 5)
 		for _, moveBack := range moveBacks {
 			moveBack()
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.requireNoLoss(0, grant)
 	})
 }
@@ -116,13 +116,13 @@ func TestKnownBugVouchAfterTwoDeadMachines(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		scenario.Kill(2)
 		grant := scenario.grantAtShard(0, 5)
-		for _, id := range founders[:2] {
+		for _, id := range initialVoters[:2] {
 			scenario.Crash(id)
 			scenario.WipeDisk(id)
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.RunFor(time.Second)
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			_ = scenario.Vouch(id, 0) // A refusal would lose nothing.
 		}
 		scenario.requireNoLoss(2, grant)
@@ -135,11 +135,11 @@ func TestKnownBugDestroyedSiteLosesItsOutcomes(t *testing.T) {
 		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 9000)
 		grant := scenario.grantAtShard(0, 1)
 		scenario.RunFor(witnessDelay)
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			scenario.Crash(id)
 			scenario.WipeDisk(id)
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.RunFor(10 * time.Second)
 		retry := scenario.submitOnce(topology.MakeNodeID(1, 0), grant.Request)
 		scenario.require(retry.Response.Replayed, "%v, expected a replay", retry)
@@ -158,9 +158,9 @@ func TestKnownBugRebootWhileAVoterIsDown(t *testing.T) {
 
 func TestKnownBugTwoRebootsDuringACut(t *testing.T) {
 	expectScenarioFailure(t, stallSymptom, []int{3, 3, 3}, func(scenario *scenario) {
-		scenario.Partition(founders)
-		scenario.stopAndBackUp((*Simulator).Crash, founders[1:])
-		scenario.startNodes(founders)
+		scenario.Partition(initialVoters)
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters[1:])
+		scenario.startNodes(initialVoters)
 		scenario.WaitForCommits("every voter runs on an intact disk", 0)
 	})
 }
@@ -192,11 +192,11 @@ func (scenario *scenario) crashSecondVoterAfterPromotion(delay time.Duration) {
 func TestKnownBugSecondBootstrapOnEmptyDirectories(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		grant := scenario.grantAtShard(0, 5)
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
-		for _, id := range founders {
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+		for _, id := range initialVoters {
 			scenario.WipeDisk(id)
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		for range 10 {
 			scenario.Bootstrap(0)
 			scenario.RunFor(300 * time.Millisecond)
@@ -300,19 +300,19 @@ func TestKnownBugEmptiedWitnessHaltsAShardAfterAFalseVouch(t *testing.T) {
 		scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 9000)
 		scenario.AddSpare(0)
 		scenario.RunFor(3 * time.Second)
-		restoreOld := scenario.BackUpDisks(founders)
+		restoreOld := scenario.BackUpDisks(initialVoters)
 		scenario.grantAtShard(0, 5)
 		scenario.RunFor(witnessDelay)
 		scenario.WipeDisk(3)
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 		restoreOld()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.RunFor(time.Second)
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			_ = scenario.Vouch(id, 0) // WaitUntil reports a refusal.
 		}
 		scenario.WaitUntil("shard 0 has a leader", progressDelay, func() bool { return scenario.hasLeadership(0) })
-		scenario.stopAndBackUp((*Simulator).Kill, founders)
+		scenario.stopAndBackUp((*Simulator).Kill, initialVoters)
 		scenario.startNodes(scenario.ListSiteNodes(0))
 		scenario.WaitForCommits("the witness has an empty directory", 0)
 	})
@@ -343,7 +343,7 @@ func checkEmptiedVoterAfterFalseVouch(t *testing.T, stopNode func(*Simulator, to
 	scenario.WipeDisk(0)
 	scenario.startNodes([]topology.NodeID{0, 1, 3})
 	scenario.RunFor(3 * time.Second)
-	for _, id := range founders[:2] {
+	for _, id := range initialVoters[:2] {
 		_ = scenario.Vouch(id, 0) // WaitUntil reports a refusal.
 	}
 	scenario.WaitUntil("shard 0 has a leader", progressDelay, func() bool { return scenario.hasLeadership(0) })

@@ -72,10 +72,10 @@ func TestContraryPinOutlastsAFailover(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
 	grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 1))
-	contraryPin := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, PinnedIncarnation: 2}
+	contraryPin := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, RecordedIncarnation: 2}
 	scenario.network.sendPacket(topology.MakeNodeID(1, 0), 0, &protocol.Packet{Envelopes: []protocol.Envelope{contraryPin}})
 	scenario.RunFor(time.Second)
-	heal := scenario.Partition(founders)
+	heal := scenario.Partition(initialVoters)
 	scenario.Kill(0)
 	scenario.RunFor(progressDelay)
 	retry := scenario.submitOnce(1, grant.Request)

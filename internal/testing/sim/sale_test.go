@@ -97,7 +97,7 @@ func TestCloseRejectsCartsThatListThePool(t *testing.T) {
 	scenario := newCheckout(t, 30)
 	scenario.createPoolAt(2, "parking", 1)
 	cart := makeCart(scenario.MakeShardID(scenario.cluster.GetBroker(showPool, 0)), 0, 1, "parking", showPool)
-	waiter := scenario.submitAtHome(cart)
+	waiter := scenario.submitAtHome(cart, nil)
 	scenario.RunFor(5 * time.Millisecond)
 	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "pause", 0))
 	scenario.require(waiter.Response.Code == protocol.CodePoolClosed && waiter.Response.Grant.Pool == showPool, "%v, expected pool_closed", waiter)

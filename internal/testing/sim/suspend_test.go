@@ -152,7 +152,7 @@ func TestInheritedHoldKeepsItsTTLAcrossTwoForwardJumps(t *testing.T) {
 	hold := scenario.expectCode(protocol.CodeOK, 0, makeHold(scenario.MakeHomedID(home), 1, ttl))
 	scenario.Kill(scenario.GetLeader(home))
 	for _, offset := range []time.Duration{-time.Minute, 0, time.Hour} {
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			scenario.SetWallOffset(id, offset)
 		}
 		scenario.RunFor(2 * time.Second)

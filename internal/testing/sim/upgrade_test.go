@@ -110,9 +110,9 @@ func TestRestartsDuringTheUpgradeFromFormat1NeedNoVouch(t *testing.T) {
 		scenario.nodes[node].fs = loadArchivedDisk(t, archive, scenario.GetCluster().GetNode(node).Name)
 	}
 	for _, stopNode := range []func(*Simulator, topology.NodeID){(*Simulator).Kill, (*Simulator).Crash} {
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.RunFor(2 * time.Second)
-		scenario.stopAndBackUp(stopNode, founders)
+		scenario.stopAndBackUp(stopNode, initialVoters)
 	}
 	scenario.startNodes(nodes)
 	scenario.WaitUntil("shard 0 has a leader", progressDelay, func() bool { return scenario.hasLeadership(0) })
@@ -123,11 +123,11 @@ func TestPowerLossBeforeTheFirstReportNeedsNoVouch(t *testing.T) {
 	t.Parallel()
 	scenario := &scenario{Simulator: New(Config{ShardCounts: []int{3, 3}, Trace: openTrace(t)}), t: t}
 	scenario.WaitUntil("shard 0 has committed", progressDelay, func() bool { return scenario.getGroup(0).status.AppliedIndex > 0 })
-	heal := scenario.Partition(founders)
+	heal := scenario.Partition(initialVoters)
 	scenario.RunFor(time.Second)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	heal()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.WaitUntilReady()
 	scenario.finish()
 }

@@ -69,14 +69,14 @@ func TestWitnessesThatAreDrainedDuringAnOutagePassTheirRecordsOn(t *testing.T) {
 			t.Run(fmt.Sprint(name, delay), func(t *testing.T) {
 				scenario := newScenario(t, Config{ShardCounts: []int{3, 5}}, 900)
 				scenario.RunFor(3 * time.Second)
-				scenario.stopAndBackUp((*Simulator).Crash, founders)
+				scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 				for _, id := range witnesses {
 					drainWitness(scenario, id)
 					scenario.RunFor(delay)
 				}
 				scenario.RunFor(3 * time.Second)
 				scenario.stopAndBackUp((*Simulator).Crash, witnesses)
-				scenario.startNodes(founders)
+				scenario.startNodes(initialVoters)
 				scenario.WaitForCommits("the successors have the records", 0)
 			})
 		}
@@ -91,7 +91,7 @@ func TestDrainedWitnessPassesItsRecordOnOnlyOnce(t *testing.T) {
 	scenario.Drain(topology.MakeNodeID(1, 0))
 	scenario.Drain(topology.MakeNodeID(1, 1))
 	scenario.RunFor(10 * time.Second)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	for _, index := range []int{3, 4, 0, 1} {
 		id := topology.MakeNodeID(1, index)
 		if scenario.Crash(id); index >= 3 {
@@ -100,7 +100,7 @@ func TestDrainedWitnessPassesItsRecordOnOnlyOnce(t *testing.T) {
 		scenario.Start(id)
 		scenario.RunFor(3 * time.Second)
 	}
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.RunFor(3 * time.Second)
 	scenario.expectStoppedShard(0, "have no record")
 }
@@ -111,11 +111,11 @@ func TestUndrainEndsTheStallAfterStoppedWitnessesWereDrained(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 5}}, 900)
 	witnesses := []topology.NodeID{topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 1)}
 	scenario.RunFor(3 * time.Second)
-	scenario.stopAndBackUp((*Simulator).Crash, slices.Concat(founders, witnesses))
+	scenario.stopAndBackUp((*Simulator).Crash, slices.Concat(initialVoters, witnesses))
 	for _, id := range witnesses {
 		scenario.Drain(id)
 	}
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.RunFor(progressDelay)
 	scenario.require(!scenario.hasLeadership(0) && !scenario.hasQuorum(0), "expected a permitted stall with one of three records")
 	for _, id := range witnesses {
@@ -226,8 +226,8 @@ func TestPowerLossSoonAfterRemoteDisksWereReplaced(t *testing.T) {
 		scenario.Start(id)
 		scenario.RunFor(witnessDelay)
 	}
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
-	scenario.startNodes(founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+	scenario.startNodes(initialVoters)
 	scenario.WaitForCommits("every node runs, and the site's disks are intact", 0)
 }
 
@@ -236,7 +236,7 @@ func TestIdleLeaderReportsToRestoredWitnesses(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 900)
 	scenario.RunFor(3 * time.Second)
-	restoreSite, witnessRestores := scenario.BackUpDisks(founders), map[topology.NodeID]func(){}
+	restoreSite, witnessRestores := scenario.BackUpDisks(initialVoters), map[topology.NodeID]func(){}
 	for _, id := range scenario.ListSiteNodes(1) {
 		witnessRestores[id] = scenario.BackUpDisk(id)
 	}
@@ -247,9 +247,9 @@ func TestIdleLeaderReportsToRestoredWitnesses(t *testing.T) {
 		scenario.Start(id)
 		scenario.RunFor(witnessDelay)
 	}
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	restoreSite()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.requireNoLoss(0, grant)
 }
 
@@ -258,12 +258,12 @@ func TestDrainedVotersOnRestoredVolumesWaitForTheirSuccessors(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 900)
 	scenario.RunFor(3 * time.Second)
-	for range founders {
+	for range initialVoters {
 		scenario.AddSpare(0)
 	}
 	nodes := scenario.ListSiteNodes(0)
-	restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(nodes)
-	for _, id := range founders {
+	restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(nodes)
+	for _, id := range initialVoters {
 		scenario.Drain(id)
 		scenario.pollUntil("the node holds no replica", time.Minute, func() bool { return len(scenario.GetStatus(id).Replicas) == 0 })
 	}
@@ -271,7 +271,7 @@ func TestDrainedVotersOnRestoredVolumesWaitForTheirSuccessors(t *testing.T) {
 	scenario.stopAndBackUp((*Simulator).Crash, nodes)
 	restoreOld()
 	heal()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.requireNoLoss(0, grant)
 	scenario.expectStoppedShard(0, "waiting for witnesses=[s0-3 s0-4 s0-5]")
 	scenario.startNodes(nodes)
@@ -288,9 +288,9 @@ func undrainWitnessesDuringOutage(t *testing.T, stoppedIndexes ...int) (_ *scena
 		scenario.Drain(id)
 	}
 	scenario.RunFor(10 * time.Second)
-	restoreOld, grant = scenario.BackUpDisks(founders), scenario.grantAtShard(0, 5)
+	restoreOld, grant = scenario.BackUpDisks(initialVoters), scenario.grantAtShard(0, 5)
 	scenario.RunFor(witnessDelay)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	for _, index := range stoppedIndexes {
 		scenario.Kill(remoteNodes[index])
 	}
@@ -305,25 +305,25 @@ func undrainWitnessesDuringOutage(t *testing.T, stoppedIndexes ...int) (_ *scena
 func TestUndrainedWitnessesGetTheLatestRecordsBack(t *testing.T) {
 	t.Parallel()
 	scenario, restoreOld, grant := undrainWitnessesDuringOutage(t)
-	restoreLatest := scenario.BackUpDisks(founders)
+	restoreLatest := scenario.BackUpDisks(initialVoters)
 	restoreOld()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.requireNoLoss(0, grant)
 	scenario.expectStoppedShard(0, "halted")
 	restoreLatest()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.WaitForCommits("the latest disks are back", 0)
 }
 
 func TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown(t *testing.T) {
 	t.Parallel()
 	scenario, restoreOld, grant := undrainWitnessesDuringOutage(t, 3, 4)
-	restoreLatest := scenario.BackUpDisks(founders)
+	restoreLatest := scenario.BackUpDisks(initialVoters)
 	restoreOld()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.requireNoLoss(0, grant)
 	restoreLatest()
-	scenario.startNodes(slices.Concat(founders, scenario.ListSiteNodes(1)[3:]))
+	scenario.startNodes(slices.Concat(initialVoters, scenario.ListSiteNodes(1)[3:]))
 	scenario.WaitForCommits("the successors run", 0)
 }
 
@@ -333,24 +333,24 @@ func TestUndrainedWitnessKeepsItsRecordOfAnotherHistory(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 5}, SkipsStateChecks: true}, 900)
 	scenario.RunFor(3 * time.Second)
 	witness, remoteNodes := topology.MakeNodeID(1, 0), scenario.ListSiteNodes(1)
-	restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(remoteNodes[1:])
+	restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(remoteNodes[1:])
 	scenario.grantAtShard(0, 5)
 	scenario.RunFor(witnessDelay)
-	scenario.stopAndBackUp((*Simulator).Crash, append(slices.Clone(founders), witness))
+	scenario.stopAndBackUp((*Simulator).Crash, append(slices.Clone(initialVoters), witness))
 	heal()
 	scenario.Drain(witness)
 	restoreOld()
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.WaitForCommits("no running node knows of the sale", 0)
 	for range 10 {
 		scenario.grantAtShard(0, 1)
 	}
 	scenario.RunFor(witnessDelay)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	scenario.Undrain(witness)
 	scenario.Start(witness)
 	scenario.RunFor(3 * time.Second)
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.RunFor(5 * time.Second)
 	scenario.expectStoppedShard(0, "another history")
 }
@@ -365,7 +365,7 @@ func TestWitnessesBehindTheirWatermarksConfirmNothing(t *testing.T) {
 	grant := scenario.grantAtShard(0, 5)
 	scenario.grantAtShard(topology.MakeShardID(1, 0), 5)
 	scenario.RunFor(3 * time.Second)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	scenario.stopAndBackUp((*Simulator).Kill, scenario.ListSiteNodes(1))
 	restoreOld()
 	scenario.startNodes(nodes)
@@ -383,13 +383,13 @@ func TestRestoredWitnessWithoutAReplicaHaltsRestoredVoters(t *testing.T) {
 	nodes := scenario.ListSiteNodes(0)
 	restoreOld, grant := scenario.BackUpDisks(nodes), scenario.grantAtShard(0, 5)
 	scenario.RunFor(witnessDelay)
-	restoreVoters, restoreWitness := scenario.stopAndBackUp((*Simulator).Crash, founders), scenario.stopAndBackUp((*Simulator).Kill, nodes[3:])
+	restoreVoters, restoreWitness := scenario.stopAndBackUp((*Simulator).Crash, initialVoters), scenario.stopAndBackUp((*Simulator).Kill, nodes[3:])
 	for range 2 { // A start on the old volume must not lower the watermark.
 		restoreOld()
 		scenario.startNodes(nodes)
 		scenario.requireNoLoss(0, grant)
 		scenario.expectStoppedShard(0, "halted")
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	}
 	restoreVoters()
 	restoreWitness()
@@ -403,14 +403,14 @@ func TestRestoreDoesNotUndoASuccession(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 5}, SkipsStateChecks: true}, 900)
 	scenario.RunFor(3 * time.Second)
 	remoteNodes := scenario.ListSiteNodes(1)
-	restoredNodes := slices.Concat(founders, remoteNodes[:2])
+	restoredNodes := slices.Concat(initialVoters, remoteNodes[:2])
 	restoreOld := scenario.BackUpDisks(restoredNodes)
 	for _, id := range remoteNodes[:2] {
 		scenario.Drain(id)
 	}
 	scenario.RunFor(10 * time.Second)
 	grant := scenario.grantAtShard(0, 5)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	scenario.stopAndBackUp((*Simulator).Kill, remoteNodes)
 	for _, id := range remoteNodes[:2] {
 		scenario.Undrain(id)
@@ -431,12 +431,12 @@ func TestRestoredWitnessesConfirmIntactVotersWithTheirWatermarks(t *testing.T) {
 	grant := scenario.grantAtShard(0, 5)
 	scenario.grantAtShard(topology.MakeShardID(1, 0), 5)
 	scenario.RunFor(witnessDelay)
-	scenario.stopAndBackUp((*Simulator).Crash, founders)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 	for index, id := range witnesses {
 		restores[index]()
 		scenario.Start(id)
 		scenario.RunFor(3 * time.Second)
 	}
-	scenario.startNodes(founders)
+	scenario.startNodes(initialVoters)
 	scenario.expectReplay(grant)
 }
