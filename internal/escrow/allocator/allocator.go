@@ -90,7 +90,7 @@ func New(now Time, config Config) (*Allocator, error) {
 	}
 	leader := newLeader(now, config, loaded)
 	allocator := &Allocator{leader: leader, registration: &registration{leader: leader}, reporter: &reporter{leader: leader}, lifecycle: &poolLifecycle{leader}}
-	allocator.decider = &decider{leader: leader, lifecycle: allocator.lifecycle}
+	allocator.decider = &decider{leader: leader, lifecycle: allocator.lifecycle, holdLimit: maxOpenHolds}
 	allocator.sales = &saleController{leader: leader, decider: allocator.decider}
 	allocator.releaser = &releaser{leader: leader, decider: allocator.decider}
 	allocator.raiser = &limitRaiser{leader: leader, decider: allocator.decider, releaser: allocator.releaser}

@@ -14,6 +14,7 @@ import (
 type decider struct {
 	*leader
 	lifecycle *poolLifecycle
+	holdLimit int
 }
 
 // executeDecision gives a grant or adjustment id its one outcome, or replays it.

@@ -12,5 +12,5 @@ const (
 // hasRoomForHold must be true for every pool of a cart.
 func (decider *decider) hasRoomForHold(pool *pool) bool {
 	holdCount, account := decider.ledger.CountHolds(), pool.rights.Account
-	return holdCount < maxOpenHolds || holdCount < maxOpenHolds+reservedHolds && (account == nil || account.GetRow().Held < maxReserveUnits)
+	return holdCount < decider.holdLimit || holdCount < decider.holdLimit+reservedHolds && (account == nil || account.GetRow().Held < maxReserveUnits)
 }

@@ -33,7 +33,14 @@ type linkedShard struct {
 	id             topology.ShardID
 	committedCount uint64
 	sendDelay      time.Duration
+	isStopped      bool
 }
+
+func (shard *linkedShard) IsSuspected(peer topology.ShardID) bool {
+	return shard.linked.getShard(peer).isStopped
+}
+func (shard *linkedShard) IsReachable(peer topology.ShardID) bool  { return !shard.IsSuspected(peer) }
+func (shard *linkedShard) HasResponded(peer topology.ShardID) bool { return !shard.IsSuspected(peer) }
 
 func (shard *linkedShard) GetShard() topology.ShardID { return shard.id }
 func (shard *linkedShard) GetCommittedCount() uint64  { return shard.committedCount }
@@ -87,9 +94,14 @@ func (linked *linkedShards) runFor(duration time.Duration) {
 	for range duration.Milliseconds() {
 		linked.now.Monotonic += time.Millisecond
 		for _, envelope := range linked.deliveries[linked.now.Monotonic] {
-			linked.getShard(envelope.To).allocator.Receive(linked.now, envelope)
+			if shard := linked.getShard(envelope.To); !shard.isStopped {
+				shard.allocator.Receive(linked.now, envelope)
+			}
 		}
 		for _, shard := range linked.shards {
+			if shard.isStopped {
+				continue
+			}
 			shard.committedCount = shard.batchCount
 			if err := shard.allocator.Advance(linked.now); err != nil {
 				linked.t.Fatal(err)

@@ -32,6 +32,7 @@ type singleShard struct {
 	envelopes      []*protocol.Envelope
 	callCount      uint64
 	responseCounts map[protocol.Code]int
+	lastResponse   protocol.Response
 }
 
 func (shard *singleShard) PutRow(key string, value []byte) {
@@ -75,6 +76,7 @@ func (shard *singleShard) GetRecord(key string) (value []byte, found bool, err e
 
 func (shard *singleShard) Respond(_ topology.ShardID, _ Caller, response *protocol.Response) {
 	shard.responseCounts[response.Code]++
+	shard.lastResponse = *response
 }
 
 func (*singleShard) ReportParked(topology.ShardID, Caller, string) {}
