@@ -73,6 +73,9 @@ func compareRequests(a, b *Call) int {
 	if order == 0 && a.Operation == OperationExtend {
 		return cmp.Compare(a.TTL, b.TTL)
 	}
+	if order == 0 && a.IsItem && a.Operation == OperationRelease {
+		return cmp.Compare(a.Pool, b.Pool)
+	}
 	if order == 0 && a.IfHeld != b.IfHeld {
 		if a.IfHeld {
 			return 1

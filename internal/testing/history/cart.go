@@ -25,7 +25,7 @@ func SplitCart(history []Call, items []CartItem, calls []CartCall) []Call {
 	hasOutcome := func(outcome Result) bool {
 		return slices.ContainsFunc(calls, func(call CartCall) bool { return call.getOutcome() == outcome })
 	}
-	isRefused := hasOutcome(ResultSoldOut) && !hasOutcome(ResultOK)
+	isRefused, isCancelled := hasOutcome(ResultSoldOut) && !hasOutcome(ResultOK), hasOutcome(ResultCancelled)
 	for index, item := range items {
 		// A refusal claims nothing about the other pools, and their audits show that it took nothing.
 		if isRefused && !slices.ContainsFunc(calls, func(call CartCall) bool {
@@ -34,6 +34,10 @@ func SplitCart(history []Call, items []CartItem, calls []CartCall) []Call {
 			continue
 		}
 		for _, call := range calls {
+			item := item
+			if isCancelled && call.Operation == OperationRelease && call.NamesPool {
+				item.Pool = call.Pool // The release of any item can have closed the id.
+			}
 			if converted, isRelevant := call.convertForItem(index, item); isRelevant {
 				history = append(history, converted)
 			}

@@ -27,6 +27,8 @@ func TestCheckOfCarts(t *testing.T) {
 	}
 	confirm := makeCartCall(OperationConfirm, 30, ResultOK)
 	itemRelease := CartCall{Call: makeRelease(1, 8, 0, 25, 26), NamesPool: true}
+	earlyRelease, cancelledHold := CartCall{Call: makeCall(OperationRelease, 0, 1, 5, ResultGrantNotFound), NamesPool: true}, hold
+	cancelledHold.Result = ResultCancelled
 	for _, testCase := range []struct {
 		name      string
 		cartCalls []CartCall
@@ -38,6 +40,9 @@ func TestCheckOfCarts(t *testing.T) {
 		{name: "one item oversold", cartCalls: []CartCall{hold}, otherCalls: []Call{makeGrant(9, 3, 30, 40, ResultOK)}, expected: []Promise{NoOversell}},
 		{name: "one item missing", cartCalls: []CartCall{hold, makeCartRead(StateHeld, 30, 8, 0)}, expected: []Promise{NothingLost}},
 		{name: "one item released", cartCalls: []CartCall{hold, itemRelease, confirm, makeCartRead(StateConfirmed, 40, 0, 8)}},
+		{name: "cancelled after the release of an item found no grant", cartCalls: []CartCall{earlyRelease, cancelledHold}},
+		{name: "granted after the release of an item found no grant", cartCalls: []CartCall{earlyRelease, hold}, expected: []Promise{OneOutcome}},
+		{name: "cancelled without a cause", cartCalls: []CartCall{cancelledHold}, expected: []Promise{OneOutcome}},
 		{name: "half a cancel", cartCalls: []CartCall{hold, makeSweep(ResultOK), makeCartRead(StateHeld, 60, 0, 8)}, expected: []Promise{NothingLost}},
 		{name: "refusal names the short pool", cartCalls: []CartCall{makeRefusal(0)}, otherCalls: []Call{makeGrant(9, 3, 5, 6, ResultOK)}},
 		{name: "refusal names another pool", cartCalls: []CartCall{makeRefusal(1)}, otherCalls: []Call{makeGrant(9, 3, 5, 6, ResultOK)}, expected: []Promise{NoFalseSoldOut}},

@@ -29,6 +29,10 @@ func newFeedConsumer() feedConsumer {
 
 // applyEvent checks that the event can follow the earlier ones of its grant.
 func (consumer *feedConsumer) applyEvent(event *protocol.Event) error {
+	if event.Type == protocol.EventPurged {
+		delete(consumer.totals, event.Pool)
+		return nil
+	}
 	totals := getOrAddEntry(consumer.totals, event.Pool)
 	if event.Type == protocol.EventAdjusted {
 		totals.Limit += event.Quantity

@@ -64,9 +64,7 @@ func upgradeAndReplay(t *testing.T, format int, seed uint64) {
 		scenario.WaitForResponses(calls...)
 		for index, call := range calls {
 			actual, expected := call.Response, responses[index].Response
-			if actual.Routing = (protocol.Routing{}); call.Request.Operation == protocol.OperationGrant {
-				actual.GrantState = 0 // The earlier releases sent no such header with a grant.
-			}
+			actual.Routing, actual.GrantState = protocol.Routing{}, 0 // These headers describe the present.
 			scenario.require(actual == expected, "%v has response=%+v, expected %+v", call, actual, expected)
 		}
 		for _, node := range nodes {
