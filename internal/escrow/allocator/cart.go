@@ -73,24 +73,32 @@ func (decider *decider) acquireCart(current *call) {
 		}
 		items = append(items, cartItem{pool: pool, units: item.Quantity, isObtainable: pool.rights.Account != nil})
 	}
-	closedIndex := slices.IndexFunc(items, func(item cartItem) bool { return decider.isClosed(item.pool) })
 	for _, item := range items {
-		if closedIndex < 0 && item.isShort() && decider.refuseIfSoldOut(item.pool, current, item.units) {
-			// The cart is no demand for its other pools, whose units would be fetched in vain.
-			item.pool.rights.RecordAttempt(now, item.units)
+		item.pool.rights.RecordAttempt(now)
+	}
+	if index := slices.IndexFunc(items, func(item cartItem) bool { return decider.isClosed(item.pool) }); index >= 0 {
+		decider.rejectAsClosed(items[index].pool, current)
+		return
+	}
+	for _, item := range items {
+		if item.isShort() && decider.refuseIfSoldOut(item.pool, current, item.units) {
 			return
 		}
 	}
-	for _, item := range items {
-		item.pool.rights.RecordAttempt(now, item.units)
-	}
-	switch shortIndex := slices.IndexFunc(items, cartItem.isShort); {
-	case closedIndex >= 0:
-		decider.rejectAsClosed(items[closedIndex].pool, current)
-	case shortIndex < 0:
+	if index := slices.IndexFunc(items, cartItem.isShort); index >= 0 {
+		decider.parkCart(items[index].pool, current, items)
+	} else {
 		decider.grantUnits(nil, current)
-	default:
-		decider.parkCart(items[shortIndex].pool, current, items)
+	}
+}
+
+// recordCartDemand counts a cart once it is decided. One that a pool has refused is no demand for its other pools, whose
+// rights would leave other sites for no sale.
+func (decider *decider) recordCartDemand(record *ledger.Record) {
+	for _, item := range record.Items {
+		if record.ShortPool == "" || record.ShortPool == item.Pool {
+			decider.pools.touchPool(item.Pool).rights.RecordDemand(decider.now.Monotonic, item.Quantity)
+		}
 	}
 }
 

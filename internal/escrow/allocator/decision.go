@@ -52,11 +52,12 @@ func (decider *decider) executeDecision(current *call) {
 		decider.calls.completeWithCode(current, protocol.CodeOverloaded)
 	default:
 		if request.Operation == protocol.OperationGrant {
-			pool.rights.RecordAttempt(decider.now.Monotonic, request.Quantity)
-			if decider.isClosed(pool) { // The attempt counts, so that rights and width are ready at the opening.
+			pool.rights.RecordAttempt(decider.now.Monotonic)
+			if decider.isClosed(pool) {
 				decider.rejectAsClosed(pool, current)
 				return
 			}
+			pool.rights.RecordDemand(decider.now.Monotonic, request.Quantity)
 		}
 		decider.acquireUnits(pool, current)
 	}
@@ -146,6 +147,7 @@ func (decider *decider) grantUnits(account *ledger.Pool, current *call) {
 	}
 	if record.IsCart() {
 		decider.ledger.GrantCart(request.ID, &record)
+		decider.recordCartDemand(&record)
 	} else {
 		account.Grant(request.ID, &record)
 	}
@@ -177,6 +179,7 @@ func (decider *decider) refuse(pool *pool, current *call) {
 	record := current.newRecord()
 	if record.Outcome = protocol.OutcomeSoldOut; record.IsCart() {
 		record.ShortPool = pool.name
+		decider.recordCartDemand(&record)
 	}
 	decider.ledger.PutRecord(current.request.ID, &record)
 	decider.completeDecision(current, &record, false)

@@ -13,7 +13,7 @@ import (
 func recordAttempts(pool *Pool, attemptsPerSecond int) (now time.Duration) {
 	for range attemptsPerSecond {
 		now += time.Second / time.Duration(attemptsPerSecond)
-		pool.RecordAttempt(now, 1)
+		pool.RecordAttempt(now)
 	}
 	return now
 }

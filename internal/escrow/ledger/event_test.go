@@ -162,3 +162,34 @@ func TestDeletedPoolHasNoEventsBeforeItIsCompacted(t *testing.T) {
 		}
 	}
 }
+
+// Format 5 saved refusals and deletion fences without a header, between the records of grants.
+func TestHeaderlessRefusalsHaveNoEventsAndOutliveTheirPool(t *testing.T) {
+	store := newLoggedStore()
+	ledger := loadLedger(t, store)
+	pool := ledger.AddPool(poolName, 2)
+	pool.AdjustLimit(2)
+	pool.Grant("id", &Record{Pool: poolName, Quantity: 2})
+	grant, _, _ := store.GetRecord("id")
+	grant = slices.Clone(grant)
+	refusals := map[string][]byte{
+		"\x13id": {0xc2},
+		"\x13id\x001\x00" + poolName + "\x00\x003\x000": {byte(protocol.CodeIDConflict)},
+		"\x13\x00" + poolName + "\x00false":             {2},
+	}
+	for key, value := range refusals {
+		store.PutRecord(key, value)
+	}
+	if events := store.readEvents(t, 10); len(events) != 1 || events[0].Type != protocol.EventGranted {
+		t.Fatalf("events=%+v, expected only the grant", events)
+	}
+	isDeleted := func([]byte) bool { return true }
+	if !isObsolete("id", &recordHeader{}, grant, isDeleted) {
+		t.Fatal("the grant outlives its pool")
+	}
+	for key, value := range refusals {
+		if header, body, err := splitRecord(value); err != nil || isObsolete(key, &header, body, isDeleted) {
+			t.Errorf("key=%q is dropped with its pool, err=%v", key, err)
+		}
+	}
+}

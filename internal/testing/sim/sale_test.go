@@ -140,16 +140,18 @@ func TestPoolAtItsCallLimitCanStillBeClosed(t *testing.T) {
 	scenario.expectCode(protocol.CodePoolClosed, 0, makeGrant(scenario.MakeID(0), 1))
 }
 
-func TestEarlyAttemptsPrepareRoutingAndRights(t *testing.T) {
+func TestEarlyAttemptsPrepareRoutingAndMoveNoRights(t *testing.T) {
 	scenario := newCheckout(t, 1)
 	scenario.createScheduledPool(9000, time.Minute)
 	broker := scenario.cluster.GetBroker(scheduledPool, 0)
+	scenario.RunFor(time.Second)
+	previousUnits := scenario.GetFreeUnits(broker, scheduledPool)
 	calls := scenario.runArrivals(time.Second/2000, time.Second, func() *Call {
 		return scenario.Submit(scenario.GetLeader(broker), protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeShardID(broker), Pool: scheduledPool, Quantity: 3}, nil)
 	})
 	isSpread, freeUnits := calls[len(calls)-1].Response.Routing.IsSpread, scenario.GetFreeUnits(broker, scheduledPool)
-	scenario.require(len(selectCalls(calls, protocol.CodePoolClosed)) == len(calls) && isSpread && freeUnits >= 5000,
-		"isSpread=%t and freeUnits=%d, expected a spread pool, and about a second of demand", isSpread, freeUnits)
+	scenario.require(len(selectCalls(calls, protocol.CodePoolClosed)) == len(calls) && isSpread && freeUnits == previousUnits,
+		"isSpread=%t and freeUnits=%d, expected a spread pool, and previousUnits=%d", isSpread, freeUnits, previousUnits)
 	read := protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{Shard: broker, SelectsBusiest: true}}
 	busiest := scenario.Execute(0, read).Response.Report.Pools
 	scenario.require(len(busiest) == 1 && busiest[0].Pool == scheduledPool && busiest[0].AttemptRate > 500, "busiest=%+v", busiest)
