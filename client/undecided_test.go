@@ -67,8 +67,8 @@ func TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent(t *testing.T) {
 		"GetGrant":                    {callGetGrant, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrGrantNotFound},
 		"AdjustPool without a pool":   {callAdjustPool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
 		"AdjustPool too large":        {callAdjustPool, protocol.CodeLimitTooLarge, client.ErrInvalidRequest, client.ErrUnavailable},
-		"DeletePool in use":           {callDeletePool, protocol.CodePoolInUse, client.ErrPoolInUse, client.ErrUnavailable},
-		"DeletePool without a pool":   {callDeletePool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
+		"DeletePool in use":           {callDeletePool, protocol.CodePoolInUse, client.ErrPoolInUse, client.ErrPoolInUse},
+		"DeletePool without a pool":   {callDeletePool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrPoolNotFound},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -89,18 +89,29 @@ func TestSavedRefusalOfARaiseIsFinalAfterAnUndecidedAttempt(t *testing.T) {
 	}
 }
 
+// The origin replays its success only for the key that has deleted the pool.
 func TestDeletePoolSucceedsIfItsRetryFindsThePoolDeleted(t *testing.T) {
-	for timeoutCount, expected := range []error{client.ErrPoolNotFound, nil} {
-		connected := connectAfterTimeouts(t, int64(timeoutCount), protocol.Response{Code: protocol.CodePoolNotFound, Replayed: true})
+	var firstKey atomic.Pointer[string]
+	connected := startFixture(t, noNode, func(_ topology.NodeID, request protocol.Request) protocol.Response {
+		switch {
+		case request.Operation != protocol.OperationDeletePool:
+		case firstKey.CompareAndSwap(nil, new(strings.Clone(request.Query.DeletionKey))):
+			return protocol.Response{Code: protocol.CodeTimeout}
+		case *firstKey.Load() == request.Query.DeletionKey:
+			return protocol.Response{Code: protocol.CodeOK, Replayed: true}
+		}
+		return protocol.Response{Code: protocol.CodePoolNotFound}
+	}).client
+	for index, expected := range []error{nil, client.ErrPoolNotFound} {
 		if err := callDeletePool(makeContext(t), connected); !errors.Is(err, expected) {
-			t.Errorf("timeoutCount=%d: got err=%v, expected %v", timeoutCount, err, expected)
+			t.Errorf("call index=%d: got err=%v, expected %v", index, err, expected)
 		}
 	}
 }
 
 func TestSendRequestRelaysARefusalOnlyWithoutAnUndecidedAttempt(t *testing.T) {
 	sendDeletion := func(timeoutCount int64) (*http.Response, error) {
-		connected := connectAfterTimeouts(t, timeoutCount, protocol.Response{Code: protocol.CodePoolInUse})
+		connected := connectAfterTimeouts(t, timeoutCount, protocol.Response{Code: protocol.CodePoolNotFound})
 		return connected.SendRequest(makeContext(t), http.MethodDelete, "/v1/pools/show?force=true", nil, nil)
 	}
 	response, err := sendDeletion(0)
@@ -108,8 +119,8 @@ func TestSendRequestRelaysARefusalOnlyWithoutAnUndecidedAttempt(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusConflict || !strings.Contains(string(body), "pool_in_use") {
-		t.Errorf("got status=%d and body=%s, expected 409 pool_in_use", response.StatusCode, body)
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusNotFound || !strings.Contains(string(body), "pool_not_found") {
+		t.Errorf("got status=%d and body=%s, expected 404 pool_not_found", response.StatusCode, body)
 	}
 	if _, err := sendDeletion(1); !errors.Is(err, client.ErrUnavailable) { //nolint:bodyclose // There is no response.
 		t.Errorf("got err=%v, expected ErrUnavailable", err)

@@ -113,7 +113,7 @@ func sweepOrders(ctx context.Context, escrow *client.Client, ids []string) error
 		case errors.Is(err, client.ErrConfirmed):
 			fmt.Printf("%s: paid, so the sweeper keeps it\n", id)
 		case err != nil:
-			return err
+			return fmt.Errorf("id=%s may hold its seats until it expires: %w", id, err)
 		case grant.State == client.StateReleased:
 			fmt.Printf("%s: abandoned, so the sweeper returns its cart\n", id)
 		}

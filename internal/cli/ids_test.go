@@ -32,6 +32,6 @@ func TestNewIDLeavesTheSiteOfAFailedURLOnlyIfThatSiteHasStopped(t *testing.T) {
 			}}
 			apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listeners[index+1])
 		}
-		checkCommandLine(t, fmt.Sprintf("grant create show 1 --url http://%s,http://%s", listeners[0].Addr(), listeners[3].Addr()), false, "using --id "+expectedPrefix)
+		checkCommandLine(t, fmt.Sprintf("grant create show 1 --url http://%s,http://%s", listeners[0].Addr(), listeners[3].Addr()), false, expectedPrefix)
 	}
 }

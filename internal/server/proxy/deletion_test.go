@@ -18,7 +18,7 @@ func TestDeletionHasTheKeyOfItsCallerOrNone(t *testing.T) {
 		return apitest.RespondWithSuccess(request)
 	})
 	proxy := startProxy(t, Config{Endpoints: []string{node.baseURL}})
-	for expected, headers := range map[string][]string{"": nil, "cleanup": {"Idempotency-Key", "cleanup"}} {
+	for expected, headers := range map[string][]string{"": nil, "cleanup": {"Idempotency-Key: cleanup"}} {
 		proxy.sendCall("DELETE /v1/pools/show?force=true", "", headers...).AssertContains(t, http.StatusNoContent, "")
 		if key := <-keys; key != expected {
 			t.Errorf("the origin got key=%q, expected %q", key, expected)

@@ -1,9 +1,11 @@
 package proxy
 
 import (
+	"context"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 const (
@@ -28,4 +30,19 @@ func (relay *relay) handleEvents(exchange *httpapi.Exchange, route *httpapi.Rout
 		return
 	}
 	relay.relayRequest(exchange, route, upstream)
+}
+
+// watchCaller calls handleClose once the caller has closed socket, unless stop is called first. A node can tell that a
+// call was abandoned only if the relay closes its own connection, and sends no further attempt.
+func watchCaller(socket *rawio.Conn, handleClose func()) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(eventCallerPollInterval) {
+			if socket.HasPeerClosed() {
+				handleClose()
+				return
+			}
+		}
+	}()
+	return stop
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/server/httpapi"
-	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 const (
@@ -29,7 +28,7 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 	waitTime, _ := exchange.ParseWaitTime() // The node rejects an invalid value.
 	if waitTime > 0 {                       // A long poll must neither delay a shutdown nor outlast its caller.
 		defer context.AfterFunc(relay.lifetime, cancel)()
-		defer watchCaller(exchange.GetSocket(), eventCallerPollInterval, cancel)()
+		defer watchCaller(exchange.GetSocket(), cancel)()
 	}
 	header := http.Header{}
 	for _, name := range []string{"Accept", "Idempotency-Key"} {
@@ -50,21 +49,6 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 		timer.Stop()
 		_ = response.Body.Close()
 	})
-}
-
-// watchCaller calls handleClose once the caller has closed socket, unless stop is called first. A node can tell that a
-// call was abandoned only if the relay closes its own connection, and sends no further attempt.
-func watchCaller(socket *rawio.Conn, interval time.Duration, handleClose func()) (stop func()) {
-	ctx, stop := context.WithCancel(context.Background())
-	go func() {
-		for ; ctx.Err() == nil; time.Sleep(interval) {
-			if socket.HasPeerClosed() {
-				handleClose()
-				return
-			}
-		}
-	}()
-	return stop
 }
 
 // copyResponse streams a large body, so a node's failure
