@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -45,7 +46,7 @@ func TestEmptyBudgetDoesNotHideALeaderOfAResponsiveSite(t *testing.T) {
 
 // A shard probes a healthy peer before each handoff on an idle route, and must still be able to detect a failure.
 func TestOnlyPromptResponsesRefundProbes(t *testing.T) {
-	for roundTrip, expectedCount := range map[time.Duration]int{time.Millisecond: 2 * packetBurst, firstProbeDelay: packetBurst} {
+	for roundTrip, expectedCount := range map[time.Duration]int{time.Millisecond: 2 * packetBurst, timing.FirstProbeDelay: packetBurst} {
 		engine, _ := newRefusalCounter(t)
 		route, queryCount := engine.directory.getRoute(1), 0
 		for range 2 * packetBurst {

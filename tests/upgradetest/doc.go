@@ -1,2 +1,3 @@
-// Package upgradetest runs a rolling upgrade from this build to a synthetic next release. It needs the build tag "upgrade".
+// Package upgradetest upgrades each release to this build, and this build to a synthetic next release.
+// It needs the build tag "upgrade".
 package upgradetest

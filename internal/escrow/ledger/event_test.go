@@ -144,7 +144,7 @@ func TestOnlyTheLatestHeaderlessClaimCanBeARaise(t *testing.T) {
 	}
 }
 
-func TestDeletedPoolHasNoEventsBeforeItIsCompacted(t *testing.T) {
+func TestFreedPoolHasNoEventsBeforeItIsCompacted(t *testing.T) {
 	for _, hasHeaders := range []bool{false, true} {
 		store := newLoggedStore()
 		store.hasHeaders = hasHeaders
@@ -154,11 +154,15 @@ func TestDeletedPoolHasNoEventsBeforeItIsCompacted(t *testing.T) {
 		pool.Grant("id", &record)
 		pool.Release("id", &record, 1, protocol.EventReleased, "")
 		ledger.PutRelease("id", "", &record, ReleaseRecord{Released: 1})
-		eventCount := len(store.readEvents(t, 10))
+		store.hasHeaders = true
 		pool.SetDeleted(false)
+		pool.Purge()
 		ledger.Flush()
-		if events := store.readEvents(t, 10); eventCount != 2 || len(events) > 0 {
-			t.Fatalf("hasHeaders=%t: eventCount=%d before the deletion, and events=%+v after it", hasHeaders, eventCount, events)
+		ledger.PutRecord("id", &Record{Outcome: protocol.OutcomeCancelled})
+		eventCount := len(store.readEvents(t, 10))
+		ledger.FreeOldestPool()
+		if events := store.readEvents(t, 10); eventCount != 2 || len(events) != 1 || events[0].Type != protocol.EventPurged {
+			t.Fatalf("hasHeaders=%t: eventCount=%d during the retention, and events=%+v after it", hasHeaders, eventCount, events)
 		}
 	}
 }
