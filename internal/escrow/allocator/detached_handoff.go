@@ -52,7 +52,7 @@ func (releaser *releaser) repeatDetachedHandoffs(pool *pool) time.Duration {
 // isCutOff reports whether target and its site's broker are unreachable. Beside a serving broker, a stopped member
 // usually prevents no sold_out, whereas a detached handoff would.
 func (releaser *releaser) isCutOff(pool *pool, target topology.ShardID) bool {
-	if !releaser.outbox.IsSuspected(target) {
+	if !releaser.Cluster.HasShard(target) || !releaser.outbox.IsSuspected(target) {
 		return false
 	}
 	broker := releaser.Cluster.GetBroker(pool.name, target.GetSiteIndex())
