@@ -62,6 +62,7 @@ type Engine struct {
 	survey         survey
 	replicaLookups map[topology.ShardID]replicaLookup
 	versionGate    *versionGate
+	shardClocks    map[topology.ShardID]ledger.ShardClock
 	// servingCluster is the part of config.Cluster up to servingMapVersion, with this node's site in any case.
 	servingMapVersion uint32
 	servingCluster    *topology.Cluster
@@ -77,6 +78,7 @@ type leader struct {
 func New(config Config) (*Engine, error) {
 	engine := &Engine{config: config, budget: newPacketBudget(len(config.Cluster.Sites)), servingShards: map[int]servingShard{}}
 	engine.replicaLookups = map[topology.ShardID]replicaLookup{}
+	engine.shardClocks = map[topology.ShardID]ledger.ShardClock{}
 	engine.directory = newDirectory(engine)
 	engine.router = newRouter(engine)
 	engine.updateServingCluster()
@@ -230,6 +232,11 @@ func (engine *Engine) advanceReplicas() error {
 	if err := engine.replicas.Advance(engine.now.Monotonic); err != nil {
 		return err
 	}
+	for shard, rows := range engine.replicas.RangeRowTables {
+		clock := engine.shardClocks[shard]
+		clock.ObserveRows(engine.now.Monotonic, rows)
+		engine.shardClocks[shard] = clock
+	}
 	leaderships := engine.replicas.GetLeaderships()
 	engine.leaders = slices.DeleteFunc(engine.leaders, func(leader *leader) bool {
 		hasEnded := !slices.Contains(leaderships, leader.leadership)
@@ -243,7 +250,7 @@ func (engine *Engine) advanceReplicas() error {
 			continue
 		}
 		started, err := allocator.New(engine.now, allocator.Config{
-			Cluster: engine.config.Cluster, Log: leadership, Records: leadership, Network: network{engine},
+			Cluster: engine.config.Cluster, Log: leadership, Records: leadership, Network: network{engine}, ShardClock: engine.shardClocks[leadership.GetShard()],
 			Random: engine.config.Random, Logger: engine.config.Logger, Counters: &engine.counters, ServingMapVersion: engine.servingMapVersion,
 		})
 		if err != nil {

@@ -126,7 +126,8 @@ func TestStoredDirectoriesOpen(t *testing.T) {
 		}
 		closeStored()
 		stored, closeStored = openSingleNode(t, storedPath)
-		stored.now.WallMillis += 60_000
+		stored.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "held"}) // The shard time starts with the replica.
+		stored.now = Time{Monotonic: stored.now.Monotonic + time.Minute, WallMillis: stored.now.WallMillis + 60_000}
 		stored.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "held"})
 		report := stored.execute(protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{}}).Report
 		if expected := []protocol.PoolCounters{{Pool: "show", Limit: 217, Allocated: 202, Free: 15, KnownLimit: protocol.KnownLimit{Version: 1, Limit: 217}, HasRecentCredit: true}}; report == nil || !reflect.DeepEqual(report.Pools, expected) {

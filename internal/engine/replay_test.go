@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -29,7 +30,7 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 		originals := map[protocol.Request]protocol.Response{}
 		for _, request := range append(requests, requests...) {
 			if rapid.Bool().Draw(t, "expires") {
-				node.now.WallMillis += hold.TTLMillis
+				node.now = Time{Monotonic: node.now.Monotonic + time.Second, WallMillis: node.now.WallMillis + hold.TTLMillis}
 			}
 			response := node.execute(request)
 			expected, isRepeat := originals[request]

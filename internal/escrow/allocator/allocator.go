@@ -23,7 +23,7 @@ const maxPoolsPerAdvance = 512
 // Time is one reading of both clocks. It must be taken after the events that it accompanies arrived.
 type Time struct {
 	Monotonic time.Duration
-	// WallMillis is Unix time. It expires holds, and reveals a suspend that Monotonic did not count.
+	// WallMillis is Unix time. It opens pools, dates events, and reveals a suspend that Monotonic did not count.
 	WallMillis int64
 }
 
@@ -63,6 +63,8 @@ type Config struct {
 	Random   *rand.Rand
 	Logger   *slog.Logger
 	Counters *protocol.Counters
+	// ShardClock is what this process has observed of the shard's time before this term.
+	ShardClock ledger.ShardClock
 	// ServingMapVersion is a hint, as in protocol.Packet.
 	ServingMapVersion uint32
 }
@@ -88,6 +90,7 @@ func New(now Time, config Config) (*Allocator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load shard=%s: %w", config.Cluster.FormatShard(shard), err)
 	}
+	config.ShardClock.ObserveRows(now.Monotonic, config.Log.GetRows())
 	leader := newLeader(now, config, loaded)
 	allocator := &Allocator{leader: leader, registration: &registration{leader: leader}, reporter: &reporter{leader: leader}, lifecycle: &poolLifecycle{leader}}
 	allocator.decider = &decider{leader: leader, lifecycle: allocator.lifecycle, holdLimit: maxOpenHolds}
@@ -110,6 +113,7 @@ func (allocator *Allocator) Advance(now Time) error {
 		allocator.loader.resumeCalls(allocator.dispatch)
 		allocator.expiries.expireHolds()
 		allocator.expiries.sweepHolds()
+		allocator.expiries.saveClock()
 		allocator.freeDuePools()
 		allocator.pools.touchPoolsAwaitingCommit()
 		allocator.pools.resumePools()
@@ -162,7 +166,7 @@ func (allocator *Allocator) GetNextDeadline() time.Duration {
 		return deadline.Never
 	}
 	return min(allocator.pools.poolTimers.GetEarliest(), allocator.expiries.getExpiryDeadline(), allocator.expiries.getSweepDeadline(),
-		allocator.getRetentionDeadline(), allocator.pools.nextResumptionAt)
+		allocator.expiries.getClockSaveDeadline(), allocator.getRetentionDeadline(), allocator.pools.nextResumptionAt)
 }
 
 // Stop sends every caller without a response to the next leader, which finds out what was committed.

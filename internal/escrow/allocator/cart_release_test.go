@@ -14,14 +14,14 @@ func holdLargestCarts(t *testing.T, cartCount int) (*singleShard, *protocol.Cart
 		shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: makeLongName(index), Quantity: int64(cartCount)})
 	}
 	for index := range cartCount {
-		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: makeLongName(index), Cart: cart, TTLMillis: 1})
-		shard.runIterations(1)
+		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: makeLongName(index), Cart: cart, TTLMillis: 51})
+		shard.allocator.outbox.flush(shard.now.Monotonic)
 	}
 	for _, item := range cart.Items[1:] {
 		shard.requestLease(item.Pool)
 	}
 	shard.runIterations(50)
-	shard.now.WallMillis++
+	shard.now.WallMillis += 51
 	return shard, cart
 }
 

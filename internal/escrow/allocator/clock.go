@@ -3,44 +3,58 @@ package allocator
 import (
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-const (
-	// minWallJump is the smallest gain or loss of the wall clock between two readings that counts as a jump.
-	minWallJump = 100 * time.Millisecond
-	// maxWallJumps bounds the work for each due hold. Older jumps are forgotten.
-	maxWallJumps = 64
-)
+// The leader's part of spec/expiry.md.
 
-// wallJump holds the readings on both sides of a jump.
-type wallJump struct{ before, after Time }
+const (
+	// clockSaveInterval bounds the time before a stop of all replicas that the shard's time omits.
+	clockSaveInterval = time.Second
+	// retentionSaveInterval replaces it while only the events of deleted pools depend on the time.
+	retentionSaveInterval = time.Minute
+	// maxWallClockWait is how long a hold outlasts its deadline while the wall clock has not reached its expires_at.
+	maxWallClockWait = 500 * time.Millisecond
+)
 
 // setTime must start every entry point, so that no step relies on a lease from before a suspend.
 func (leader *leader) setTime(now Time) {
-	if last := leader.now; (now.getWallOffset() - last.getWallOffset()).Abs() >= minWallJump {
-		leader.wallJumps = append(leader.wallJumps, wallJump{last, now})
-		leader.wallJumps = leader.wallJumps[max(0, len(leader.wallJumps)-maxWallJumps):]
-	}
 	leader.now = now
 	leader.ledger.SetTime(now.WallMillis)
+	leader.ledger.SetClock(ledger.ClockRow{Time: leader.getShardTime(), Term: leader.Log.GetTerm(), TermStartedAt: leader.termStartedAt})
 	leader.leases.ObserveClocks(now.Monotonic, now.WallMillis)
 }
 
-func (reading Time) getWallOffset() time.Duration {
-	return time.Duration(reading.WallMillis)*time.Millisecond - reading.Monotonic
+func (leader *leader) getShardTime() time.Duration {
+	return leader.ShardClock.GetTime(leader.termStartedAt) + leader.now.Monotonic - leader.termStartedAt
 }
 
-// getTimeToExpiry is not positive once a hold is due. A hold that may have been granted before a jump of the wall clock
-// also gets the time that it then had left, on the monotonic clock.
+// makeDeadlineMillis returns the shard time at which a TTL that starts now ends.
+func (leader *leader) makeDeadlineMillis(ttlMillis int64) int64 {
+	return deadline.AlignUp(leader.getShardTime(), time.Millisecond).Milliseconds() + ttlMillis
+}
+
+// getTimeToExpiry is not positive once a hold is due.
 func (leader *leader) getTimeToExpiry(record *ledger.Record) time.Duration {
-	wallOffset, grantedAtMillis := leader.now.getWallOffset(), record.ExpiresAtMillis-record.TTLMillis
-	for index, jump := range leader.wallJumps {
-		// An earlier leader can have granted the hold at a time that the previous jump skipped.
-		previous := leader.wallJumps[max(index-1, 0)]
-		if grantedAtMillis <= jump.before.WallMillis && (index == 0 || grantedAtMillis >= min(previous.before.WallMillis+1, previous.after.WallMillis)) {
-			wallOffset = min(wallOffset, jump.before.getWallOffset())
-		}
+	byShardTime := time.Duration(record.GetDeadlineMillis())*time.Millisecond - leader.getShardTime()
+	byWallClock := time.Duration(record.GetExpiryMillis()-leader.now.WallMillis) * time.Millisecond
+	return min(max(byShardTime, byWallClock), byShardTime+maxWallClockWait)
+}
+
+func (expiries *expiryScheduler) saveClock() {
+	if now := expiries.now.Monotonic; now >= expiries.getClockSaveDeadline() {
+		expiries.clockSavedAt = now
+		expiries.ledger.SaveClock()
 	}
-	return time.Duration(record.GetExpiryMillis())*time.Millisecond - wallOffset - leader.now.Monotonic
+}
+
+func (expiries *expiryScheduler) getClockSaveDeadline() time.Duration {
+	if expiries.ledger.CountHolds() > 0 {
+		return expiries.clockSavedAt + clockSaveInterval
+	}
+	if _, hasRetention := expiries.ledger.GetOldestPurgeTime(); hasRetention {
+		return expiries.clockSavedAt + retentionSaveInterval
+	}
+	return deadline.Never
 }

@@ -32,7 +32,7 @@ func (decider *decider) executeDecision(current *call) {
 		decider.calls.completeWithCode(current, protocol.CodeUnsafeName)
 		return
 	}
-	if current.isIDClosed && request.Operation == protocol.OperationGrant {
+	if current.isIDClosed && request.Operation == protocol.OperationGrant && !decider.ledger.GetPool(request.Pool).IsDeleted() {
 		record.Outcome = protocol.OutcomeCancelled
 		decider.ledger.PutRecord(request.ID, &record)
 		decider.completeDecision(current, &record, false)
@@ -143,7 +143,7 @@ func (decider *decider) refuseIfSoldOut(pool *pool, current *call, units int64) 
 func (decider *decider) grantUnits(account *ledger.Pool, current *call) {
 	request, record := &current.request, current.newRecord()
 	if request.TTLMillis > 0 {
-		record.ExpiresAtMillis = decider.now.WallMillis + request.TTLMillis
+		record.ExpiresAtMillis, record.DeadlineMillis = decider.now.WallMillis+request.TTLMillis, decider.makeDeadlineMillis(request.TTLMillis)
 	}
 	if record.IsCart() {
 		decider.ledger.GrantCart(request.ID, &record)

@@ -230,12 +230,10 @@ func (releaser *releaser) failDecrements(pool *pool) {
 		if decrement.handoff != nil {
 			releaser.ledger.EndHandoff(decrement.call.request.ID, decrement.handoff)
 		}
-		switch {
-		case decrement.cart != nil: // The other items are still returned.
+		// A cart's other items are still returned, and a handoff's target may have resold the units.
+		if decrement.cart != nil || decrement.handoff != nil {
 			releaser.applyToRecordOnly(pool, decrement)
-		case decrement.handoff != nil: // Its target may have applied it, so a refusal could be false.
-			releaser.calls.completeWithCode(decrement.call, protocol.CodeTimeout)
-		default:
+		} else {
 			releaser.calls.completeWithCode(decrement.call, protocol.CodePoolNotFound)
 		}
 	}

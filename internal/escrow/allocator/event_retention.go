@@ -18,6 +18,6 @@ func (leader *leader) getRetentionDeadline() time.Duration {
 	if !found || !leader.outbox.hasRoom(maxExpiryBacklog) {
 		return deadline.Never
 	}
-	age := time.Duration(max(leader.now.WallMillis-purgedAtMillis, 0)) * time.Millisecond
+	age := leader.getShardTime() - time.Duration(purgedAtMillis)*time.Millisecond
 	return leader.now.Monotonic + leader.Cluster.EventRetention - age
 }

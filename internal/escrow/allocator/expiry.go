@@ -22,8 +22,6 @@ const (
 	expiriesPerRequest = 2
 	// holdsPerSweep is the number of rows that one step checks for holds of deleted pools.
 	holdsPerSweep = 256
-	// expiryPollInterval bounds the effect of a wall-clock jump on the next expiry.
-	expiryPollInterval = 250 * time.Millisecond
 )
 
 // expiryScheduler starts the expiries of holds that are due.
@@ -33,6 +31,7 @@ type expiryScheduler struct {
 	// nextExpiriesAt is the earliest time for the next group of expiries.
 	nextExpiriesAt time.Duration
 	nextSweepAt    time.Duration
+	clockSavedAt   time.Duration
 }
 
 func (expiries *expiryScheduler) expireHolds() {
@@ -64,7 +63,7 @@ func (expiries *expiryScheduler) expireDueHolds(count int) {
 	for range count {
 		id, isDue := expiries.postponedExpiries.PopDue(expiries.now.Monotonic)
 		if !isDue {
-			id, isDue = expiries.ledger.PopDueHold(expiries.now.WallMillis)
+			id, isDue = expiries.ledger.PopDueHold(expiries.getShardTime())
 		}
 		if !isDue {
 			return
@@ -113,15 +112,14 @@ func (current *call) isScheduledExpiry() bool {
 
 // getExpiryLateness is negative until the earliest hold is due.
 func (expiries *expiryScheduler) getExpiryLateness() time.Duration {
-	return max(time.Duration(expiries.now.WallMillis)*time.Millisecond-expiries.ledger.GetEarliestExpiry(),
-		expiries.now.Monotonic-expiries.postponedExpiries.GetEarliest())
+	return max(expiries.getShardTime()-expiries.ledger.GetEarliestExpiry(), expiries.now.Monotonic-expiries.postponedExpiries.GetEarliest())
 }
 
 func (expiries *expiryScheduler) getExpiryDeadline() time.Duration {
 	if !expiries.canStartExpiry() || !expiries.outbox.hasRoom(maxExpiryBacklog) {
 		return deadline.Never
 	}
-	return max(expiries.nextExpiriesAt, expiries.now.Monotonic+min(-expiries.getExpiryLateness(), expiryPollInterval))
+	return max(expiries.nextExpiriesAt, expiries.now.Monotonic-expiries.getExpiryLateness())
 }
 
 func (expiries *expiryScheduler) sweepHolds() {

@@ -55,7 +55,15 @@ func TestWaitingRequestPausesExpiriesOnce(t *testing.T) {
 
 // The handoff's response unlocks the id, and the read arrives in the same turn.
 func TestLateReadDoesNotOvertakeBlockedConfirm(t *testing.T) {
-	const ttlMillis = 1 // A larger step of the wall clock would count as a jump.
+	expectSuccessBehindRelease(t, protocol.Request{Operation: protocol.OperationConfirm, ID: "order"})
+}
+
+func TestBlockedExtensionIsJudgedByItsArrival(t *testing.T) {
+	expectSuccessBehindRelease(t, protocol.Request{Operation: protocol.OperationExtend, ID: "order", TTLMillis: hourMillis})
+}
+
+func expectSuccessBehindRelease(t *testing.T, request protocol.Request) {
+	const ttlMillis = 1800 // From then on the expiry waits only for the wall clock.
 	linked := newLinkedShards(t)
 	origin, member, _ := linked.getRoles()
 	origin.execute(protocol.OperationCreatePool, "", 2)
@@ -64,7 +72,7 @@ func TestLateReadDoesNotOvertakeBlockedConfirm(t *testing.T) {
 	member.requestUnits(1) // Its refusal moves the count to the origin.
 	linked.runFor(time.Second)
 	releaseID := member.execute(protocol.OperationRelease, "order", 1)
-	confirmID := member.execute(protocol.OperationConfirm, "order", 0)
+	blockedID := member.executeRequest(request)
 	linked.now.WallMillis += ttlMillis
 	for range 3000 {
 		for _, envelope := range linked.deliveries[linked.now.Monotonic+time.Millisecond] {
@@ -75,7 +83,7 @@ func TestLateReadDoesNotOvertakeBlockedConfirm(t *testing.T) {
 		}
 		linked.runFor(time.Millisecond)
 	}
-	if linked.callCount == confirmID || linked.codes[releaseID] != protocol.CodeOK || linked.codes[confirmID] != protocol.CodeOK {
-		t.Errorf("codes=%v, expected a read, and ok for releaseID=%d and confirmID=%d", linked.codes, releaseID, confirmID)
+	if linked.callCount == blockedID || linked.codes[releaseID] != protocol.CodeOK || linked.codes[blockedID] != protocol.CodeOK {
+		t.Errorf("codes=%v, expected a read, and ok for releaseID=%d and blockedID=%d", linked.codes, releaseID, blockedID)
 	}
 }

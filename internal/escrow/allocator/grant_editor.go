@@ -151,7 +151,8 @@ func (editor *grantEditor) decideExtension(request *protocol.Request, record *le
 	extension := ledger.ExtensionRecord{TTLMillis: request.TTLMillis, Code: getHoldCode(record)}
 	if extension.Code == protocol.CodeOK {
 		if !failpoint.IsEnabled("extension_not_applied") {
-			editor.ledger.Extend(request.ID, request.ReleaseID, record, editor.now.WallMillis+1+request.TTLMillis) // WallMillis is rounded down.
+			expiresAtMillis := editor.now.WallMillis + 1 + request.TTLMillis // WallMillis is rounded down.
+			editor.ledger.Extend(request.ID, request.ReleaseID, record, expiresAtMillis, editor.makeDeadlineMillis(request.TTLMillis))
 		}
 		extension.ExpiresAtMillis = record.GetExpiryMillis()
 		for item := range record.RangeItems {

@@ -29,9 +29,8 @@ type leader struct {
 	err error
 
 	termStartedAt time.Duration
-	// postponedExpiries holds the ids that are due only because of wallJumps.
+	// postponedExpiries holds the ids that ledger.PopDueHold has returned before they were due.
 	postponedExpiries deadline.Queue[string]
-	wallJumps         []wallJump
 }
 
 func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {

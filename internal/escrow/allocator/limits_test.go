@@ -3,6 +3,7 @@ package allocator
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
@@ -18,9 +19,9 @@ func TestExpiriesLeaveRoomInStalledBatch(t *testing.T) {
 	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: protocol.MaxUnits})
 	for index := range holdCount {
 		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: makeLongName(index), Pool: testPool, Quantity: 1, TTLMillis: 1})
-		shard.runIterations(1)
+		shard.allocator.outbox.flush(shard.now.Monotonic)
 	}
-	shard.isStalled, shard.now.WallMillis = true, 10_000
+	shard.isStalled, shard.now = true, Time{Monotonic: 10 * time.Second, WallMillis: 10_000}
 	shard.runIterations(200)
 	if shard.openBatchSize > maxExpiryBacklog+stepBytes || shard.allocator.GetNextDeadline() <= shard.now.Monotonic {
 		t.Fatalf("openBatchSize=%d and deadline=%v at now=%v, expected expiries to wait for the log", shard.openBatchSize, shard.allocator.GetNextDeadline(), shard.now)
@@ -64,7 +65,7 @@ func TestParkedCallsOfOnePoolLeaveRoomForOthers(t *testing.T) {
 		shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: "other", Quantity: 1})
 		for index := range idCount {
 			shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: testPool, Quantity: 1, TTLMillis: 1})
-			shard.runIterations(1)
+			shard.allocator.outbox.flush(shard.now.Monotonic)
 		}
 		shard.requestLease(testPool)
 		shard.runIterations(50)

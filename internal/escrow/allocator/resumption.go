@@ -46,9 +46,13 @@ func (releaser *releaser) resumeReleases() {
 			pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: *row})
 			continue
 		}
-		record, _, err := releaser.ledger.GetRecord(loaded.GrantID)
+		record, found, err := releaser.ledger.GetRecord(loaded.GrantID)
 		if releaser.recordError(err) {
 			return
+		}
+		if !found { // Before format 6, a handoff outlasted the deletion of its pool.
+			releaser.ledger.EndHandoff(loaded.GrantID, row)
+			continue
 		}
 		resumed := releaser.parkResumedCall(pool, protocol.Request{Operation: row.Operation, ID: loaded.GrantID, ReleaseID: row.ReleaseID, Quantity: row.Quantity})
 		releaser.addDecrement(pool, &decrement{call: resumed, units: row.Units, record: record, stage: stageHandedOff, handoff: row})

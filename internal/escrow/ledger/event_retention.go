@@ -15,7 +15,8 @@ import (
 // retainEvents follows the purge of a pool. Only a reader that reaches its record after the pool was freed gets that event.
 func (pool *Pool) retainEvents() {
 	ledger := pool.ledger
-	ledger.store.PutRow(getRetentionRowKey(pool.row.PurgeGeneration), msgp.AppendInt64(nil, ledger.wallMillis))
+	ledger.store.PutRow(getRetentionRowKey(pool.row.PurgeGeneration), msgp.AppendInt64(nil, ledger.clock.Time.Milliseconds()))
+	ledger.SaveClock()
 	if !pool.hasOnlyTombstone {
 		ledger.putDependentRecord(purgeRecordPrefix+pool.Name, &Record{Pool: pool.Name}, change{eventType: protocol.EventPurged}, nil)
 	}
@@ -24,7 +25,7 @@ func (pool *Pool) retainEvents() {
 // MarkAsUnused says that the shard first heard of the pool by its tombstone, so no reader can miss an event here.
 func (pool *Pool) MarkAsUnused() { pool.hasOnlyTombstone = true }
 
-// GetOldestPurgeTime returns the time, in milliseconds, of the first committed purge whose pool has not been freed.
+// GetOldestPurgeTime returns the shard time, in milliseconds, of the first committed purge whose pool has not been freed.
 func (ledger *Ledger) GetOldestPurgeTime() (timeMillis int64, found bool) {
 	if ledger.oldestPurge == "" && ledger.deletions.FreedGeneration < ledger.deletions.Generation {
 		ledger.oldestPurge, _ = ledger.rows.Get(getRetentionRowKey(ledger.deletions.FreedGeneration + 1))

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -10,7 +12,7 @@ import (
 //msgp:vartuple HandoffRow Identity LeaseHolder ResultRow Record ReleaseRecord
 //msgp:vartuple Item ExtensionRecord CartReleaseRow ItemHandoff
 //msgp:replace protocol.Code with:uint8
-//msgp:vartuple PoolRow LinkRow DeletionRow
+//msgp:vartuple PoolRow LinkRow DeletionRow ClockRow
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.SiteSet with:uint64
 //msgp:replace protocol.State with:uint8
@@ -28,7 +30,8 @@ const (
 	linkRowPrefix        = "l" // + big-endian peer + pool name: LinkRow
 	handoffRowPrefix     = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
 	cartReleaseRowPrefix = "r" // + grant id: CartReleaseRow
-	holdRowPrefix        = "h" // + id: expiry in Unix milliseconds, and from format 6 on the name of its first pool
+	holdRowPrefix        = "h" // + id: Record.DeadlineMillis and the name of its first pool. Before format 6: only Record.ExpiresAtMillis
+	clockRowPrefix       = "t" // ClockRow
 	deletionRowPrefix    = "d" // DeletionRow
 	saleRowPrefix        = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale
 	retentionRowPrefix   = "f" // + big-endian PoolRow.PurgeGeneration: the time of that purge, until the pool is freed
@@ -135,6 +138,14 @@ type DeletionRow struct {
 	FreedGeneration uint64
 }
 
+// ClockRow is a leader's reading of the shard's time: see spec/expiry.md.
+type ClockRow struct {
+	Time time.Duration
+	// These identify the leader. TermStartedAt is by its monotonic clock, and differs if a restore repeats Term.
+	Term          uint64
+	TermStartedAt time.Duration
+}
+
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.
 type LeaseHolder struct {
 	Shard topology.ShardID
@@ -213,6 +224,8 @@ type Record struct {
 	Items []Item
 	// ShortPool is the pool that made a cart sold out.
 	ShortPool string
+	// DeadlineMillis is the shard time at which a hold expires.
+	DeadlineMillis int64
 }
 
 // Item is a grant's part of one pool. Its fields are like those of a Record.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -15,10 +16,17 @@ func (record *Record) GetExpiryMillis() int64 {
 	return max(record.ExpiresAtMillis, record.ExtendedUntilMillis)
 }
 
+// GetDeadlineMillis returns the shard time at which a hold expires. No trusted clock shows the age of a hold from before
+// format 6, so its TTL starts again with the shard's time.
+func (record *Record) GetDeadlineMillis() int64 {
+	return cmp.Or(record.DeadlineMillis, initialShardTime.Milliseconds()+record.TTLMillis)
+}
+
 // AddHold puts an id into the expiry index.
 func (ledger *Ledger) AddHold(id string, record *Record) {
 	entry := makeHoldEntry(id, record)
 	ledger.holds.Insert(entry)
+	ledger.SaveClock()
 	delete(ledger.poppedHolds, entry.Key)
 	firstPool := record.Pool
 	if record.IsCart() {
@@ -29,7 +37,7 @@ func (ledger *Ledger) AddHold(id string, record *Record) {
 }
 
 func makeHoldEntry(id string, record *Record) rowtable.Entry {
-	return rowtable.Entry{Rank: record.GetExpiryMillis(), Key: holdRowPrefix + id}
+	return rowtable.Entry{Rank: cmp.Or(record.DeadlineMillis, record.ExpiresAtMillis), Key: holdRowPrefix + id}
 }
 
 // RemoveHold takes an id out of the expiry index.
@@ -43,7 +51,7 @@ func (ledger *Ledger) RemoveHold(id string, record *Record) {
 // CountHolds returns the number of holds that have a row, including those whose expiry waits.
 func (ledger *Ledger) CountHolds() int { return ledger.holds.CountEntries() + len(ledger.poppedHolds) }
 
-// GetEarliestExpiry returns the next expiry as time since the Unix epoch, or deadline.Never.
+// GetEarliestExpiry returns the shard time at which PopDueHold next returns a hold, or deadline.Never.
 func (ledger *Ledger) GetEarliestExpiry() time.Duration {
 	if entry, found := ledger.holds.GetFirst(); found {
 		return time.Duration(entry.Rank) * time.Millisecond
@@ -51,10 +59,10 @@ func (ledger *Ledger) GetEarliestExpiry() time.Duration {
 	return deadline.Never
 }
 
-// PopDueHold returns a hold that is due at wallMillis, once. Its row stays until it is released, so
+// PopDueHold returns a hold that may be due at shardTime, once. Its row stays until it is released, so
 // a new leader finds it again.
-func (ledger *Ledger) PopDueHold(wallMillis int64) (id string, isDue bool) {
-	if ledger.GetEarliestExpiry() > time.Duration(wallMillis)*time.Millisecond {
+func (ledger *Ledger) PopDueHold(shardTime time.Duration) (id string, isDue bool) {
+	if ledger.GetEarliestExpiry() > shardTime {
 		return "", false
 	}
 	entry, _ := ledger.holds.PopFirst()
@@ -62,10 +70,11 @@ func (ledger *Ledger) PopDueHold(wallMillis int64) (id string, isDue bool) {
 	return entry.Key[len(holdRowPrefix):], true
 }
 
-// Extend makes a hold last at least until expiresAtMillis, and saves the record.
-func (ledger *Ledger) Extend(id, extensionID string, record *Record, expiresAtMillis int64) {
+// Extend makes a hold last at least until expiresAtMillis and deadlineMillis, and saves the record.
+func (ledger *Ledger) Extend(id, extensionID string, record *Record, expiresAtMillis, deadlineMillis int64) {
 	ledger.holds.Delete(makeHoldEntry(id, record))
 	record.ExtendedUntilMillis = max(record.ExtendedUntilMillis, expiresAtMillis)
+	record.DeadlineMillis = max(record.GetDeadlineMillis(), deadlineMillis)
 	ledger.AddHold(id, record)
 	ledger.putChange(id, record, change{eventType: protocol.EventExtended, id: extensionID})
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// preloadIndex has the rows that Load decodes: the kinds whose number is bounded, and invalid rows.
 	preloadIndex = iota
-	// expiryIndex ranks holds by expiry, in Unix milliseconds.
+	// expiryIndex ranks holds by the time in their rows.
 	expiryIndex
 	// linkIndex ranks links by pool.
 	linkIndex

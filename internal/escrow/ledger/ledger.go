@@ -52,6 +52,8 @@ type Ledger struct {
 	recordBuffer []byte
 	itemBuffer   []Item
 	wallMillis   int64
+	clock        ClockRow
+	isClockDirty bool
 }
 
 // Load opens a store's committed rows. Its cost does not depend on the number of pools or holds.
@@ -90,6 +92,8 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 	case cartReleaseRowPrefix:
 		ledger.cartReleases[suffix] = &CartReleaseRow{}
 		_, err = ledger.cartReleases[suffix].UnmarshalMsg(value)
+	case clockRowPrefix:
+		_, err = ledger.clock.UnmarshalMsg(value)
 	case deletionRowPrefix:
 		_, err = ledger.deletions.UnmarshalMsg(value)
 	case resultRowPrefix:
@@ -104,7 +108,7 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 
 // HasUnflushedRows reports whether Flush would write anything.
 func (ledger *Ledger) HasUnflushedRows() bool {
-	return len(ledger.dirtyPools)+len(ledger.dirtyCartIDs) > 0
+	return len(ledger.dirtyPools)+len(ledger.dirtyCartIDs) > 0 || ledger.isClockDirty
 }
 
 // Flush writes each changed pool, link and cart release to the open batch, once. It must precede every proposal,
@@ -123,6 +127,7 @@ func (ledger *Ledger) Flush() {
 	}
 	ledger.dirtyPools = ledger.dirtyPools[:0]
 	ledger.flushCartReleases()
+	ledger.flushClock()
 }
 
 // GetIdentity returns the shard's identity. Its Incarnation is 0 in a new shard.

@@ -58,3 +58,12 @@ func (t rowTable) rangeSorted(visit func(key string, value []byte)) {
 func (m *ReplicaManager) CloneCommittedRows(shard topology.ShardID) *rowtable.Table {
 	return m.findReplica(shard).state.rows.Clone()
 }
+
+// RangeRowTables yields the committed rows of each replica. The caller must neither modify nor keep them.
+func (m *ReplicaManager) RangeRowTables(yield func(topology.ShardID, *rowtable.Table) bool) {
+	for _, r := range m.replicas {
+		if r.phase <= phaseActive && !yield(r.shard, r.state.rows.Table) {
+			return
+		}
+	}
+}

@@ -143,10 +143,13 @@ func TestCartOutlivesOneOfItsPools(t *testing.T) {
 		scenario.expectCode(protocol.CodeOK, 0, makeCart(id, 5*time.Second, 1, showPool, "parking"))
 	}
 	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationDeletePool, Pool: "parking", Query: &protocol.Query{Force: true}})
-	confirm := protocol.Request{Operation: protocol.OperationConfirm, ID: kept}
-	scenario.expectCode(protocol.CodePoolNotFound, 0, confirm)
-	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationRelease, ID: kept, Pool: "parking"})
-	scenario.expectCode(protocol.CodeOK, 0, confirm)
+	refusedConfirm := protocol.Request{Operation: protocol.OperationConfirm, ID: expired}
+	scenario.expectCode(protocol.CodePoolNotFound, 0, refusedConfirm)
+	for _, id := range []string{kept, expired} {
+		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationRelease, ID: id, Pool: "parking"})
+	}
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationConfirm, ID: kept})
+	scenario.expectCode(protocol.CodePoolNotFound, 0, refusedConfirm) // It could be a delayed attempt.
 	scenario.RunFor(7 * time.Second)
 	scenario.expectUnits(1, 0)
 	scenario.require(scenario.readGrant(expired).State == protocol.StateExpired, "the other cart has not expired")

@@ -121,7 +121,7 @@ func TestIDOfHandoffInFlightIsNotFoundAfterForcedDeletion(t *testing.T) {
 	resale.isStopped = true
 	resale.submitOnce(resale.GetLeader(resale.home), makeDeletion(true))
 	read := resale.submitOnce(resale.GetLeader(resale.home), protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
-	resale.require(read.Response.Code == protocol.CodePoolNotFound, "%v, expected pool_not_found", read)
+	resale.require(read.Response.Code == protocol.CodeGrantNotFound, "%v, expected grant_not_found", read)
 	resale.finish()
 }
 

@@ -82,21 +82,6 @@ func TestKnownBugSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 	})
 }
 
-// See journal/bug-wrong-clocks.md.
-func TestKnownBugNewLeaderWithFastWallClockExpiresNoHold(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected allocated=1 held=1", func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1)
-		id := scenario.MakeID(0)
-		scenario.expectCode(protocol.CodeOK, 0, makeHold(id, 1, time.Minute))
-		for _, node := range scenario.ListSiteNodes(0) {
-			scenario.SetWallOffset(node, time.Hour)
-		}
-		scenario.Kill(scenario.GetLeader(scenario.getHome(id)))
-		scenario.RunFor(2 * time.Second)
-		scenario.expectUnits(1, 1)
-	})
-}
-
 // See journal/bug-timeouts-under-excess-demand.md. About one seed in seven fails.
 func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
 	t.Parallel()

@@ -30,11 +30,12 @@ func TestMassExpiryOnSlowDisksCommits(t *testing.T) {
 	for _, node := range scenario.ListSiteNodes(0) {
 		scenario.Kill(node)
 	}
-	scenario.RunFor(20 * time.Second)
 	for _, node := range scenario.ListSiteNodes(0) {
 		scenario.nodes[node].diskLatency = 30 * time.Millisecond
 		scenario.Start(node)
 	}
+	scenario.RunFor(9 * time.Second)
+	scenario.expectUnits(holdCount, holdCount)
 	scenario.RunFor(10 * time.Second)
 	scenario.expectUnits(0, 0)
 }

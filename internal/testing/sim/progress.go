@@ -88,7 +88,7 @@ func (simulator *Simulator) healRunningNodes() {
 	simulator.network.healLinks()
 	for _, id := range simulator.cluster.ListNodes() {
 		node := simulator.nodes[id]
-		// The latest reading of any wall clock lets every hold expire within its TTL.
+		// At the latest reading of any wall clock, no pool closes again and no hold waits for its expires_at.
 		node.clock.wallOffset = simulator.maxWallOffset
 		simulator.RestoreSpeed(id)
 		simulator.SetDiskFaults(id, disk.Faults{})

@@ -155,8 +155,9 @@ func (simulator *Simulator) CheckHistory() {
 			simulator.traceEvent("history id=%d pool=%d %v", calls[len(calls)-1].ID, calls[len(calls)-1].Pool, call)
 		}
 	}
-	// A hold may be granted on the slowest wall clock and expire on the fastest.
-	options := history.Options{EarlyExpiry: 2*simulator.maxWallOffset + time.Millisecond, OpeningError: simulator.maxWallOffset}
+	// A hold is early only if a monotonic clock runs fast, and the wall clocks are wrong too.
+	maxDriftGain := time.Duration(MaxClockDrift * float64(simulator.now))
+	options := history.Options{EarlyExpiry: min(maxDriftGain, 2*simulator.maxWallOffset) + time.Millisecond, OpeningError: simulator.maxWallOffset}
 	if err := history.Check(calls, simulator.recorder.audits, options).GetError(); err != nil {
 		simulator.reportViolation("%w", err)
 	} else if len(calls) <= maxLinearizedCalls {
