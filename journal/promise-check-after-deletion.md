@@ -12,3 +12,8 @@ carts, closes and the feed.
 | A deleted pool's events | None after the deletion | A consumer has each grant's event, or a `purged` event |
 
 Ignoring everything after a deletion's start would hide an oversell during the deletion. With a refused deletion as that start, it would also end the checks of a live pool.
+
+**The first run found two bugs**, each in five or four of six scenarios, which no unit test had.
+
+- The key of a cart's saved refusal held the pool that was listed first. A repeat in another order was executed again, and could be granted after a final `404`.
+- The replay of a saved `404` or `422` of a confirm or an extension said `Escrowd-Grant-State: none` about a live hold. That replay reads no grant, so it now has no such header.

@@ -56,6 +56,8 @@ func checkCartOverHTTP(t *testing.T, url string) {
 		{"POST /v1/grants", `{"id":"g","items":[{"pool":"a","quantity":1},{"pool":"b","quantity":0}]}`, 400, "items[1]: quantity=0", ""},
 		{"POST /v1/grants", `{"id":"g","items":[` + strings.Repeat(`{"pool":"a","quantity":1},`, 16) + `{}]}`, 400, "more than 16", ""},
 		{"POST /v1/grants", `{"id":"g","items":[{"pool":"a","quantity":1},{"pool":"c","quantity":1}]}`, 404, `"pool":"c"`, ""},
+		{"PUT /v1/pools/c", `{"limit":2}`, 201, "", ""},
+		{"POST /v1/grants", `{"id":"g","items":[{"pool":"c","quantity":1},{"pool":"a","quantity":1}]}`, 404, `"pool":"c"`, ""},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":` + reordered + `}`, 201, `{"id":"g","items":` + items + `,"outcome":"granted","expires_at"`, ""},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":` + reordered + `}`, 201, items, "held"},
 		{"POST /v1/batch", `{"requests":[{"op":"grant","id":"g","ttl_ms":60000,"items":` + items + `}]}`, 200, `"status":201,"replayed":true,"grant_state":"held","body":{"id":"g","items":` + items, ""},
@@ -66,6 +68,7 @@ func checkCartOverHTTP(t *testing.T, url string) {
 		{"POST /v1/grants/g/extensions", `{"id":"e","ttl_ms":90000}`, 200, `"state":"held"`, ""},
 		{"POST /v1/grants/g/extensions", `{"id":"short","ttl_ms":1}`, 200, `"state":"held"`, ""},
 		{"POST /v1/grants/g/extensions", `{"id":"e","ttl_ms":1}`, 422, "id=e was used", ""},
+		{"POST /v1/grants/g/extensions", `{"id":"e","ttl_ms":1}`, 422, "id=e was used", ""}, // A saved refusal does not read the grant.
 		{"POST /v1/grants/g/releases", `{"id":"r","quantity":1}`, 400, "pool is required", ""},
 		{"POST /v1/grants/g/releases", `{"pool":"c"}`, 400, "pool=c is not a pool of the grant", ""},
 		{"POST /v1/grants/g/releases", `{"pool":null}`, 400, "ambiguous", ""},

@@ -46,8 +46,12 @@ func GetRefusalMarkerKey(id string) string { return refusalRecordPrefix + id }
 
 // GetRefusalKey returns the key of a request's refusal. The parameters of format 6 add to it only if they are set.
 func GetRefusalKey(request *protocol.Request) string {
+	pool := request.Pool
+	if request.Cart != nil {
+		pool = "" // It is the item that was listed first, which a repeat may change.
+	}
 	key := fmt.Appendf(nil, "%s%s\x00%d\x00%s\x00%s\x00%d\x00%d",
-		refusalRecordPrefix, request.ID, uint8(request.Operation), request.Pool, request.ReleaseID, request.Quantity, request.TTLMillis)
+		refusalRecordPrefix, request.ID, uint8(request.Operation), pool, request.ReleaseID, request.Quantity, request.TTLMillis)
 	if request.IfHeld {
 		key = append(key, "\x00held"...)
 	}

@@ -46,10 +46,13 @@ func getStatusCode(request *protocol.Request, response *protocol.Response) int {
 	}
 }
 
-// getGrantState returns the current state beside a replayed confirm, extension or successful grant, and otherwise "".
+// getGrantState returns the current state beside a replay that has read the grant, and otherwise "".
 func getGrantState(request *protocol.Request, response *protocol.Response) string {
-	isGranted := request.Operation == protocol.OperationGrant && response.Code == protocol.CodeOK
-	if response.Replayed && (isGranted || request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationExtend) {
+	if !response.Replayed {
+		return ""
+	}
+	status, isEdit := getStatusCode(request, response), request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationExtend
+	if isEdit && (status == http.StatusOK || status == http.StatusConflict) || request.Operation == protocol.OperationGrant && status == http.StatusCreated {
 		return stateNames[response.GrantState]
 	}
 	return ""
