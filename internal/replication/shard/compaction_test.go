@@ -115,14 +115,39 @@ func TestEveryCompactedRecordLogDamaged(t *testing.T) {
 		if s.findLeader(0) != nil {
 			t.Fatal("the shard has a leader without an intact disk")
 		}
-		for _, node := range s.nodes[:2] {
-			for _, name := range s.nodes[2].listFiles(getRecordsName(0)) {
-				node.writeFileAt(name+recordlog.DonorSuffix, s.nodes[2].readFile(name), 0)
+		repairNode := func(node, donor *testNode) {
+			for _, name := range donor.listFiles(getRecordsName(0)) {
+				node.writeFileAt(name+recordlog.DonorSuffix, donor.readFile(name), 0)
 			}
 			node.restartWithCrash(s.random.IntN(200), seed%2 == 0)
+			if node.manager.findReplica(0).state.recordLength == 0 {
+				t.Fatalf("node=%d has not restored its replica", node.id)
+			}
+		}
+		repairNode(s.nodes[0], s.nodes[2])
+		repairNode(s.nodes[1], s.nodes[2])
+		// The third node is needed only if it, and not node 1, was in the last commit's quorum.
+		if !s.nodes[2].manager.findReplica(0).reachesEvidence(s.nodes[1].manager.findReplica(0).log.getLast()) {
+			repairNode(s.nodes[2], s.nodes[0])
 		}
 		s.requireSteadyState(15 * time.Second) // It looks up every acknowledged write.
 	})
+}
+
+func TestStartResumesTheRenameOfARepairedLog(t *testing.T) {
+	s := startCompactedSite(t, 1)
+	node := s.nodes[1]
+	node.kill()
+	node.requireNoError(recordlog.Rename(node.fs, getRecordsName(0), getRepairedName(0)))
+	node.fs.HaltAfter(8)
+	err := recordlog.Rename(node.fs, getRepairedName(0), getRecordsName(0))
+	if node.crash(); err == nil || len(node.listSegments()) == 0 {
+		t.Fatalf("err=%v files=%q, expected segments under both names", err, node.listFiles(getRecordsName(0)))
+	}
+	if node.start(); node.manager.GetCounters().Rebuilds > 0 {
+		t.Errorf("files=%q count as damaged", node.listFiles(storage.QuarantineInfix))
+	}
+	s.requireSteadyState(15 * time.Second)
 }
 
 func TestCompactionKeepsHistoriesDistinct(t *testing.T) {

@@ -84,6 +84,19 @@ func TestSalvageCombinesDamagedCopiesOfAnyLayout(t *testing.T) {
 	}
 }
 
+func TestSalvageContinuesInsideAGapOfADamagedDonor(t *testing.T) {
+	fs, donorFS := disk.NewMemoryFS(), disk.NewMemoryFS()
+	store, _ := putBatches(t, fs, storagetest.NewRandom(0))
+	donor, _ := putBatches(t, donorFS, storagetest.NewRandom(0))
+	donor.compactGroups(t, groupCount)
+	donorFS.FlipBit(donor.findSegment(store.GetLength()/2).content.name, 100, 0)
+	store.zeroBlock(t, store.GetLength()/2)
+	donateFiles(t, donorFS, fs)
+	options := Options{DurableLength: store.GetLength(), DurableChecksum: &store.lastChecksum}
+	storagetest.RequireNoError(t, errors.Join(Quarantine(fs, storeName), Salvage(fs, storeName, storeName, options)))
+	requireStore(t, fs, options)
+}
+
 func TestSalvageSkipsDamageThatExceedsItsBuffer(t *testing.T) {
 	fs := disk.NewMemoryFS()
 	store := requireStore(t, fs, Options{})
