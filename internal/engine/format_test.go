@@ -103,6 +103,9 @@ func TestStoredDirectoriesOpen(t *testing.T) {
 		response.Replayed = true
 		expected = append(expected, response)
 	}
+	for index, request := range listFixtureRequests() {
+		expected[index].GrantState = fresh.execute(request).GrantState
+	}
 	closeFresh()
 	if *newFixturePath != "" {
 		writeFixture(t, freshPath)
@@ -116,9 +119,6 @@ func TestStoredDirectoriesOpen(t *testing.T) {
 		storedPath := extractFixture(t, archivePath)
 		stored, closeStored := openSingleNode(t, storedPath)
 		for index, request := range listFixtureRequests() {
-			if request.Operation == protocol.OperationConfirm {
-				expected[index].GrantState = expected[index].Grant.State
-			}
 			actual := stored.execute(request)
 			if actual.Routing = expected[index].Routing; !reflect.DeepEqual(actual, expected[index]) {
 				t.Errorf("%s: request=%+v got %+v, expected %+v", archivePath, request, actual, expected[index])

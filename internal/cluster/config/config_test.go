@@ -48,7 +48,7 @@ func loadValidFile(t *testing.T) *File {
 
 func TestSaveAndLoadPreserveTheLayout(t *testing.T) {
 	file := loadValidFile(t)
-	if cluster := file.Cluster; cluster.ReplicaCount != 3 || !cluster.GetNode(3).Drained || cluster.GetNode(3).IsRemoved() || !cluster.GetNode(4).IsRemoved() {
+	if cluster := file.Cluster; cluster.ReplicaCount != 3 || cluster.EventRetention != DefaultEventRetention || !cluster.GetNode(3).Drained || cluster.GetNode(3).IsRemoved() || !cluster.GetNode(4).IsRemoved() {
 		t.Fatalf("loaded cluster=%+v", cluster)
 	}
 	file.Cluster.Sites[0].BrokerCount = 2
@@ -85,6 +85,8 @@ func TestLoadErrorNamesTheFileKeyAndCause(t *testing.T) {
 		{`shards = 3`, "shards = 3\nbrokers = -1", `sites[0].brokers=-1 must be from 1`},
 		{`cluster_id = "tour"`, ``, `cluster_id is missing`},
 		{`cluster_id`, "replicas = 2\ncluster_id", `replicas=2 must be 3`},
+		{`cluster_id`, "event_retention = '2d'\ncluster_id", `event_retention="2d" must be a duration`},
+		{`cluster_id`, "event_retention = '-1h'\ncluster_id", `event_retention=-1h0m0s must not be negative`},
 		{`cluster_id`, "version = 2\ncluster_id", `version=2 is not supported`},
 		{`[[sites]]`, "[security]\nca_file = 'ca.pem'\n[[sites]]", `security.certificate_directory is missing`},
 		{`[[sites]]`, "[security]\n[[sites]]", `security.ca_file is missing`},

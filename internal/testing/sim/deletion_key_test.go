@@ -33,12 +33,14 @@ func TestDeletionThatArrivesAfterTheRefusalOfItsRetryHasNoEffect(t *testing.T) {
 
 func TestDeletionOfAMissingPoolCannotDeleteItLater(t *testing.T) {
 	for key, expected := range map[string]protocol.Code{"": protocol.CodePoolExists, "first": protocol.CodePoolNotFound} {
-		scenario := newCheckout(t, 10)
-		deletion := protocol.Request{Operation: protocol.OperationDeletePool, Pool: absentPool, Query: &protocol.Query{Force: true, DeletionKey: key}}
-		scenario.expectCode(protocol.CodePoolNotFound, 0, deletion)
-		scenario.expectCode(protocol.CodePoolNotFound, 1, deletion)
-		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: absentPool})
-		scenario.expectCode(expected, 1, deletion)
+		t.Run("key="+key, func(t *testing.T) {
+			scenario := newCheckout(t, 10)
+			deletion := protocol.Request{Operation: protocol.OperationDeletePool, Pool: absentPool, Query: &protocol.Query{Force: true, DeletionKey: key}}
+			scenario.expectCode(protocol.CodePoolNotFound, 0, deletion)
+			scenario.expectCode(protocol.CodePoolNotFound, 1, deletion)
+			scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: absentPool})
+			scenario.expectCode(expected, 1, deletion)
+		})
 	}
 }
 
