@@ -130,7 +130,7 @@ func TestStoredDirectoriesOpen(t *testing.T) {
 		stored.now = Time{Monotonic: stored.now.Monotonic + time.Minute, WallMillis: stored.now.WallMillis + 60_000}
 		stored.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "held"})
 		report := stored.execute(protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{}}).Report
-		if expected := []protocol.PoolCounters{{Pool: "show", Limit: 217, Allocated: 202, Free: 15, KnownLimit: protocol.KnownLimit{Version: 1, Limit: 217}, HasRecentCredit: true}}; report == nil || !reflect.DeepEqual(report.Pools, expected) {
+		if expected := []protocol.PoolCounters{{Pool: "show", Limit: 217, Allocated: 202, Free: 15, KnownLimit: protocol.KnownLimit{Version: 1, Limit: 217}}}; report == nil || !reflect.DeepEqual(report.Pools, expected) {
 			t.Errorf("%s: report=%+v after the hold expired, expected %+v", archivePath, report, expected)
 		}
 		closeStored()

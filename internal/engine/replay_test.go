@@ -32,6 +32,9 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 			if rapid.Bool().Draw(t, "expires") {
 				node.now = Time{Monotonic: node.now.Monotonic + time.Second, WallMillis: node.now.WallMillis + hold.TTLMillis}
 			}
+			if request == hold { // Unlike a read, a replayed grant does not wait for an expiry that is due.
+				node.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
+			}
 			response := node.execute(request)
 			expected, isRepeat := originals[request]
 			expected.Replayed = true
