@@ -225,6 +225,11 @@ func TestAmbiguousRecordsPass(t *testing.T) {
 		"a pool is in use":                            insertCall(60, unforcedDeletion, 409, `{"code":"pool_in_use"}`),
 		"a sold_out overlaps a release":               moveCall("refusal", 8.25),
 		"a sold_out belongs to an earlier attempt":    combineMutations(insertCall(6, makeGrant("refused", 2, 0), 0, ""), moveCall("refusal", 12)),
+		"a refused deletion is replayed for an empty pool": func(calls fixture) {
+			calls.addCall("refused", 56, unforcedDeletion, 409, `{"code":"pool_in_use"}`)
+			calls.addCall("refund", 58, makeRequest(record.Release, "sale"), 200, `{"released":4}`)
+			calls.addCall("replayed", 60, unforcedDeletion, 409, `{"code":"pool_in_use"}`).IsReplayed = true
+		},
 		"a wait begins during a fault": func(calls fixture) {
 			calls.moveCall("read sale", 29)
 			calls["read sale"].RetryLoopStart = convertSeconds(9)

@@ -103,7 +103,11 @@ func (checker *checker) checkMissingPools() {
 func (checker *checker) checkDeletions(pool *poolHistory) {
 	negatedUpper := subtractSeries(nil, pool.allocated.upper)
 	for _, deletion := range pool.deletions {
-		if deletion.Status == http.StatusConflict && (deletion.IsForced || negatedUpper.getMinimum(deletion.Start, deletion.End) >= 0) {
+		start := deletion.Start
+		if deletion.IsReplayed {
+			start = pool.deletions.filterCalls(func(call *call) bool { return call.Request == deletion.Request }).getFirstStart(record.DeletePool)
+		}
+		if deletion.Status == http.StatusConflict && (deletion.IsForced || negatedUpper.getMinimum(start, deletion.End) >= 0) {
 			checker.addViolation(Deletion, "pool_in_use with force, or while allocated=0: %v", deletion)
 		}
 	}
