@@ -9,5 +9,8 @@
 
 Changing the status or the body was rejected: one id has one outcome, and a replay is byte-identical.
 
+**Limit.** The state is `held` until a due expiry has been executed, where a read would wait for that. During a cut the wait would turn a replay into a `503`, and
+an `expired` that is not committed could be contradicted by the next leader.
+
 **Tests.** The engine's property test of replays compares the state with a read. The checkout tests in `internal/cli` cover single calls, batches and the command, and the promise check requires a
 possible state on every replayed grant of every driver.
