@@ -135,6 +135,8 @@ var failpoints = []entry{
 	{"local_witnesses_without_records", "testing/sim", "TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing"},
 	{"outdated_record_counted", "testing/sim", "TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown"},
 	{"halted_witness_confirms", "testing/sim", "TestHaltedSiteConfirmsNoOtherSite"},
+	{"halted_witness_confirms", "testing/sim", "TestSequenceWithAHaltedWitnessSiteLosesNothing"},
+	{"watermark_needs_record", "testing/sim", "TestSequenceWithAPromotedSpareLosesNothing"},
 	{"watermark_needs_record", "replication/shard", "TestWatermarkOfAPromotedSpareWithoutARecordHaltsRestoredVoters"},
 	{"witness_watermark_ignored", "testing/sim", "TestRestoredWitnessWithoutAReplicaHaltsRestoredVoters"},
 	{"drained_voters_skip_local_witnesses", "testing/sim", "TestDrainedVotersOnRestoredVolumesWaitForTheirSuccessors"},

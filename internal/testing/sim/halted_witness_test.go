@@ -42,8 +42,7 @@ func (sites *twoRestoredSites) haltWitnesses() {
 	sites.startNodes(sites.witnesses)
 	sites.RunFor(3 * time.Second)
 	for _, id := range sites.witnesses {
-		status, _ := sites.nodes[id].findReplica(topology.MakeShardID(1, 0))
-		sites.require(status.IsHalted, "status=%+v, expected a halted shard", status)
+		sites.requireHalt(id, topology.MakeShardID(1, 0))
 	}
 	sites.Partition(sites.ListSiteNodes(2))
 }

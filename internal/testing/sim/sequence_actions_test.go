@@ -21,7 +21,7 @@ type sequenceState struct {
 	isDown, isDrained                                      [3]bool
 	isPaused, isHung, isIsolated, isCut, isRemoteSiteDown  bool
 	hasRemoteSite, hasRemovedNodes, hasNewConfig, hasMoved bool
-	hasDisaster                                            bool
+	hasThreeSites, hasAddedNodes, hasDisaster              bool
 }
 
 var sequenceActions = slices.Concat(listNodeActions(), listSiteActions(), listLinkActions(), listMembershipActions(), listDisasters())
@@ -44,7 +44,7 @@ func listNodeActions() (actions []sequenceAction) {
 			{"wipe", markRunning, func(run *sequenceRun) { run.replaceMachine(id) }},
 			{"restore", markRunning, func(run *sequenceRun) { run.damageDisk(id, run.backup.restores[id]) }},
 			{"drain", func(state *sequenceState) bool {
-				state.hasNewConfig = true
+				state.hasNewConfig, state.hasAddedNodes = true, true
 				return setValue(&state.isDrained[id], true)
 			}, func(run *sequenceRun) { run.drainWithSpares(id) }},
 		}
@@ -113,9 +113,12 @@ func listLinkActions() []sequenceAction {
 
 func listMembershipActions() []sequenceAction {
 	return []sequenceAction{
-		{"add-spare", func(state *sequenceState) bool { state.hasNewConfig = true; return true }, func(run *sequenceRun) { run.AddSpare(0) }},
+		{"add-spare", func(state *sequenceState) bool {
+			state.hasNewConfig, state.hasAddedNodes = true, true
+			return true
+		}, func(run *sequenceRun) { run.AddSpare(0) }},
 		{"drain-three", func(state *sequenceState) bool {
-			state.hasNewConfig = true
+			state.hasNewConfig, state.hasAddedNodes = true, true
 			return setValue(&state.isDrained, [3]bool{true, true, true})
 		}, func(run *sequenceRun) {
 			run.drainWithSpares(initialVoters...)
@@ -149,6 +152,12 @@ func listDisasters() []sequenceAction {
 	disasters := []sequenceAction{
 		{"RESTORE-SITE", keepState, func(run *sequenceRun) { run.replaceDisks(run.ListSiteNodes(0), run.Kill, run.backup) }},
 		{"REBOOT-AND-RESTORE-SITE", keepState, func(run *sequenceRun) { run.replaceDisks(run.ListSiteNodes(0), run.Crash, run.backup) }},
+		{"REBOOT-INITIAL-NODES-AND-RESTORE-SITE", func(state *sequenceState) bool { return state.hasAddedNodes }, func(run *sequenceRun) {
+			run.replaceDisks(run.ListSiteNodes(0), run.rebootUnlessAdded, run.backup)
+		}},
+		{"REBOOT-AND-RESTORE-TWO-SITES", func(state *sequenceState) bool {
+			return state.hasThreeSites && !state.isRemoteSiteDown
+		}, (*sequenceRun).restoreTwoSites},
 		{"REBOOT-AND-RESTORE-TWO", keepState, func(run *sequenceRun) { run.replaceDisks(initialVoters[:2], run.Crash, run.backup) }},
 		{"REBOOT-AND-RESTORE-THREE", keepState, func(run *sequenceRun) { run.replaceDisks(initialVoters, run.Crash, run.backup) }},
 		{"WIPE-SITE", keepState, func(run *sequenceRun) { run.replaceDisks(run.ListSiteNodes(0), run.Kill, nil) }},

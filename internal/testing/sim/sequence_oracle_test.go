@@ -93,7 +93,7 @@ func (run *sequenceRun) checkTierTwo() verdict {
 
 // isLossPermitted reports whether the faults so far make a shard's old disks indistinguishable from current ones.
 func (run *sequenceRun) isLossPermitted(id topology.ShardID) bool {
-	return run.disaster.restored != nil && !run.hasNoRemoteRecord && !run.canDetectLoss(id)
+	return run.disaster.restored != nil && !run.hasNoRemoteRecord && !run.hasOnlyHaltedWitnesses && !run.canDetectLoss(id)
 }
 
 // canDetectLoss reports whether a commit that the restored disks lack is known to a reachable node of site 0, or to the

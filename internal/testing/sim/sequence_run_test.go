@@ -28,6 +28,8 @@ type sequenceRun struct {
 	hasOmittedAction bool
 	// hasNoRemoteRecord is set while every disk outside site 0 is new, and cannot have heard of its latest history.
 	hasNoRemoteRecord bool
+	// hasOnlyHaltedWitnesses is set while site 1 is halted on old disks, and site 2 is cut off.
+	hasOnlyHaltedWitnesses bool
 	// permitsLoss is set if isLossPermitted held for any shard at the last check before the remedy.
 	permitsLoss bool
 	// outdatedNodes got their latest directories back after they had lost their watermarks and caught up on other directories.
@@ -40,6 +42,8 @@ type sequenceRun struct {
 type siteCopy struct {
 	restores map[topology.NodeID]func()
 	cluster  *topology.Cluster
+	// restoreSecondSite puts back the disks of site 1 from that instant. It is nil unless the cluster has three sites.
+	restoreSecondSite func()
 	// lastIndexes holds the end of each shard's longest log.
 	lastIndexes map[topology.ShardID]uint64
 }
@@ -61,11 +65,17 @@ type replicaKey struct {
 	shard topology.ShardID
 }
 
-func (run *sequenceRun) applySequence(sequence actionSequence) {
+func (run *sequenceRun) applySequence(sequence actionSequence, addedShardCount int) {
 	run.WaitUntilReady()
 	run.Execute(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 9000})
 	run.RunFor(witnessDelay)
 	run.backup = run.copySite(run.BackUpDisk)
+	if addedShardCount > 0 {
+		run.AddShards(0, addedShardCount)
+		run.CreateShards()
+		run.waitForGrowth()
+		run.backup.cluster = run.cluster // A node refuses to start on a configuration that lacks one of its shards.
+	}
 	run.runGrantStep(false)
 	for _, action := range sequence {
 		if run.err != nil {
@@ -128,6 +138,7 @@ func (run *sequenceRun) restartRunningNodes(stopNode func(topology.NodeID)) {
 // endTransientFaults leaves only the stopped nodes of site 0 as they are.
 func (run *sequenceRun) endTransientFaults() {
 	run.healRunningNodes()
+	run.hasOnlyHaltedWitnesses = false
 	run.applyToSite(0, run.ResumeDisk)
 	for _, id := range run.listOtherNodes(run.ListSiteNodes(0)) {
 		run.Start(id)
@@ -152,6 +163,9 @@ func (run *sequenceRun) copySite(copyDisk func(topology.NodeID) (restore func())
 		}
 		copied.restores[node] = copyDisk(node)
 	})
+	if len(run.cluster.Sites) == 3 {
+		copied.restoreSecondSite = run.BackUpDisks(run.ListSiteNodes(1))
+	}
 	return copied
 }
 
@@ -346,6 +360,45 @@ func (run *sequenceRun) keepLatestDisk(node *node) (restore func()) {
 		}
 		restoreFiles()
 		node.hasReplacedDisk = !isIntact
+	}
+}
+
+func (run *sequenceRun) rebootUnlessAdded(id topology.NodeID) {
+	if id.GetIndex() < run.cluster.Sites[0].GetInitialShardCount() {
+		run.Crash(id)
+	} else {
+		run.Kill(id)
+	}
+}
+
+// restoreTwoSites reboots sites 0 and 1 on the last backup. Site 0 starts once site 2 has halted site 1, and is cut off.
+func (run *sequenceRun) restoreTwoSites() {
+	nodes := run.ListSiteNodes(1)
+	for _, id := range run.listSiteShards(1) {
+		run.Execute(1, protocol.Request{Operation: protocol.OperationCancel, ID: run.MakeShardID(id)})
+	}
+	run.RunFor(witnessDelay)
+	run.applyToSite(0, run.Crash)
+	run.applyToSite(1, run.Crash)
+	var latestRestores []func()
+	for _, id := range nodes {
+		latestRestores = append(latestRestores, run.keepLatestDisk(run.nodes[id]))
+	}
+	run.backup.restoreSecondSite()
+	run.applyToSite(1, run.Start)
+	run.RunFor(witnessDelay)
+	run.Partition(run.ListSiteNodes(2))
+	run.hasOnlyHaltedWitnesses = true
+	run.replaceDisks(run.ListSiteNodes(0), run.Crash, run.backup)
+	repairFirstSite := run.disaster.applyRemedy
+	run.disaster.applyRemedy = func() {
+		run.statistics[remedyStatistic]++
+		for _, restoreLatest := range latestRestores {
+			restoreLatest()
+		}
+		run.applyToSite(1, run.Start)
+		run.RunFor(witnessDelay)
+		repairFirstSite()
 	}
 }
 

@@ -13,11 +13,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/escrowd/escrowd/internal/replication/shard"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 var (
-	sequenceLayouts     = flag.String("layouts", "4 3,3", "space-separated layouts of TestFaultSequences, each the comma-separated shard counts of its sites")
-	sequenceDepth       = flag.Int("depth", 2, "number of actions in each sequence")
+	sequenceLayouts = flag.String("layouts", longtest.SelectSweep("4 3,3", "4 3,3 9 3,3,3 3+1 3+3,3"),
+		"space-separated layouts of TestFaultSequences, each the comma-separated shard counts of its sites; 3+1 adds a shard to the first site")
+	sequenceDepth       = flag.Int("depth", longtest.SelectSweep(1, 2), "number of actions in each sequence")
 	randomSequenceCount = flag.Int("random-sequences", 0, "number of sequences to draw from -seed, instead of running all")
 	onlySequence        = flag.String("sequence", "", "comma-separated action names of the only sequence to run")
 	hasShortSteps       = flag.Bool("short-steps", false, "wait only 2 to 650 ms after each action, so that the next one interrupts its recovery")
@@ -45,23 +47,33 @@ func parseSequence(t *testing.T, text string) (sequence actionSequence) {
 	return sequence
 }
 
-// sequenceLayout holds the shard count of each site.
-type sequenceLayout []int
+// sequenceLayout holds the initial shard count of each site. Site 0 gets addedShardCount more, after its first backup.
+type sequenceLayout struct {
+	shardCounts     []int
+	addedShardCount int
+}
 
 func parseLayout(t *testing.T, text string) (layout sequenceLayout) {
 	t.Helper()
 	for field := range strings.SplitSeq(text, ",") {
+		if initial, added, hasAddition := strings.Cut(field, "+"); hasAddition && len(layout.shardCounts) == 0 {
+			count, err := strconv.Atoi(added)
+			if err != nil || count < 1 {
+				t.Fatalf("layout=%q has addedShardCount=%q, expected a positive integer", text, added)
+			}
+			field, layout.addedShardCount = initial, count
+		}
 		shardCount, err := strconv.Atoi(field)
 		if err != nil || shardCount < len(initialVoters) {
 			t.Fatalf("layout=%q has shardCount=%q, expected an integer of at least %d", text, field, len(initialVoters))
 		}
-		layout = append(layout, shardCount)
+		layout.shardCounts = append(layout.shardCounts, shardCount)
 	}
 	return layout
 }
 
 func (layout sequenceLayout) isApplicable(sequence actionSequence) bool {
-	state := sequenceState{hasRemoteSite: len(layout) > 1}
+	state := sequenceState{hasRemoteSite: len(layout.shardCounts) > 1, hasThreeSites: len(layout.shardCounts) == 3, hasAddedNodes: layout.addedShardCount > 0}
 	return !slices.ContainsFunc(sequence, func(action sequenceAction) bool { return !action.updateState(&state) })
 }
 
@@ -106,8 +118,6 @@ func (layout sequenceLayout) selectSequences(t *testing.T) (sequences []actionSe
 			sequences = append(sequences, layout.drawSequence(random, *sequenceDepth))
 		}
 		return sequences
-	case testing.Short():
-		return layout.listSequences(1)
 	default:
 		return layout.listSequences(*sequenceDepth)
 	}
@@ -115,10 +125,10 @@ func (layout sequenceLayout) selectSequences(t *testing.T) (sequences []actionSe
 
 func (layout sequenceLayout) runSequence(sequence actionSequence, trace io.Writer, returnOrder ...int) (*sequenceRun, verdict) {
 	run := &sequenceRun{hasShortSteps: *hasShortSteps, returnOrder: returnOrder, Simulator: New(Config{
-		Seed: xxhash.Sum64String(sequence.String()) >> 32, ShardCounts: layout, Trace: trace,
+		Seed: xxhash.Sum64String(sequence.String()) >> 32, ShardCounts: layout.shardCounts, Trace: trace,
 		Tuning: shard.Tuning{ReplacementTimeout: sequenceReplacementTimeout, CheckpointBytes: 256 << 10},
 	})}
-	run.applySequence(sequence)
+	run.applySequence(sequence, layout.addedShardCount)
 	return run, run.checkFaultModel()
 }
 
@@ -174,8 +184,23 @@ func TestFaultSequences(t *testing.T) {
 // The isolated voter delays the first shard's halt. The idle shards must not elect on the restored directories meanwhile.
 func TestIdleShardsWaitBesideAPendingHalt(t *testing.T) {
 	t.Parallel()
-	sequence := parseSequence(t, "isolate-2,back-up-and-idle,RESTORE-SITE,power-off-site")
-	if run, result := (sequenceLayout{3, 3, 3}).runSequence(sequence, nil); result != verdictRemedied {
+	checkDetectedDisaster(t, "3,3,3", "isolate-2,back-up-and-idle,RESTORE-SITE,power-off-site")
+}
+
+func TestSequenceWithAHaltedWitnessSiteLosesNothing(t *testing.T) {
+	t.Parallel()
+	checkDetectedDisaster(t, "3,3,3", "REBOOT-AND-RESTORE-TWO-SITES")
+}
+
+// The spare is the tenth node, so it gets no report before it replaces node 0.
+func TestSequenceWithAPromotedSpareLosesNothing(t *testing.T) {
+	t.Parallel()
+	checkDetectedDisaster(t, "9", "add-spare,back-up-and-idle,drain-0,REBOOT-INITIAL-NODES-AND-RESTORE-SITE")
+}
+
+func checkDetectedDisaster(t *testing.T, layout, sequence string) {
+	t.Helper()
+	if run, result := parseLayout(t, layout).runSequence(parseSequence(t, sequence), nil); result != verdictRemedied {
 		t.Errorf("verdict=%q err=%v, expected verdict=%q", result, run.err, verdictRemedied)
 	}
 }
@@ -189,7 +214,7 @@ func TestRemedyWithoutARebootKeepsTheRecordsOfAnotherSite(t *testing.T) {
 
 func checkRemedyWithoutVouch(t *testing.T, text string, returnOrder ...int) {
 	t.Helper()
-	run, result := sequenceLayout{3, 3}.runSequence(parseSequence(t, text), nil, returnOrder...)
+	run, result := parseLayout(t, "3,3").runSequence(parseSequence(t, text), nil, returnOrder...)
 	if result != verdictRemedied {
 		t.Errorf("sequence=%s has verdict=%q err=%v, expected verdict=%q", text, result, run.err, verdictRemedied)
 	} else if vouchCount := run.statistics["fault: vouch"]; vouchCount > 0 {
@@ -220,7 +245,7 @@ func TestOracleClassifiesKnownSequences(t *testing.T) {
 
 		"power-off-site,replace-remote-machines,REBOOT-AND-WIPE-CLUSTER": verdictRemedied,
 	} {
-		run, result := sequenceLayout{3, 3}.runSequence(parseSequence(t, text), nil)
+		run, result := parseLayout(t, "3,3").runSequence(parseSequence(t, text), nil)
 		if result != expected || run.permitsLoss != (expected == verdictPermittedLoss) {
 			t.Errorf("sequence=%s has verdict=%q permitsLoss=%t err=%v, expected verdict=%q", text, result, run.permitsLoss, run.err, expected)
 		}
