@@ -70,7 +70,7 @@ func (simulator *Simulator) isOmittedFromReports(nodeID topology.NodeID, id topo
 
 // getWitnessRank orders a site's founders from the shard's index on, and then its spares.
 func (simulator *Simulator) getWitnessRank(nodeID topology.NodeID, id topology.ShardID) int {
-	founderCount := simulator.cluster.Sites[nodeID.GetSiteIndex()].ShardCount
+	founderCount := simulator.cluster.Sites[nodeID.GetSiteIndex()].GetInitialShardCount()
 	if nodeID.GetIndex() >= founderCount {
 		return nodeID.GetIndex()
 	}
