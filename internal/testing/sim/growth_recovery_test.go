@@ -60,7 +60,8 @@ func TestWitnessWatermarksOfALaterSiteSurviveGrowth(t *testing.T) {
 func TestWitnessChecksItsWatermarkWhenItsConfigurationGainsTheShard(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 900)
-	oldCluster, added := scenario.cluster, topology.MakeShardID(scenario.AddSite(3), 0)
+	oldCluster := scenario.cluster
+	added := topology.MakeShardID(scenario.AddSite(3), 0)
 	scenario.finishGrowth()
 	scenario.RunFor(3 * time.Second)
 	voters, restoreOld := scenario.ListSiteNodes(1), scenario.BackUpDisks(scenario.cluster.ListNodes())

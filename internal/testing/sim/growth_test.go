@@ -190,7 +190,8 @@ func TestAddedShardIsCreatedOnceAndHasWitnesses(t *testing.T) {
 
 func TestLeadersWhoseConfigurationLacksASiteKeepServing(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 100)
-	oldCluster, added := scenario.cluster, topology.MakeShardID(scenario.AddSite(3), 0)
+	oldCluster := scenario.cluster
+	added := topology.MakeShardID(scenario.AddSite(3), 0)
 	scenario.finishGrowth()
 	grant := scenario.expectGrantAt(0, 40, protocol.CodeOK)
 	scenario.expectGrantAt(added, 60, protocol.CodeOK)
