@@ -107,7 +107,7 @@ func (r *replica) sendWitnessRequest(to topology.NodeID, request witnessMessage)
 // answerPoll describes the log in memory, once that is durable. A leader thus reports, and keeps, every
 // entry that the poller may have acknowledged before its restart.
 func (r *replica) answerPoll(from memberID, request *pollRequest) {
-	if r.phase <= phaseActive && !failpoint.IsEnabled("answerer_ignores_pollers_membership") {
+	if r.phase <= phaseActive && !failpoint.IsEnabled("responder_ignores_pollers_membership") {
 		if r.learnEvidence(evidence{Membership: request.Newest}); r.phase == phaseRetiring {
 			return
 		}
@@ -128,7 +128,7 @@ func (r *replica) answerPoll(from memberID, request *pollRequest) {
 		Evidence:      r.getEvidence(),
 		Pending:       r.listPendingMemberships(),
 	}}
-	if failpoint.IsEnabled("poll_answered_before_fsync") {
+	if failpoint.IsEnabled("poll_response_before_fsync") {
 		r.sendEnvelope(answer)
 	} else if r.isLogDurable() || !r.manager.isDiskStalled() { // Otherwise the queue would grow without a bound.
 		r.deferOutput(deferredOutput{envelope: answer})
