@@ -50,5 +50,8 @@ func (table *Table[Owner]) ReleaseSlot(owner Owner) {
 	table.totalCount--
 }
 
+// GetCount returns the slots that owner holds.
+func (table *Table[Owner]) GetCount(owner Owner) int { return table.counts[owner] }
+
 // GetTotalCount returns the slots that all owners hold.
 func (table *Table[Owner]) GetTotalCount() int { return table.totalCount }

@@ -22,6 +22,8 @@ type call struct {
 	isOnDemand bool
 	// isRejected is set if the call had to wait, and found no slot.
 	isRejected bool
+	// isInOverflow is set on the return of a cart that has given up its slots.
+	isInOverflow bool
 	// isIDClosed is set if the call's id must never be granted: see ledger.SaveRefusal.
 	isIDClosed bool
 	// isReplay is set on an open, close or delete call whose id the shard already had.

@@ -55,7 +55,7 @@ func (releaser *releaser) releaseItems(current *call, record *ledger.Record, uni
 		if !mustWait(index) {
 			continue
 		}
-		if slotOwner = pool; !releaser.calls.canPark(pool, current) {
+		if slotOwner = pool; !releaser.calls.canPark(pool, current) || releaser.calls.slots.overflow.GetCount(pool) > 0 {
 			releaser.calls.rejectCall(pool, current)
 			return
 		}
@@ -111,4 +111,15 @@ func (releaser *releaser) removeWaitingItem(pool *pool, removed *decrement) {
 		releaser.calls.slots.selectTable(removed.call).ReleaseSlot(pool)
 		removed.call.slotOwner = cart.waitingItems[0].pool
 	}
+}
+
+// moveToOverflow frees the slots of a cart's return, which cannot be rejected once it has an intent. No further return of a
+// cart waits in those pools meanwhile, so each has at most the share in overflow that it once held.
+func (releaser *releaser) moveToOverflow(current *decrement) {
+	slots := &releaser.calls.slots
+	for _, item := range current.cart.waitingItems {
+		slots.selectTable(current.call).ReleaseSlot(item.pool)
+		slots.overflow.TakeSlot(item.pool)
+	}
+	current.call.isInOverflow = true
 }

@@ -53,3 +53,39 @@ func TestEachWaitingItemCountsAsAParkedExpiry(t *testing.T) {
 		t.Errorf("waitingCount=%d, and then heldUnits=%d slotCount=%d: expected 1 to %d, and then 0", waitingCount, heldUnits, slotCount, maxParkedExpiries)
 	}
 }
+
+func TestCartIsReadableBehindAReleaseUntilAnItemIsReturned(t *testing.T) {
+	for _, leasedPools := range [][]string{{"a", "b"}, {"b"}} {
+		shard := newSingleShard(t)
+		shard.createPools(1, "a", "b")
+		shard.expectCode(protocol.CodeOK, makeCart("order", 0, "a", "b"))
+		for _, pool := range leasedPools {
+			shard.requestLease(pool)
+		}
+		shard.runIterations(50)
+		shard.lastResponse = protocol.Response{}
+		shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: "order"})
+		shard.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "order"})
+		shard.runIterations(500)
+		if read := shard.lastResponse; (read.Code != 0) != (len(leasedPools) == 2) || read.Code != 0 && read.Grant.Remaining != 2 {
+			t.Errorf("leasedPools=%v: response=%+v, expected the whole cart, and only if both items wait", leasedPools, read)
+		}
+	}
+}
+
+func TestReturnedItemFreesTheSlotOfItsPool(t *testing.T) {
+	for _, pools := range [][]string{{"a", "b"}, {"b", "a"}} {
+		shard := newSingleShard(t)
+		shard.createPools(1, pools...)
+		shard.expectCode(protocol.CodeOK, makeCart("order", 0, "a", "b"))
+		for _, pool := range pools {
+			shard.requestLease(pool)
+			shard.runIterations(600)
+		}
+		shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: "order"})
+		shard.runIterations(600)
+		if slots := shard.allocator.calls.slots.calls; slots.GetTotalCount() != 1 || slots.GetCount(shard.allocator.pools.getPool(pools[1])) != 1 {
+			t.Errorf("slotCount=%d, expected only a slot of pool=%s, whose lease is valid", slots.GetTotalCount(), pools[1])
+		}
+	}
+}

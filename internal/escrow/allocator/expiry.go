@@ -91,7 +91,8 @@ func (expiries *expiryScheduler) resumeExpiries(pool *pool) time.Duration {
 		}
 		id := pool.deferredExpiries[0]
 		pool.deferredExpiries = pool.deferredExpiries[1:]
-		if !expiries.editor.dispatchExpiry(id, false) {
+		// The expiry of a cart can move to the queue of another of its pools.
+		if queuedCount := len(pool.deferredExpiries); !expiries.editor.dispatchExpiry(id, false) && len(pool.deferredExpiries) > queuedCount {
 			return retry.GetNextTick(now)
 		}
 	}

@@ -26,14 +26,20 @@ func TestHoldsCannotOutrunExpiry(t *testing.T) {
 }
 
 // Only some of a pool's expiries wait at a time, and each group must not start the pause again.
-func TestWaitingRequestPausesExpiriesOnce(t *testing.T) {
+func TestWaitingRequestPausesExpiriesOnce(t *testing.T) { expireDuringPause(t, nil) }
+
+func TestWaitingRequestPausesExpiriesOfCartsOnce(t *testing.T) {
+	expireDuringPause(t, makeCart("", 0, linkedPool).Cart)
+}
+
+func expireDuringPause(t *testing.T, cart *protocol.Cart) {
 	const holdCount, step = 2 * maxParkedExpiries, 50 * time.Millisecond
 	linked := newLinkedShards(t)
 	origin, _, remoteBroker := linked.getRoles()
 	origin.execute(protocol.OperationCreatePool, "", 4*holdCount)
 	for index := range holdCount {
 		origin.allocator.Execute(linked.now, Caller{}, &protocol.Request{
-			Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: linkedPool, Quantity: 1, TTLMillis: 500,
+			Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: linkedPool, Quantity: 1, Cart: cart, TTLMillis: 500,
 		})
 	}
 	account := origin.allocator.ledger.GetPool(linkedPool)

@@ -36,14 +36,18 @@ type callTable struct {
 // matched with. Handoffs from other shards must not compete with releases that wait for those shards.
 type parkingSlots struct {
 	calls, expiries, handoffs *quota.Table[*pool]
+	// overflow only counts: see moveToOverflow.
+	overflow *quota.Table[*pool]
 }
 
 func newParkingSlots() parkingSlots {
-	return parkingSlots{quota.NewTable[*pool](maxParkedCalls), quota.NewTable[*pool](maxParkedExpiries), quota.NewTable[*pool](maxParkedHandoffs)}
+	return parkingSlots{quota.NewTable[*pool](maxParkedCalls), quota.NewTable[*pool](maxParkedExpiries), quota.NewTable[*pool](maxParkedHandoffs), quota.NewTable[*pool](0)}
 }
 
 func (slots *parkingSlots) selectTable(current *call) *quota.Table[*pool] {
 	switch {
+	case current.isInOverflow:
+		return slots.overflow
 	case current.isScheduledExpiry():
 		return slots.expiries
 	case current.request.Operation == protocol.OperationHandoff:

@@ -90,18 +90,27 @@ func TestBlockedExpiriesDoNotDelayOtherPools(t *testing.T) {
 
 // The healthy pool's expiries need slots too, because its count is at its broker. At a remote member, the blocked ones are
 // handed to a serving broker, whose count the origin's site has used.
-func TestManyBlockedPoolsLeaveExpirySlots(t *testing.T) {
+func TestManyBlockedPoolsLeaveExpirySlots(t *testing.T) { expireBesideBlockedPools(t, false) }
+
+func TestCartsOfManyBlockedPoolsLeaveExpirySlots(t *testing.T) { expireBesideBlockedPools(t, true) }
+
+func expireBesideBlockedPools(t *testing.T, usesCarts bool) {
 	t.Parallel()
 	const blockedPoolCount, holdCount, firstTTL = 12, 1000, 30 * time.Second
 	const stopped, healthy, localMember topology.ShardID = 0, 1, 2
 	for name, home := range map[string]topology.ShardID{"local": localMember, "remote": topology.MakeShardID(1, 2)} {
 		t.Run(name, func(t *testing.T) {
 			scenario := newEmptyScenario(t, Config{ShardCounts: []int{3, 3}, ReplicaCount: 1})
+			if usesCarts {
+				scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: "parking", Quantity: 1_000_000})
+			}
 			var pool string
 			var dueAt time.Duration
 			submitHold := func(home topology.ShardID, quantity int64, dueAt time.Duration) *Call {
 				hold := makeHold(scenario.MakeHomedID(home), quantity, dueAt-scenario.GetTime())
-				hold.Pool = pool
+				if hold.Pool = pool; usesCarts {
+					hold = makeCart(hold.ID, dueAt-scenario.GetTime(), quantity, pool, "parking")
+				}
 				return scenario.submitAtHome(hold, nil)
 			}
 			for index, nameIndex := 0, 0; index <= blockedPoolCount; index++ {

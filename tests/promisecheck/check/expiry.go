@@ -9,12 +9,16 @@ import (
 // timestampTolerance is how old a node's clock reading may be when it decides a request.
 const timestampTolerance = time.Second
 
+// clockSaveInterval is that of spec/expiry.md.
+const clockSaveInterval = time.Second
+
 // checkExpiry checks that exactly the unconfirmed holds expire, and that they do so on time.
 func (checker *checker) checkExpiry(grant *grantHistory) {
 	if grant.firstGranted == nil {
 		return
 	}
 	ttl, expired, confirmed := grant.getTTL(), grant.calls.findState("expired"), grant.calls.findState("confirmed")
+	latestExpiry := checker.getLatestExpiry(grant)
 	switch {
 	case ttl == 0:
 		if grant.expiresAt != never || expired != nil || grant.calls.findState("held") != nil {
@@ -27,18 +31,48 @@ func (checker *checker) checkExpiry(grant *grantHistory) {
 		checker.addViolation(Expiry, "both confirmed and expired: %v and %v", confirmed, expired)
 	case expired != nil && expired.End < grant.expiresAt:
 		checker.addViolation(Expiry, "expired before expires_at=%v: %v", grant.expiresAt, expired)
-	case confirmed != nil && grant.calls.getFirstStart(record.Confirm) > grant.expiresAt.Add(timestampTolerance) && !checker.hasUndecidedExtension(grant):
+	case confirmed != nil && grant.calls.getFirstStart(record.Confirm) > latestExpiry.Add(timestampTolerance) && !checker.hasUndecidedExtension(grant):
 		checker.addViolation(Expiry, "confirmed after expires_at=%v: %v", grant.expiresAt, confirmed)
 	}
 	for _, call := range grant.calls {
 		if !call.showsCurrentState() || call.getState() != "held" {
 			continue
 		}
-		delay, _ := checker.getAvailableDuration(grant.expiresAt, call.Start)
+		delay, _ := checker.getAvailableDuration(latestExpiry, call.Start)
 		checker.report.LongestExpiryDelay = max(checker.report.LongestExpiryDelay, delay)
 		healedTime, _ := checker.getTimeSinceHeal(call.Start)
 		if delay > checker.options.ProgressTimeout || min(delay, healedTime) > documentedLimit {
 			checker.addViolation(Expiry, "still held after delay=%v: %v", delay, call)
 		}
 	}
+}
+
+// getLatestExpiry returns expires_at, unless an outage began during the hold. That then keeps the time that it had left at
+// the shard's last saved time, or its whole TTL if an older binary granted it, until the cluster is available again.
+func (checker *checker) getLatestExpiry(grant *grantHistory) record.Time {
+	grantedAt, latest := grant.calls.getFirstStart(record.Grant), grant.expiresAt
+	isBeforeUpgrade := grant.calls.findFirst(func(call *call) bool { return call.isBeforeUpgrade }) != nil
+	for _, outage := range checker.events[record.Outage] {
+		if latest == never || outage.Start.Add(timestampTolerance) < grantedAt || outage.Start > latest.Add(clockSaveInterval) && checker.wasAvailableBetween(latest, outage.Start) {
+			continue
+		}
+		remaining, resumedAt := grant.expiresAt.Sub(grantedAt), never
+		if !isBeforeUpgrade && checker.wasAvailableBetween(outage.Start.Add(-timestampTolerance), outage.Start) {
+			remaining = min(remaining, latest.Sub(outage.Start)+clockSaveInterval+timestampTolerance)
+		}
+		for _, interval := range checker.events[record.Available] {
+			if interval.End > outage.Start {
+				resumedAt = min(resumedAt, max(interval.Start, outage.Start))
+			}
+		}
+		if resumedAt != never {
+			latest = max(latest, resumedAt.Add(remaining))
+		}
+	}
+	return latest
+}
+
+func (checker *checker) wasAvailableBetween(start, end record.Time) bool {
+	duration, _ := checker.getAvailableDuration(start, end)
+	return duration > 0
 }

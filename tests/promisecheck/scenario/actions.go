@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/cluster"
+	"github.com/escrowd/escrowd/tests/promisecheck/record"
 	"github.com/escrowd/escrowd/tests/promisecheck/traffic"
 )
 
@@ -52,9 +53,20 @@ func (run *run) listEndpoints(names ...string) []traffic.Endpoint {
 func (run *run) applyToNodes(verb string, action func(cluster.Node) error, newState nodeState, names []string) {
 	for _, name := range names {
 		run.logAction("%s %s", verb, name)
+		if newState == stopped && run.hasInterruptedPeer(name) {
+			run.recorder.AddEvent(record.Outage, record.GetTime(), run.lastAction)
+		}
 		run.requireSuccess(action(run.getNode(name)))
 		run.nodeStates[name] = newState
 	}
+}
+
+// hasInterruptedPeer reports whether another node of the same site has run, and is now stopped or paused.
+func (run *run) hasInterruptedPeer(name string) bool {
+	return slices.ContainsFunc(run.cluster.ListNodes(), func(peer cluster.Node) bool {
+		state, hasRun := run.nodeStates[peer.Name]
+		return hasRun && state != running && peer.Name != name && peer.Site == run.getNode(name).Site
+	})
 }
 
 func (run *run) startNodes(names ...string) {
