@@ -42,6 +42,7 @@ func (linked *linkedShards) waitForHandoff(home *linkedShard, isCountOnly bool) 
 func TestCountOnlyHandoffOfACartItemSurvivesFailover(t *testing.T) {
 	linked, home, target := startCartHandoff(t)
 	linked.waitForHandoff(home, true)
+	linked.runFor(2 * time.Millisecond) // The request leaves with the commit.
 	home.now = linked.now
 	home.term++
 	home.startAllocator(linked.cluster, home)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/release"
 )
 
 // holdLargestCarts sells out 16 pools with the longest names, and lets all their holds become due under a lease.
@@ -66,7 +67,7 @@ func TestCartIsReadableBehindAReleaseUntilAnItemIsReturned(t *testing.T) {
 		shard.lastResponse = protocol.Response{}
 		shard.execute(protocol.Request{Operation: protocol.OperationRelease, ID: "order"})
 		shard.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "order"})
-		shard.runIterations(500)
+		shard.runIterations(int(release.MaxSearchTime.Milliseconds()) + 100)
 		if read := shard.lastResponse; (read.Code != 0) != (len(leasedPools) == 2) || read.Code != 0 && read.Grant.Remaining != 2 {
 			t.Errorf("leasedPools=%v: response=%+v, expected the whole cart, and only if both items wait", leasedPools, read)
 		}

@@ -26,20 +26,14 @@ func TestHoldsCannotOutrunExpiry(t *testing.T) {
 }
 
 // Only some of a pool's expiries wait at a time, and each group must not start the pause again.
-func TestWaitingRequestPausesExpiriesOnce(t *testing.T) { expireDuringPause(t, nil) }
-
-func TestWaitingRequestPausesExpiriesOfCartsOnce(t *testing.T) {
-	expireDuringPause(t, makeCart("", 0, linkedPool).Cart)
-}
-
-func expireDuringPause(t *testing.T, cart *protocol.Cart) {
+func TestWaitingRequestPausesExpiriesOnce(t *testing.T) {
 	const holdCount, step = 2 * maxParkedExpiries, 50 * time.Millisecond
 	linked := newLinkedShards(t)
 	origin, _, remoteBroker := linked.getRoles()
 	origin.execute(protocol.OperationCreatePool, "", 4*holdCount)
 	for index := range holdCount {
 		origin.allocator.Execute(linked.now, Caller{}, &protocol.Request{
-			Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: linkedPool, Quantity: 1, Cart: cart, TTLMillis: 500,
+			Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: linkedPool, Quantity: 1, TTLMillis: 500,
 		})
 	}
 	account := origin.allocator.ledger.GetPool(linkedPool)
@@ -91,5 +85,18 @@ func expectSuccessBehindRelease(t *testing.T, request protocol.Request) {
 	}
 	if linked.callCount == blockedID || linked.codes[releaseID] != protocol.CodeOK || linked.codes[blockedID] != protocol.CodeOK {
 		t.Errorf("codes=%v, expected a read, and ok for releaseID=%d and blockedID=%d", linked.codes, releaseID, blockedID)
+	}
+}
+
+func TestPauseOfACartItemCountsFromItsExpiry(t *testing.T) {
+	shard := newSingleShard(t)
+	shard.createPools(1, "a", "b")
+	shard.expectCode(protocol.CodeOK, makeCart("order", 1, "a", "b"))
+	shard.requestLease("b")
+	shard.runIterations(50)
+	shard.now = Time{Monotonic: shard.now.Monotonic + time.Second, WallMillis: 1001}
+	shard.runIterations(1)
+	if pause := shard.allocator.pools.getPool("b").decrements[0].getRemainingPause(shard.now.Monotonic); pause != timing.MaxInvalidationPause-time.Second {
+		t.Errorf("remainingPause=%v of an expiry that is 1 s late, expected %v", pause, timing.MaxInvalidationPause-time.Second)
 	}
 }
