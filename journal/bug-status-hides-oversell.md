@@ -16,12 +16,14 @@ the excess is real and a complete status shows it.
 | Believe an excess that persists | A steady flow of units from one site to another causes a steady excess |
 | Compare the totals of two consecutive sums | Sound, but the first read would wait for a second refresh |
 
-**Limit.** An oversold pool still shows `allocated` equal to `limit` for 3 s after rights have moved, and while its status is incomplete: a correct pool can have the same readings then.
-The audit clamps no `allocated`. `TestKnownBugStatusShowsOversellWhileRightsMove` and `TestKnownBugIncompleteStatusHidesAnOversell` show the two cases.
+**Unproven excess.** For 3 s after rights have moved, and while a status is incomplete, a correct pool can have the readings of an oversold one, so `allocated` stays capped.
+The status now reports what the cap removed as `unverified_excess`: the two always add up to the sum that the shards reported (`TestStatusAccountsForEveryReportedUnit`).
+Reporting only the part above `limit` was rejected, because an incomplete status also caps `allocated` at `limit - available`, which would have stayed silent.
+A correct pool can therefore show an excess briefly, and a complete audit decides. The member is absent when it is 0, so lists do not grow.
 
 **Failed attempt.** Marking an unproven excess as incomplete was implemented and undone. With expiring holds it marked 1 of 403 reads of a correct pool. But a model that reviewed it
 resold one site's releases in another, 10 a second: a quarter of that site's reads were incomplete, and `pool get` exited with 4. That is worse than a capped figure after a disaster.
 
 **Cost.** One byte per reading, and no message.
 
-**Tests.** `TestStatusExceedsTheLimitOnlyForAProvenOversell` and `TestSlowListShowsNoFalseOversell`; `TestCreditIsRecentAfterATransferOrALeaderChange` in the simulator.
+**Tests.** `TestStatusShowsOversellWhileRightsMove`, `TestIncompleteStatusShowsAnOversell`, `TestStatusExceedsTheLimitOnlyForAProvenOversell` and `TestSlowListShowsNoFalseOversell`; `TestCreditIsRecentAfterATransferOrALeaderChange` in the simulator.

@@ -19,6 +19,8 @@ misread costs far more than a rejection.
 
 ## What failed
 
+The choices for `60.000` and for deleted names were wrong, and `bug-import-guesses.md` replaces them.
+
 The first parser tried both decimal separators, and allowed any number of zeros as a fraction. It read `60.000` as 60 in some runs and as
 60,000 in others, by map order. A unit test and 193 generated variants of three files both showed it. A fraction now has at most two
 digits, so the two grammars cannot disagree.
