@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -113,13 +114,13 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 	var conflicts []error
 	for _, row := range rows {
 		if _, isDeleted := slices.BinarySearch(deletedNames, row.Name); isDeleted {
-			conflicts = append(conflicts, fmt.Errorf("line %d: %w: name=%q cannot be reused: change the name, or remove the row", row.Line, client.ErrPoolDeleted, row.Name))
+			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolDeleted, "cannot be reused: change the name, or remove the row"))
 		} else if index, found := slices.BinarySearch(existingNames, row.Name); !found {
 			newRows = append(newRows, row)
 		} else if pool := pools[index]; row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open {
 			// A repeated creation compares opens_at only if it has one.
-			conflicts = append(conflicts, fmt.Errorf("line %d: %w: name=%q opens at %s, but its opens_at is empty: restore the time, or run `escrowd pool open` first",
-				row.Line, client.ErrPoolExists, row.Name, formatOpeningTime(pool.OpensAt)))
+			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists,
+				"opens at "+formatOpeningTime(pool.OpensAt)+", but its opens_at is empty: restore the time, or run `escrowd pool open` first"))
 		} else if pool.Limit != row.Limit || !pool.OpensAt.Equal(row.OpensAt) {
 			differingRows = append(differingRows, row)
 		}
@@ -129,6 +130,11 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 		err = errors.Join(err, poolcsv.CheckSimilarNames(newRows, existingNames))
 	}
 	return newRows, errors.Join(poolcsv.JoinErrors(conflicts), err)
+}
+
+// makeRowConflict returns a refusal like that of the row's creation. problem continues a sentence about the name.
+func makeRowConflict(row poolcsv.Row, kind *client.Error, problem string) error {
+	return fmt.Errorf("line %d: %w", row.Line, &client.Error{Status: http.StatusConflict, Code: kind.Code, Detail: fmt.Sprintf("name=%q %s", row.Name, problem)})
 }
 
 // createPools applies --timeout to each row. It continues after a conflict, and stops after any other error.

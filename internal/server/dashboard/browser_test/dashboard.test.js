@@ -155,7 +155,7 @@ describe("a dev cluster", () => {
 
   it("labels every figure, and keeps it beside its name on a phone", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
-    await waitForText(page, "#pools tr:first-child", /LeftConfirmed.*Left in fraLeft in iadLeft in sfo$/);
+    await waitForText(page, "#pools tr:first-child", /LeftConfirmed.*Left\sin fraLeft\sin iadLeft\sin sfo$/);
     await page.setViewportSize({ width: 390, height: 844 });
     const rightEdges = await page.locator("#pools :is(th[scope], [data-label])").evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().right));
     assert.ok(rightEdges.length > 0 && rightEdges.every((edge) => edge > 0 && edge <= 390), `rightEdges=${rightEdges}`);

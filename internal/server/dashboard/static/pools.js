@@ -26,7 +26,7 @@ export function renderPools(listing, overview) {
     createElement("th", { class: "legend held" }, "Held"),
     createElement("th", {}, "Limit"),
     createElement("th", { class: "units" }, "Where the units are"),
-    ...overview.sites.map((site, index) => createElement("th", { class: `legend ${getSiteClass(index)}` }, `Left in ${site.name}`)),
+    ...overview.sites.map((site, index) => createElement("th", { class: `legend ${getSiteClass(index)}` }, `Left\nin ${site.name}`)),
   ), ...listing.pools.map(createRow));
 }
 
