@@ -18,6 +18,8 @@ failed only after the other rows had been created. For the last, the list gained
 
 **Rejected.** Inferring the decimal separator from other cells, such as a price: it is a better guess, but a file that was pasted together has both.
 
+**Failed at first.** Just after `pool open`, the check still refused the row, because a list can be 1 s old. The import now waits that second before it lists.
+
 **Cost.** `"60,000"` and `01.03.2027` now need an option. A row with both a surplus and a missing delimiter still has the right number of cells, and no parser can tell.
 
 **Tests.** `TestFormattedLimitIsReadExactlyOrRejected`, `TestDamagedLayoutIsReadExactlyOrRejected`, `TestImportChecksEveryRowFirstAndIsRepeatable`. `FuzzReadTable` passed

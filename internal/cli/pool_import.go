@@ -22,6 +22,9 @@ import (
 // importConcurrency is within the client's connections to one node. Each creation waits for the other sites.
 const importConcurrency = 90
 
+// maxListStaleness is the greatest age of a complete list.
+const maxListStaleness = time.Second
+
 type poolImport struct {
 	flags                      *remoteFlags
 	timeZone                   string
@@ -42,6 +45,7 @@ func addPoolImportCommand(group *cobra.Command, flags *remoteFlags) {
 			for _, warning := range table.Warnings {
 				command.PrintErrln("warning:", warning)
 			}
+			time.Sleep(maxListStaleness) // The checks must see what the previous command changed, through any node.
 			return flags.runAction(command, arguments, func(ctx context.Context, remote *remote, _ []string) error {
 				return importer.importRows(ctx, remote, table.Rows)
 			})

@@ -187,6 +187,8 @@ func TestCachedListsAreBoundedAndExpire(t *testing.T) {
 		cache := newListCache(maxStaleness, func(nameRange, bool) poolList { return poolList{pools: rows, readAt: time.Now(), complete: true} })
 		getListCount := func() int {
 			synctest.Wait()
+			cache.mutex.Lock()
+			defer cache.mutex.Unlock()
 			return len(cache.finished)
 		}
 		for limit := range 1000 {

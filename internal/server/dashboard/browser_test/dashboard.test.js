@@ -180,14 +180,14 @@ describe("a dev cluster", () => {
 
   it("keeps an outage in view at any scroll position", async (test) => {
     const page = await openPage(test, cluster.urls[2]);
-    await page.setViewportSize({ width: 1280, height: 800 });
+    await page.setViewportSize({ width: 1280, height: 400 }); // A page of three sites hardly scrolls in a taller one.
     await runFault("kill", "sfo-0", "sfo-1");
     try {
       await waitForText(page, "#findings h2", "stopped selling");
       for (const top of [0, 200, 10_000]) {
         await page.evaluate((top) => document.documentElement.scrollTo({ top }), top);
         assert.ok(await page.getByText("stopped selling").evaluateAll((elements) =>
-          elements.map((element) => element.getBoundingClientRect()).some((box) => box.height > 0 && box.top >= 0 && box.bottom <= 800)), `top=${top}`);
+          elements.map((element) => element.getBoundingClientRect()).some((box) => box.height > 0 && box.top >= 0 && box.bottom <= 400)), `top=${top}`);
       }
     } finally {
       await runFault("start", "sfo-0", "sfo-1");
