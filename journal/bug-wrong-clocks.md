@@ -1,6 +1,6 @@
 # Wrong clocks cause a false refusal or an early expiry
 
-**Found by** a model that listed the documented limits. The first is open, and the second partly fixed. Both were tried only in the simulator.
+**Found by** a model that listed the documented limits. The first is open, and the second fixed. Both were tried only in the simulator.
 
 **A suspend that both clocks miss.** The resumed site uses leases that have expired, for up to 1.5 s. Its inputs are those of a site that never stopped, so no local
 rule helps. Only a round trip to every site for each refusal would, which [leases exist to avoid](suspended-clocks.md). That was not built.
@@ -18,5 +18,4 @@ forward jump expired the hold. Skipped times now belong to the next period. `Tes
 The cost: a leader cannot tell a jump from a suspend that only its monotonic clock missed. If it still leads afterwards, its holds outlast `expires_at` by up to their
 remaining time. That delays a resale, while an early expiry refuses a buyer who may have paid. `TestStoredDirectoriesOpen` had used a jump to expire a hold, and now restarts the node at the later time.
 
-A new leader has no earlier reading, and cannot tell a fast clock from a long outage. It still expires holds by its own wall clock, which
-`TestKnownBugNewLeaderWithFastWallClockExpiresNoHold` shows.
+A new leader has no earlier reading, and cannot tell a fast clock from a long outage. A [logged shard time](shard-time.md) has since replaced these rules.

@@ -82,7 +82,7 @@ func (network network) ConfirmDelivery(shard topology.ShardID, sentAt time.Durat
 }
 
 func (network network) ProbeShard(shard topology.ShardID) {
-	if network.findLeader(shard) == nil {
+	if network.findLeader(shard) == nil && network.config.Cluster.HasShard(shard) {
 		network.directory.verifyRoute(network.directory.getRoute(shard))
 	}
 }

@@ -37,7 +37,7 @@ func (releaser *releaser) getSpareCount(pool *pool) int64 {
 
 // reserveSpareCount returns the broker with the highest spare count, if that covers units.
 func (releaser *releaser) reserveSpareCount(pool *pool, units int64) (broker topology.ShardID, found bool) {
-	if pool.countPoll == nil || releaser.now.Monotonic > pool.countPoll.retryAt+timing.RetryInterval {
+	if poll := pool.countPoll; poll == nil || releaser.now.Monotonic > poll.retryAt+timing.RetryInterval || len(poll.spareCounts) < len(releaser.Cluster.Sites) {
 		pool.countPoll = releaser.newCountPoll(pool)
 	}
 	poll := pool.countPoll

@@ -162,7 +162,7 @@ func (allocator *Allocator) handleCounterNotice(pool *pool, from topology.ShardI
 		notice.Kind, notice.Units = protocol.PoolNoticeSpareCountReport, allocator.releaser.getSpareCount(pool)
 		allocator.sendPoolNotice(from, notice)
 	case protocol.PoolNoticeSpareCountReport:
-		if pool.countPoll != nil {
+		if pool.countPoll != nil && from.GetSiteIndex() < len(pool.countPoll.spareCounts) {
 			pool.countPoll.spareCounts[from.GetSiteIndex()] = notice.Units
 		}
 	case protocol.PoolNoticeUnitsQuery:

@@ -5,7 +5,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
@@ -71,14 +70,6 @@ func (expiries *expiryScheduler) expireDueHolds(count int) {
 		if expiry := expiries.newExpiry(id, false); !expiries.loader.deferCall(id, &expiry) {
 			expiries.editor.dispatchExpiry(id, false)
 		}
-	}
-}
-
-func (allocator *Allocator) executeExpiry(current *call, record *ledger.Record) {
-	if remaining := allocator.getTimeToExpiry(record); remaining > 0 {
-		allocator.postponedExpiries.Set(current.request.ID, allocator.now.Monotonic+remaining)
-	} else {
-		allocator.releaser.releaseUnits(current, record, record.Remaining)
 	}
 }
 

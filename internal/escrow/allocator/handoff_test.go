@@ -44,3 +44,19 @@ func TestRejectionFromThirdSiteNeedsResponseOfNextTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareCountPollIncludesAnAddedSite(t *testing.T) {
+	shard, addedBroker := newBrokerShard(t, 1), topology.MakeShardID(2, 0)
+	releaser, pool := shard.allocator.releaser, shard.allocator.pools.getPool(testPool)
+	releaser.reserveSpareCount(pool, 1)
+	grown := *shard.cluster
+	grown.Sites = append(grown.Sites, topology.Site{Name: "sin", ShardCount: 1})
+	shard.allocator.SetCluster(&grown, 0)
+	for range 2 { // The first report responds to an earlier leader's poll.
+		shard.allocator.handlePoolNotice(addedBroker, &protocol.PoolNotice{Pool: testPool, Kind: protocol.PoolNoticeSpareCountReport, Units: 1})
+		if broker, found := releaser.reserveSpareCount(pool, 1); found && broker == addedBroker {
+			return
+		}
+	}
+	t.Error("the poll ignores the spare count of the added site")
+}

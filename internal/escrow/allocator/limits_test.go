@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // stepBytes covers what one iteration of these tests writes after the last check of a limit, and the unflushed rows.
@@ -93,8 +94,8 @@ func TestParkedCallsOfOnePoolLeaveRoomForOthers(t *testing.T) {
 }
 
 func TestOpenHoldsAreBounded(t *testing.T) {
-	const expectedCount = 2_000_000
-	shard := newSingleShard(t)
+	expectedCount, shard := longtest.SelectSweep(70_000, 2_000_000), newSingleShard(t)
+	shard.allocator.decider.holdLimit -= 2_000_000 - expectedCount
 	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: protocol.MaxUnits})
 	shard.runIterations(1)
 	makeHold := func(id string) protocol.Request {

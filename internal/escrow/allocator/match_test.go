@@ -41,6 +41,7 @@ func (shard *singleShard) PutRow(key string, value []byte) {
 }
 
 func (shard *singleShard) DeleteRow(key string) {
+	*shard.rows = *shard.rows.Clone() // A sweep deletes while it ranges, and a real log changes no row until the commit.
 	shard.rows.Delete(key)
 	shard.openBatchSize += len(key)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const healthyPool = "healthy"
@@ -92,7 +93,10 @@ func TestBlockedExpiriesDoNotDelayOtherPools(t *testing.T) {
 // handed to a serving broker, whose count the origin's site has used.
 func TestManyBlockedPoolsLeaveExpirySlots(t *testing.T) { expireBesideBlockedPools(t, false) }
 
-func TestCartsOfManyBlockedPoolsLeaveExpirySlots(t *testing.T) { expireBesideBlockedPools(t, true) }
+func TestCartsOfManyBlockedPoolsLeaveExpirySlots(t *testing.T) {
+	longtest.SkipByDefault(t)
+	expireBesideBlockedPools(t, true)
+}
 
 func expireBesideBlockedPools(t *testing.T, usesCarts bool) {
 	t.Parallel()
