@@ -52,6 +52,7 @@ func TestNodeWithoutRightsSelectsBrokerUnlessPoolIsBusy(t *testing.T) {
 
 	for range 200 {
 		scenario.Submit(node, makeGrant(scenario.MakeShardID(broker), 1), nil)
+		scenario.RunFor(100 * time.Microsecond) // A pool is no longer busy 5 ms after a single burst.
 	}
 	scenario.RunFor(time.Second)
 	ownShard := scenario.GetCluster().GetPoolShard(showPool, 0, 3)
