@@ -71,7 +71,7 @@ func (decider *decider) acquireCart(current *call) {
 			decider.calls.completeWithCode(current, protocol.CodeOverloaded)
 			return
 		}
-		items = append(items, cartItem{pool: pool, units: item.Quantity, isObtainable: pool.rights.Account != nil})
+		items = append(items, cartItem{pool: pool, units: item.Quantity})
 	}
 	for _, item := range items {
 		item.pool.rights.RecordAttempt(now)
@@ -110,6 +110,7 @@ func (decider *decider) parkCart(slotOwner *pool, current *call, items []cartIte
 	parked.cart = &cart{items: append([]cartItem(nil), items...)} // slices.Clone would move the items of every cart to the heap.
 	for index, item := range items {
 		decider.pools.getProof(item.pool)
+		parked.cart.items[index].isObtainable = item.pool.rights.Account != nil && !item.pool.rights.IsOversized(item.units)
 		parked.cart.items[index].waiter = decider.addWaiter(item.pool, parked, index)
 	}
 }
@@ -127,7 +128,7 @@ func (cart *cart) gatherItem(itemIndex int, need *broker.Need) (isDemanded bool)
 	item := &cart.items[itemIndex]
 	isCovered := item.units <= item.pool.rights.Account.GetFree()-need.CoveredUnits && !item.isShort()
 	if item.wasCovered = item.wasCovered || isCovered; !cart.isObtainable() {
-		return !item.wasCovered
+		return !item.wasCovered && !item.pool.rights.IsOversized(item.units)
 	}
 	if isCovered {
 		need.CoveredUnits += item.units

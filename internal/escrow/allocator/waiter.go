@@ -128,7 +128,8 @@ func (decider *decider) addNeeds(pool *pool, waiter *waiter, estimate proof.Esti
 			waiter.shortageSince = 0
 		}
 		mayBeCovered := !isShort || !needsBound && mayCoverWaiter(decider.now.Monotonic, estimate, waiter)
-		decider.setObtainable(waiter, mayBeCovered && (pool.rights.Account != nil || pool.isKnownToExist))
+		// While the origin is unreachable, only the estimate shows a shard without an account that the pool exists.
+		decider.setObtainable(waiter, mayBeCovered && (pool.rights.Account != nil || pool.isKnownToExist || estimate.FreeUnits > 0))
 		isDemanded = waiter.cart.gatherItem(waiter.itemIndex, &needs.units)
 	}
 	if isDemanded && !needsBound {

@@ -33,7 +33,7 @@ func (scenario *scenario) drawOrder(id string, quantity int64) protocol.Request 
 func TestNoCartStarves(t *testing.T) {
 	runSeeds(t, max(4, *seedCount/4), func(t *testing.T, index uint64) {
 		const duration = 5 * time.Second
-		scenario := newRandomScenario(t, *firstSeed+index, 2, 600, 6000, 60_000, 60_000)
+		scenario := newRandomScenario(t, *firstSeed+index, 2, 40, 60, 600, 6000, 60_000)
 		random, limit := scenario.GetRandom(), scenario.GetTotals(showPool).GetUnallocated()
 		scenario.createPoolAt(scenario.drawSite(), parkingPool, limit)
 		scenario.Heal() // From progressDelay on, the simulator reports every retryable response.
@@ -69,9 +69,9 @@ func TestNoCartStarves(t *testing.T) {
 		})
 		scenario.RunFor(duration)
 		scenario.WaitForResponses(calls...)
-		t.Logf("longestWait=%v roundTrip=%v", getWaitQuantile(calls, 1), scenario.config.MaxRoundTrip)
+		maxWait := broker.EpochMillis*time.Millisecond + 3*scenario.config.MaxRoundTrip
 		for _, call := range calls {
-			scenario.require(call.IsFinal(), "%v, expected a decision at the first attempt", call)
+			scenario.require(call.IsFinal() && call.GetWait() <= maxWait, "%v, expected a decision within maxWait=%v", call, maxWait)
 		}
 		scenario.finish()
 	})
@@ -139,6 +139,74 @@ func TestStarvedCartsDoNotDeadlock(t *testing.T) {
 	})
 }
 
+// A pool with so few units is not prefetched, so each delivery is short by the small orders of one round trip.
+func TestSmallOrdersLeaveTheUnitsOfAStarvedCart(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		const quantity, roundTrip, duration = 20, 150 * time.Millisecond, 5 * time.Second
+		scenario := newEmptyScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip})
+		donorIndex := scenario.GetCluster().GetOrigin(showPool).GetSiteIndex()
+		home := scenario.GetCluster().GetPoolShard(showPool, 1-donorIndex, int(seed%2))
+		scenario.createPoolAt(donorIndex, showPool, 3*quantity)
+		scenario.createPoolAt(donorIndex, parkingPool, 3*quantity)
+		for _, pool := range []string{showPool, parkingPool} {
+			scenario.scheduleArrivals(25*time.Millisecond, duration, func() {
+				request := protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeShardID(home), Pool: pool, Quantity: 1}
+				scenario.submitAtHome(request, func(call *Call) {
+					if call.Response.Code == protocol.CodeOK {
+						scenario.submitAtHome(protocol.Request{Operation: protocol.OperationAdjust, ID: scenario.MakeID(donorIndex), Pool: pool, Quantity: 1}, nil)
+					}
+				})
+			})
+		}
+		scenario.RunFor(time.Second)
+		cart := scenario.submitAtHome(makeCart(scenario.MakeShardID(home), 0, quantity, showPool, parkingPool), nil)
+		scenario.RunFor(duration)
+		scenario.require(cart.Response.Code == protocol.CodeOK, "%v, expected a grant", cart)
+		scenario.finish()
+	})
+}
+
+// Only the origin or a transfer proves that a pool exists, but a member's cart must make its claims without either.
+func TestCartIsGatheredWhileItsOriginIsCutOff(t *testing.T) {
+	t.Parallel()
+	const roundTrip, duration = 150 * time.Millisecond, 5 * time.Second
+	scenario := newEmptyScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip})
+	cluster := scenario.GetCluster()
+	originIndex := cluster.GetOrigin(showPool).GetSiteIndex()
+	buyerIndex, donorIndex := (originIndex+1)%3, (originIndex+2)%3
+	scenario.createPoolAt(donorIndex, showPool, 60_000)
+	scenario.Partition(scenario.ListSiteNodes(originIndex))
+	scenario.scheduleArrivals(5*time.Millisecond, duration, func() {
+		scenario.submitAtHome(makeGrant(scenario.MakeShardID(cluster.GetBroker(showPool, buyerIndex)), 1), nil)
+	})
+	scenario.RunFor(time.Second)
+	cart := scenario.submitAtHome(makeCart(scenario.MakeShardID(cluster.GetPoolShard(showPool, buyerIndex, 1)), 0, 8000, showPool), nil)
+	scenario.RunFor(duration)
+	scenario.require(cart.Response.Code == protocol.CodeOK, "%v, expected a grant", cart)
+	scenario.finish()
+}
+
+func TestLargeCartThatCannotCompleteDrainsNoOtherSite(t *testing.T) {
+	t.Parallel()
+	const limit, roundTrip = 60_000, 100 * time.Millisecond
+	scenario := newEmptyScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip})
+	scenario.createPoolAt(2, showPool, limit)
+	scenario.createPoolAt(1, parkingPool, limit)
+	scenario.Partition(scenario.ListSiteNodes(2))
+	// A shard detects a cut only when it uses the link. Until then the cart seems able to complete.
+	home := scenario.GetCluster().GetBroker(showPool, 0)
+	scenario.WaitForResponses(scenario.submitAtHome(makeGrant(scenario.MakeShardID(home), 1), nil))
+	request := makeCart(scenario.MakeShardID(home), 0, limit, showPool, parkingPool)
+	for range 3 {
+		call := scenario.submitAtHome(request, nil)
+		scenario.WaitForResponses(call)
+		scenario.require(call.Response.Code == protocol.CodeRightsUnreachable, "%v, expected rights_unreachable", call)
+	}
+	freeUnits := scenario.countSiteUnits(1, parkingPool)
+	scenario.require(freeUnits == limit, "the quiet site has freeUnits=%d, expected %d", freeUnits, limit)
+	scenario.finish()
+}
+
 func TestRejectedRequestsDrawNoRightsFromAQuietSite(t *testing.T) {
 	const limit, soldOutPool = 2000, "sold-out"
 	for name, test := range map[string]struct {
@@ -174,7 +242,6 @@ func TestRejectedRequestsDrawNoRightsFromAQuietSite(t *testing.T) {
 			scenario.require(len(selectCalls(calls, test.expected)) == len(calls), "a call has another code than expected=%v", test.expected)
 			// The carts of the first round trips wait for a proof, and gather their own units meanwhile.
 			freeUnits := scenario.countSiteUnits(1, test.watchedPool)
-			t.Logf("freeUnits=%d previousUnits=%d", freeUnits, previousUnits)
 			scenario.require(freeUnits >= previousUnits*9/10, "the quiet site has freeUnits=%d, expected about previousUnits=%d", freeUnits, previousUnits)
 			scenario.finish()
 		})
