@@ -9,7 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-// "Gathering" in spec/carts.md.
+// The carts' part of spec/priority.md.
 
 // contentionTime exceeds the wait of a cart that fetches its units without competition.
 const contentionTime = 200 * time.Millisecond

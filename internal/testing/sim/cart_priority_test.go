@@ -119,11 +119,11 @@ func TestNoCartStarvesDuringCut(t *testing.T) {
 	})
 }
 
-// Each cart has one of the two pools when its claims become exclusive. With an order for each pool, both could be first.
+// Each cart has one of the pools when its claims become exclusive. With an order for each pool, both could be first.
 func TestStarvedCartsDoNotDeadlock(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		const quantity, roundTrip = 50, 2 * broker.EpochMillis * time.Millisecond / 3
-		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 0)
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}, BrokerCount: 1, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 0)
 		pools := []string{"first", "second", "third"}
 		for siteIndex, pool := range pools {
 			scenario.createPoolAt(siteIndex, pool, quantity)
@@ -131,7 +131,8 @@ func TestStarvedCartsDoNotDeadlock(t *testing.T) {
 		scenario.Schedule(roundTrip, scenario.Partition(scenario.ListSiteNodes(0)))
 		var calls []*Call
 		for siteIndex := range 2 {
-			calls = append(calls, scenario.submitAtHome(makeCart(scenario.MakeID(siteIndex), 0, quantity, pools...), nil))
+			id := scenario.MakeShardID(scenario.GetCluster().GetBroker(pools[siteIndex], siteIndex))
+			calls = append(calls, scenario.submitAtHome(makeCart(id, 0, quantity, pools...), nil))
 		}
 		scenario.WaitForResponses(calls...)
 		scenario.require(len(selectCalls(calls, protocol.CodeOK)) == 1, "calls=%v, expected one grant", calls)
@@ -190,13 +191,17 @@ func TestLargeCartThatCannotCompleteDrainsNoOtherSite(t *testing.T) {
 	t.Parallel()
 	const limit, roundTrip = 60_000, 100 * time.Millisecond
 	scenario := newEmptyScenario(t, Config{ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip})
-	scenario.createPoolAt(2, showPool, limit)
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{
+		Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: limit, Query: &protocol.Query{SiteWeights: []int64{1, 0, 1}},
+	})
 	scenario.createPoolAt(1, parkingPool, limit)
 	scenario.Partition(scenario.ListSiteNodes(2))
 	// A shard detects a cut only when it uses the link. Until then the cart seems able to complete.
 	home := scenario.GetCluster().GetBroker(showPool, 0)
-	scenario.WaitForResponses(scenario.submitAtHome(makeGrant(scenario.MakeShardID(home), 1), nil))
-	request := makeCart(scenario.MakeShardID(home), 0, limit, showPool, parkingPool)
+	scenario.WaitForResponses(scenario.submitAtHome(makeGrant(scenario.MakeShardID(home), limit), nil))
+	// Sales keep changing the estimate, so each attempt waits for a round of gathering.
+	scenario.scheduleArrivals(20*time.Millisecond, 2*time.Second, func() { scenario.submitAtHome(makeGrant(scenario.MakeShardID(home), 1), nil) })
+	request := makeCart(scenario.MakeShardID(home), 0, limit*3/4, showPool, parkingPool)
 	for range 3 {
 		call := scenario.submitAtHome(request, nil)
 		scenario.WaitForResponses(call)
