@@ -22,6 +22,8 @@ type Sale struct {
 	OpensAtMillis int64
 	// Calls has one element per id, in the order of CompareSaleCalls.
 	Calls []SaleCall
+	// RefusedIDHashes are those of the calls that got CodePoolNotFound before the creation. The list never changes after it.
+	RefusedIDHashes [][16]byte
 }
 
 // SaleCall is an open or close call. Its stamp is TimeMillis and Shard.

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Sale) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.OpensAtMillis)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
 	for za0001 := range z.Calls {
@@ -25,6 +25,10 @@ func (z *Sale) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Calls", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedIDHashes)))
+	for za0002 := range z.RefusedIDHashes {
+		o = msgp.AppendBytes(o, (z.RefusedIDHashes[za0002])[:])
 	}
 	return
 }
@@ -71,6 +75,31 @@ func (z *Sale) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusedIDHashes")
+			return
+		}
+		if zb0003 > z9f1b02cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.RefusedIDHashes) >= int(zb0003) {
+			z.RefusedIDHashes = (z.RefusedIDHashes)[:zb0003]
+		} else {
+			z.RefusedIDHashes = make([][16]byte, zb0003)
+		}
+		for za0002 := range z.RefusedIDHashes {
+			bts, err = msgp.ReadExactBytes(bts, (z.RefusedIDHashes[za0002])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "RefusedIDHashes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -89,6 +118,7 @@ func (z *Sale) Msgsize() (s int) {
 	for za0001 := range z.Calls {
 		s += z.Calls[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.RefusedIDHashes) * (16 * (msgp.ByteSize)))
 	return
 }
 

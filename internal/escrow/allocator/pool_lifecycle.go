@@ -28,9 +28,13 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 		lifecycle.calls.completeWithCode(current, protocol.CodeReservedPoolName)
 		return
 	case pool.rights.Account == nil:
+		sale, err := lifecycle.ledger.GetEarlySale(request.Pool)
+		if lifecycle.recordError(err) {
+			return
+		}
 		lifecycle.pools.openAccount(pool, request.Quantity)
-		if query.OpensAtMillis != 0 {
-			pool.rights.Account.MergeSale(&protocol.Sale{OpensAtMillis: query.OpensAtMillis})
+		if sale.OpensAtMillis = query.OpensAtMillis; sale.OpensAtMillis != 0 || len(sale.RefusedIDHashes) > 0 {
+			pool.rights.Account.MergeSale(&sale)
 		}
 		pool.rights.Account.AdjustLimit(request.Quantity)
 		pool.rights.Distribute(request.Quantity, query.SiteWeights)

@@ -35,14 +35,12 @@ func (calls *callTable) replayRefusal(current *call) bool {
 	return saved.Code != 0
 }
 
-// saveRefusal saves a response that no record of an outcome implies. The id of an open or close call has no home shard.
+// saveRefusal saves a response that no record of an outcome implies.
 func (calls *callTable) saveRefusal(current *call, response *protocol.Response) {
-	result, operation := ledger.Result{Code: response.Code, Pool: response.Grant.Pool}, current.request.Operation
+	result := ledger.Result{Code: response.Code, Pool: response.Grant.Pool}
 	switch {
 	case response.Replayed || !isRevocable(result.Code) && result.Code != protocol.CodeReleaseExceedsGrant:
 	case calls.ledger.GetResult(current.caller).Code != 0: // The code is for the copies of this call alone.
-	case operation == protocol.OperationOpenPool || operation == protocol.OperationClosePool:
-		calls.ledger.SaveResult(current.caller, result)
 	case current.isWriteWithID():
 		calls.ledger.SaveRefusal(&current.request, result)
 	}

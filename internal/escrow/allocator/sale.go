@@ -9,6 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
 // saleController opens and closes pools: see spec/opening.md. Any shard that has a part of the pool can take a call.
@@ -31,8 +32,13 @@ func (controller *saleController) executeSaleCall(current *call) {
 	pool := controller.pools.touchPool(current.request.Pool)
 	account, id, isOpen := pool.rights.Account, current.request.Query.SaleCallID, current.request.Operation == protocol.OperationOpenPool
 	switch {
-	case account.IsDeleted() || account == nil && controller.isOrigin(pool):
-		controller.calls.completeWithCode(current, protocol.CodePoolNotFound)
+	case account.IsDeleted() || ledger.IsSaleCallRefused(account.GetSale(), id):
+		controller.calls.completeCall(current, &protocol.Response{Code: protocol.CodePoolNotFound, Replayed: !account.IsDeleted()})
+		return
+	case account == nil && controller.isOrigin(pool):
+		if response, err := controller.ledger.RefuseSaleCall(pool.name, id); !controller.recordError(err) {
+			controller.calls.completeCall(current, &response)
+		}
 		return
 	case account == nil:
 		controller.calls.completeWithCode(current, protocol.CodeHomeUnreachable)

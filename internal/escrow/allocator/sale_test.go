@@ -31,3 +31,21 @@ func TestOverlappingAttemptsOfOneCloseHaveOneOriginalResponse(t *testing.T) {
 		t.Errorf("replayCount=%d, expected %d", linked.replayCount, expected)
 	}
 }
+
+func TestCloseThatFoundNoPoolCannotCloseItLater(t *testing.T) {
+	linked := newLinkedShards(t)
+	origin, _, remoteBroker := linked.getRoles()
+	expectClose := func(shard *linkedShard, id string, expected protocol.Code) {
+		t.Helper()
+		callID := shard.executeRequest(protocol.Request{Operation: protocol.OperationClosePool, Pool: linkedPool, Query: &protocol.Query{SaleCallID: id}})
+		if linked.runFor(time.Second); linked.codes[callID] != expected {
+			t.Errorf("id=%s got code=%v, expected %v", id, linked.codes[callID], expected)
+		}
+	}
+	expectClose(origin, "early", protocol.CodePoolNotFound)
+	origin.execute(protocol.OperationCreatePool, "", 10_000)
+	linked.runFor(time.Second)
+	expectClose(origin, "early", protocol.CodePoolNotFound)
+	expectClose(remoteBroker, "early", protocol.CodePoolNotFound)
+	expectClose(remoteBroker, "new", protocol.CodeOK)
+}

@@ -44,6 +44,7 @@ const (
 	extensionRecordPrefix = "\x04" // + grant id + "\x00" + extension id: ExtensionRecord
 	itemEventRecordPrefix = "\x05" // + grant id: no body, only the event of one item of a cart
 	purgeRecordPrefix     = "\x06" // + pool name: no body, only the event
+	earlySaleRecordPrefix = "\x14" // + the name of a pool that does not exist yet: a protocol.Sale
 	handoffRecordPrefix   = "\x03" // + big-endian home shard and handoff id: whether it was applied
 	increaseRecordPrefix  = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if applied
 	unclaimRecordPrefix   = "\x0e" // + id: the number of its rejected claims

@@ -71,7 +71,7 @@ func (pool *Pool) IsAnnouncingSale() bool { return pool != nil && pool.saleRow.i
 
 func (pool *Pool) cloneSale() *protocol.Sale {
 	if sale := pool.saleRow.sale; sale != nil {
-		return &protocol.Sale{OpensAtMillis: sale.OpensAtMillis, Calls: slices.Clone(sale.Calls)}
+		return &protocol.Sale{OpensAtMillis: sale.OpensAtMillis, Calls: slices.Clone(sale.Calls), RefusedIDHashes: sale.RefusedIDHashes}
 	}
 	return &protocol.Sale{}
 }
@@ -127,6 +127,7 @@ func (pool *Pool) MergeSale(other *protocol.Sale) {
 	}
 	merged := pool.cloneSale()
 	merged.OpensAtMillis, merged.Calls = max(merged.OpensAtMillis, other.OpensAtMillis), append(merged.Calls, other.Calls...)
+	merged.RefusedIDHashes = other.RefusedIDHashes
 	slices.SortStableFunc(merged.Calls, protocol.CompareSaleCalls)
 	isKept := map[[16]byte]bool{}
 	merged.Calls = slices.DeleteFunc(merged.Calls, func(call protocol.SaleCall) (isRepeat bool) {
