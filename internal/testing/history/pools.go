@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 )
 
 const lastTick = Tick(math.MaxInt64)
@@ -84,11 +85,32 @@ func (checker *poolChecker) checkLifecycle() {
 	}
 }
 
+func isSaleCall(call *Call) bool {
+	return call.Operation == OperationOpen || call.Operation == OperationClose
+}
+
+// checkRefusedSaleCall checks that no attempt with the id of refused succeeds, and returns the start of the first.
+func (checker *poolChecker) checkRefusedSaleCall(refused *Call) (firstStart time.Duration) {
+	firstStart = refused.Start
+	for _, call := range checker.pool.Lifecycle {
+		if !isSaleCall(&call) || call.ReleaseID != refused.ReleaseID {
+			continue
+		}
+		if firstStart = min(firstStart, call.Start); call.Result == ResultOK {
+			checker.reportViolation(OneOutcome, "%v succeeded, although %v", &call, refused)
+		}
+	}
+	return firstStart
+}
+
 // checkExistence checks the responses that say whether the pool exists.
 func (checker *poolChecker) checkExistence() {
 	for _, call := range slices.Concat(checker.pool.Absences, checker.pool.Lifecycle) {
 		start, end := checker.options.roundDown(call.Start), checker.options.roundUp(call.End)
 		mayBeDeleted := end > checker.deleteSentAt
+		if call.Result == ResultPoolNotFound && !mayBeDeleted && isSaleCall(&call) {
+			start = checker.options.roundDown(checker.checkRefusedSaleCall(&call))
+		}
 		switch {
 		case call.Result == ResultGrantNotFound && !mayBeDeleted,
 			call.Result == ResultPoolNotFound && !mayBeDeleted && start >= checker.createdBy:
