@@ -32,8 +32,11 @@ type sequenceRun struct {
 	hasOnlyHaltedWitnesses bool
 	// permitsLoss is set if isLossPermitted held for any shard at the last check before the remedy.
 	permitsLoss bool
-	// outdatedNodes got their latest directories back after they had lost their watermarks and caught up on other directories.
+	// outdatedNodes got their latest directories back after they had lost their watermarks and caught up on other
+	// directories, or have halted on one of laggingReplicas.
 	outdatedNodes []topology.NodeID
+	// laggingReplicas holds the returned replicas that lacked a commit before the disaster.
+	laggingReplicas []replicaKey
 	// returnOrder, if it is not nil, replaces the random permutation in which the remedy returns the directories.
 	returnOrder []int
 }
@@ -225,9 +228,8 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	run.disaster = &disaster{restored: restored, watermarkBootCounts: map[replicaKey]int{}}
 	run.disaster.hadOutdatedDisk = slices.ContainsFunc(run.listSiteShards(0), func(id topology.ShardID) bool {
 		return run.countNodes(run.ListSiteNodes(0), func(node *node) bool {
-			committed, record := run.getGroup(id).status, node.replicas[id]
-			if slices.Contains(committed.Voters, node.id) {
-				return !node.isIntact(id) || node.isDiskHung || record == nil || record.appliedIndex < committed.AppliedIndex
+			if slices.Contains(run.getGroup(id).status.Voters, node.id) {
+				return run.isLaggingVoter(node, id)
 			}
 			return len(run.cluster.Sites) == 1 && !node.isIntact(id) && !node.isInformed(id, 0)
 		}) > 0
@@ -266,6 +268,12 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 			run.vouchIfRemedyOutdatedWitnesses(id, informedWitnesses[id])
 		}
 	}
+}
+
+func (run *sequenceRun) isLaggingVoter(node *node, id topology.ShardID) bool {
+	committed, record := run.getGroup(id).status, node.replicas[id]
+	return slices.Contains(committed.Voters, node.id) &&
+		(!node.isIntact(id) || node.isDiskHung || record == nil || record.appliedIndex < committed.AppliedIndex)
 }
 
 // vouchIfRemedyOutdatedWitnesses permits a stall if outdatedNodes leave fewer than half of a shard's witnesses with a record.
@@ -314,6 +322,11 @@ func (run *sequenceRun) returnLatestDisks(ids []topology.NodeID, latestRestores 
 		latestRestores[index]()
 		run.Start(ids[index])
 		run.runGrantStep(false)
+		for _, lagging := range run.laggingReplicas {
+			if status, _ := run.nodes[lagging.node].findReplica(lagging.shard); status.IsHalted {
+				run.outdatedNodes = append(run.outdatedNodes, lagging.node)
+			}
+		}
 	}
 	if run.disaster.hadOutdatedDisk {
 		run.vouchForLatestDisks()
@@ -353,8 +366,18 @@ func (run *sequenceRun) keepLatestDisk(node *node) (restore func()) {
 		return slices.Contains(run.getGroup(id).status.Voters, node.id) && !node.isIntact(id)
 	})
 	losesWatermarks := node.watermarks == nil || run.move != nil && run.disaster.restored == run.move
+	var laggingReplicas []replicaKey
+	for _, id := range run.listSiteShards(node.id.GetSiteIndex()) {
+		isFormerVoter := node.replicas[id] != nil && !slices.Contains(run.getGroup(id).status.Voters, node.id)
+		if isFormerVoter || run.isLaggingVoter(node, id) {
+			laggingReplicas = append(laggingReplicas, replicaKey{node.id, id})
+		}
+	}
+	wasDrained := run.cluster.GetNode(node.id).Drained
 	return func() {
-		hasCaughtUp := slices.ContainsFunc(run.listSiteShards(node.id.GetSiteIndex()), node.isProven)
+		run.laggingReplicas = append(run.laggingReplicas, laggingReplicas...)
+		// A drain removes the replicas that had caught up.
+		hasCaughtUp := slices.ContainsFunc(run.listSiteShards(node.id.GetSiteIndex()), node.isProven) || !wasDrained && run.cluster.GetNode(node.id).Drained
 		if hasCaughtUp && (losesWatermarks || node.bootCount != bootCount) {
 			run.outdatedNodes = append(run.outdatedNodes, node.id)
 		}

@@ -161,7 +161,7 @@ func TestFaultSequences(t *testing.T) {
 					counts["remedies that needed a vouch, because a disk was outdated before the disaster"]++
 				}
 				if run.statistics[outdatedWitnessStatistic] > 0 {
-					counts["remedies that needed a vouch, because a rebooted witness's directory looked old"]++
+					counts["remedies that needed a vouch, because a witness's returned directory looked old"]++
 				}
 				if run.hasOmittedAction {
 					counts["sequences without an action that would damage a further disk"]++
@@ -195,7 +195,7 @@ func TestSequenceWithAHaltedWitnessSiteLosesNothing(t *testing.T) {
 // The spare is the tenth node, so it gets no report before it replaces node 0.
 func TestSequenceWithAPromotedSpareLosesNothing(t *testing.T) {
 	t.Parallel()
-	checkDetectedDisaster(t, "9", "add-spare,back-up-and-idle,drain-0,REBOOT-INITIAL-NODES-AND-RESTORE-SITE")
+	checkDetectedDisaster(t, "9", "add-spare,back-up-and-idle,drain-0,wait,REBOOT-INITIAL-NODES-AND-RESTORE-SITE")
 }
 
 func checkDetectedDisaster(t *testing.T, layout, sequence string) {
