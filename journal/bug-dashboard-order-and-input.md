@@ -9,7 +9,7 @@
 | No seats left, unlabelled columns, a sold-out pool disappears | The sites' columns had only their names | "Left in fra" |
 | A stopped shard is below the fold | At the top, but it scrolled away | A banner stays in view |
 | Names scroll away at 390 px | Rows are cards | |
-| A filter with a trailing space; a pasted `Bearer TOKEN` | Nothing found; refused without a reason | The filter is trimmed, with a literal match first. The prefix is dropped, and other text gets a reason |
+| A filter with a trailing space; a pasted `Bearer TOKEN` | Nothing found; refused with the browser's generic message | The filter is trimmed, with a literal match first. The prefix is dropped, and other text gets a reason |
 
 While a site was being added, nodes that had not loaded it showed as failed, because their reports had fewer links. They are now measured.
 
