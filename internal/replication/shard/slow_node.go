@@ -116,9 +116,14 @@ func (s *supervisor) shouldYieldTo(candidate *follower) bool {
 
 // isMuchFaster reports whether candidate's bad ticks are much better than this node's ordinary ones.
 func (s *supervisor) isMuchFaster(candidate *follower) bool {
-	measured := cmp.Or(candidate.health.Latency, candidate.writes.summary)
-	latency := max(measured.UpperQuartile, candidate.health.TickDelay)
-	return measured.Median > 0 && latency < maxSuccessorLatency && isMuchHigher(s.getOwnMedianLatency(), latency)
+	latency := candidate.getLatency()
+	return latency.Median > 0 && latency.UpperQuartile < maxSuccessorLatency && isMuchHigher(s.getOwnMedianLatency(), latency.UpperQuartile)
+}
+
+func (member *follower) getLatency() latencySummary {
+	latency := cmp.Or(member.health.Latency, member.writes.summary)
+	latency.UpperQuartile = max(latency.UpperQuartile, member.health.TickDelay)
+	return latency
 }
 
 // isFitToLead compares the opposite quantiles to isMuchFaster, which leaves a range in which leadership stays where it is.

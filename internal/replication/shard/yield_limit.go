@@ -12,8 +12,10 @@ const (
 	minYieldBackoff   = 4 * time.Second
 	maxReturnBackoff  = 256 * time.Second
 
-	// A median latency of severeLatency is always worth an election. A lower one must last for mildConfirmationDelay,
-	// unless the site's leaders are stable: on noisy hosts it usually ends by itself.
+	// A median latency of severeLatency and of severeFactor times the successor's is always worth an election. A lower
+	// one must last for mildConfirmationDelay, unless the site's leaders are stable: on noisy hosts it usually ends by
+	// itself, and on saturated ones it moves with the shard.
+	severeFactor          = 6
 	severeLatency         = 75 * time.Millisecond
 	mildConfirmationDelay = 15 * time.Second
 	// backoffConfirmationDelay spaces the yields of a shard that overloads whichever node leads it.
@@ -65,7 +67,7 @@ func (s *supervisor) getConfirmationDelay(candidate *follower) time.Duration {
 	m, isBackingOff := s.replica.manager, candidate.health.IsBackingOff
 	isUnstable := m.clock >= m.leaderChanges.unstableFrom && m.clock < m.leaderChanges.unstableUntil
 	switch {
-	case (isUnstable || isBackingOff) && s.getOwnMedianLatency() < severeLatency:
+	case (isUnstable || isBackingOff) && s.getOwnMedianLatency() < max(severeLatency, severeFactor*candidate.getLatency().UpperQuartile):
 		return mildConfirmationDelay
 	case isBackingOff:
 		return backoffConfirmationDelay
