@@ -19,10 +19,11 @@ type storedResponse struct {
 	Response protocol.Response
 }
 
-// The simulators of commits 0bc6e99, 8ae7aad and 35de010 wrote the fixtures, with checkpoints, and killed every node under
+// The simulators of commits 0bc6e99, 8ae7aad, 35de010 and ac715e8 wrote the fixtures, with checkpoints, and killed every node under
 // load. They hold grants, holds, refusals, confirms, releases, cancels and adjustments, and 200 free units of showPool.
+// That of format 5 also has expiries and saved refusals.
 func TestLoadedDirectoriesReplayEveryResponse(t *testing.T) {
-	for format := 1; format <= 3; format++ {
+	for _, format := range []int{1, 2, 3, 5} {
 		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
 			runSeeds(t, 8, func(t *testing.T, seed uint64) { upgradeAndReplay(t, format, seed) })
 		})
@@ -75,6 +76,27 @@ func upgradeAndReplay(t *testing.T, format int, seed uint64) {
 	}
 	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeID(0), freeUnits+1))
 	scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), freeUnits))
+	scenario.verifyFeedOfStoredResponses(responses)
+}
+
+// verifyFeedOfStoredResponses checks that the feed has exactly the stored grants, and adds up to the shards' counters.
+func (scenario *scenario) verifyFeedOfStoredResponses(responses []storedResponse) {
+	scenario.readFeedsToEnd()
+	for _, stored := range responses {
+		if request := stored.Request; request.Operation == protocol.OperationGrant && stored.Response.Code != protocol.CodeIDConflict {
+			item := getOrAddEntry(scenario.feed.items, feedItemKey{request.ID, request.Pool})
+			scenario.require(item.isGranted == (stored.Response.Code == protocol.CodeOK), "stored=%+v has state=%+v in the feed", stored, *item)
+		}
+	}
+	var expected PoolTotals
+	for _, id := range scenario.GetCluster().ListShards() {
+		read := protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{Shard: id, Pools: []string{showPool}}}
+		for _, counters := range scenario.expectCode(protocol.CodeOK, 0, read).Response.Report.Pools {
+			expected.addCounters(&counters, 1)
+		}
+	}
+	actual := scenario.feed.totals[showPool]
+	scenario.require(actual.Allocated == expected.Allocated && actual.Held == expected.Held, "the feed has totals=%+v, expected %+v", *actual, expected)
 }
 
 // interruptConversion kills each node or cuts its power, once in the middle of its start and once soon after it.

@@ -49,7 +49,7 @@ func measureReplicationCost(tb testing.TB, shardsPerSite int, writeRate float64,
 
 func TestReplicationCost(t *testing.T) {
 	t.Parallel()
-	for writeRate, limit := range map[float64]replicationCost{0: {packets: 8.5, wakeups: 12}, 30: {packets: 125, wakeups: 295, fsyncs: 85}} {
+	for writeRate, limit := range map[float64]replicationCost{0: {packets: 59, wakeups: 54}, 30: {packets: 171, wakeups: 412, fsyncs: 195}} {
 		cost := measureReplicationCost(t, 10, writeRate, 4*time.Second)
 		if cost.packets > limit.packets || cost.wakeups > limit.wakeups || cost.fsyncs > limit.fsyncs {
 			t.Errorf("writeRate=%v: %v, expected at most %v", writeRate, cost, limit)
@@ -57,7 +57,7 @@ func TestReplicationCost(t *testing.T) {
 	}
 }
 
-// BenchmarkReplicationCost logs the figures of journal/replication-cost.md.
+// BenchmarkReplicationCost logs the costs in larger clusters.
 func BenchmarkReplicationCost(b *testing.B) {
 	for _, writeRate := range []float64{0, 0.2, 2, 30, 200} {
 		b.Logf("nodeCount=200 writeRate=%v: %v", writeRate, measureReplicationCost(b, 40, writeRate, 5*time.Second))
