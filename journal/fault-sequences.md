@@ -38,3 +38,24 @@ Two more appeared after those fixes:
 
 The first oracle counted a lagging voter as evidence of a loss because it knew more than the backup. It supplies what it
 knows, and nobody reachable knows the rest, so that is the permitted loss.
+
+## Large and grown sites
+
+Neither [a halted witness](bug-halted-witness-confirms.md) nor [a promoted spare's watermark](bug-promoted-spare-watermark.md) was reachable: no action restored two sites or rebooted only some nodes,
+and no site had more than eight. There are now two such disasters, and layouts with nine nodes, three sites and added shards. Each oversell's failpoint makes one sequence a violation.
+
+All 7,077 sequences of depth 2, and 8,000 random ones of depths 5 and 6, found no detectable loss. They reported these:
+
+| Minimized sequence, layout | Cause | Decision |
+| --- | --- | --- |
+| `isolate-2,REBOOT-AND-WIPE-CLUSTER`, `4+1,3`, and five like it | A lagging directory halts in the remedy, which outdates its records of a stopped site | The oracle permits a vouch if such a replica has halted |
+| `power-off-remote-site,REBOOT-AND-WIPE-TWO,drain-1`, `9,3`, and two like it | [The known stall](bug-stalls-at-depth-three.md#the-remedy-outdated-current-records). The drain hid from the oracle that the node had caught up | Oracle corrected |
+| `drain-1,REBOOT-AND-WIPE-CLUSTER`, `3+3,3` | The oracle counted added nodes as initial ones | Oracle corrected |
+| `move-site,add-spare,REVERT-MOVE`, `9` | The oracle expected the tenth node to know of the loss, but it gets no reports | A permitted loss |
+| `power-off-2,reboot-0,drain-0,REBOOT-AND-RESTORE-THREE,restart-site`, `9` | See below | A known stall |
+
+**A wrong guess.** The first stall looked needless without a reboot, since the record's watermark matches. But a former machine's stale watermark matches too, and only the halt reveals that disk.
+
+**The known stall.** Two restored directories catch up with shard 1 before shard 0 halts on them. After a restart, that halt holds shard 1 back. The remedy then returns two directories that are behind their watermarks,
+and the first cannot catch up before the second returns. The removed directories may have committed without the third voter, so serving could lose data.
+The release before these changes stalls too. `TestKnownBugRemedyAfterARestartLeavesTwoOldDisks` is expected to fail.

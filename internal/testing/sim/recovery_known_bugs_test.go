@@ -263,6 +263,15 @@ func TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact(t *testing.T) 
 	})
 }
 
+// Shard 1 serves on the restored directories until the restart, after which the halt of shard 0 holds it back. Neither
+// returned directory can then catch up. journal/fault-sequences.md has the details.
+func TestKnownBugRemedyAfterARestartLeavesTwoOldDisks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "most voters have lost writes", func(t *testing.T) {
+		checkDetectedDisaster(t, "9", "power-off-2,reboot-0,drain-0,REBOOT-AND-RESTORE-THREE,restart-site")
+	})
+}
+
 // journal/bug-necessary-stalls.md explains why the joint membership cannot end.
 func TestKnownBugReplacementWaitsForStoppedWitnesses(t *testing.T) {
 	expectScenarioFailure(t, "waiting for voters=[s0-2]", []int{7}, func(scenario *scenario) {

@@ -109,7 +109,11 @@ func (run *sequenceRun) canDetectLoss(id topology.ShardID) bool {
 			return true
 		}
 	}
-	return run.countNodes(run.listUndrainedNodes(0), hasEvidence) > 0
+	witnesses := run.listLocalWitnesses(id, nil) // The further nodes of a large site get no reports.
+	return run.countNodes(run.listUndrainedNodes(0), func(node *node) bool {
+		_, hadWatermark := run.disaster.watermarkBootCounts[replicaKey{node.id, id}]
+		return hasEvidence(node) && (slices.Contains(witnesses, node.id) || node.replicas[id] != nil || hadWatermark)
+	}) > 0
 }
 
 // findKeptIndexes returns the end of each shard's restored logs, or that of a voter outside ids which is further, but
