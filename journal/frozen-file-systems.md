@@ -30,17 +30,12 @@ still one raw call on the loop. Five one-thread nodes at 1,000 grants/s, with bo
 
 ## Choice
 
-<<<<<<< HEAD
 The commit was reverted, and [later restored](bug-frozen-file-system.md). The reason for the revert: To its peers a frozen node is a paused one, and a node that cannot be scraped raises
 `EscrowdNodeDown`. A more specific alert is not worth a third more CPU on every request.
-||||||| parent of 57ca07e (Keep the unreleased feature work in history)
-The commit is reverted. To its peers a frozen node is a paused one, and a node that cannot be scraped raises
-`EscrowdNodeDown`. A more specific alert is not worth a third more CPU on every request.
-=======
-`io_uring`, which also replaces the rule that counted slow submissions. Where a sandbox denies it, as Docker's default profile does, each
+
+The code of the `io_uring` option is only in commit `57ca07e`. That line chose `io_uring`, which also replaces the rule that counted slow submissions. Where a sandbox denies it, as Docker's default profile does, each
 write blocks a thread of its own. That costs CPU and stops nothing, so `io_submit` was not kept as a third way.
 
 The nodes' log files were on the frozen file system too, and the loop logs. So both endpoints also give up on the loop after 1 s.
 
 Older kernels may wait for the thaw inside `io_uring_enter`. None was tested.
->>>>>>> 57ca07e (Keep the unreleased feature work in history)
