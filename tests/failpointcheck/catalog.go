@@ -123,7 +123,7 @@ var failpoints = []entry{
 	{"later_run_ignored", "replication/shard", "TestWatermarkOfAFormerMachineIsNoProof"},
 	{"membership_without_runs", "replication/shard", "TestMembershipNamesTheRunsOfItsMembers"},
 	{"evidence_ignored", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
-	{"recovery_without_witnesses", "replication/shard", "TestFormerFoundersFormNoSecondGroup"},
+	{"recovery_without_witnesses", "replication/shard", "TestFormerVotersFormNoSecondGroup"},
 	{"witnesses_not_awaited", "testing/sim", "TestRestoredSiteWithStaleWitnesses"},
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"empty_witness_counted", "testing/sim", "TestSiteRestoredAfterWitnessReplacementSellsNothing"},

@@ -46,7 +46,7 @@ func startSiteWithOneCopy(t *testing.T) *testSite {
 	return s
 }
 
-func TestRestartWaitsForSilentVoter(t *testing.T) {
+func TestRestartWaitsForUnresponsiveVoter(t *testing.T) {
 	s := startSiteWithOneCopy(t)
 	if s.findLeader(0) != nil {
 		t.Fatalf("a leader was elected without the acknowledged batches\n%s", s.describe())
@@ -59,7 +59,7 @@ func TestRestartWaitsForSilentVoter(t *testing.T) {
 }
 
 // Unlike an empty log, a restored one would complete a quorum with the lagging voter's.
-func TestRestoredVoterWaitsForSilentVoter(t *testing.T) {
+func TestRestoredVoterWaitsForUnresponsiveVoter(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	oldDisk := s.nodes[1].fs.Clone()
 	s.isDropped = isolateNode(2)
@@ -72,7 +72,7 @@ func TestRestoredVoterWaitsForSilentVoter(t *testing.T) {
 	s.requireSteadyState(5 * time.Second)
 }
 
-func TestAnswersFromBeforeTheRestartAreIgnored(t *testing.T) {
+func TestResponsesFromBeforeTheRestartAreIgnored(t *testing.T) {
 	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
 	var answers []*envelope
 	s.isDropped = func(_, to topology.NodeID, sent *envelope) bool {
@@ -201,7 +201,7 @@ func TestReplicaBehindItsTargetElectsNoShorterLog(t *testing.T) {
 	s.requireNoLeader(2 * time.Second)
 }
 
-func TestVoteRequestsAndPollAnswersWaitForTheFsync(t *testing.T) {
+func TestVoteRequestsAndPollResponsesWaitForTheFsync(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.writeInterval = 0
 	s.runFor(time.Second)

@@ -93,7 +93,7 @@ func checkDivergedReplica(t *testing.T, downtime time.Duration) {
 	s.requireSteadyState(5 * time.Second)
 }
 
-func TestVouchCountsNoVoterThatHasFailedSinceItAnswered(t *testing.T) {
+func TestVouchCountsNoVoterThatHasFailedSinceItResponded(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.nodes[0].crash()
 	s.nodes[1].restartWith(s.nodes[1].fs)

@@ -46,7 +46,7 @@ func (s *testSite) requireOneGroup() {
 	s.waitForCommit(2*time.Second, 0)
 }
 
-func TestFormerFoundersFormNoSecondGroup(t *testing.T) {
+func TestFormerVotersFormNoSecondGroup(t *testing.T) {
 	// Node 0 is killed (k) or paused (p) before the move. The others are wiped (w) or restored (r), and rebooted.
 	for _, states := range []string{"www", "rrr", "rww", "kww", "krr", "krw", "pww", "prr"} {
 		t.Run(states, func(t *testing.T) {
@@ -93,7 +93,7 @@ func TestOnlyWitnessOfAFourNodeSiteIsRequired(t *testing.T) {
 	s.requireNoLeader(3 * time.Second)
 }
 
-func TestWipedFoundersWaitForDrainedWitnesses(t *testing.T) {
+func TestWipedInitialVotersWaitForDrainedWitnesses(t *testing.T) {
 	s := startTestSite(t, 3, 3)
 	s.replaceFounders()
 	for index, node := range s.nodes[:3] {
