@@ -32,14 +32,14 @@ type Deployment struct {
 }
 
 // CreateDeployment writes the files of a cluster, and starts no node.
-func CreateDeployment(ctx context.Context, binary, directory string, sites []Site) (*Deployment, error) {
+func CreateDeployment(ctx context.Context, binary, directory string, sites []Site, initFlags ...string) (*Deployment, error) {
 	ports, err := reservePorts()
 	if err != nil {
 		return nil, err
 	}
 	deployment := &Deployment{ctx: ctx, directory: directory, ports: ports, processes: map[string]*process{}}
 	if err = deployment.SetBinary(binary); err == nil {
-		err = deployment.writeFiles(sites)
+		err = deployment.writeFiles(sites, initFlags)
 	}
 	if err != nil {
 		return nil, errors.Join(err, deployment.Close())
@@ -47,8 +47,8 @@ func CreateDeployment(ctx context.Context, binary, directory string, sites []Sit
 	return deployment, nil
 }
 
-func (deployment *Deployment) writeFiles(sites []Site) error {
-	arguments := []string{"init", "--dir", deployment.directory, "--base-port", deployment.ports.basePort, "--event-retention", "0s"}
+func (deployment *Deployment) writeFiles(sites []Site, initFlags []string) error {
+	arguments := append([]string{"init", "--dir", deployment.directory, "--base-port", deployment.ports.basePort}, initFlags...)
 	if brokerCount := sites[0].BrokerCount; brokerCount > 0 {
 		arguments = append(arguments, "--brokers", fmt.Sprint(brokerCount))
 	}

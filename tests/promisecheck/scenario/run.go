@@ -99,7 +99,11 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 			run.nodeStates[node.Name] = running
 		}
 	} else {
-		run.deployment, err = cluster.CreateDeployment(run.ctx, binary, directory, scenario.sites)
+		var initFlags []string
+		if !scenario.IsUpgrade { // Earlier releases lack the flag.
+			initFlags = []string{"--event-retention", "0s"} // A deletion then starts compaction at once.
+		}
+		run.deployment, err = cluster.CreateDeployment(run.ctx, binary, directory, scenario.sites, initFlags...)
 		run.requireSuccess(err)
 		run.cluster = run.deployment
 		credentials = run.readCredentials("admin")
