@@ -8,8 +8,13 @@ import (
 )
 
 func TestRefusalOfADeletionReachesTheOrigin(t *testing.T) {
-	fixture := startFixture(t, respondWithSuccess)
-	fixture.sendCall("DELETE /v1/pools/show", "", "Idempotency-Key", `"cleanup 1"`).assertContains(t, http.StatusConflict, "pool_in_use")
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+		if request.Query.Rejection != 0 {
+			return protocol.Response{Code: request.Query.Rejection}
+		}
+		return respondWithSuccess(request)
+	})
+	fixture.sendCall("DELETE /v1/pools/show", "", `Idempotency-Key: "cleanup 1"`).assertContains(t, http.StatusConflict, "pool_in_use")
 	requests := fixture.takeRequests()
 	if query := requests[len(requests)-1].Query; query.Rejection != protocol.CodePoolInUse || query.DeletionKey != "cleanup 1" {
 		t.Errorf("the origin got query=%+v, expected the refusal and its key", query)
@@ -25,7 +30,7 @@ func TestRefusedDeletionWithoutAKeyAsksForOne(t *testing.T) {
 
 func TestDeletionWithAMalformedKeyIsNotSubmitted(t *testing.T) {
 	fixture := startFixture(t, respondWithSuccess)
-	fixture.sendCall("DELETE /v1/pools/show?force=true", "", "Idempotency-Key", `""`).assertContains(t, http.StatusBadRequest, "Idempotency-Key")
+	fixture.sendCall("DELETE /v1/pools/show?force=true", "", `Idempotency-Key: ""`).assertContains(t, http.StatusBadRequest, "Idempotency-Key")
 	if requests := fixture.takeRequests(); len(requests) > 0 {
 		t.Errorf("requests=%+v, expected none", requests)
 	}

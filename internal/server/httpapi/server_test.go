@@ -182,12 +182,15 @@ func TestDeletionWithoutForce(t *testing.T) {
 		expectedQuery  *protocol.Query
 	}{
 		"unused":      {counters: protocol.PoolCounters{Pool: "show", Limit: 5, Free: 5}, status: 204, expectedQuery: &protocol.Query{}},
-		"in use":      {counters: protocol.PoolCounters{Pool: "show", Limit: 5, Allocated: 5}, status: 409},
+		"in use":      {counters: protocol.PoolCounters{Pool: "show", Limit: 5, Allocated: 5}, status: 409, expectedQuery: &protocol.Query{Rejection: protocol.CodePoolInUse}},
 		"unfinished":  {counters: protocol.PoolCounters{Pool: "show", Deleted: true}, status: 204, expectedQuery: &protocol.Query{}},
 		"unreachable": {counters: protocol.PoolCounters{Pool: "show", Limit: 5, Free: 5}, isShardMissing: true, status: 503},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+				if request.Query.Rejection != 0 { // The origin saves it.
+					return protocol.Response{Code: request.Query.Rejection}
+				}
 				if test.isShardMissing && request.Query.Shard == 0 {
 					return protocol.Response{Code: protocol.CodeHomeUnreachable}
 				}
