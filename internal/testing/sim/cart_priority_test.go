@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // Carts beside large requests, small ones and cuts: see spec/priority.md.
@@ -31,7 +32,7 @@ func (scenario *scenario) drawOrder(id string, quantity int64) protocol.Request 
 
 // Small orders must not keep taking what a large cart has gathered, and large orders must not deadlock.
 func TestNoCartStarves(t *testing.T) {
-	runSeeds(t, max(4, *seedCount/4), func(t *testing.T, index uint64) {
+	runSeeds(t, longtest.SelectSweep(2, max(4, *seedCount/4)), func(t *testing.T, index uint64) {
 		const duration = 5 * time.Second
 		scenario := newRandomScenario(t, *firstSeed+index, 2, 40, 60, 600, 6000, 60_000)
 		random, limit := scenario.GetRandom(), scenario.GetTotals(showPool).GetUnallocated()
@@ -80,7 +81,7 @@ func TestNoCartStarves(t *testing.T) {
 // During a cut, a cart for more than one pool's reachable units must not delay the orders of either pool, however often it
 // is repeated, and a large cart that they cover must be granted.
 func TestNoCartStarvesDuringCut(t *testing.T) {
-	runSeeds(t, max(4, *seedCount/4), func(t *testing.T, index uint64) {
+	runSeeds(t, longtest.SelectSweep(2, max(4, *seedCount/4)), func(t *testing.T, index uint64) {
 		const duration, limit, maxSmallWait = 6 * time.Second, 60_000, 2 * time.Second
 		scenario := newRandomScenario(t, *firstSeed+index, 3, limit)
 		random, siteCount := scenario.GetRandom(), len(scenario.GetCluster().Sites)
