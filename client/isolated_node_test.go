@@ -13,6 +13,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func writeUnavailable(writer http.ResponseWriter) {
@@ -60,6 +61,7 @@ func TestFirstReadAvoidsAnIsolatedEndpoint(t *testing.T) {
 }
 
 func TestReadsLeaveANodeThatBecomesIsolated(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	var missingCount atomic.Int64
 	fixture := startFixture(t, noNode, respondWithSuccess)

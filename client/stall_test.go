@@ -12,6 +12,7 @@ import (
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // startBlockedLeader returns a fixture in which fra-0 decides nothing, and all other nodes give response.
@@ -34,6 +35,7 @@ func TestCallLeavesANodeThatSendsOnlyHeartbeats(t *testing.T) {
 
 // A load balancer's health check moves new connections, but not the open streams.
 func TestBalancerStreamsLeaveAPartitionedNode(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	fixture := startFixture(t, noNode, func(node topology.NodeID, _ protocol.Request) protocol.Response {
 		if node == 0 {
@@ -58,6 +60,7 @@ func TestBalancerStreamsLeaveAPartitionedNode(t *testing.T) {
 
 // The first node's copy of the call may have taken effect before the pool's deletion, which frees the pool's ids.
 func TestNotFoundAfterAnAbandonedAttemptLeavesAWriteUnknown(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for _, test := range []struct {
 		item                 string

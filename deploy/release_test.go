@@ -6,9 +6,12 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestArchiveHasTheFilesThatTheDocsName(t *testing.T) {
+	longtest.SkipByDefault(t)
 	outputDirectory, name := t.TempDir(), "escrowd-v0-"+runtime.GOOS+"-"+runtime.GOARCH
 	t.Setenv("OUTPUT_DIRECTORY", outputDirectory)
 	t.Setenv("PLATFORMS", runtime.GOOS+"/"+runtime.GOARCH)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/testing/bench"
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
@@ -60,6 +61,7 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 }
 
 func TestSplitRun(t *testing.T) {
+	longtest.SkipByDefault(t)
 	writeWorkload(t, 2, "")
 	cluster, err := bench.StartCluster(t.Context(), &workload.Cluster{SiteCount: 3, NodesPerSite: 3}, ".", devcluster.Options{})
 	if err != nil {

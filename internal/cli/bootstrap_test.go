@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // startInProcessNode runs a `serve` command line until stop is called.
@@ -31,6 +32,7 @@ func startInProcessNode(t *testing.T, line string) (stop func()) {
 }
 
 func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
+	longtest.SkipByDefault(t)
 	clientListener, peerListener := occupyPort(t), occupyPort(t)
 	serveLine := writeSingleNodeConfig(t, clientListener.Addr().String(), peerListener.Addr().String())
 	urlFlag := " --url http://" + clientListener.Addr().String()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestEventsCommandContinuesFromItsCursorFile(t *testing.T) {
@@ -34,6 +35,7 @@ func TestEventsCommandContinuesFromItsCursorFile(t *testing.T) {
 }
 
 func TestLongPollOutlastsTheTimeoutsOfOtherCalls(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	sale := startSale(t, 0, 0)
 	const waitTime = 6 * time.Second

@@ -15,6 +15,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // proxyProcess is the test binary running as "escrowd proxy".
@@ -144,6 +145,7 @@ func TestProxyFollowsCARotation(t *testing.T) {
 }
 
 func TestPromisesHoldThroughProxies(t *testing.T) {
+	longtest.SkipByDefault(t)
 	writeWorkload(t, 3, `{"at_s": 1, "for_s": 1, "action": "kill", "site": 0, "nodes": [0]}`)
 	checkCommandLine(t, "bench workload.json --work-dir . --driver proxy --clients 2", false, "µs of CPU per answer, ids included")
 }

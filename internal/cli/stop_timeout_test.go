@@ -8,10 +8,13 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // Opening a FIFO that has no writer blocks like a read from a hung disk.
 func TestServeStopsAlthoughItsDiskHangs(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "cluster.toml")

@@ -12,6 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const meteredNodeCount = 3
@@ -143,6 +144,7 @@ func (site *meteredSite) executeRequests(requestCount, groupSize int, makeReques
 }
 
 func TestLoopIterationsDoNotGrowWithStoredState(t *testing.T) {
+	longtest.SkipByDefault(t)
 	// Each shard has over 1 MiB of rows.
 	const poolCount, holdCount, maxIterationBytes = 5000, 30_000, 1 << 20
 	site := startMeteredSite(t)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestElectionTimeoutFollowsMessageGaps(t *testing.T) {
@@ -38,7 +39,7 @@ func TestFollowerWithLongerLogSkipsItsRankDelay(t *testing.T) {
 
 // A leader that abandons a hand-over too early appends entries that make the successor lose its election.
 func TestHandOverOutlastsSlowDisks(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range longtest.SampleSeeds(8) {
 		s := newTestSite(t, seed, newTestCluster(3, 0, 3))
 		s.startAll()
 		s.runFor(time.Second)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestPreferredNodesLeadSoonAfterStart(t *testing.T) {
@@ -20,6 +21,7 @@ func TestPreferredNodesLeadSoonAfterStart(t *testing.T) {
 }
 
 func TestFailoverTime(t *testing.T) {
+	longtest.SkipByDefault(t)
 	faults := map[string]func(*testNode){
 		"crash": (*testNode).crash,
 		"pause": func(node *testNode) { node.isPaused = true },

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestLargestMessageFitsInPacket(t *testing.T) {
@@ -18,7 +19,7 @@ func TestLargestMessageFitsInPacket(t *testing.T) {
 
 func TestOversizedEntriesCommitInBoundedMessages(t *testing.T) {
 	maxEnvelopeBytes := maxAppendBytes + maxWholeEntryChunks*testTuning.ChunkBytes
-	for seed := range uint64(6) {
+	for seed := range longtest.SampleSeeds(6) {
 		s := newTestSite(t, seed, newTestCluster(3, 0, 3))
 		s.startAll()
 		s.requireSteadyState(5 * time.Second)

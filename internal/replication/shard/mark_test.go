@@ -12,6 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // startSiteWithLaggingNode returns a site without power, in which only nodes 0 and 1 hold the last batches of shard 0.
@@ -231,7 +232,7 @@ func TestMarkedDiskBesideTwoUnmarkedOnesAcceptsAVouch(t *testing.T) {
 
 // The shard has no witness, but each former disk knows that the nodes which had moved before it have recovered elsewhere.
 func TestFormerMachinesOfASequentialMoveElectNoLeader(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range longtest.SampleSeeds(12) {
 		s := newTestSite(t, seed, newTestCluster(3, 0, 3))
 		s.writeInterval = 100 * time.Millisecond
 		s.startAll()

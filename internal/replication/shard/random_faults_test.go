@@ -3,17 +3,19 @@ package shard
 import (
 	"flag"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of the randomized tests")
-	seedCount = flag.Uint64("seed-count", 24, "number of seeds of the randomized tests")
+	seedCount = flag.Uint64("seed-count", longtest.SampleSeeds(24), "number of seeds of the randomized tests")
 )
 
 // faultInjector draws faults. Any number of nodes may be down, but only one disk at a time may have lost
@@ -46,7 +48,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range longtest.SampleSeeds(2) {
 		if first, second := runRandomFaults(t, seed), runRandomFaults(t, seed); first != second {
 			t.Errorf("seed=%d has message trace hashes %x and %x", seed, first, second)
 		}
@@ -204,4 +206,9 @@ func (f *faultInjector) hasRecovered(node *testNode) bool {
 		r := node.manager.findReplica(shard)
 		return isMember && (r == nil || r.id != member || r.phase != phaseActive || !r.isLogDurable())
 	})
+}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // A test site has a small heap and allocates fast.
+	m.Run()
 }

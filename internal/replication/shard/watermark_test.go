@@ -15,6 +15,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func (s *testSite) requireNoLeader(duration time.Duration) {
@@ -27,7 +28,8 @@ func (s *testSite) requireNoLeader(duration time.Duration) {
 }
 
 func TestTwoOfThreeServeAfterProcessCrashes(t *testing.T) {
-	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+	orders := [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}}
+	for _, order := range longtest.SelectSweep(orders[:1], orders) {
 		for _, gap := range []time.Duration{0, 7 * time.Second} {
 			for absent := range 3 {
 				t.Run(fmt.Sprintf("order=%v,gap=%v,absent=%d", order, gap, absent), func(t *testing.T) {

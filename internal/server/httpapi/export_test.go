@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestExportOutlastsASlowReader(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
 		response := respondWithSuccess(request)

@@ -15,6 +15,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // startTestNode runs one node of site b, whose peers are all down, and its HTTP server. The node at index 3 is a spare.
@@ -42,6 +43,7 @@ func startTestNode(t *testing.T, nodeIndex int) (node *Node, baseURL string, sto
 }
 
 func TestNodeWithoutItsLoopRespondsTruthfully(t *testing.T) {
+	longtest.SkipByDefault(t)
 	for _, isBlocked := range []bool{true, false} {
 		t.Run(fmt.Sprint("isBlocked=", isBlocked), func(t *testing.T) {
 			node, baseURL, stopLoop := startTestNode(t, 0)

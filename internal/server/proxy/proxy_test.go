@@ -12,6 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const cancelBatch = `{"requests":[{"op":"cancel","grant_id":"@fra/0:a"}]}`
@@ -62,6 +63,7 @@ func TestProxyRetriesUndecidedCall(t *testing.T) {
 }
 
 func TestProxyWithoutNodesIsUnavailable(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	fixture := startFixture(t, apitest.RespondWithSuccess)
 	fixture.sendCall("POST /v1/ids", "", fixture.formatAuthorization(credentials.RoleSell)).AssertContains(t, http.StatusOK, "@fra/")
@@ -122,6 +124,7 @@ func checkPartialExportPassesLostSite(t *testing.T, failureDelay time.Duration) 
 }
 
 func TestPartialExportOutlastsSeveralRoundsOfTimeouts(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	checkPartialExportPassesLostSite(t, 4*time.Second)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const (
@@ -62,6 +63,7 @@ func TestRoundTripIsEmulatedAndMeasured(t *testing.T) {
 }
 
 func TestFailedLinkIsRelayedUntilItHeals(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for name, cutLinks := range map[string]func(*testNetwork){
 		"both directions":    func(network *testNetwork) { network.cutLink(0, 1) },
@@ -121,6 +123,7 @@ func TestFailedRelayIsReplaced(t *testing.T) {
 }
 
 func TestFlappingLinkKeepsDelivering(t *testing.T) {
+	longtest.SkipByDefault(t)
 	network := newWideAreaNetwork(t, 3).startAllNodes()
 	var slowest time.Duration
 	for _, periodMillis := range []time.Duration{100, 300, 700, 200, 1100, 400} {
@@ -137,6 +140,7 @@ func TestFlappingLinkKeepsDelivering(t *testing.T) {
 }
 
 func TestHealDeliversFreshTrafficWithoutTheBacklog(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	t.Run("between sites", func(t *testing.T) { checkTrafficAfterHeal(t, remoteNode) })
 	t.Run("inside a site", func(t *testing.T) { checkTrafficAfterHeal(t, localNode+1) })

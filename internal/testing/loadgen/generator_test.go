@@ -14,6 +14,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/history"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
@@ -102,6 +103,7 @@ func TestPausedNodeDoesNotHoldAttempts(t *testing.T) {
 }
 
 func TestBusyNodeGetsNoSecondTries(t *testing.T) {
+	longtest.SkipByDefault(t)
 	// This exceeds a busy machine's scheduling delays, during which the node is really silent.
 	const tryTimeout = 500 * time.Millisecond
 	var tryCount atomic.Int64

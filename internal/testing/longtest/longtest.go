@@ -26,3 +26,6 @@ func SelectSweep[T any](sample, full T) T {
 	}
 	return sample
 }
+
+// SampleSeeds returns seedCount if the long tests are enabled, and otherwise a sixteenth of it, rounded up.
+func SampleSeeds(seedCount uint64) uint64 { return SelectSweep((seedCount+15)/16, seedCount) }

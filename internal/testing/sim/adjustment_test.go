@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const absentPool = "absent"
@@ -79,7 +80,7 @@ func TestOverlappingRepeatOfARefusedRaiseIsAReplay(t *testing.T) {
 func TestRaiseTakesEffectOnceWhileItsRejectionRacesRetries(t *testing.T) {
 	t.Parallel()
 	const idCount, duration = 12, 2 * time.Second
-	for seed := range uint64(30) {
+	for seed := range longtest.SampleSeeds(30) {
 		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 0)
 		random, latePool := scenario.GetRandom(), fmt.Sprint("late-", seed)
 		nodes := append(scenario.ListSiteNodes(0), scenario.ListSiteNodes(1)...)

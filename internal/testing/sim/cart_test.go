@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func makeCart(id string, ttl time.Duration, quantity int64, pools ...string) protocol.Request {
@@ -182,6 +183,7 @@ func TestCartsAndReleasesOfSoldOutPoolsFinishInTime(t *testing.T) {
 }
 
 func TestLargestCartsThatExpireTogetherAreOnSaleWithinTheLimit(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const cartCount, roundTrip = 4000, 250 * time.Millisecond
 	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 0)

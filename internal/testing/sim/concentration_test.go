@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // clientPopulation describes the clients of each site. Each makes its ids at one shard of its subset, and draws
@@ -34,6 +35,7 @@ func (population clientPopulation) makeIDs(scenario *scenario) func(siteIndex in
 
 // A request that waits for units from an idle shard, through the broker, takes about 5 ms.
 func TestRightsFollowConcentratedIDs(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const maxWait = 3800 * time.Microsecond
 	for _, sale := range []onSale{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/replication/shard"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func makeDeletion(isForced bool) protocol.Request {
@@ -18,7 +19,7 @@ func TestDeletionRacesAdjustments(t *testing.T) {
 	t.Parallel()
 	for name, deltas := range map[string][]int64{"decrease": {-100}, "whole limit": {-6000}, "raise": {100}, "both": {100, -100, -3000, 7}} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(24) {
+			for seed := range longtest.SampleSeeds(24) {
 				scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 6000)
 				expected := protocol.CodeOK
 				if seed%3 == 2 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // endgame describes the sale of one pool's last units under even demand at five sites.
@@ -26,7 +27,7 @@ func BenchmarkEndgame(b *testing.B) {
 	for _, sale := range []endgame{{40, 600, 200, true}, {3, 600, 200, true}, {10, 3000, 2000, false}, {10, 200, 50, false}} {
 		b.Run(fmt.Sprintf("shards=%d,units=%d", sale.shardsPerSite, sale.unitCount), func(b *testing.B) {
 			var waits []time.Duration
-			for index := range max(1, *seedCount) {
+			for index := range longtest.SampleSeeds(max(1, *seedCount)) {
 				waits = append(waits, getWaitQuantile(runEndgame(b, *firstSeed+index, sale), 0.99).Truncate(time.Millisecond))
 			}
 			slices.Sort(waits)
@@ -37,6 +38,7 @@ func BenchmarkEndgame(b *testing.B) {
 
 // Units that circulate between brokers can be neither sold nor counted as gone, which delays refusals.
 func TestLastUnitsDoNotCirculateBetweenSites(t *testing.T) {
+	longtest.SkipByDefault(t)
 	const seedCount, limit = 40, 500 * time.Millisecond
 	var longWaits []time.Duration
 	for seed := range uint64(seedCount) {

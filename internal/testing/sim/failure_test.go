@@ -9,6 +9,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestStoppedLeaderIsReplaced(t *testing.T) {
@@ -178,6 +179,7 @@ func TestShardThatLostEveryCopyHalts(t *testing.T) {
 }
 
 func TestThousandNodes(t *testing.T) {
+	longtest.SkipByDefault(t)
 	if testing.Short() {
 		t.Skip("it takes about 30 s of one core")
 	}

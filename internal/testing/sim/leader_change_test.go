@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // Each node of one site is stopped and started in turn, so every role of the pool changes its leader twice.
 func TestLeaderChangesCostNoLeaseTime(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const restartInterval, restartCount = 3 * time.Second, 3
 	for name, test := range map[string]struct {

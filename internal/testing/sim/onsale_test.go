@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // onSale describes one show's traffic. Each rate is attempts per second at the site of that index.
@@ -52,6 +53,7 @@ var onSales = []onSale{
 // TestOnSaleWaits holds the rebalancing and release policies to their waits, in simulated time. -seed selects
 // another random sequence.
 func TestOnSaleWaits(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for _, sale := range onSales {
 		t.Run(sale.name, func(t *testing.T) {

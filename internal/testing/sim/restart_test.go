@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func makeThreeSiteConfig(seed uint64, roundTrip time.Duration) Config {
@@ -22,7 +23,7 @@ func TestRepeatedRestartsDoNotStallASoldOutPool(t *testing.T) {
 		maxGrantWait    = 1500 * time.Millisecond
 		maxReleaseP99   = 2 * time.Second
 	)
-	for seed := range uint64(3) {
+	for seed := range longtest.SampleSeeds(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			scenario := newScenario(t, makeThreeSiteConfig(seed, 80*time.Millisecond), 100)

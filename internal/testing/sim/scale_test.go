@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 	workloadfile "github.com/escrowd/escrowd/internal/testing/workload"
 )
 
 // The workload has a twentieth of the pools of tiers-200 at the same rate per pool, so that many small ones sell out.
 func TestMessagesPerResponseDoNotGrowWithTheCluster(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const maxMessages = 0.5
 	for _, shardsPerSite := range []int{40, 200} {
@@ -27,6 +29,7 @@ func TestMessagesPerResponseDoNotGrowWithTheCluster(t *testing.T) {
 
 // With hashed ids, most requests need a transfer from one of the few brokers, whose queues then last about a second.
 func TestSaturatedBrokersCauseFewRepeats(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const maxRatio, minSaturatedWait = 2.2, 500 * time.Millisecond
 	loaded := loadWorkload(t, "tiers-200")
@@ -44,6 +47,7 @@ func TestSaturatedBrokersCauseFewRepeats(t *testing.T) {
 }
 
 func TestManySellOutsKeepTheirWaits(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const maxMessages = 2.5
 	loaded := loadWorkload(t, "sold-out-200")

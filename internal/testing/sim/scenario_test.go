@@ -10,6 +10,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const showPool = "show"
@@ -37,15 +38,16 @@ func newEmptyScenario(t *testing.T, config Config) *scenario {
 		if err := scenario.GetError(); err != nil && !t.Failed() {
 			t.Error(err)
 		}
+		scenario.Simulator = nil // A finished test still references this function, and with it every simulated disk.
 	})
 	scenario.WaitUntilReady()
 	return scenario
 }
 
-// runSeeds runs a parallel subtest for each seed below seedCount.
+// runSeeds runs a parallel subtest for each seed below seedCount, or for a sample of them.
 func runSeeds(t *testing.T, seedCount uint64, runSeed func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	for seed := range seedCount {
+	for seed := range longtest.SampleSeeds(seedCount) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			runSeed(t, seed)

@@ -14,11 +14,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 var (
 	firstSeed   = flag.Uint64("seed", 1, "first seed of TestSeeds")
-	seedCount   = flag.Uint64("seeds", 64, "number of seeds that TestSeeds runs, on GOMAXPROCS cores")
+	seedCount   = flag.Uint64("seeds", longtest.SelectSweep[uint64](16, 64), "number of seeds that TestSeeds runs, on GOMAXPROCS cores")
 	maxFailures = flag.Int64("max-failures", 5, "number of failing seeds or sequences after which a test stops")
 	seedTimeout = flag.Duration("seed-timeout", 2*time.Minute, "real time after which one seed counts as an infinite loop")
 	variantName = flag.String("variant", "", "variant that every seed runs, instead of the one that it selects")
@@ -113,6 +115,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestCartsOnClosedAndDeletedPoolsDuringGrowth(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/8; seed++ {
 		if err := mixedVariant.RunSeed(seed, nil).GetError(); err != nil {

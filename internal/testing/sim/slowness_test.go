@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 var slownessSeedCount = flag.Uint64("slowness-seed-count", 2, "number of seeds of each test of slow nodes")
@@ -76,6 +77,7 @@ func runSlowdowns(t *testing.T, slowdowns map[string]slowdown, runSeed func(*tes
 }
 
 func TestLeadershipLeavesSlowNode(t *testing.T) {
+	longtest.SkipByDefault(t)
 	runSlowdowns(t, listSlowdowns(), func(t *testing.T, seed uint64, slowDown slowdown) {
 		// With three nodes, no shard can commit with the faster of two followers any more.
 		nodeCount, maxRatio := []int{10, 3}[seed%2], []float64{1.25, 1.5}[seed%2]
@@ -110,6 +112,7 @@ func TestYieldAndReturnDelayCallsBriefly(t *testing.T) {
 }
 
 func TestLeadershipLeavesAdjacentSlowNodes(t *testing.T) {
+	longtest.SkipByDefault(t)
 	runSlowdowns(t, listSlowdowns(), func(t *testing.T, seed uint64, slowDown slowdown) {
 		scenario := newSlownessScenario(t, seed, 6)
 		scenario.runHashedGrants(2 * time.Second)
@@ -123,6 +126,7 @@ func TestLeadershipLeavesAdjacentSlowNodes(t *testing.T) {
 }
 
 func TestUniformlySlowSiteKeepsItsLeaders(t *testing.T) {
+	longtest.SkipByDefault(t)
 	slowdowns := listSlowdowns()
 	// These stops can outlast the election timeout.
 	delete(slowdowns, "stop=300ms")
@@ -217,6 +221,7 @@ func (scenario *scenario) measureYield(nodes []topology.NodeID, duration time.Du
 const maxYieldTime = 2 * time.Second
 
 func TestNoisyHostsKeepTheirLeaders(t *testing.T) {
+	longtest.SkipByDefault(t)
 	const hostCount, maxElectionCount = 10, 0
 	runSeeds(t, *slownessSeedCount, func(t *testing.T, seed uint64) {
 		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{2 * hostCount}, HostCount: hostCount}, 1e9)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 type packetCounts struct {
@@ -62,6 +63,7 @@ func (scenario *scenario) startSkewedSale(poolCount int, limit int64) {
 }
 
 func TestSlownessCreatesNoPackets(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const maxRatio, shortDuration, slowDuration = 1.25, 4 * time.Second, 12 * time.Second
 	for _, test := range []struct {
@@ -123,6 +125,7 @@ func (scenario *scenario) measureUntilCode(code protocol.Code, shards []topology
 
 // The probe budget must not delay the detection of a failure, or of its end, however many routes it affects.
 func TestFailuresOfManyRoutesAreDetectedQuickly(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const shardCount = 40
 	for _, test := range []struct {

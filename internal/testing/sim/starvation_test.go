@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // newRandomScenario draws a layout, round trips and site weights. The last site's weight is positive.
@@ -276,6 +277,7 @@ func countTimeoutsUnderExcessDemand(t *testing.T, seed uint64, minRoundTrip, max
 // Units in flight keep every request from being refused, so they must not keep following the oldest one from site to
 // site. See journal/bug-large-request-starvation.md.
 func TestUnitsDoNotCirculateUnderExcessDemand(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const runCount, maxFailedCount = 8, 2
 	failedCount := 0
@@ -290,6 +292,7 @@ func TestUnitsDoNotCirculateUnderExcessDemand(t *testing.T) {
 // A pause must end all invalidations, and the postponed ones must then run together. Otherwise no request is refused for
 // as long as the raises continue, and a run has 80 timeouts on average. See journal/bug-timeouts-under-excess-demand.md.
 func TestPauseEndsInvalidationsOnSlowLinks(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const runCount, maxTimeoutCount = 16, 200
 	timeoutCount := 0
@@ -303,6 +306,7 @@ func TestPauseEndsInvalidationsOnSlowLinks(t *testing.T) {
 
 // Each burn gives the origin slack. If the next raise takes that, no floor rises far enough for a refusal.
 func TestRaisesDoNotStarveDecreases(t *testing.T) {
+	longtest.SkipByDefault(t)
 	runSeeds(t, max(9, *seedCount/8), func(t *testing.T, index uint64) {
 		const quantity, duration, roundTrip = 6, 15 * time.Second, 80 * time.Millisecond
 		scenario := newScenario(t, Config{Seed: *firstSeed + index, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: 2 * roundTrip}, 10*quantity)
