@@ -177,7 +177,7 @@ var rarePaths = []entry{
 	{"unforced_deletion_acquired_all_units", "testing/sim", seedsTest},
 	{"call_waits_for_its_record", "testing/sim", seedsTest},
 	{"compaction_finished", "testing/sim", seedsTest},
-	{"catch_up_inside_gap", "testing/sim", "TestDeletionFreesOnlyItsOwnRecords"},
+	{"catch_up_inside_gap", "storage/recordlog", "TestCatchUpCrossesGapsOnEitherSide"},
 	{"slow_leader_yields", "replication/shard", "TestLeaderWithSlowDiskYields"},
 	{"acknowledged_entries_missing", "testing/sim", seedsTest},
 	{"disk_behind_watermark", "testing/sim", seedsTest},

@@ -46,6 +46,9 @@ func (m *ReplicaManager) storeDurableWitnessWatermarks() {
 
 // loadWatermarkEvidence returns the commit point in the watermarks of shard's witness record and of a former replica.
 func (m *ReplicaManager) loadWatermarkEvidence(shard topology.ShardID) evidence {
+	if failpoint.IsEnabled("witness_watermark_ignored") {
+		return evidence{}
+	}
 	reported := decodeWatermark(m.getWitnessWatermarkSlot(shard)).getEvidence()
 	if r := m.findReplica(shard); shard.GetSiteIndex() == m.config.Node.GetSiteIndex() && (r == nil || r.phase > phaseDiverged) {
 		// The node may have been a voter since its last report. If that report is later, a vouch may have given the replica up.
@@ -78,7 +81,7 @@ func (m *ReplicaManager) checkWitnessWatermark(record witnessRecord) {
 			record.IsOutdated = true
 			m.replaceWitnessRecord(record)
 		}
-	case latest.getPoint() != own.getPoint() && !failpoint.IsEnabled("witness_watermark_ignored"):
+	case latest.getPoint() != own.getPoint():
 		// The membership stays old until the next report, but a log that reaches the commit point has every change before it.
 		m.extendWitnessRecord(record, latest, record.IsOutdated)
 	case isRemote && !record.IsOutdated: // A record of this site may be a halt's evidence.

@@ -180,9 +180,6 @@ func TestShardThatLostEveryCopyHalts(t *testing.T) {
 
 func TestThousandNodes(t *testing.T) {
 	longtest.SkipByDefault(t)
-	if testing.Short() {
-		t.Skip("it takes about 30 s of one core")
-	}
 	t.Parallel()
 	simulator := New(Config{Seed: *firstSeed, ShardCounts: slices.Repeat([]int{200}, 5), Trace: openTrace(t)})
 	plan := drawPlan(simulator.GetRandom(), simulator.config)
