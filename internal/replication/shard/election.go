@@ -18,6 +18,9 @@ const (
 	electionTimeout = tickInterval + overdueTimeout
 	// messageGapDecay is the time in which a follower lowers the expected gap by tickInterval.
 	messageGapDecay = 10 * time.Second
+	// election.stallTimeout is at most maxStallTimeout, and falls by 100 ms per second. See journal/yield-rate.md.
+	maxStallTimeout   = 2 * electionTimeout
+	stallDecayDivisor = 10
 	// rankDelay separates the campaigns of successive ranks, so that votes do not split.
 	rankDelay      = 80 * time.Millisecond
 	electionJitter = 20 * time.Millisecond
@@ -37,7 +40,10 @@ type election struct {
 	lastContact   time.Duration
 	// messageGap is the longest recent time between two messages of a leader, at most tickInterval.
 	messageGap time.Duration
-	lastLeader memberID
+	// stallTimeout is twice the longest recent gap. On saturated machines stalls grow
+	// gradually, and a successor would be as slow.
+	stallTimeout time.Duration
+	lastLeader   memberID
 	// leaderChangedAt is when the replica last gained, changed or lost its leader.
 	leaderChangedAt time.Duration
 	// campaignCount is the number of terms that this replica has started since it last knew a leader.
@@ -53,7 +59,10 @@ func (r *replica) recordLeaderContact(leader memberID) {
 	e, clock := &r.election, r.manager.clock
 	gap := clock - e.lastContact
 	e.messageGap = min(max(gap, e.messageGap-gap/(messageGapDecay/tickInterval)), tickInterval)
-	timeout := e.messageGap + overdueTimeout
+	if e.stallTimeout -= gap / stallDecayDivisor; leader == e.lastLeader {
+		e.stallTimeout = min(max(e.stallTimeout, 2*gap), maxStallTimeout)
+	}
+	timeout := max(e.messageGap+overdueTimeout, e.stallTimeout)
 	e.lastLeader, e.campaignCount, e.lastContact, e.leaseDeadline = leader, 0, clock, clock+timeout-tickInterval
 	r.setElectionTimer(timeout)
 }

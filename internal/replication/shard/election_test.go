@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
@@ -155,4 +158,23 @@ func TestKnownBugEquallySlowDisksCauseYieldsUnderSparseLoad(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestGraduallyGrowingStallsCauseNoElection(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	leader, before := s.nodes[0], s.countElections()
+	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
+		return sent.Raft != nil && sent.Raft.Type == raftpb.MsgTimeoutNow // A saturated site has no follower to yield to.
+	}
+	for _, millis := range []time.Duration{200, 240, 290, 350, 430, 550} {
+		leader.isPaused = true
+		s.runFor(millis * time.Millisecond)
+		leader.resume()
+		s.runFor(400 * time.Millisecond)
+	}
+	if count := s.countElections() - before; count != 0 {
+		t.Fatalf("electionCount=%d, expected 0", count)
+	}
+	leader.crash()
+	s.waitForCommit(timing.MaxFailoverTime, 0)
 }
