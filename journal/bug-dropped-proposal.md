@@ -6,7 +6,7 @@
 
 **Fix.** The error stops the node. The simulator's seeds, in which that would be a violation, never reach it.
 
-**Test.** `TestDroppedProposalStopsTheHost`.
+**Test.** `TestDroppedProposalStopsTheNode`.
 
 ## Dismissed: a restart clears `diverged`
 

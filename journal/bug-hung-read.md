@@ -1,6 +1,6 @@
 # A read from a hung device blocks the event loop
 
-**Found by** a model that audited the loop's I/O. **It is not fixed.**
+**Found by** a model that audited the loop's I/O. **It is partly fixed:** [most reads have since left the loop](compaction.md#disk-reads). The rest of this entry describes the state before that.
 
 **Cause.** A lookup of a known id, a snapshot chunk and a comparison of histories read the record log on the loop. A new id reads nothing, and a frozen file system still serves reads. So it takes
 a device that neither completes nor fails a read, and a page that is not cached.

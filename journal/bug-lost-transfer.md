@@ -17,6 +17,6 @@ of the fork's, so it counted as covered once the fork had sold anything. A pool'
 | A digest in every batch that changes a row (chosen) | One rule, below the ledger |
 
 **Cost.** 13 bytes of record log per such batch, for ever. A fork that has only moved rights now conflicts with the latest disks too, as it should.
-Throughput was not measured. `TestCorruptRecordStopsTheHost` flipped a fixed offset, which now was in a digest that nothing reads; it now finds a real record.
+Throughput was not measured. `TestCorruptRecordStopsTheNode` flipped a fixed offset, which now was in a digest that nothing reads; it now finds a real record.
 
 **Tests.** `TestForkHaltsIfTheLostHistoryOnlyChangedRows` fails under the failpoint `rows_without_digest`. On real processes, 8,000 units are acknowledged, and the site gets `503`.

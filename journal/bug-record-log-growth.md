@@ -1,6 +1,6 @@
 # The record log never shrinks
 
-**Found by** a model that read the formats. **It is not fixed:** compaction is [a feature of its own](unreleased-features.md), and replicas identify their history by the checksums of this log.
+**Found by** a model that read the formats. [Compaction](compaction.md) now frees the records of deleted pools. Those of a pool that exists stay.
 
 Since [refusals are saved](bug-write-after-not-found.md), the question was whether they fill a disk faster than sales do. Bytes per request in a leader's log, on three real nodes, with 100,000 ids of 36 bytes in batches:
 
@@ -13,4 +13,4 @@ Since [refusals are saved](bug-write-after-not-found.md), the question was wheth
 
 A refusal costs about as much as a grant, and needs the same token. A retry loop adds nothing. Expiring refusals would let a delayed attempt take effect, so they stay.
 
-**Test.** `TestKnownBugRecordLogKeepsObsoleteRecords` is expected to fail.
+**Test.** `TestRecordLogDropsObsoleteRecords`.

@@ -43,10 +43,25 @@ reads as absent from the tombstone on, by the same function that compaction uses
   deletion would free the units again. A second broadcast could delay compaction until every shard has the tombstone. Instead, a shard
   with the tombstone responds to every message with it, which also lets it drop its links at once.
 
-## What it gives up
+## Digests stay
 
-A witness's record of another history cannot be compared if its length falls inside a gap, so only its index is. Keeping a checksum per
-batch would cost about 6% of the deleted bytes for ever. A follower that catches up inside a gap still verifies everything before it.
+A witness's record of another history cannot be compared if its length falls inside a gap. The first version then compared only its index, which
+would have missed a [lost transfer](bug-lost-transfer.md).
+
+| Option | Result |
+| --- | --- |
+| Keep the digests of batches that change rows | A fork's length rarely equals the end of one. It still falls inside a gap, as does the end of a batch of refusals |
+| Take every length inside a gap for a fork | Batches of disk formats 1 to 5 can end there, so a witness's record from before an upgrade would halt its shard |
+| **End every batch with a digest, and keep them all** | A length inside a gap is a fork, unless it precedes the last batch without a digest. Each image states where that one ends |
+
+A digest is not indexed, and no scan returns it: one in 256 starts like a record's header, and would stop the feed. With the gap before it, it keeps
+25 bytes per batch for ever. These are one node's record logs, on three real nodes with 36-byte ids and one caller, in one run each:
+
+| Grants in the deleted pool | Written, bytes | Left, bytes | Freed |
+| --- | --- | --- | --- |
+| 4,000, one per call and so one per batch | 524,193 | 100,523 | 80.8% |
+| 30,000, in calls of 30 | 3,579,206 | 75,549 | 97.9% |
+| 300,000, in calls of 1,000 | 35,412,013 | 23,036 | 99.93% |
 
 ## A disk without room for the copy
 

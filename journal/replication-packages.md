@@ -1,5 +1,7 @@
 # Separating Raft and recovery from the replica
 
+Commit `57ca07e` holds this split. The tree has one package, `shard`, because many recovery fixes were made to it meanwhile, and moving them risked losing one.
+
 ## Problem
 
 One type had 114 methods, 17 files imported the Raft library, and five call sites rebuilt its `RawNode`. The rules of recovery were mixed with
