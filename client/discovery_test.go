@@ -269,7 +269,7 @@ func TestNonzeroTTLNeverMakesAPermanentGrant(t *testing.T) {
 	}
 }
 
-func TestKnownBugComputedTTLOfZeroMakesAPermanentGrant(t *testing.T) {
+func TestAssumptionComputedTTLOfZeroMakesAPermanentGrant(t *testing.T) {
 	knownbug.ExpectFailure(t, "state=confirmed", func(t *testing.T) {
 		connected := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response { return responseOK }).client
 		var settings struct{ holdDuration time.Duration }

@@ -9,7 +9,7 @@ The shard resumed without a vouch, the grant was `404`, and 9,001 of 9,000 units
 
 **Fix.** Every flush updates the bounds after its frame and before its acknowledgement, as with [`replicas = 1`](bug-single-replica-wal-tail.md). The file stays open, so that no commit needs a free descriptor.
 The same case now gets `503` in three runs of three, and keeps the grant with one damaged disk. A disk that loses both its last frame and the newer block of `wal.bounds` still equals one that was rolled back.
-`TestKnownBugTwoWALsWithoutLastFrameAndBoundsLoseACommit` shows the loss with two such disks.
+`TestAssumptionTwoWALsWithoutLastFrameAndBoundsLoseACommit` shows the loss with two such disks.
 
 A first attempt was given up because other tests failed. These were the causes:
 

@@ -12,7 +12,7 @@
 
 **Test.** `TestDrainedVotersOnRestoredVolumesWaitForTheirSuccessors` fails under `drained_voters_skip_local_witnesses`.
 
-**Open.** Voters that were replaced because they were down leave no trace in the configuration (`TestKnownBugFormerVotersOnRestoredVolumesAfterACut`).
+**Open.** Voters that were replaced because they were down leave no trace in the configuration (`TestAssumptionFormerVotersOnRestoredVolumesAfterACut`).
 
 | Correct execution | Faulty execution |
 | --- | --- |

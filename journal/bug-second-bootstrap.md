@@ -18,7 +18,7 @@ A record that was filled with NULs, or otherwise damaged, still looked like anot
 With the checksum inside the record, as at first, a reviewer oversold with the command of `8cd837c`, which saw another cluster's id there.
 A dangling symbolic link is an error. The cost: before a new cluster is created beside an earlier version's record, that must be deleted.
 
-**Test.** `TestBootstrapCreatesTheShardsOnce`, which fails on a record of NULs without the checksum, and `TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap`. `TestKnownBugSecondBootstrapOnEmptyDirectories` is expected to fail.
+**Test.** `TestBootstrapCreatesTheShardsOnce`, which fails on a record of NULs without the checksum, and `TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap`. `TestAssumptionSecondBootstrapOnEmptyDirectories` is expected to fail.
 
 ## Added shards
 

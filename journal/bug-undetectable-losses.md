@@ -24,6 +24,6 @@ The first must keep selling. Each has an expected failure in `internal/testing/s
 | A vouch freezes the shard's units until the operator enters the true count | It avoids the oversell but not the loss, and is a new procedure |
 | Shipping record logs to another site | A new feature, which still loses the last outcomes |
 
-**Tests**, in the order of the cases: `TestKnownBugVolumeRestoreAfterACut`, `TestKnownBugVolumeRestoreBesideAWipedAndALaggingVoter`,
-`TestKnownBugRevertedMoveOfASiteWithoutWitnesses`, `TestKnownBugMemorySnapshotBesideALaggingVoter`,
+**Tests**, in the order of the cases: `TestAssumptionVolumeRestoreAfterACut`, `TestAssumptionVolumeRestoreBesideAWipedAndALaggingVoter`,
+`TestAssumptionRevertedMoveOfASiteWithoutWitnesses`, `TestAssumptionMemorySnapshotBesideALaggingVoter`,
 `TestKnownBugVouchAfterTwoDeadMachines` and `TestKnownBugDestroyedSiteLosesItsOutcomes`.

@@ -11,4 +11,4 @@ No code in the client can tell two equal values apart. Over HTTP, `"ttl_ms": 0` 
 | A second method, or an option, for holds | It protects no program that makes the mistake |
 | Give a `TTL` of 0 a default duration | Every existing permanent grant would expire, and its seats would be sold again |
 
-**Tests.** `TestKnownBugComputedTTLOfZeroMakesAPermanentGrant`. `TestNonzeroTTLNeverMakesAPermanentGrant` shows that no rounding, negative value or overflow turns another `TTL` into 0.
+**Tests.** `TestAssumptionComputedTTLOfZeroMakesAPermanentGrant`. `TestNonzeroTTLNeverMakesAPermanentGrant` shows that no rounding, negative value or overflow turns another `TTL` into 0.

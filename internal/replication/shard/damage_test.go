@@ -425,7 +425,7 @@ func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
 }
 
 // Without wal.bounds, a damaged last frame equals a torn write.
-func TestKnownBugTwoWALsWithoutLastFrameAndBoundsLoseACommit(t *testing.T) {
+func TestAssumptionTwoWALsWithoutLastFrameAndBoundsLoseACommit(t *testing.T) {
 	knownbug.ExpectFailure(t, "the leader lacks the committed row", func(t *testing.T) {
 		s, index := damageLastFrameOfTwoWALs(t)
 		for _, node := range s.nodes[:2] {

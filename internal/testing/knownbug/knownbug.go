@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug in the README's known issues.
+// Package knownbug marks a test as expected to fail, for a known issue, or for a case outside the documented assumptions.
 package knownbug
 
 import (
@@ -34,7 +34,7 @@ func ExpectFailure(t *testing.T, symptom string, body func(t *testing.T)) {
 
 func checkFailure(runErr error, output, symptom string) error {
 	if runErr == nil {
-		return fmt.Errorf("the test passed, expected symptom=%q: remove ExpectFailure and the README's known issue", symptom)
+		return fmt.Errorf("the test passed, expected symptom=%q: remove ExpectFailure and its known issue or assumption from the docs", symptom)
 	}
 	if !strings.Contains(output, symptom) {
 		return fmt.Errorf("the test failed (%w) without symptom=%q:\n%s", runErr, symptom, output)

@@ -65,7 +65,7 @@ func TestKnownBugHealthySiteReleasesAfterLendingItsCount(t *testing.T) {
 }
 
 // See journal/bug-wrong-clocks.md.
-func TestKnownBugSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
+func TestAssumptionSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 	knownbug.ExpectFailure(t, "false refusal", func(t *testing.T) {
 		sale := newLeasedSellOut(t, 0)
 		sale.holder = sale.GetCluster().GetBroker(showPool, sale.holder.GetSiteIndex())

@@ -10,7 +10,8 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-// Each TestKnownBug here is one of the README's known issues. journal/bug-undetectable-losses.md and journal/bug-necessary-stalls.md
+// Each TestKnownBug here is a known issue, and each TestAssumption breaks an assumption of docs/guarantees.md.
+// journal/bug-undetectable-losses.md and journal/bug-necessary-stalls.md
 // have the executions that no node can tell apart from these.
 
 const (
@@ -35,7 +36,7 @@ func expectScenarioFailure(t *testing.T, symptom string, shardCounts []int, run 
 	})
 }
 
-func TestKnownBugVolumeRestoreAfterACut(t *testing.T) {
+func TestAssumptionVolumeRestoreAfterACut(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3, 3}, func(scenario *scenario) {
 		restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(initialVoters)
 		grant := scenario.grantAtShard(0, 5)
@@ -47,7 +48,7 @@ func TestKnownBugVolumeRestoreAfterACut(t *testing.T) {
 	})
 }
 
-func TestKnownBugVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
+func TestAssumptionVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		restoreOld, heal := scenario.BackUpDisk(0), scenario.Partition(initialVoters[2:])
 		grant := scenario.grantAtShard(0, 5)
@@ -61,7 +62,7 @@ func TestKnownBugVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
 }
 
 // Two voters are replaced because they are down, and the remote witnesses have not heard of it.
-func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
+func TestAssumptionFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
 		scenario.AddSpare(0)
 		scenario.AddSpare(0)
@@ -81,7 +82,7 @@ func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 }
 
 // A snapshot of the memory restores the watermark with the disk.
-func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
+func TestAssumptionMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
 		restoreOld, watermarks := scenario.BackUpDisk(1), scenario.nodes[1].watermarks.Clone()
 		scenario.Partition(initialVoters)
@@ -96,7 +97,7 @@ func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	})
 }
 
-func TestKnownBugRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
+func TestAssumptionRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		var moveBacks []func()
 		for _, id := range initialVoters {
@@ -189,7 +190,7 @@ func (scenario *scenario) crashSecondVoterAfterPromotion(delay time.Duration) {
 }
 
 // Only the record beside the operator's configuration stops this, and a command that runs elsewhere lacks it.
-func TestKnownBugSecondBootstrapOnEmptyDirectories(t *testing.T) {
+func TestAssumptionSecondBootstrapOnEmptyDirectories(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		grant := scenario.grantAtShard(0, 5)
 		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
