@@ -1,5 +1,7 @@
 # Few active shards, and a choice among them
 
+The code of the deferred third copy, idle shards and the wait of small batches, which some of these runs had, is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+
 ## Problem
 
 [Ids by pool](pool-affinity.md) made `onsale-200` on setup B slower than at `8ae7aad` in three pairs of runs. Each of 40 shards also took so few requests that

@@ -22,6 +22,4 @@ now be released before the first confirm.
 **A handoff in flight at a deletion** never gets its decision, because the target has dropped it. `404` could be false, since the target may have resold the units. I first responded `503`, which
 2 of 120 seeds reported as a lack of progress. The release now succeeds, as a cart's item already did.
 
-## Still open
-
-An open or close call has no home shard, so its `404` is saved only for the copies of that call. An attempt that a paused node delays until the pool has been created takes effect.
+**An open or close** has no home shard, so its `404` was at first saved only for the copies of that call, and a delayed attempt took effect once the pool existed. It is now saved under the call's id.

@@ -1,5 +1,7 @@
 # CPU per response
 
+The code of the `io_uring` writer, the deferred third copy and the wait of small batches is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+
 ## Problem
 
 On a quiet 32-core machine, `onsale-15` cost 651–665 µs of CPU per response, against 593–606 at 0bc6e99.

@@ -1,5 +1,7 @@
 # Flush pacing
 
+The code of the last choice, in which a small batch waits for the commit, is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+
 ## Problem
 
 A batch costs four messages and three fsyncs whatever its size. On one-core machines, a bare 2-of-3 write

@@ -1,5 +1,7 @@
 # Frozen file systems
 
+The code of the `io_uring` writer is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+
 ## Problem
 
 `io_submit` blocks while a file system is frozen. The event loop made it as a raw system call, so the loop stopped, and every
@@ -33,7 +35,7 @@ still one raw call on the loop. Five one-thread nodes at 1,000 grants/s, with bo
 The commit was reverted, and [later restored](bug-frozen-file-system.md). The reason for the revert: To its peers a frozen node is a paused one, and a node that cannot be scraped raises
 `EscrowdNodeDown`. A more specific alert is not worth a third more CPU on every request.
 
-The code of the `io_uring` option is only in commit `57ca07e`. That line chose `io_uring`, which also replaces the rule that counted slow submissions. Where a sandbox denies it, as Docker's default profile does, each
+`57ca07e` chose `io_uring`, which also replaces the rule that counted slow submissions. Where a sandbox denies it, as Docker's default profile does, each
 write blocks a thread of its own. That costs CPU and stops nothing, so `io_submit` was not kept as a third way.
 
 The nodes' log files were on the frozen file system too, and the loop logs. So both endpoints also give up on the loop after 1 s.

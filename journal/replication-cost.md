@@ -1,5 +1,7 @@
 # The background cost of replication
 
+The code of idle shards and of the other savings below is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+
 ## Problem
 
 On small machines a packet costs about 110 µs over both ends. Every node sent 40 packets a second without any write, so 20 nodes on one

@@ -1,5 +1,7 @@
 # Separating Raft and recovery from the replica
 
+The code of this split is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+
 Commit `57ca07e` holds this split. The tree has one package, `shard`, because many recovery fixes were made to it meanwhile, and moving them risked losing one.
 
 ## Problem

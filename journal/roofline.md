@@ -1,5 +1,7 @@
 # Roofline
 
+The code of the appends to one follower is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+
 ## What an answer must cost
 
 A refusal from a leased bound is stored like a grant, so both have the same path: one HTTP exchange, one

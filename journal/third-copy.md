@@ -1,5 +1,7 @@
 # Appending to both followers, or batching the third copy
 
+The code of the deferred third copy is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+
 ## Problem
 
 A commit needs the leader's disk and one follower's. Sending every batch to the second follower at once

@@ -1,5 +1,7 @@
 # Throughput on three nodes
 
+The code of the index inserts off the loop is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+
 ## Problem
 
 256 callers with one request each got about 85,000 decisions a second, barely twice PostgreSQL. At 50

@@ -1,5 +1,7 @@
 # The features that were not released
 
+They have since been [merged](merge-of-the-features.md).
+
 Commit `57ca07e` holds carts, sale windows, an event feed, compaction, cluster growth, rolling upgrades, a package split and speed changes, with their
 journal entries. CI had refused them, and the last release takes only fixes, so the next commit restored the tree of `35de010`.
 
