@@ -79,8 +79,16 @@ We had planned to omit the two election rules for [saturated hosts](saturated-ho
 
 ## Was anything lost?
 
-A script listed every test, and every added function, failpoint and model variant, that occurs less often than in either parent. It cannot see a changed condition.
-No failpoint, model variant or journal entry is missing. One test had gone without a reason, `TestReadCPUSecondsParsesProcStat`, and is restored. We paired the others with today's tests by the similarity of their bodies.
+A script listed every test, failpoint, model variant and added function that occurs less often than in either parent. It cannot see a changed condition.
+Both lines' journal entries exist.
+
+| Missing failpoints and model variants | Reason |
+| --- | --- |
+| `mint_outside_origin`, as both; `answerer_ignores_pollers_membership`; `poll_answered_before_fsync` | Renamed to `limit_increased_outside_origin`, `responder_ignores_pollers_membership` and `poll_response_before_fsync` |
+| One of the two sites of `late_duplicate_takes_effect` | The one in `admitCall` covers both |
+| `bug_campaign_in_older_membership` | The release had removed it, since a fix left it without a counterexample |
+
+One test had gone without a reason, `TestReadCPUSecondsParsesProcStat`, and is restored. We paired the others with today's tests by the similarity of their bodies.
 
 | Missing tests | Reason |
 | --- | --- |

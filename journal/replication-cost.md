@@ -1,6 +1,6 @@
 # The background cost of replication
 
-The code of idle shards and of the other savings below is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+The code of idle shards and the deferred third copy is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
 
 ## Problem
 
