@@ -34,6 +34,7 @@ linters:
             - "!**/internal/cli/**"
             - "!**/internal/testing/**"
             - "!**/benchmarks/**"
+            - "!**/tests/failpointcheck/**"
           deny:
             - { pkg: github.com/escrowd/escrowd/internal/testing, desc: only commands and tests use test tooling }
         raft:

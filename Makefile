@@ -1,8 +1,10 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './build/*' -not -path './node_modules/*'))
+LONG_TEST := ESCROWD_LONG_TESTS=1 go test -count 1 -timeout 2h
+SIMULATED_PACKAGES := ./internal/testing/sim ./internal/replication/...
 
-.PHONY: build test test-long promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
+.PHONY: build test test-long test-simulated test-real-time promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
@@ -11,8 +13,14 @@ test:
 	go test ./...
 
 # Runs every test, with the sweeps and slow tests that `go test ./...` samples or skips.
-test-long:
-	ESCROWD_LONG_TESTS=1 go test -count 1 -timeout 2h ./...
+test-long: test-simulated test-real-time
+
+# These use every core, which would delay the timers of the other packages' tests.
+test-simulated:
+	$(LONG_TEST) $(SIMULATED_PACKAGES)
+
+test-real-time:
+	$(LONG_TEST) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES))")
 
 # Checks that each failpoint fails its test, and that each rare path is reached.
 test-failpoints:

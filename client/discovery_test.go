@@ -23,6 +23,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func respondWithSuccess(_ topology.NodeID, request protocol.Request) protocol.Response {
@@ -170,6 +171,7 @@ func TestPoolCallLeavesAnOverloadedNode(t *testing.T) {
 }
 
 func TestBatchLeavesANodeThatSendsOnlyHeartbeats(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	var batchCount atomic.Int64
 	balancerURL := startIntermediary(t, startFixture(t, noNode, respondWithSuccess).getURL(0), func(writer http.ResponseWriter, request *http.Request) bool {

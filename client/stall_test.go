@@ -27,6 +27,7 @@ func startBlockedLeader(t *testing.T, response protocol.Response) *fixture {
 
 // A node's heartbeats do not come from its event loop, so they continue while that is blocked.
 func TestCallLeavesANodeThatSendsOnlyHeartbeats(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	if err := startBlockedLeader(t, responseOK).grantUnit(makeContext(t), "@fra/0:a"); err != nil {
 		t.Error(err)

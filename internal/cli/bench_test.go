@@ -45,6 +45,7 @@ func writeWorkload(t *testing.T, seconds int, faults string) {
 }
 
 func TestPromisesHoldUnderEveryFault(t *testing.T) {
+	longtest.SkipByDefault(t)
 	writeWorkload(t, 10, `
 		{"at_s": 1, "for_s": 2, "action": "pause", "site": 0, "nodes": [1]},
 		{"at_s": 1, "for_s": 1, "action": "wipe", "site": 1, "nodes": [0]},

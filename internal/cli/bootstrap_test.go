@@ -98,6 +98,7 @@ func TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap(t *testing.T) {
 }
 
 func TestRecordedBootstrapCreatesOnlyAddedShards(t *testing.T) {
+	longtest.SkipByDefault(t)
 	basePort, err := devcluster.FindFreePorts(4)
 	requireNoError(t, err)
 	firstLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))

@@ -9,6 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // startScriptedNode returns the URL of a node whose shards are replaced by respond.
@@ -20,6 +21,7 @@ func startScriptedNode(t *testing.T, respond func(protocol.Request) protocol.Res
 }
 
 func TestProxyResponseFailsCommandsAndExample(t *testing.T) {
+	longtest.SkipByDefault(t)
 	proxy := apitest.StartProxy(t, startScriptedNode(t, nil))
 	t.Setenv("ESCROWD_URL", proxy.URL)
 	t.Setenv("ESCROWD_CA_FILE", proxy.CAPath)

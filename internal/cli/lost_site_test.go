@@ -12,9 +12,11 @@ import (
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestPoolsOfLostSite(t *testing.T) {
+	longtest.SkipByDefault(t)
 	const lostSite, expectedLimit = 2, 60_000 + 5000 - 300 - 20
 	layout := apitest.NewCluster(1, "fra", "iad", "sfo")
 	makePoolName := func(prefix string, originSite int) string {

@@ -8,9 +8,11 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestExportTimeoutLimitsOnlySilence(t *testing.T) {
+	longtest.SkipByDefault(t)
 	const pageCount, pageDelay = 30, 100 * time.Millisecond
 	cluster := apitest.NewCluster(1, "fra", "iad")
 	listener := apitest.Listen(t, &cluster.Sites[0].Nodes[0])

@@ -4,9 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestImportChecksEveryRowFirstAndIsRepeatable(t *testing.T) {
+	longtest.SkipByDefault(t)
 	startRemoteCluster(t)
 	makeImport := func(rows string) string {
 		path := filepath.Join(t.TempDir(), "pools.csv")

@@ -14,6 +14,7 @@ import (
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 type remoteStep struct {
@@ -62,6 +63,7 @@ func startRemoteCluster(t *testing.T) *devcluster.Cluster {
 }
 
 func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
+	longtest.SkipByDefault(t)
 	cluster := startRemoteCluster(t)
 	runRemoteSteps(t, []remoteStep{
 		{"pool get a/b", exitNotFound, "pool_not_found"},

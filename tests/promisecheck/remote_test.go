@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/escrowd/escrowd/internal/testing/longtest"
 	"github.com/escrowd/escrowd/tests/promisecheck/check"
 	"github.com/escrowd/escrowd/tests/promisecheck/cluster"
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
@@ -23,7 +22,6 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func TestMergedRecordsOfARealClusterExposeOneWrongUnit(t *testing.T) {
-	longtest.SkipByDefault(t)
 	directory := t.TempDir()
 	binary := filepath.Join(directory, "escrowd")
 	requireSuccess(t, exec.Command("go", "build", "-o", binary, "../../cmd/escrowd").Run())

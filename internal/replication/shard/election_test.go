@@ -128,6 +128,7 @@ func TestEarlierSlowFlushExtendsNoReturnOfLeadership(t *testing.T) {
 }
 
 func TestOneStalledFlushExtendsNoElectionTimeout(t *testing.T) {
+	longtest.SkipByDefault(t)
 	s := startTestSite(t, 3, 0)
 	s.runFor(time.Second)
 	node := s.nodes[1]

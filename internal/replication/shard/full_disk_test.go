@@ -9,6 +9,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // fillingFS fills the disk just after it has opened openCount files. The writes that extend a file then fail.
@@ -70,6 +71,7 @@ func (n *testNode) requireIntactCopy(original *disk.MemoryFS, name string) {
 }
 
 func TestFullDiskDuringARepairLosesNothing(t *testing.T) {
+	longtest.SkipByDefault(t)
 	for kind, damage := range map[string]func(*testNode) (keptNames []string){
 		"WAL": func(n *testNode) []string {
 			segments := n.listUsedSegments()

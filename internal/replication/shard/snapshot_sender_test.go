@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // Without that log, a follower with a large image would fetch one snapshot after another.
@@ -114,6 +115,7 @@ func TestLeaderDropsTheLogOfAFollowerThatStaysDown(t *testing.T) {
 
 // A follower takes no entry before it has installed its snapshot, so the wait grows with the shard.
 func TestKnownBugCommitsWaitForALargeSnapshot(t *testing.T) {
+	longtest.SkipByDefault(t)
 	knownbug.ExpectFailure(t, "timeout=2s while waiting until shard=0 commits", func(t *testing.T) {
 		startOnlyFollowerBehind(t, 2*time.Minute).waitForCommit(2*time.Second, 0)
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // replaceFounders moves every replica from nodes 0 to 2 to the first three spares.
@@ -47,6 +48,7 @@ func (s *testSite) requireOneGroup() {
 }
 
 func TestFormerVotersFormNoSecondGroup(t *testing.T) {
+	longtest.SkipByDefault(t)
 	// Node 0 is killed (k) or paused (p) before the move. The others are wiped (w) or restored (r), and rebooted.
 	for _, states := range []string{"www", "rrr", "rww", "kww", "krr", "krw", "pww", "prr"} {
 		t.Run(states, func(t *testing.T) {

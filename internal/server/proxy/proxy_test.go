@@ -97,6 +97,7 @@ func TestProxyKeepsIncompleteExportVisible(t *testing.T) {
 
 // A node needs a second to find that a shard is unreachable.
 func TestPartialExportOutlastsTheLossOfALargeSite(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	checkPartialExportPassesLostSite(t, time.Second)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
@@ -132,6 +133,7 @@ func TestCompactionSurvivesAPowerLossAtEveryStep(t *testing.T) {
 }
 
 func TestCompactionSurvivesCrashesAmongAppends(t *testing.T) {
+	longtest.SkipByDefault(t)
 	storagetest.CheckCrashScenario(t, func(random *rand.Rand, ambient disk.Faults) error {
 		fs := disk.NewMemoryFS()
 		fs.SetFaults(ambient)

@@ -171,6 +171,7 @@ func TestConditionalCancelKeepsAConfirmedGrant(t *testing.T) {
 }
 
 func TestCartsAndReleasesOfSoldOutPoolsFinishInTime(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	result := replayWorkload(t, loadWorkload(t, "cart-churn"), replayOptions{duration: 7 * time.Second})
 	if maxWait := getWaitQuantile(result.calls["releases"], 1); maxWait > 2*time.Second {

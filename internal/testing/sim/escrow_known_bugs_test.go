@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // See journal/bug-release-waits-for-heal.md.
@@ -84,6 +85,7 @@ func TestAssumptionSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 
 // See journal/bug-timeouts-under-excess-demand.md. About one seed in seven fails.
 func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	knownbug.ExpectFailure(t, "expected no timeout", func(t *testing.T) {
 		for seed := range uint64(100) {

@@ -7,10 +7,12 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // After a rolling restart, only the shard's own replicas know its leader.
 func TestLeaderLookupDoesNotGrowWithTheSite(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for _, drainedCount := range []int{1, 3} {
 		t.Run(fmt.Sprint("drainedCount=", drainedCount), func(t *testing.T) {

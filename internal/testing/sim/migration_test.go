@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // initialVoters are the first voters of shard 0.
@@ -57,6 +58,7 @@ func (scenario *scenario) expectAtEveryShard(expected protocol.Code, entries ...
 }
 
 func TestFormerInitialVotersSellNoUnitTwice(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const limit = 600
 	// A stale initial voter is down during the migration, and keeps its disk.

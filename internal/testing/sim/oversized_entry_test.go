@@ -11,6 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // loadArchivedDisk returns a disk with the files of one directory of archive.
@@ -35,6 +36,7 @@ func loadArchivedDisk(t *testing.T, archive fs.FS, directory string) *disk.Memor
 // The simulator of commit 0bc6e99 wrote the fixture. Shard 2 granted storedID, and then proposed an entry of
 // 65 MiB, which exceeds a transport frame. Only node 2 has that entry, and that commit never serves the shard again.
 func TestDirectoriesStoppedByOversizedEntryServe(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const storedID, storedUnits = "@s0:r8", 7
 	archive, err := zip.OpenReader("testdata/oversized-entry.zip")

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestEndgameSellsEveryScatteredUnit(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const unitCount, unitsPerShard = 600, 3
 	scenario := newScenario(t, Config{ShardCounts: slices.Repeat([]int{40}, 5)}, 60_000)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // replicationCost is per shard and second.
@@ -48,6 +49,7 @@ func measureReplicationCost(tb testing.TB, shardsPerSite int, writeRate float64,
 }
 
 func TestReplicationCost(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for writeRate, limit := range map[float64]replicationCost{0: {packets: 59, wakeups: 54}, 30: {packets: 171, wakeups: 412, fsyncs: 195}} {
 		cost := measureReplicationCost(t, 10, writeRate, 4*time.Second)

@@ -224,6 +224,7 @@ func checkRemedyWithoutVouch(t *testing.T, text string, returnOrder ...int) {
 
 // An oracle that permitted too much would let TestFaultSequences pass on any code.
 func TestOracleClassifiesKnownSequences(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for text, expected := range map[string]verdict{
 		"restart-site":                                        verdictServed,

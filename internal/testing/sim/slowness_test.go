@@ -156,6 +156,7 @@ func TestUniformlySlowSiteKeepsItsLeaders(t *testing.T) {
 
 // A node that is slow only while it leads passes every check before a return.
 func TestReturnsToSlowLeaderBackOff(t *testing.T) {
+	longtest.SkipByDefault(t)
 	slowdowns := map[string]slowdown{
 		"yields":     makeCPUSlowdown(100*time.Millisecond, 100*time.Millisecond),
 		"is deposed": makeCPUSlowdown(600*time.Millisecond, 100*time.Millisecond),
@@ -242,6 +243,7 @@ func TestNoisyHostsKeepTheirLeaders(t *testing.T) {
 }
 
 func TestLeadershipLeavesNodesThatAreSlowInTurn(t *testing.T) {
+	longtest.SkipByDefault(t)
 	runSeeds(t, *slownessSeedCount, func(t *testing.T, seed uint64) {
 		scenario := newSlownessScenario(t, seed, 3)
 		var yieldTimes []time.Duration

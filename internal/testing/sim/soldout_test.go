@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // soldOutSale describes even demand at five sites for many shows, of which the most popular have sold out.
@@ -42,6 +43,7 @@ const (
 var partySizes = []int64{1, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 4, 4, 4, 4, 4, 6, 6}
 
 func TestPacketsDoNotGrowWithSoldOutShows(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const maxPacketRatio, maxFsyncRatio = 1.9, 1.25
 	sale := soldOutSale{shardsPerSite: 6, showCount: 40, rate: 1500, duration: time.Second}
@@ -59,6 +61,7 @@ func TestPacketsDoNotGrowWithSoldOutShows(t *testing.T) {
 
 // Lease invalidations that start before the failure is detected wait for the failed broker's leases to end.
 func TestFailoverWithManySoldOutShows(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	result := runSoldOutSale(t, soldOutSale{
 		shardsPerSite: 4, showCount: 20, soldOutCount: 20, rate: 600, releaseFraction: 0.03, duration: 3 * time.Second, crashesBroker: true,
