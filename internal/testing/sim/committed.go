@@ -40,6 +40,8 @@ type committedPool struct {
 	lastAllocatedAt time.Duration
 	// deletedAt holds the time at which each shard committed the pool's tombstone.
 	deletedAt map[topology.ShardID]time.Duration
+	// overdraftSites is the origin's, and outlives its tombstone, of which a broker learns later.
+	overdraftSites protocol.SiteSet
 }
 
 type sample struct {
@@ -274,8 +276,10 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 		}
 	}
 	origin, siteIndex := simulator.cluster.GetOrigin(current.Name), id.GetSiteIndex()
-	mayOverdraw := id == origin || id == simulator.cluster.GetBroker(current.Name, siteIndex) &&
-		simulator.committed.getShard(origin).ledger.GetPool(current.Name).HasOverdraft(siteIndex)
+	if id == origin {
+		pool.overdraftSites = current.GetRow().OverdraftSites
+	}
+	mayOverdraw := id == origin || id == simulator.cluster.GetBroker(current.Name, siteIndex) && pool.overdraftSites&protocol.MakeSiteSet(siteIndex) != 0
 	switch {
 	case counters.Free < 0 || counters.Held < 0 || (current.GetCount() < 0 && !mayOverdraw):
 		return fmt.Errorf("conservation: counters=%+v are out of range", counters)
