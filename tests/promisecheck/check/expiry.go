@@ -47,12 +47,15 @@ func (checker *checker) checkExpiry(grant *grantHistory) {
 	}
 }
 
-// getLatestExpiry returns expires_at, unless an outage began during the hold. That then keeps the time that it had left at
+// getLatestExpiry returns expires_at, unless an outage of its site began during the hold. That then keeps the time that it had left at
 // the shard's last saved time, or its whole TTL if an older binary granted it, until the cluster is available again.
 func (checker *checker) getLatestExpiry(grant *grantHistory) record.Time {
 	grantedAt, latest := grant.calls.getFirstStart(record.Grant), grant.expiresAt
 	isBeforeUpgrade := grant.calls.findFirst(func(call *call) bool { return call.isBeforeUpgrade }) != nil
 	for _, outage := range checker.events[record.Outage] {
+		if !canBeHomeSite(outage.Description, grant.id) {
+			continue
+		}
 		if latest == never || outage.Start.Add(timestampTolerance) < grantedAt || outage.Start > latest.Add(clockSaveInterval) && checker.wasAvailableBetween(latest, outage.Start) {
 			continue
 		}

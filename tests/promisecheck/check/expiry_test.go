@@ -8,15 +8,18 @@ import (
 
 func TestOnlyAnOutageDuringAHoldPostponesItsExpiry(t *testing.T) {
 	makeEvent := func(startSeconds, endSeconds float64) record.Event {
-		return record.Event{Start: convertSeconds(startSeconds), End: convertSeconds(endSeconds)}
+		return record.Event{Start: convertSeconds(startSeconds), End: convertSeconds(endSeconds), Description: "fra"}
 	}
 	checker := &checker{events: map[record.EventKind][]record.Event{
 		record.Available: {makeEvent(0, 20), makeEvent(30, 90)}, record.Outage: {makeEvent(20, 20)},
 	}}
-	for _, test := range []struct{ grantedAt, expiresAt, expected float64 }{{5, 15, 15}, {5, 25, 37}, {19, 21, 32}, {31, 40, 40}} {
+	for _, test := range []struct {
+		id                             string
+		grantedAt, expiresAt, expected float64
+	}{{"a", 5, 15, 15}, {"a", 5, 25, 37}, {"a", 19, 21, 32}, {"a", 31, 40, 40}, {"@fra/1:a", 5, 25, 37}, {"@iad:a", 5, 25, 25}} {
 		granted := &call{}
 		granted.Operation, granted.Start = record.Grant, convertSeconds(test.grantedAt)
-		grant := &grantHistory{calls: []*call{granted}, expiresAt: convertSeconds(test.expiresAt)}
+		grant := &grantHistory{id: test.id, calls: []*call{granted}, expiresAt: convertSeconds(test.expiresAt)}
 		if latest := checker.getLatestExpiry(grant); latest != convertSeconds(test.expected) {
 			t.Errorf("%+v: latest=%v", test, latest)
 		}

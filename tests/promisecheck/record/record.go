@@ -151,7 +151,8 @@ const (
 	Recovery EventKind = "recovery"
 	// Idle is an interval in which no write is in progress and no hold expires.
 	Idle EventKind = "idle"
-	// Outage is the stop of a node while another of its site does not run. A shard's time may stand still from then on.
+	// Outage is the stop of a node while another of its site does not run. Its description is the site's name. The time of
+	// that site's shards may stand still from then on.
 	Outage EventKind = "outage"
 	// Upgrade is the end of an older binary's part of the record.
 	Upgrade EventKind = "upgrade"

@@ -54,7 +54,7 @@ func (run *run) applyToNodes(verb string, action func(cluster.Node) error, newSt
 	for _, name := range names {
 		run.logAction("%s %s", verb, name)
 		if newState == stopped && run.hasInterruptedPeer(name) {
-			run.recorder.AddEvent(record.Outage, record.GetTime(), run.lastAction)
+			run.recorder.AddEvent(record.Outage, record.GetTime(), run.getNode(name).Site)
 		}
 		run.requireSuccess(action(run.getNode(name)))
 		run.nodeStates[name] = newState
