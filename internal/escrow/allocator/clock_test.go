@@ -41,6 +41,23 @@ func TestHoldOfAnEarlierFormatGetsItsTTLOnce(t *testing.T) {
 	}
 }
 
+// The restarted leader's time is an hour behind the follower's. It fails before its first periodic reading.
+func TestHoldOfARestartedLeaderResetsTheFollowersShardTime(t *testing.T) {
+	shard := newSingleShard(t)
+	shard.createPools(10, testPool)
+	shard.allocator.ledger.SaveClock()
+	shard.allocator.ledger.Flush()
+	follower := shard.allocator.Config
+	follower.ShardClock.ObserveRows(shard.now.Monotonic-time.Hour, shard.rows)
+	shard.now.Monotonic = time.Millisecond
+	shard.startLeader()
+	shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationGrant, ID: "hold", Pool: testPool, Quantity: 1, TTLMillis: 60_000})
+	shard.term++
+	shard.allocator, _ = New(shard.now, follower)
+	shard.runIterations(1000)
+	shard.expectState("hold", protocol.StateHeld)
+}
+
 // Replicas have unrelated monotonic clocks, skip and delay observations, restart, and lead in terms that can repeat.
 func TestShardTimeNeverOutrunsTrueTime(t *testing.T) {
 	type replica struct {

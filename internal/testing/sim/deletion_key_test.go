@@ -69,3 +69,12 @@ func TestDeletionKeysKeepTheirResultsAfterTheDeletion(t *testing.T) {
 	scenario.expectCode(protocol.CodePoolNotFound, 1, makeKeyedDeletion("third", 0))
 	scenario.expectCode(protocol.CodePoolNotFound, 1, makeKeyedDeletion("", 0))
 }
+
+func TestRefusalOfAnUnforcedDeletionStopsNoForcedOne(t *testing.T) {
+	scenario := newCheckout(t, 10)
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 1))
+	scenario.expectCode(protocol.CodePoolInUse, 0, makeKeyedDeletion("", 0))
+	forced := makeKeyedDeletion("", 0)
+	forced.Query.Force = true
+	scenario.expectCode(protocol.CodeOK, 0, forced)
+}
