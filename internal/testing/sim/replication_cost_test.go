@@ -22,9 +22,9 @@ func (cost replicationCost) String() string {
 }
 
 // measureReplicationCost sends each shard of five sites writeRate writes a second, none of which involves another shard.
-func measureReplicationCost(tb testing.TB, shardsPerSite int, writeRate float64, duration time.Duration) replicationCost {
+func measureReplicationCost(tb testing.TB, seed uint64, shardsPerSite int, writeRate float64, duration time.Duration) replicationCost {
 	tb.Helper()
-	scenario := &scenario{New(Config{Seed: *firstSeed, ShardCounts: slices.Repeat([]int{shardsPerSite}, 5), SkipsStateChecks: true}), tb}
+	scenario := &scenario{New(Config{Seed: seed, ShardCounts: slices.Repeat([]int{shardsPerSite}, 5), SkipsStateChecks: true}), tb}
 	scenario.WaitUntilReady()
 	scenario.randomizeTimerPhases()
 	scenario.RunFor(5 * time.Second)
@@ -52,7 +52,14 @@ func TestReplicationCost(t *testing.T) {
 	longtest.SkipByDefault(t)
 	t.Parallel()
 	for writeRate, limit := range map[float64]replicationCost{0: {packets: 59, wakeups: 54}, 30: {packets: 171, wakeups: 412, fsyncs: 195}} {
-		cost := measureReplicationCost(t, 10, writeRate, 4*time.Second)
+		const seedCount = 8 // The timer phases of one seed change the idle wakeups by up to 4%.
+		var cost replicationCost
+		for seed := range uint64(seedCount) {
+			sample := measureReplicationCost(t, *firstSeed+seed, 10, writeRate, 4*time.Second)
+			cost.packets += sample.packets / seedCount
+			cost.wakeups += sample.wakeups / seedCount
+			cost.fsyncs += sample.fsyncs / seedCount
+		}
 		if cost.packets > limit.packets || cost.wakeups > limit.wakeups || cost.fsyncs > limit.fsyncs {
 			t.Errorf("writeRate=%v: %v, expected at most %v", writeRate, cost, limit)
 		}
@@ -62,9 +69,9 @@ func TestReplicationCost(t *testing.T) {
 // BenchmarkReplicationCost logs the costs in larger clusters.
 func BenchmarkReplicationCost(b *testing.B) {
 	for _, writeRate := range []float64{0, 0.2, 2, 30, 200} {
-		b.Logf("nodeCount=200 writeRate=%v: %v", writeRate, measureReplicationCost(b, 40, writeRate, 5*time.Second))
+		b.Logf("nodeCount=200 writeRate=%v: %v", writeRate, measureReplicationCost(b, *firstSeed, 40, writeRate, 5*time.Second))
 	}
 	for _, writeRate := range []float64{0, 30} {
-		b.Logf("nodeCount=1000 writeRate=%v: %v", writeRate, measureReplicationCost(b, 200, writeRate, 3*time.Second))
+		b.Logf("nodeCount=1000 writeRate=%v: %v", writeRate, measureReplicationCost(b, *firstSeed, 200, writeRate, 3*time.Second))
 	}
 }
