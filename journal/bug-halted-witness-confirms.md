@@ -24,6 +24,11 @@ By reading, and without a test: a halted witness passes no outdated record on, a
 That affected 2 of 1,019 sequences of depth 2 on four nodes, and none on two sites of three. Both begin with a hung disk, which the oracle now counts as lagging.
 A halted site also confirms no intact one, so `TestOldDirectoryThatReturnsLastConfirmsNoOtherSite` vouches for its intact site.
 
-**Not covered.** A poll that ends before the witness halts.
-
 **Tests.** The five of `halted_witness_test.go`, such as `TestHaltedSiteConfirmsNoOtherSite`, fail without the fix.
+
+**Review (model-labelled).** Four tests fail if a halt outdates nothing. A poll could still end before its witness halted: with their third voter down, two restored voters knew that both lacked a commit,
+and confirmed another site for as long as they waited. On real processes an acknowledged grant read `404`. Such a node now responds "no record" (`TestQuorumThatLacksACommitConfirmsNoOtherSite`).
+All 4,671 sequences of depth 2 on `4`, `3,3`, `9` and `3,3,3` pass with the oracle unchanged. `TestOldDirectoryThatReturnsLastConfirmsNoOtherSite` now vouches only if the other site has halted.
+
+If the third voter returns on its latest disk, the two catch up without a halt, and their old records count again (`TestKnownBugRestoredWitnessesConfirmAfterTheyHaveCaughtUp`). A loss then takes restores in two sites,
+and that this voter and every other current witness are unreachable. A durable mark for that case would be a new kind of detection, so the guarantees state it instead.

@@ -22,4 +22,4 @@ An added replica that loses both its checkpoint and its record log counts as emp
 ## Replacements
 
 Growth rotated all leaders by the shard's index, but a poll rotates only the initial nodes, and asks eight. An added shard could thus move to a node that no poll asks,
-which is [how a watermark was once ignored](bug-promoted-spare-watermark.md). The two kinds now rotate separately (`TestPollAsksTheFirstReplacementNodes`).
+which is [how a watermark was once ignored](bug-promoted-spare-watermark.md). The two kinds now rotate separately, and a poll asks the whole site (`TestPollAsksEveryReplacementNode`).

@@ -102,7 +102,7 @@ func (s *testSite) waitForLeaders(expected ...topology.NodeID) {
 }
 
 // A voter that a poll does not ask could not contradict its predecessors' restored disks.
-func TestPollAsksTheFirstReplacementNodes(t *testing.T) {
+func TestPollAsksEveryReplacementNode(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		initial := newTestCluster(rapid.IntRange(3, 30).Draw(t, "shardCount"), rapid.IntRange(0, 2).Draw(t, "spareCount"), 3)
 		cluster, _ := appendTestShards(initial, rapid.IntRange(0, 5).Draw(t, "addedCount"))
@@ -110,7 +110,7 @@ func TestPollAsksTheFirstReplacementNodes(t *testing.T) {
 			self, replacements := cluster.GetPreferredLeader(shard), ListReplacementNodes(cluster, shard)
 			witnesses := selectWitnesses(cluster, shard, self)
 			polled := slices.Concat(witnesses.local, witnesses.substitutes, []topology.NodeID{self})
-			if missing := subtractNodes(replacements[:min(len(replacements), maxLocalWitnesses)], polled); len(missing) > 0 {
+			if missing := subtractNodes(replacements, polled); len(missing) > 0 {
 				t.Fatalf("shard=%d does not poll nodes=%v of replacements=%v", shard, missing, replacements)
 			}
 		}

@@ -43,7 +43,7 @@ func (s *supervisor) selectPlacement(founding []topology.NodeID) (placement []to
 
 // ListReplacementNodes returns the site's spare nodes, and then its initial and its added leaders, those of the shard's
 // own kind first. Each list is rotated by the shard's index, which spreads the replicas of a dead node. The initial nodes
-// are thus in the order of the witnesses, so that a poll asks the one that has become a voter.
+// are thus in the order of the witnesses.
 func ListReplacementNodes(cluster *topology.Cluster, shard topology.ShardID) []topology.NodeID {
 	site := &cluster.Sites[shard.GetSiteIndex()]
 	var spares, sameKind, otherKind []topology.NodeID

@@ -175,6 +175,12 @@ func (r *replica) isHaltPending() bool {
 	return r.phase == phasePolling && r.isMarkedOld() && r.lacksCommittedLog(r.findLongestLog(r.hasAnswered))
 }
 
+// isQuorumBehindEvidence reports whether a quorum of unmarked logs lacks a commit. One of their disks is then old, and only
+// a silent voter delays the halt.
+func (r *replica) isQuorumBehindEvidence() bool {
+	return r.phase == phasePolling && r.lacksCommittedLog(r.findLongestLog(r.hasAnswered)) && r.hasPolledQuorum(r.hasLog)
+}
+
 // haveAllWitnessesResponded ignores the voters, so that one which is down does not delay the other two.
 func (r *replica) haveAllWitnessesResponded() bool {
 	voters := listNodes(r.listPolledVoters())

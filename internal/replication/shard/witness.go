@@ -130,8 +130,10 @@ func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topolog
 		m.replaceWitnessRecord(record)
 	}
 	hasRecord := known.Committed.Index > 0 && (!record.IsOutdated || failpoint.IsEnabled("outdated_record_counted"))
-	if hasRecord && record.savedAt == 0 && shard.GetSiteIndex() == m.config.Node.GetSiteIndex() {
-		hasRecord = !slices.ContainsFunc(m.replicas, (*replica).isHaltPending) // The record is as old as that replica.
+	if hasRecord && record.savedAt == 0 { // The record is as old as the node's replicas.
+		hasRecord = !slices.ContainsFunc(m.replicas, func(r *replica) bool {
+			return r.isQuorumBehindEvidence() || shard.GetSiteIndex() == r.shard.GetSiteIndex() && r.isHaltPending()
+		})
 	}
 	if !isReport && !failpoint.IsEnabled("watermark_needs_record") { // An emptied or restored directory may have no record to extend.
 		known = known.merge(m.loadWatermarkEvidence(shard))

@@ -13,7 +13,7 @@ const (
 	maxLocalWitnesses = 8
 	// minRemoteWitnesses tolerates one that is down or has lost its record.
 	minRemoteWitnesses = 3
-	// substituteFounders is the number of each site's undrained founders that a poll asks, besides its spares.
+	// substituteFounders is the number of each other site's undrained founders that a poll asks, besides its spares.
 	substituteFounders = maxLocalWitnesses
 )
 
@@ -22,8 +22,8 @@ const (
 type witnessSet struct {
 	// remote has equally many nodes of each other site.
 	local, remote []topology.NodeID
-	// substitutes may have been witnesses in another configuration. They can hold the latest record, so a poll asks
-	// them, but they count for no quorum and get no reports.
+	// substitutes may have been voters, or witnesses in another configuration. They can know the latest commit, so a poll
+	// asks them, but they count for no quorum and get no reports.
 	substitutes []topology.NodeID
 }
 
@@ -55,7 +55,7 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 		founderCount := 0
 		for _, id := range listFoundersFirst(cluster, shard, siteIndex) {
 			node, isFounder := cluster.GetNode(id), id.GetIndex() < cluster.Sites[siteIndex].GetInitialShardCount()
-			if isFounder && founderCount == substituteFounders {
+			if isFounder && founderCount == substituteFounders && siteIndex != shard.GetSiteIndex() {
 				continue
 			}
 			if isFounder && !node.Drained {

@@ -61,6 +61,34 @@ func TestWatermarkOfAPromotedSpareWithoutARecordHaltsRestoredVoters(t *testing.T
 	}
 }
 
+// The witnesses of shard 0 are down when node 2 is replaced, so an initial node that gets no reports becomes a voter.
+func TestWatermarkOfAPromotedInitialNodeHaltsRestoredVoters(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(maxLocalWitnesses+4, 0, 3))
+	s.writeInterval = 200 * time.Millisecond
+	s.startAll()
+	s.runFor(3 * reportInterval)
+	snapshots, promoted := s.cloneDisks(), s.nodes[maxLocalWitnesses]
+	for _, node := range s.nodes[2:maxLocalWitnesses] {
+		node.kill()
+	}
+	s.waitUntil(time.Minute, "a replacement is selected", func() bool { return promoted.manager.findReplica(0) != nil })
+	for _, node := range s.nodes[3:maxLocalWitnesses] {
+		node.start()
+	}
+	s.waitForVoters(time.Minute, 0, 1, promoted.id)
+	s.runFor(2 * time.Second)
+	for index, node := range s.nodes {
+		if node == promoted {
+			node.kill()
+		} else {
+			node.crash()
+		}
+		node.fs = snapshots[index]
+	}
+	s.startAll()
+	s.requireNoLeader(3 * time.Second)
+}
+
 // The snapshot of node 2 is from its time as a voter. It saves a record of that log when it learns of its removal.
 func TestRecordOfARemovedVoterHidesNoWitnessWatermark(t *testing.T) {
 	s := startTestSite(t, 3, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // twoRestoredSites has sites 0 and 1 powered off on old volumes. Only site 2 knows of their later grants.
@@ -96,19 +97,46 @@ func TestHaltedWitnessConfirmsNothingAfterItHasCaughtUp(t *testing.T) {
 	sites.requireNoLoss(0, sites.grant)
 }
 
-// Site 0 has the confirmations of site 1, and still waits for site 2, when the third voter of site 1 starts.
-func TestHaltWithdrawsAConfirmation(t *testing.T) {
+// Two voters of site 1 know that they both lack a commit, but cannot halt while the third is down.
+func TestQuorumThatLacksACommitConfirmsNoOtherSite(t *testing.T) {
 	t.Parallel()
 	sites := restoreTwoSites(t, 3, 3, 3)
 	sites.startNodes(sites.witnesses[:2])
 	sites.RunFor(2 * time.Second)
 	sites.Partition(sites.ListSiteNodes(2))
-	sites.startNodes(initialVoters[:2])
+	sites.startNodes(initialVoters)
+	sites.requireNoLoss(0, sites.grant)
+}
+
+// Site 0 has the confirmations of site 1, and still waits for site 2, when the third voter of site 1 brings the evidence.
+func TestHaltWithdrawsAConfirmation(t *testing.T) {
+	t.Parallel()
+	sites := restoreTwoSites(t, 3, 3, 3)
+	sites.startNodes(sites.witnesses[2:])
 	sites.RunFor(2 * time.Second)
-	sites.startNodes(sites.witnesses)
+	sites.Partition(sites.ListSiteNodes(2))
+	heal := sites.Partition(sites.witnesses[2:])
+	sites.startNodes(slices.Concat(initialVoters[:2], sites.witnesses))
+	sites.RunFor(2 * time.Second)
+	heal()
 	sites.RunFor(2 * time.Second)
 	sites.startNodes(initialVoters)
 	sites.requireNoLoss(0, sites.grant)
+}
+
+// Site 1 never halts, because its third voter has its latest disk. The other two catch up, and keep their old records.
+func TestKnownBugRestoredWitnessesConfirmAfterTheyHaveCaughtUp(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, lossSymptom, func(t *testing.T) {
+		sites := restoreTwoSites(t, 3, 3, 3)
+		sites.latestRestores[2]()
+		sites.startNodes(sites.witnesses)
+		sites.RunFor(3 * time.Second)
+		sites.Crash(sites.witnesses[2])
+		sites.Partition(sites.ListSiteNodes(2))
+		sites.startNodes(initialVoters)
+		sites.requireNoLoss(0, sites.grant)
+	})
 }
 
 // The start saves the marks at once, and the outdated records only with the WAL's first flush.

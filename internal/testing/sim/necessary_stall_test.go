@@ -42,7 +42,9 @@ func TestOldDirectoryThatReturnsLastConfirmsNoOtherSite(t *testing.T) {
 			restores[index]()
 			scenario.Start(id)
 			if scenario.RunFor(3 * time.Second); index > 0 {
-				scenario.vouchForSite(0) // If node 2 has halted site 1, that confirms no disk.
+				if status, _ := scenario.nodes[remoteNodes[0]].findReplica(topology.MakeShardID(1, 0)); status.IsHalted {
+					scenario.vouchForSite(0) // A halted site confirms no disk.
+				}
 				scenario.grantAtShard(0, 5)
 			}
 		}
