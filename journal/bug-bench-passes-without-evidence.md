@@ -30,3 +30,5 @@ Each also fails the run. `bench part` used to exit with 0 after a failed read-ba
 
 `TestIDsThatWereNotReadBackPassNoCheckOfThem`, `TestUnknownOutcomesPassNoCheckOfThePools`, `TestEmptyHistoryPassesNoCheck`,
 and a case of `TestIncompleteAuditIsNeitherALeakNorAPass`.
+
+**Review (model-labelled).** `TestIDsThatWereNotReadBackPassNoCheckOfThem` fails if the count of unread ids is dropped.

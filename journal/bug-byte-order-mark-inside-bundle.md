@@ -23,3 +23,5 @@ bytes without NULs. Only `#` comments are exempt.
 **Cost.** A client's CA file could be a system's bundle with a certificate that Go cannot parse. That is now an error, because it cannot be told from damage to the cluster's own CA.
 
 **Test.** `TestFileWithAnUnreadPEMBlockIsRefused` fails without the fix, for each reader.
+
+**Review (model-labelled).** `TestFileWithAnUnreadPEMBlockIsRefused` fails if UTF-16 delimiters are not counted. A command still loads the system's CA bundle.

@@ -14,3 +14,5 @@
 **Limit.** The site of a failed URL is known only if the URL is a node's own address.
 
 **Test.** `TestNewIDLeavesTheSiteOfAFailedURLOnlyIfThatSiteHasStopped` fails without the fix.
+
+**Review (model-labelled).** The test fails if the command keeps the node's id.

@@ -62,3 +62,6 @@ existing programs. The fence, its second round trip, the kernel's arrival times,
 | The fence counts of format 5 are ignored | The upgrade stops every node, which ends the attempts that they counted |
 
 The tests are in `internal/testing/sim/deletion_key_test.go`.
+
+**Review (model-labelled).** Nine of ten mutants of the origin, the node, the proxy and the client failed a test, including that of the balancers. One that omits `force` from the saved key survived, and
+`TestRefusalOfAnUnforcedDeletionStopsNoForcedOne` now fails for it. On real processes, refusals with and without a key were replayed by a node and the proxy, after the pool was emptied and every node was killed.

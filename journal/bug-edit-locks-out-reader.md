@@ -18,3 +18,5 @@ group would refuse less, but a container's users are not listed on its host.
 **Cost.** An operator needs root to replace another user's private file.
 
 **Tests.** `TestEditIsRefusedIfAReaderWouldLoseAccess`, which needs root, `TestPublicFileWithAnACLChangesItsOwnerUnlessAnEntryExcludesReaders` and `TestEditKeepsTheACL` fail without the fix.
+
+**Review (model-labelled).** `TestPublicFileWithAnACLChangesItsOwnerUnlessAnEntryExcludesReaders` fails if any ACL stops the edit.

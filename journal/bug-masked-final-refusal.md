@@ -49,3 +49,5 @@ response and may have been decided, and its `detail` quotes the refusal. A new r
 
 **Tests.** The new rows of `TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent`, and `TestRefusalAfterAnUndecidedAttemptIsReportedAsATimeout`, fail without these changes.
 `TestSavedRefusalChangesOnlyAnUnusedID` checks the documented table of saved refusals, which had claimed that a `404` frees or closes any id.
+
+**Review (model-labelled).** `TestRefusalAfterAnUndecidedAttemptIsReportedAsATimeout` fails with the reason `home_unreachable`. The corrected table and comments were only read.

@@ -16,3 +16,5 @@ replays the creation of an existing pool, which keeps working. Such a pool stays
 **Tests.** `TestDecodedPathOfANewNameReachesNoOtherRouteOrName` derives its names from the route table, so it also fails for a later route that makes an id or a pool ambiguous.
 `TestOnlyNewPoolsCannotBeNamedLikeARoute` opens a directory in which the previous release created `show/audit`.
 `TestPoolNamedLikeARouteIsReadThroughAProxyThatDecodesSlashes` and `TestRelayKeepsASlashOutOfThePath` cover the first fix.
+
+**Review (model-labelled).** `TestOnlyNewPoolsCannotBeNamedLikeARoute` fails without the refusal. A real node refused the five routes' words, and `audit` also after a backslash or two slashes.

@@ -27,3 +27,5 @@ resold one site's releases in another, 10 a second: a quarter of that site's rea
 **Cost.** One byte per reading, and no message.
 
 **Tests.** `TestStatusShowsOversellWhileRightsMove`, `TestIncompleteStatusShowsAnOversell`, `TestStatusExceedsTheLimitOnlyForAProvenOversell` and `TestSlowListShowsNoFalseOversell`; `TestCreditIsRecentAfterATransferOrALeaderChange` in the simulator.
+
+**Review (model-labelled).** Six tests fail if `unverified_excess` is always 0, and `TestStatusAndListsReportUnverifiedExcess` if it is not rendered.

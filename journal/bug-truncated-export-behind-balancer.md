@@ -23,3 +23,5 @@ Other streamed responses need no refusal: a truncated batch lacks an index, and 
 for a failed node, and would have retried until its timeout. It now returns a `505` at once.
 
 **Tests.** `TestHTTP10ExportIsRefused` in `httpapi` and `proxy`, `TestHTTP10ExportIsRefusedInEveryMode` in `tests/balancertest`, and `TestExportThroughAnHTTP10ProxyFailsWithoutARetry`.
+
+**Review (model-labelled).** Both `TestHTTP10ExportIsRefused` fail without the check. A real node and a real proxy responded `505`.

@@ -34,3 +34,7 @@ A shard with holds commits at least one entry a second. A hold's record is 8 byt
 - Tests that expired holds by a restart or a step of the wall clock now wait for the TTL.
 
 `TestNewLeaderWithFastWallClockExpiresNoHold` was the known bug's test.
+
+**Review (model-labelled).** That test fails if the wall clock replaces the shard time. The tests of the shard time passed if a deadline was saved without a reading, although the next leader could then expire the hold at once:
+`TestHoldOfARestartedLeaderResetsTheFollowersShardTime` now does. On real processes a hold of 8 s expired after 8.2 s with each node paused in turn, and after 11.7 s with all killed for 3 s.
+The promise check had let an outage postpone the holds of every site. It now does so only for ids whose home can be in that site.
