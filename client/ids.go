@@ -3,12 +3,20 @@ package client
 import (
 	"crypto/rand"
 	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // MakeID returns the id for key in the client's site, such as "@fra:order-123". Its shard is a hash of
 // the id. The same key gives a different id in another site, so store the id, not the key, if a retry
 // may come from there.
 func (client *Client) MakeID(key string) string { return "@" + client.site + ":" + key }
+
+// MakePoolID is MakeID at one of width shards that hold the pool's rights, such as "@fra/8~show-1:order-123". Use a
+// width of 1, plus 1 for each 2,000 units of the pool. Another width gives a different id.
+func (client *Client) MakePoolID(pool string, width int, key string) string {
+	return topology.FormatPoolID(client.site, pool, width, key)
+}
 
 // NewID returns a new random id, such as "@fra/17:KQ5…", at the shard of the client's site that is
 // responding fastest. Make it just before its first use. Prefer NewIDForPool if the pool is known.

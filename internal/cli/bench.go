@@ -138,7 +138,7 @@ func (values *benchFlags) addRunFlags(command *cobra.Command) {
 func (values *benchFlags) addLoadFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&values.run.Driver, "driver", loadgen.DriverHTTP, "http for one plain request per call, client for the Go client, or proxy for plain requests through escrowd proxy")
-	flags.StringVar(&values.run.IDKind, "ids", "", "adaptive for ids that name the fastest shard, or hashed (default: hashed with --driver http or --by-shard, else adaptive)")
+	flags.StringVar(&values.run.IDKind, "ids", "", "adaptive for ids that name the fastest shard, pool for ids that name their pool, or hashed (default: hashed with --driver http or --by-shard, else adaptive)")
 	flags.IntVar(&values.run.ClientCount, "clients", 0,
 		fmt.Sprintf("independent clients or proxies per site in this process (default: %d divided by the number of parts; 1 with --by-shard)", loadgen.DefaultSiteClientCount))
 	flags.DurationVar(&values.run.TryTimeout, "try-timeout", defaultTryTimeout, "time after which the http driver also tries the next node")

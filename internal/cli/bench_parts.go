@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -64,7 +65,7 @@ func newBenchPartCommand() *cobra.Command {
 		if err := selectPart(run, part, site); err != nil {
 			return err
 		}
-		if run.Part.IsByShard = isByShard; isByShard && run.IDKind == loadgen.IDsAdaptive {
+		if run.Part.IsByShard = isByShard; isByShard && cmp.Or(run.IDKind, loadgen.IDsHashed) != loadgen.IDsHashed {
 			return fmt.Errorf("--by-shard requires --ids=%s, not --ids=%s", loadgen.IDsHashed, run.IDKind)
 		}
 		if run.Start = time.Unix(startSeconds, 0); run.ClockSkew < 0 {

@@ -31,7 +31,8 @@ func newInitCommand() *cobra.Command {
 		Short: "Write the configuration, certificates and tokens of a new cluster",
 		Long: `Write the configuration, certificates and tokens of a new cluster.
 
-Each node gets one shard. Hashed ids and brokers stay on these sites and shards, also after more are added.
+Each of a site's first 40 nodes, or --brokers if that is more, gets one shard. The rest are spares.
+Hashed ids and brokers stay on these sites and shards, also after more are added.
 Each site needs as many hosts as a shard has replicas.`,
 		Example: "  escrowd init --dir cluster fra=10.0.1.1,10.0.1.2,10.0.1.3 iad=10.0.2.1,10.0.2.2,10.0.2.3",
 		Args:    cobra.MinimumNArgs(1),

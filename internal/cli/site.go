@@ -12,7 +12,7 @@ import (
 
 const (
 	maxNodesPerHost = 1000
-	siteRisk        = `The site gets one shard per node, and decides only ids that name it. It can never be removed.
+	siteRisk        = `The site gets its shards as in "escrowd init", and decides only ids that name it. It can never be removed.
 ` + growthSteps
 )
 
@@ -50,11 +50,12 @@ func (options *siteOptions) appendSite(cluster *topology.Cluster, argument strin
 		return nil, fmt.Errorf("argument=%q must have the form SITE=HOST,HOST,HOST", argument)
 	}
 	hosts, siteIndex := strings.Split(hostList, ","), len(cluster.Sites)
-	cluster.Sites = append(cluster.Sites, topology.Site{Name: name, MapVersion: mapVersion, ShardCount: len(hosts) * options.nodesPerHost})
+	nodeCount := len(hosts) * options.nodesPerHost
+	cluster.Sites = append(cluster.Sites, config.MakeSite(name, nodeCount, options.maxBrokerCount))
 	site := &cluster.Sites[siteIndex]
-	site.LimitBrokerCount(options.maxBrokerCount)
+	site.MapVersion = mapVersion
 	// Replicas go to neighbours in the node list and brokers to its start, so neighbours must be on different hosts.
-	for index := range site.ShardCount {
+	for index := range nodeCount {
 		if _, err := config.AppendNode(cluster, siteIndex, strings.TrimSpace(hosts[index%len(hosts)]), basePort); err != nil {
 			return nil, fmt.Errorf("site=%s: %w", name, err)
 		}

@@ -25,7 +25,7 @@ func growRandomly(random *rand.Rand) []*Cluster {
 	versions := []*Cluster{{ReplicaCount: 3}}
 	for siteIndex := range 1 + random.IntN(3) {
 		appendTestSite(versions[0], 3+random.IntN(9), 0)
-		versions[0].Sites[siteIndex].LimitBrokerCount(1 + random.IntN(12))
+		versions[0].Sites[siteIndex].BrokerCount = 1 + random.IntN(12)%versions[0].Sites[siteIndex].ShardCount
 	}
 	for version := range uint32(12) {
 		next := &Cluster{ReplicaCount: 3, Sites: slices.Clone(versions[version].Sites)}

@@ -68,13 +68,6 @@ type Site struct {
 // GetBrokerCount returns the number of shards that broker pools.
 func (site *Site) GetBrokerCount() int { return cmp.Or(site.BrokerCount, site.GetInitialShardCount()) }
 
-// LimitBrokerCount gives a new site at most maxCount brokers.
-func (site *Site) LimitBrokerCount(maxCount int) {
-	if maxCount < site.ShardCount {
-		site.BrokerCount = maxCount
-	}
-}
-
 // Node is one server process.
 type Node struct {
 	Name string

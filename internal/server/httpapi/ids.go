@@ -13,9 +13,9 @@ const (
 	maxIDCount = 1000
 )
 
-// shardIDPattern matches an id in a path whose only unencoded slash precedes its shard number. Python's quote
+// shardIDPattern matches an id in a path whose only unencoded slash follows its site. Python's quote
 // leaves that slash as it is, and some proxies decode it. No route's suffix has a colon, so it is unambiguous.
-var shardIDPattern = regexp.MustCompile(`^(@|%40)[a-z0-9-]+/[0-9]+(:|%3[Aa])[^/]*$`)
+var shardIDPattern = regexp.MustCompile(`^(@|%40)[a-z0-9-]+/([0-9]+|[0-9]*(~|%7[Ee])[^/]*)(:|%3[Aa])[^/]*$`)
 
 func (server *Server) handleIDs(exchange *Exchange) {
 	server.WriteIDs(exchange, func(pool string, ids []string) {

@@ -123,8 +123,7 @@ func buildLayout(options Options) (*topology.Cluster, error) {
 			"nodes_per_site", nodesPerSite)
 	}
 	for siteIndex := range siteCount {
-		site := topology.Site{Name: "site" + strconv.Itoa(siteIndex), ShardCount: nodesPerSite}
-		site.LimitBrokerCount(cmp.Or(options.MaxBrokerCount, config.DefaultMaxBrokerCount))
+		site := config.MakeSite("site"+strconv.Itoa(siteIndex), nodesPerSite, cmp.Or(options.MaxBrokerCount, config.DefaultMaxBrokerCount))
 		if siteIndex < len(siteNames) {
 			site.Name = siteNames[siteIndex]
 		}
@@ -150,8 +149,8 @@ func checkResumable(file *config.File, linksPath string, options Options) error 
 	}
 	return cmp.Or(
 		checkOption("sites", options.SiteCount, len(file.Cluster.Sites)),
-		checkOption("nodes-per-site", options.NodesPerSite, file.Cluster.Sites[0].ShardCount),
-		checkOption("brokers", min(options.MaxBrokerCount, file.Cluster.Sites[0].ShardCount), file.Cluster.Sites[0].GetBrokerCount()),
+		checkOption("nodes-per-site", options.NodesPerSite, len(file.Cluster.Sites[0].Nodes)),
+		checkOption("brokers", min(options.MaxBrokerCount, len(file.Cluster.Sites[0].Nodes)), file.Cluster.Sites[0].GetBrokerCount()),
 		checkOption("replicas", options.ReplicaCount, file.Cluster.ReplicaCount),
 	)
 }

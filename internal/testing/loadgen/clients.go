@@ -36,7 +36,7 @@ func startPerSite[T any](siteRates []float64, count int, start func(siteIndex in
 // readUnusedIDs makes a client open the connections that its ids of idKind will use.
 func readUnusedIDs(site *topology.Site, idKind string, readID func(id string)) {
 	shardCount := site.ShardCount
-	if idKind == IDsAdaptive {
+	if idKind != IDsHashed {
 		shardCount = site.GetBrokerCount()
 	}
 	var group sync.WaitGroup

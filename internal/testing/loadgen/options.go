@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/testing/workload"
@@ -20,6 +21,8 @@ const (
 	IDsAdaptive = "adaptive"
 	// IDsHashed have the form "@site:key".
 	IDsHashed = "hashed"
+	// IDsPool have the form "@site/8~pool:key".
+	IDsPool = "pool"
 )
 
 const (
@@ -59,8 +62,8 @@ func (options *Options) Validate() error {
 	switch {
 	case options.Driver != DriverHTTP && options.Driver != DriverClient && options.Driver != DriverProxy:
 		return fmt.Errorf("--driver=%q must be %s, %s or %s", options.Driver, DriverHTTP, DriverClient, DriverProxy)
-	case options.IDKind != "" && options.IDKind != IDsAdaptive && options.IDKind != IDsHashed:
-		return fmt.Errorf("--ids=%q must be %s or %s", options.IDKind, IDsAdaptive, IDsHashed)
+	case !slices.Contains([]string{"", IDsAdaptive, IDsHashed, IDsPool}, options.IDKind):
+		return fmt.Errorf("--ids=%q must be %s, %s or %s", options.IDKind, IDsAdaptive, IDsHashed, IDsPool)
 	case options.ClientCount < 0 || options.ClientCount > maxClientCount:
 		return fmt.Errorf("--clients=%d must be from 1 to %d, or 0 for the default", options.ClientCount, maxClientCount)
 	case options.ClientCount > 0 && options.Driver == DriverHTTP:

@@ -3,10 +3,12 @@ package loadgen
 import (
 	"context"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/history"
 	"github.com/escrowd/escrowd/internal/testing/workload"
 )
@@ -142,12 +144,20 @@ func (generator *Generator) ensureID(attemptIndex int, try try) (reason string) 
 	return reason
 }
 
-// getID returns the adaptive id of an attempt that has obtained one, and the hashed or bare id of any other.
+// unitsPerIDWidth follows the advice of docs/api.md.
+const unitsPerIDWidth = 2000
+
+// getID returns the adaptive id of an attempt that has obtained one, and the computed id of any other.
 func (generator *Generator) getID(attemptIndex int) string {
 	if id := generator.ids[attemptIndex].Load(); id != nil {
 		return *id
 	}
-	return generator.config.Target.formatID(&generator.config.Plan.Attempts[attemptIndex])
+	target, attempt := generator.config.Target, &generator.config.Plan.Attempts[attemptIndex]
+	if generator.config.IDKind != IDsPool || attempt.HasBareID {
+		return target.formatID(attempt)
+	}
+	width := 1 + int(generator.config.Plan.Pools[attempt.Pool].Limit/unitsPerIDWidth)
+	return topology.FormatPoolID(target.Cluster.Sites[attempt.Site].Name, target.FormatPoolName(attempt.Pool), width, strconv.FormatUint(attempt.Sequence, 10))
 }
 
 // resumeBacklog retries the oldest queued requests of a site. The caller holds generator.mutex.
