@@ -39,6 +39,13 @@ func TestOnlyTheSlashBeforeShardNumberMayBeUnencoded(t *testing.T) {
 	}
 }
 
+func TestSlashOfAnIDThatNamesAPoolMayBeUnencoded(t *testing.T) {
+	fixture := startFixture(t, respondWithSuccess)
+	for _, call := range []string{"GET /v1/grants/@fra/2~a%2520b:c", "POST /v1/grants/%40fra/2%7Ea%2520b%3Ac/confirm"} {
+		fixture.sendCall(call, "").assertContains(t, http.StatusOK, `{"id":"@fra/2~a%20b:c",`)
+	}
+}
+
 func TestIDWithoutHomeNamesTheCause(t *testing.T) {
 	fixture := startFixture(t, func(protocol.Request) protocol.Response { return protocol.Response{Code: protocol.CodeInvalidRequest} })
 	fixture.sendCall("GET /v1/grants/@fra/2:a", "").assertContains(t, http.StatusBadRequest, `shard=\"2\": expected a number from 0 to 1`)
