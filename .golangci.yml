@@ -4,6 +4,7 @@ run:
     - balancers
     - failpoints
     - runbook
+    - upgrade
 linters:
   default: standard
   enable:
@@ -33,6 +34,7 @@ linters:
             - "!**/internal/cli/**"
             - "!**/internal/testing/**"
             - "!**/benchmarks/**"
+            - "!**/tests/failpointcheck/**"
           deny:
             - { pkg: github.com/escrowd/escrowd/internal/testing, desc: only commands and tests use test tooling }
         raft:
@@ -91,6 +93,8 @@ linters:
             - "**/internal/escrow/transfer/**"
             - "!$test"
           deny:
+            - { pkg: github.com/escrowd/escrowd/internal/cluster/affinity, desc: safety must not depend on tuning policy }
+            - { pkg: github.com/escrowd/escrowd/internal/escrow/rate, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/broker, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/proof, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/release, desc: safety must not depend on tuning policy }
@@ -102,11 +106,18 @@ linters:
             - "!$test"
           deny:
             - { pkg: github.com/escrowd/escrowd/client, desc: nodes share only package api with the client }
+        api:
+          files:
+            - "**/api/*.go"
+            - "!$test"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal, desc: the public types depend on no other package }
         client:
           files:
             - "**/client/*.go"
-            - "!$test" # Exception: client still imports cluster/protocol.
+            - "!$test"
           deny:
+            - { pkg: github.com/escrowd/escrowd/internal/cluster/protocol, desc: the client imports no peer protocol }
             - { pkg: github.com/escrowd/escrowd/internal/storage, desc: the client depends only on the public API }
             - { pkg: github.com/escrowd/escrowd/internal/escrow, desc: the client depends only on the public API }
             - { pkg: github.com/escrowd/escrowd/internal/replication, desc: the client depends only on the public API }

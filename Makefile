@@ -1,14 +1,26 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './build/*' -not -path './node_modules/*'))
+LONG_TEST := ESCROWD_LONG_TESTS=1 go test -count 1 -timeout 2h
+SIMULATED_PACKAGES := ./internal/testing/sim ./internal/replication/...
 
-.PHONY: build test promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook model lint lint-js generate
+.PHONY: build test test-long test-simulated test-real-time promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
 
 test:
 	go test ./...
+
+# Runs every test, with the sweeps and slow tests that `go test ./...` samples or skips.
+test-long: test-simulated test-real-time
+
+# These use every core, which would delay the timers of the other packages' tests.
+test-simulated:
+	$(LONG_TEST) $(SIMULATED_PACKAGES)
+
+test-real-time:
+	$(LONG_TEST) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES))")
 
 # Checks that each failpoint fails its test, and that each rare path is reached.
 test-failpoints:
@@ -20,7 +32,7 @@ promise-check: build
 
 # The packages that have goroutines.
 test-race:
-	go test -race ./client/... $(addprefix ./internal/,server/... storage/disk cluster/credentials testing/devcluster testing/loadgen)
+	$(LONG_TEST) -race ./client/... $(addprefix ./internal/,server/... storage/disk cluster/credentials testing/devcluster testing/loadgen)
 
 # Needs Node.js, and chromium on PATH or in $CHROMIUM.
 test-browser: build node_modules
@@ -38,6 +50,10 @@ test-balancers: build
 # Runs the procedures of docs/runbook.md and docs/deployment.md. Needs Linux, curl and rsync. The tests mostly wait.
 test-runbook: build
 	go test -tags runbook -count 1 -parallel 9 ./tests/runbooktest
+
+# Upgrades a cluster under load to a synthetic next release, and rolls it back. Needs Linux.
+test-upgrade:
+	go test -tags upgrade -count 1 ./tests/upgradetest
 
 # Needs spin and a C compiler.
 model:

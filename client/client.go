@@ -14,6 +14,8 @@ import (
 	"crypto/tls"
 	"math"
 	"math/rand/v2"
+	"net"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,8 +47,10 @@ type Config struct {
 	TLS *tls.Config
 	// Connections replaces TLS for a program that reloads its CA file, or has many clients. Close leaves it open.
 	Connections *ConnectionPool
+	// DialStream opens the TCP connection of each stream. The default is a net.Dialer.
+	DialStream func(ctx context.Context, network, address string) (net.Conn, error)
 	// ReturnOverload makes a call return ErrOverloaded at once, so that the caller can shed the load. By
-	// default it is retried until its context ends.
+	// default it is retried until its context ends, unless thousands of calls already wait in a sustained overload.
 	ReturnOverload bool
 }
 
@@ -62,9 +66,11 @@ type Client struct {
 
 	connections     *ConnectionPool
 	ownsConnections bool
+	dialSocket      func(ctx context.Context, network, address string) (net.Conn, error)
 	httpTarget      atomic.Pointer[httpTarget]
 	httpFallback    atomic.Pointer[httpTarget]
-	httpRetries     *retryQueue
+	// eventRetries has no limit, because a retried long poll would keep its slot for up to a minute.
+	httpRetries, eventRetries *retryQueue
 
 	// lifetime ends at Close.
 	lifetime    context.Context
@@ -97,7 +103,8 @@ func newClient(config Config, endpoints []string) *Client {
 		client.connections, client.ownsConnections = NewConnectionPool(config.TLS), true
 	}
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
-	client.httpRetries = newRetryQueue(1)
+	client.httpRetries, client.eventRetries, client.dialSocket = newRetryQueue(1), newRetryQueue(1), config.DialStream
+	client.eventRetries.removeLimit()
 	return client
 }
 
@@ -128,10 +135,12 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 
 func (client *Client) runTicker(canChangeSite bool) {
 	for client.sleepUnlessEnded(client.lifetime, tickInterval) {
+		// A timer's goroutine skips the run queue, in which the readers of a saturated process wait with their results.
+		runtime.Gosched()
 		for _, link := range client.router.table.Load().links {
 			link.handleTick()
 		}
-		for _, selector := range client.router.selectors {
+		for _, selector := range client.router.table.Load().selectors {
 			selector.handleTick()
 		}
 		if canChangeSite {
@@ -143,9 +152,8 @@ func (client *Client) runTicker(canChangeSite bool) {
 
 func (client *Client) refreshLayout() {
 	for client.sleepUnlessEnded(client.lifetime, drawBackoff(layoutInterval, layoutInterval, 0)) {
-		ctx, cancel := context.WithTimeout(client.lifetime, layoutInterval/2)
-		if cluster, err := client.GetCluster(ctx); err == nil {
-			client.router.updateNodes(cluster)
+		ctx, cancel := context.WithTimeout(client.lifetime, layoutTimeout)
+		if cluster, err := client.readLayout(ctx); err == nil { // Otherwise the known layout stays valid.
 			client.leaveIsolatedNode(ctx, cluster, math.MaxInt)
 		}
 		cancel()
@@ -158,7 +166,7 @@ func (client *Client) Close() {
 	client.endLifetime()
 	client.httpRetries.removeLimit()
 	if client.router != nil {
-		for _, shard := range slices.Concat(client.router.shards...) {
+		for _, shard := range slices.Concat(client.router.table.Load().shards...) {
 			shard.retries.removeLimit()
 		}
 	}

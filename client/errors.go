@@ -13,7 +13,11 @@ type Error struct {
 	// Reason is set if Code is "unavailable".
 	Reason string `json:"reason,omitempty"`
 	Detail string `json:"detail"`
-	// Replayed is set if an earlier request saved this answer.
+	// PendingSites names the sites that have not yet applied a saved deletion, open or close.
+	PendingSites []string `json:"pending_sites,omitempty"`
+	// Pool names the item that made a cart fail.
+	Pool string `json:"pool,omitempty"`
+	// Replayed is set if an earlier request saved this response.
 	Replayed bool `json:"-"`
 	// document is the body of an HTTP response.
 	document string
@@ -21,7 +25,7 @@ type Error struct {
 	maskedRefusal *Error
 }
 
-// Final answers.
+// Final responses.
 var (
 	// ErrSoldOut means that the whole pool had too few units. It is the id's permanent outcome.
 	ErrSoldOut = &Error{Code: "sold_out"}
@@ -31,21 +35,24 @@ var (
 	ErrExpired = &Error{Code: "expired"}
 	// ErrReleased means that the hold was released before it was confirmed.
 	ErrReleased = &Error{Code: "released"}
+	// ErrConfirmed means that Extend or CancelIfHeld found a confirmed grant.
+	ErrConfirmed = &Error{Code: "confirmed"}
 	// ErrIDConflict means that the id was used with other parameters.
 	ErrIDConflict = &Error{Code: "id_conflict"}
 	// ErrReleaseExceedsGrant means that the quantity is more than remains.
 	ErrReleaseExceedsGrant = &Error{Code: "release_exceeds_grant"}
-	// ErrGrantNotFound means that the id has no outcome yet.
+	// ErrGrantNotFound means that the id has no outcome yet, or that its pools were deleted. A write that gets it
+	// closes an unused id, whose grant then gets ErrCancelled.
 	ErrGrantNotFound = &Error{Code: "grant_not_found"}
 	// ErrPoolNotFound means that the pool was never created, or was deleted.
 	ErrPoolNotFound = &Error{Code: "pool_not_found"}
-	// ErrPoolExists means that the pool was created with another limit.
+	// ErrPoolExists means that the pool was created with another limit or OpensAt.
 	ErrPoolExists = &Error{Code: "pool_exists"}
 	// ErrPoolDeleted means that the name belonged to a deleted pool.
 	ErrPoolDeleted = &Error{Code: "pool_deleted"}
 	// ErrPoolInUse means that the pool has allocated units.
 	ErrPoolInUse = &Error{Code: "pool_in_use"}
-	// ErrInvalidRequest means that a parameter is invalid. Nothing was saved.
+	// ErrInvalidRequest means that a parameter is invalid. It is saved only for an excessive raise of a limit.
 	ErrInvalidRequest = &Error{Code: "invalid_request"}
 	// ErrUnauthorized means that the token is missing or unknown.
 	ErrUnauthorized = &Error{Code: "unauthorized"}
@@ -53,11 +60,14 @@ var (
 	ErrForbidden = &Error{Code: "forbidden"}
 )
 
+// ErrPoolClosed means that the pool is not on sale. It is not saved: the same id can be granted later, unless it is cancelled.
+var ErrPoolClosed = &Error{Code: "pool_closed"}
+
 // Errors that leave the outcome unknown.
 var (
 	// ErrUnavailable matches every 503. Except for ErrRightsUnreachable the client retries them,
 	// and returns the last one together with the context's error. After an undecided attempt of a write, it
-	// also replaces every error that would mean that nothing changed, unless that attempt must get it too.
+	// also replaces every refusal that the attempt could contradict, and then has the Reason "timeout".
 	ErrUnavailable = &Error{Code: "unavailable"}
 	// ErrRightsUnreachable means that the reachable shards have too few units, and the others may
 	// have more. That lasts as long as a split does, so the caller decides whether to wait.
@@ -75,6 +85,9 @@ func (err *Error) Error() string {
 	message := "escrowd: " + err.Code
 	if err.Reason != "" {
 		message += " (" + err.Reason + ")"
+	}
+	if err.Pool != "" {
+		message += " in pool=" + err.Pool
 	}
 	if err.Detail != "" {
 		message += ": " + err.Detail

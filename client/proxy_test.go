@@ -5,19 +5,18 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-func connectThroughProxy(t *testing.T, answer answerFunc) (*client.Client, *apitest.Proxy) {
-	proxy := apitest.StartProxy(t, "http://"+startFixture(t, noNode, answer).cluster.GetNode(0).ClientAddress)
+func connectThroughProxy(t *testing.T, respond respondFunc) (*client.Client, *apitest.Proxy) {
+	proxy := apitest.StartProxy(t, "http://"+startFixture(t, noNode, respond).cluster.GetNode(0).ClientAddress)
 	connected, err := client.Connect(makeContext(t), client.Config{
 		Endpoints: []string{proxy.URL}, TLS: proxy.Client().Transport.(*http.Transport).TLSClientConfig,
 	})
@@ -64,7 +63,7 @@ func TestProxyResponseIsNeverTakenForANodeResponse(t *testing.T) {
 }
 
 func TestNamesSurviveANormalisingProxy(t *testing.T) {
-	for _, name := range []string{"u/../victim", "..", "victim/", "/a+b&c", protocol.NamePlaceholder} {
+	for _, name := range []string{"u/../victim", "..", "victim/", "/a+b&c", pathname.Placeholder} {
 		var isDeleted atomic.Bool
 		connected, _ := connectThroughProxy(t, func(_ topology.NodeID, request protocol.Request) protocol.Response {
 			names := []string{request.ID, request.Pool}
@@ -109,17 +108,17 @@ func TestPoolNamedLikeARouteIsReadThroughAProxyThatDecodesSlashes(t *testing.T) 
 	}
 }
 
-func TestKnownBugProxyThatDecodesSlashesTurnsAStatusIntoAnAudit(t *testing.T) {
-	knownbug.ExpectFailure(t, `"balanced":`, func(t *testing.T) {
-		_, proxy := connectThroughProxy(t, func(_ topology.NodeID, request protocol.Request) protocol.Response {
-			return apitest.RespondWithSuccess(request)
-		})
-		request, err := http.NewRequestWithContext(makeContext(t), http.MethodGet, proxy.URL+"/v1/pools/show%2Faudit", nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if body := apitest.SendRequest(t, proxy.Client(), request).Body; !strings.Contains(body, `"name":"show/audit"`) {
-			t.Errorf("got body=%s, expected the status of show/audit", body)
-		}
+func TestExportThroughAnHTTP10ProxyFailsWithoutARetry(t *testing.T) {
+	connected, proxy := connectThroughProxy(t, nil)
+	proxy.Response.Store(&apitest.ProxyResponse{
+		Status: http.StatusHTTPVersionNotSupported, ContentType: "application/problem+json", Body: `{"status":505,"code":"http_version_not_supported"}`,
 	})
+	var err error
+	ctx := makeContext(t)
+	for _, err = range connected.ExportGrants(ctx, "show") {
+		break
+	}
+	if problem, isProblem := errors.AsType[*client.Error](err); !isProblem || problem.Status != http.StatusHTTPVersionNotSupported || ctx.Err() != nil {
+		t.Errorf("err=%v, expected status=505 before the context's deadline", err)
+	}
 }

@@ -92,8 +92,9 @@ func TestFailingAndExpiredCallsBlockNoOther(t *testing.T) {
 
 func TestCallJoinsOnlyABacklogThatItsDeadlineAllows(t *testing.T) {
 	link := newLink(newClient(Config{}, nil), "http://node.invalid", false)
-	link.isRunning, link.queued = true, []*itemCall{{ticket: latencyTicket{startedAt: readClock() - time.Second}}}
-	link.backlogCount.Store(1)
+	link.isRunning = true
+	link.queue.pushCall(&itemCall{ticket: latencyTicket{startedAt: readClock() - time.Second}})
+	link.recordBacklog(true)
 	for timeout, expected := range map[time.Duration]error{2 * time.Second: errQueueFull, time.Minute: nil} {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		call := takeItemCall("grant")

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // connectAfterTimeouts returns a client whose first timeoutCount attempts get 503 timeout, and all others response.
@@ -41,6 +41,11 @@ func callRelease(ctx context.Context, connection *client.Client) error {
 	return err
 }
 
+func callExtend(ctx context.Context, connection *client.Client) error {
+	_, err := connection.Extend(ctx, client.ExtendRequest{GrantID: "a", ID: "e", TTL: time.Minute})
+	return err
+}
+
 func TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent(t *testing.T) {
 	for name, test := range map[string]struct {
 		call                callFunc
@@ -48,19 +53,22 @@ func TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent(t *testing.T) {
 		first, afterTimeout error
 	}{
 		"Grant without a pool":        {callGrant, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
-		"Grant with a conflict":       {callGrant, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
-		"Release with a conflict":     {callRelease, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
-		"AdjustPool with a conflict":  {callAdjustPool, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
+		"Grant with a conflict":       {callGrant, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
+		"Release with a conflict":     {callRelease, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
+		"AdjustPool with a conflict":  {callAdjustPool, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
 		"CreatePool of another limit": {callCreatePool, protocol.CodePoolExists, client.ErrPoolExists, client.ErrPoolExists},
 		"CreatePool, since deleted":   {callCreatePool, protocol.CodePoolDeleted, client.ErrPoolDeleted, client.ErrUnavailable},
 		"Grant sold out":              {callGrant, protocol.CodeSoldOut, client.ErrSoldOut, client.ErrSoldOut},
-		"Release without a grant":     {callRelease, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrGrantNotFound},
+		"Release without a grant":     {callRelease, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable},
+		"Grant of a closed pool":      {callGrant, protocol.CodePoolClosed, client.ErrPoolClosed, client.ErrUnavailable},
+		"Extend without a grant":      {callExtend, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrUnavailable},
+		"Extend after a confirm":      {callExtend, protocol.CodeConfirmed, client.ErrConfirmed, client.ErrConfirmed},
 		"Release of too much":         {callRelease, protocol.CodeReleaseExceedsGrant, client.ErrReleaseExceedsGrant, client.ErrReleaseExceedsGrant},
 		"GetGrant":                    {callGetGrant, protocol.CodeGrantNotFound, client.ErrGrantNotFound, client.ErrGrantNotFound},
 		"AdjustPool without a pool":   {callAdjustPool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
 		"AdjustPool too large":        {callAdjustPool, protocol.CodeLimitTooLarge, client.ErrInvalidRequest, client.ErrUnavailable},
-		"DeletePool in use":           {callDeletePool, protocol.CodePoolInUse, client.ErrPoolInUse, client.ErrUnavailable},
-		"DeletePool without a pool":   {callDeletePool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
+		"DeletePool in use":           {callDeletePool, protocol.CodePoolInUse, client.ErrPoolInUse, client.ErrPoolInUse},
+		"DeletePool without a pool":   {callDeletePool, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrPoolNotFound},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -81,18 +89,29 @@ func TestSavedRefusalOfARaiseIsFinalAfterAnUndecidedAttempt(t *testing.T) {
 	}
 }
 
+// The origin replays its success only for the key that has deleted the pool.
 func TestDeletePoolSucceedsIfItsRetryFindsThePoolDeleted(t *testing.T) {
-	for timeoutCount, expected := range []error{client.ErrPoolNotFound, nil} {
-		connected := connectAfterTimeouts(t, int64(timeoutCount), protocol.Response{Code: protocol.CodePoolNotFound, Replayed: true})
+	var firstKey atomic.Pointer[string]
+	connected := startFixture(t, noNode, func(_ topology.NodeID, request protocol.Request) protocol.Response {
+		switch {
+		case request.Operation != protocol.OperationDeletePool:
+		case firstKey.CompareAndSwap(nil, new(strings.Clone(request.Query.DeletionKey))):
+			return protocol.Response{Code: protocol.CodeTimeout}
+		case *firstKey.Load() == request.Query.DeletionKey:
+			return protocol.Response{Code: protocol.CodeOK, Replayed: true}
+		}
+		return protocol.Response{Code: protocol.CodePoolNotFound}
+	}).client
+	for index, expected := range []error{nil, client.ErrPoolNotFound} {
 		if err := callDeletePool(makeContext(t), connected); !errors.Is(err, expected) {
-			t.Errorf("timeoutCount=%d: got err=%v, expected %v", timeoutCount, err, expected)
+			t.Errorf("call index=%d: got err=%v, expected %v", index, err, expected)
 		}
 	}
 }
 
 func TestSendRequestRelaysARefusalOnlyWithoutAnUndecidedAttempt(t *testing.T) {
 	sendDeletion := func(timeoutCount int64) (*http.Response, error) {
-		connected := connectAfterTimeouts(t, timeoutCount, protocol.Response{Code: protocol.CodePoolInUse})
+		connected := connectAfterTimeouts(t, timeoutCount, protocol.Response{Code: protocol.CodePoolNotFound})
 		return connected.SendRequest(makeContext(t), http.MethodDelete, "/v1/pools/show?force=true", nil, nil)
 	}
 	response, err := sendDeletion(0)
@@ -100,8 +119,8 @@ func TestSendRequestRelaysARefusalOnlyWithoutAnUndecidedAttempt(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusConflict || !strings.Contains(string(body), "pool_in_use") {
-		t.Errorf("got status=%d and body=%s, expected 409 pool_in_use", response.StatusCode, body)
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusNotFound || !strings.Contains(string(body), "pool_not_found") {
+		t.Errorf("got status=%d and body=%s, expected 404 pool_not_found", response.StatusCode, body)
 	}
 	if _, err := sendDeletion(1); !errors.Is(err, client.ErrUnavailable) { //nolint:bodyclose // There is no response.
 		t.Errorf("got err=%v, expected ErrUnavailable", err)
@@ -139,14 +158,4 @@ func TestRefusalOfARepeatedVouchIsUnknown(t *testing.T) {
 			t.Errorf("lostResponseCount=%d: got err=%v, expected %v", lostResponseCount, err, expected)
 		}
 	}
-}
-
-// The client cannot tell whether its first attempt created the pool before the deletion.
-func TestKnownBugCreationOfADeletedPoolIsUndecidedAfterAFailover(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected ErrPoolDeleted", func(t *testing.T) {
-		connected := connectAfterTimeouts(t, 1, protocol.Response{Code: protocol.CodePoolDeleted})
-		if err := callCreatePool(makeContext(t), connected); !errors.Is(err, client.ErrPoolDeleted) {
-			t.Errorf("got err=%v, expected ErrPoolDeleted", err)
-		}
-	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/testing/bench"
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
@@ -35,13 +36,16 @@ func writeWorkload(t *testing.T, seconds int, faults string) {
 		"pools": [{"count": 1, "limit": %d}, {"count": 5, "limit": 10000}], "duration_s": %d, "faults": [%s],
 		"streams": [{"rate": 300, "pools": {"zipf": 1}, "quantity_weights": {"1": 1, "4": 1},
 			"foreign_id_fraction": 0.05, "duplicate_fraction": 0.1, "release_fraction": 0.2, "release_delay_s": [0, 2],
-			"hold_fraction": 0.2, "hold_ttl_s": 1, "confirm_fraction": 0.7, "confirm_delay_s": [0.5, 1.2]}]}`, 120*seconds, seconds, faults)
+			"hold_fraction": 0.2, "hold_ttl_s": 1, "confirm_fraction": 0.7, "confirm_delay_s": [0.5, 1.2]},
+			{"rate": 60, "extra_items": [{"zipf": 1}, {}], "duplicate_fraction": 0.1, "release_fraction": 0.2, "release_delay_s": [0, 2],
+			"hold_fraction": 0.7, "hold_ttl_s": 0.6, "extend_fraction": 0.7, "confirm_fraction": 0.7, "confirm_delay_s": [0.3, 1]}]}`, 120*seconds, seconds, faults)
 	if err := os.WriteFile("workload.json", []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestPromisesHoldUnderEveryFault(t *testing.T) {
+	longtest.SkipByDefault(t)
 	writeWorkload(t, 10, `
 		{"at_s": 1, "for_s": 2, "action": "pause", "site": 0, "nodes": [1]},
 		{"at_s": 1, "for_s": 1, "action": "wipe", "site": 1, "nodes": [0]},
@@ -58,6 +62,7 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 }
 
 func TestSplitRun(t *testing.T) {
+	longtest.SkipByDefault(t)
 	writeWorkload(t, 2, "")
 	cluster, err := bench.StartCluster(t.Context(), &workload.Cluster{SiteCount: 3, NodesPerSite: 3}, ".", devcluster.Options{})
 	if err != nil {

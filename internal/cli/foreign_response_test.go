@@ -9,17 +9,19 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // startScriptedNode returns the URL of a node whose shards are replaced by respond.
 func startScriptedNode(t *testing.T, respond func(protocol.Request) protocol.Response) string {
-	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Answer: respond}
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(1, "fra"), Respond: respond}
 	listener := apitest.Listen(t, backend.Cluster.GetNode(0))
 	apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
 	return "http://" + listener.Addr().String()
 }
 
 func TestProxyResponseFailsCommandsAndExample(t *testing.T) {
+	longtest.SkipByDefault(t)
 	proxy := apitest.StartProxy(t, startScriptedNode(t, nil))
 	t.Setenv("ESCROWD_URL", proxy.URL)
 	t.Setenv("ESCROWD_CA_FILE", proxy.CAPath)

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"net/http"
 	"net/http/httptrace"
 	"os"
 	"strconv"
@@ -196,7 +195,7 @@ func connectWithHedging(ctx context.Context, config client.Config) (connection *
 	return connection, err
 }
 
-func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
+func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
 	if len(arguments) > 0 {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
@@ -207,7 +206,7 @@ func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []s
 		return nil, cobra.ShellCompDirectiveError
 	}
 	defer connection.Close()
-	list, _ := connection.ListPools(ctx) // A failure offers no names.
+	list, _ := connection.FindPools(ctx, client.PoolFilter{Prefix: prefix}) // A failure offers no names.
 	var names []string
 	for _, pool := range list.Pools {
 		names = append(names, pool.Name)
@@ -230,32 +229,6 @@ func printJSONLine(output io.Writer, document any) error {
 		_, err = output.Write(append(line, '\n'))
 	}
 	return err
-}
-
-// resolveID returns id, or else a new one. It prints a new id first, so that a call whose outcome is
-// unknown can be repeated.
-func (remote *remote) resolveID(ctx context.Context, id string) string {
-	if id == "" {
-		id = remote.requestID(ctx)
-		remote.command.PrintErrf("using --id %s\n", id)
-	}
-	return id
-}
-
-// requestID asks a node, which knows better than a new client which shards serve. The command's own call reports any failure.
-func (remote *remote) requestID(ctx context.Context) string {
-	response, err := remote.SendRequest(ctx, http.MethodPost, "/v1/ids", nil, []byte("{}"))
-	if err != nil {
-		return remote.NewID()
-	}
-	defer response.Body.Close()
-	var document struct {
-		IDs []string `json:"ids"`
-	}
-	if json.UnmarshalRead(response.Body, &document) != nil || len(document.IDs) != 1 {
-		return remote.NewID()
-	}
-	return document.IDs[0]
 }
 
 func parseUnits(name, argument string) (int64, error) {

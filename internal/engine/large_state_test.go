@@ -12,6 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const meteredNodeCount = 3
@@ -54,7 +55,7 @@ func startMeteredSite(t *testing.T) *meteredSite {
 	for id := range topology.NodeID(meteredNodeCount) {
 		site.startEmptyNode(id)
 	}
-	site.runUntil("the shards have been created", func() bool { return len(site.nodes[0].engine.GetHost().Bootstrap()) == 0 })
+	site.runUntil("the shards have been created", func() bool { return len(site.nodes[0].engine.GetReplicaManager().Bootstrap()) == 0 })
 	return site
 }
 
@@ -143,6 +144,7 @@ func (site *meteredSite) executeRequests(requestCount, groupSize int, makeReques
 }
 
 func TestLoopIterationsDoNotGrowWithStoredState(t *testing.T) {
+	longtest.SkipByDefault(t)
 	// Each shard has over 1 MiB of rows.
 	const poolCount, holdCount, maxIterationBytes = 5000, 30_000, 1 << 20
 	site := startMeteredSite(t)
@@ -167,8 +169,8 @@ func TestLoopIterationsDoNotGrowWithStoredState(t *testing.T) {
 		}
 		site.maxIterationBytes = 0
 	}
-	host := site.nodes[1].engine.GetHost()
-	for checkpointCount := host.GetCounters().Checkpoints; host.GetCounters().Checkpoints == checkpointCount; {
+	replicas := site.nodes[1].engine.GetReplicaManager()
+	for checkpointCount := replicas.GetCounters().Checkpoints; replicas.GetCounters().Checkpoints == checkpointCount; {
 		site.executeRequests(50, 50, makeHold)
 	}
 	checkIterations("checkpoint")
@@ -178,7 +180,7 @@ func TestLoopIterationsDoNotGrowWithStoredState(t *testing.T) {
 	checkIterations("failover")
 
 	site.startEmptyNode(0)
-	rebuilt := site.nodes[0].engine.GetHost()
+	rebuilt := site.nodes[0].engine.GetReplicaManager()
 	site.runUntil("node 0 has installed every snapshot and leads again", func() bool {
 		return rebuilt.GetCounters().SnapshotsInstalled >= meteredNodeCount && len(rebuilt.GetLeaderships()) > 0
 	})

@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -29,11 +30,17 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 		originals := map[protocol.Request]protocol.Response{}
 		for _, request := range append(requests, requests...) {
 			if rapid.Bool().Draw(t, "expires") {
-				node.now.WallMillis += hold.TTLMillis
+				node.now = Time{Monotonic: node.now.Monotonic + time.Second, WallMillis: node.now.WallMillis + hold.TTLMillis}
+			}
+			if request == hold { // Unlike a read, a replayed grant does not wait for an expiry that is due.
+				node.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
 			}
 			response := node.execute(request)
 			expected, isRepeat := originals[request]
 			expected.Replayed = true
+			if isRepeat && (request.Operation == protocol.OperationConfirm || request == hold && response.Code == protocol.CodeOK) {
+				expected.GrantState = node.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: request.ID}).Grant.State
+			}
 			switch {
 			case isRepeat && response != expected:
 				t.Fatalf("request=%+v got response=%+v, expected %+v", request, response, expected)

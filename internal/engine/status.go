@@ -9,14 +9,18 @@ import (
 // GetStatus returns the node's view of the cluster, without the transport's part.
 func (engine *Engine) GetStatus() protocol.NodeStatus {
 	status := protocol.NodeStatus{Node: engine.config.Node, Replicas: engine.getReplicaStatuses(), Counters: engine.counters}
-	hostCounters := engine.host.GetCounters()
-	status.Counters.Fsyncs, status.Counters.Elections = hostCounters.Fsyncs, hostCounters.Elections
+	status.ServingMapVersion, status.ConfiguredMapVersion = engine.servingMapVersion, engine.config.Cluster.GetMapVersion()
+	replicaCounters := engine.replicas.GetCounters()
+	status.Counters.Fsyncs, status.Counters.Elections = replicaCounters.Fsyncs, replicaCounters.Elections
+	status.Counters.Compactions = replicaCounters.Compactions
+	usage := engine.replicas.MeasureStorage()
+	status.Storage = protocol.StorageUsage{RecordCount: usage.RecordCount, DiskBytes: usage.DiskBytes, IndexBytes: usage.IndexBytes, PendingCompactions: usage.PendingCompactions}
 	for _, shard := range engine.config.Cluster.ListShards() {
 		notice := engine.directory.describeLeader(shard)
 		route := engine.directory.routes[shard]
 		isLeaderMissing := route != nil && route.probeCount >= unreachableProbeCount
 		if slices.ContainsFunc(status.Replicas, func(replica protocol.ReplicaStatus) bool { return replica.Shard == shard }) {
-			_, _, hasLeader := engine.host.GetLeader(shard)
+			_, _, hasLeader := engine.replicas.GetLeader(shard)
 			isLeaderMissing = !hasLeader
 		}
 		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: notice.Node, Term: notice.Term, IsLeaderMissing: isLeaderMissing})
@@ -26,7 +30,7 @@ func (engine *Engine) GetStatus() protocol.NodeStatus {
 
 func (engine *Engine) getReplicaStatuses() []protocol.ReplicaStatus {
 	var statuses []protocol.ReplicaStatus
-	for _, replica := range engine.host.GetStatus() {
+	for _, replica := range engine.replicas.GetStatus() {
 		status := protocol.ReplicaStatus{
 			Shard: replica.Shard, Role: replica.Role, Term: replica.Term,
 			AppliedIndex: replica.AppliedIndex, Voters: replica.Voters, HealthyVoterCount: replica.HealthyVoterCount,

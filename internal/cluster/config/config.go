@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -16,6 +17,8 @@ const (
 	DefaultReplicaCount = 3
 	// DefaultMaxBrokerCount applies to each site of a new cluster. See journal/pool-affinity.md.
 	DefaultMaxBrokerCount = 40
+	// DefaultEventRetention applies when the file has no event_retention key.
+	DefaultEventRetention = 24 * time.Hour
 	// NodeDomain keeps node identities apart from the host names that the same certificate carries.
 	NodeDomain = ".node.escrowd.internal"
 
@@ -38,19 +41,22 @@ type Security struct {
 }
 
 type fileDocument struct {
-	Version     int            `toml:"version"`
-	ClusterID   string         `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, shards and brokers are fixed once a node has started."`
-	Replicas    int            `toml:"replicas"`
-	SharedNames []string       `toml:"shared_names,omitempty"`
-	Security    *Security      `toml:"security,omitempty"`
-	Sites       []siteDocument `toml:"sites"`
+	Version        int            `toml:"version"`
+	ClusterID      string         `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, shards and brokers are fixed once a node has started."`
+	Replicas       int            `toml:"replicas"`
+	SharedNames    []string       `toml:"shared_names,omitempty"`
+	EventRetention string         `toml:"event_retention"`
+	Security       *Security      `toml:"security,omitempty"`
+	Sites          []siteDocument `toml:"sites"`
 }
 
 type siteDocument struct {
-	Name    string         `toml:"name"`
-	Shards  int            `toml:"shards"`
-	Brokers int            `toml:"brokers,omitempty"`
-	Nodes   []nodeDocument `toml:"nodes"`
+	Name        string               `toml:"name"`
+	Shards      int                  `toml:"shards"`
+	Brokers     int                  `toml:"brokers,omitempty"`
+	MapVersion  uint32               `toml:"map_version,omitempty"`
+	AddedShards []addedShardDocument `toml:"added_shards,omitempty"`
+	Nodes       []nodeDocument       `toml:"nodes"`
 }
 
 type nodeDocument struct {
@@ -72,7 +78,7 @@ func Load(path string) (*File, error) {
 }
 
 func parseFile(path string, content []byte) (*File, error) {
-	document := fileDocument{Version: formatVersion, Replicas: DefaultReplicaCount}
+	document := fileDocument{Version: formatVersion, Replicas: DefaultReplicaCount, EventRetention: DefaultEventRetention.String()}
 	if err := decodeTOML(path, content, &document); err != nil {
 		return nil, err
 	}
@@ -119,9 +125,13 @@ func (file *File) ResolvePath(path string) string {
 }
 
 func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
-	cluster := &topology.Cluster{ID: document.ClusterID, ReplicaCount: document.Replicas, SharedNames: document.SharedNames}
+	retention, err := time.ParseDuration(document.EventRetention)
+	if err != nil {
+		return nil, fmt.Errorf(`event_retention=%q must be a duration in h, m or s, such as "48h"`, document.EventRetention)
+	}
+	cluster := &topology.Cluster{ID: document.ClusterID, ReplicaCount: document.Replicas, SharedNames: document.SharedNames, EventRetention: retention}
 	for siteIndex, siteEntry := range document.Sites {
-		site := topology.Site{Name: siteEntry.Name, ShardCount: siteEntry.Shards, BrokerCount: siteEntry.Brokers}
+		site := topology.Site{Name: siteEntry.Name, ShardCount: siteEntry.Shards, BrokerCount: siteEntry.Brokers, MapVersion: siteEntry.MapVersion}
 		for index, entry := range siteEntry.Nodes {
 			node := topology.Node{Name: entry.Name, Host: entry.Host, Drained: entry.Drained || entry.Removed}
 			if !entry.Removed {
@@ -132,6 +142,9 @@ func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
 			}
 			site.Nodes = append(site.Nodes, node)
 		}
+		if err := parseAddedShards(&site, siteIndex, siteEntry.AddedShards); err != nil {
+			return nil, err
+		}
 		cluster.Sites = append(cluster.Sites, site)
 	}
 	return cluster, nil
@@ -139,14 +152,18 @@ func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
 
 func (file *File) buildDocument() *fileDocument {
 	document := &fileDocument{
-		Version:     formatVersion,
-		ClusterID:   file.Cluster.ID,
-		Replicas:    file.Cluster.ReplicaCount,
-		SharedNames: file.Cluster.SharedNames,
-		Security:    file.Security,
+		Version:        formatVersion,
+		ClusterID:      file.Cluster.ID,
+		Replicas:       file.Cluster.ReplicaCount,
+		SharedNames:    file.Cluster.SharedNames,
+		EventRetention: file.Cluster.EventRetention.String(),
+		Security:       file.Security,
 	}
 	for _, site := range file.Cluster.Sites {
-		siteEntry := siteDocument{Name: site.Name, Shards: site.ShardCount, Brokers: site.BrokerCount}
+		siteEntry := siteDocument{
+			Name: site.Name, Shards: site.GetInitialShardCount(), Brokers: site.BrokerCount,
+			MapVersion: site.MapVersion, AddedShards: formatAddedShards(&site),
+		}
 		for _, node := range site.Nodes {
 			siteEntry.Nodes = append(siteEntry.Nodes, nodeDocument{
 				Name:          node.Name,

@@ -3,43 +3,58 @@ package allocator
 import (
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
+// The leader's part of spec/expiry.md.
+
 const (
-	// minWallJump is the smallest gain or loss of the wall clock between two readings that counts as a jump.
-	minWallJump = 100 * time.Millisecond
-	// maxWallJumps bounds the work for each due hold. Older jumps are forgotten.
-	maxWallJumps = 64
+	// clockSaveInterval bounds the time before a stop of all replicas that the shard's time omits.
+	clockSaveInterval = time.Second
+	// retentionSaveInterval replaces it while only the events of deleted pools depend on the time.
+	retentionSaveInterval = time.Minute
+	// maxWallClockWait is how long a hold outlasts its deadline while the wall clock has not reached its expires_at.
+	maxWallClockWait = 500 * time.Millisecond
 )
 
-// wallJump holds the readings on both sides of a jump.
-type wallJump struct{ before, after Time }
-
 // setTime must start every entry point, so that no step relies on a lease from before a suspend.
-func (allocator *Allocator) setTime(now Time) {
-	if last := allocator.now; (now.getWallOffset() - last.getWallOffset()).Abs() >= minWallJump {
-		allocator.wallJumps = append(allocator.wallJumps, wallJump{last, now})
-		allocator.wallJumps = allocator.wallJumps[max(0, len(allocator.wallJumps)-maxWallJumps):]
-	}
-	allocator.now = now
-	allocator.leases.ObserveClocks(now.Monotonic, now.WallMillis)
+func (leader *leader) setTime(now Time) {
+	leader.now = now
+	leader.ledger.SetTime(now.WallMillis)
+	leader.ledger.SetClock(ledger.ClockRow{Time: leader.getShardTime(), Term: leader.Log.GetTerm(), TermStartedAt: leader.termStartedAt})
+	leader.leases.ObserveClocks(now.Monotonic, now.WallMillis)
 }
 
-func (reading Time) getWallOffset() time.Duration {
-	return time.Duration(reading.WallMillis)*time.Millisecond - reading.Monotonic
+func (leader *leader) getShardTime() time.Duration {
+	return leader.ShardClock.GetTime(leader.termStartedAt) + leader.now.Monotonic - leader.termStartedAt
 }
 
-// getTimeToExpiry is not positive once a hold is due. A hold that may have been granted before a jump of the wall clock
-// also gets the time that it then had left, on the monotonic clock.
-func (allocator *Allocator) getTimeToExpiry(record *ledger.Record) time.Duration {
-	wallOffset, grantedAtMillis := allocator.now.getWallOffset(), record.ExpiresAtMillis-record.TTLMillis
-	for index, jump := range allocator.wallJumps {
-		// An earlier leader can have granted the hold at a time that the previous jump skipped.
-		previous := allocator.wallJumps[max(index-1, 0)]
-		if grantedAtMillis <= jump.before.WallMillis && (index == 0 || grantedAtMillis >= min(previous.before.WallMillis+1, previous.after.WallMillis)) {
-			wallOffset = min(wallOffset, jump.before.getWallOffset())
-		}
+// makeDeadlineMillis returns the shard time at which a TTL that starts now ends.
+func (leader *leader) makeDeadlineMillis(ttlMillis int64) int64 {
+	return deadline.AlignUp(leader.getShardTime(), time.Millisecond).Milliseconds() + ttlMillis
+}
+
+// getTimeToExpiry is not positive once a hold is due.
+func (leader *leader) getTimeToExpiry(record *ledger.Record) time.Duration {
+	byShardTime := time.Duration(record.GetDeadlineMillis())*time.Millisecond - leader.getShardTime()
+	byWallClock := time.Duration(record.GetExpiryMillis()-leader.now.WallMillis) * time.Millisecond
+	return min(max(byShardTime, byWallClock), byShardTime+maxWallClockWait)
+}
+
+func (expiries *expiryScheduler) saveClock() {
+	if now := expiries.now.Monotonic; now >= expiries.getClockSaveDeadline() {
+		expiries.clockSavedAt = now
+		expiries.ledger.SaveClock()
 	}
-	return time.Duration(record.ExpiresAtMillis)*time.Millisecond - wallOffset - allocator.now.Monotonic
+}
+
+func (expiries *expiryScheduler) getClockSaveDeadline() time.Duration {
+	if expiries.ledger.CountHolds() > 0 {
+		return expiries.clockSavedAt + clockSaveInterval
+	}
+	if _, hasRetention := expiries.ledger.GetOldestPurgeTime(); hasRetention {
+		return expiries.clockSavedAt + retentionSaveInterval
+	}
+	return deadline.Never
 }

@@ -4,79 +4,86 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
-	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 const (
 	// Holds that are due together expire in small, spaced groups, which leaves the event loop and the
-	// disk to buyers. journal/throughput.md has the gain.
+	// disk to grant requests. journal/throughput.md has the gain.
 	pacedExpiryCount = 48
 	expiryInterval   = 4 * time.Millisecond
-	// Pacing ends when a hold is maxPacedLateness overdue. maxExpiriesPerAdvance then keeps a turn short.
+	// Pacing ends when a hold is maxPacedLateness overdue. maxExpiriesPerAdvance then keeps an iteration short.
 	maxPacedLateness      = 750 * time.Millisecond
 	maxExpiriesPerAdvance = 128
 	unpacedExpiryInterval = time.Microsecond
 	// expiriesPerRequest exceeds the one hold that a request can add.
 	expiriesPerRequest = 2
-	// expiryPollInterval bounds the effect of a wall-clock jump on the next expiry.
-	expiryPollInterval = 250 * time.Millisecond
+	// holdsPerSweep is the number of rows that one step checks for holds of deleted pools.
+	holdsPerSweep = 256
 )
 
-func (allocator *Allocator) expireHolds() {
-	now := allocator.now
-	if now.Monotonic < allocator.getExpiryDeadline() {
+// expiryScheduler starts the expiries of holds that are due.
+type expiryScheduler struct {
+	*leader
+	editor *grantEditor
+	// nextExpiriesAt is the earliest time for the next group of expiries.
+	nextExpiriesAt time.Duration
+	nextSweepAt    time.Duration
+	clockSavedAt   time.Duration
+}
+
+func (expiries *expiryScheduler) expireHolds() {
+	now := expiries.now
+	if now.Monotonic < expiries.getExpiryDeadline() {
 		return
 	}
 	count, interval := maxExpiriesPerAdvance, unpacedExpiryInterval
-	if allocator.getExpiryLateness() < maxPacedLateness {
+	if expiries.getExpiryLateness() < maxPacedLateness {
 		count, interval = pacedExpiryCount, expiryInterval
 	}
-	allocator.nextExpiriesAt = now.Monotonic + interval
-	allocator.expireDueHolds(count)
+	expiries.nextExpiriesAt = now.Monotonic + interval
+	expiries.expireDueHolds(count)
 }
 
-// expireLateHolds precedes each request. A turn admits any number of requests, whose holds would otherwise outrun the
-// expiries of the turns.
-func (allocator *Allocator) expireLateHolds() {
-	if allocator.hasScheduledExpiry() && allocator.getExpiryLateness() >= maxPacedLateness {
-		allocator.expireDueHolds(expiriesPerRequest)
+// expireLateHolds precedes each request. An iteration admits any number of requests, whose holds would otherwise outrun
+// the expiries of the iterations.
+func (expiries *expiryScheduler) expireLateHolds() {
+	if expiries.canStartExpiry() && expiries.getExpiryLateness() >= maxPacedLateness {
+		expiries.expireDueHolds(expiriesPerRequest)
 	}
 }
 
-func (allocator *Allocator) expireDueHolds(count int) {
+func (expiries *expiryScheduler) canStartExpiry() bool {
+	return min(expiries.ledger.GetEarliestExpiry(), expiries.postponedExpiries.GetEarliest()) != deadline.Never && expiries.loader.callCount < maxLoadingCalls/2
+}
+
+func (expiries *expiryScheduler) expireDueHolds(count int) {
 	for range count {
-		id, isDue := allocator.postponedExpiries.PopDue(allocator.now.Monotonic)
+		id, isDue := expiries.postponedExpiries.PopDue(expiries.now.Monotonic)
 		if !isDue {
-			id, isDue = allocator.ledger.PopDueHold(allocator.now.WallMillis)
+			id, isDue = expiries.ledger.PopDueHold(expiries.getShardTime())
 		}
 		if !isDue {
 			return
 		}
-		allocator.dispatchExpiry(id, false)
-	}
-}
-
-func (allocator *Allocator) executeExpiry(current *call, record *ledger.Record) {
-	if remaining := allocator.getTimeToExpiry(record); remaining > 0 {
-		allocator.postponedExpiries.Set(current.request.ID, allocator.now.Monotonic+remaining)
-	} else {
-		allocator.releaseUnits(current, record, record.Remaining)
+		if expiry := expiries.newExpiry(id, false); !expiries.loader.deferCall(id, &expiry) {
+			expiries.editor.dispatchExpiry(id, false)
+		}
 	}
 }
 
 // resumeExpiries repeats a pool's deferred expiries until one is deferred again, and returns the next deadline.
-func (allocator *Allocator) resumeExpiries(pool *pool) time.Duration {
-	now := allocator.now.Monotonic
+func (expiries *expiryScheduler) resumeExpiries(pool *pool) time.Duration {
+	now := expiries.now.Monotonic
 	for count := 0; len(pool.deferredExpiries) > 0; count++ {
-		if count == maxExpiriesPerAdvance || !allocator.outbox.hasRoom(maxExpiryBacklog) {
+		if count == maxExpiriesPerAdvance || !expiries.outbox.hasRoom(maxExpiryBacklog) {
 			return now + expiryInterval
 		}
 		id := pool.deferredExpiries[0]
 		pool.deferredExpiries = pool.deferredExpiries[1:]
-		if !allocator.dispatchExpiry(id, false) {
+		// The expiry of a cart can move to the queue of another of its pools.
+		if queuedCount := len(pool.deferredExpiries); !expiries.editor.dispatchExpiry(id, false) && len(pool.deferredExpiries) > queuedCount {
 			return retry.GetNextTick(now)
 		}
 	}
@@ -84,25 +91,11 @@ func (allocator *Allocator) resumeExpiries(pool *pool) time.Duration {
 	return deadline.Never
 }
 
-// expireOnDemand runs a call on an overdue hold after its expiry. If that has to wait, so does the call, which
-// would reveal it.
-func (allocator *Allocator) expireOnDemand(current *call) {
-	failpoint.Count("expiry_precedes_call")
-	if !allocator.dispatchExpiry(current.request.ID, true) {
-		allocator.completeWithCode(current, protocol.CodeOverloaded)
-	} else if allocator.err == nil {
-		allocator.dispatch(current)
-	}
-}
-
-// dispatchExpiry reports false if the expiry had to wait, and found no slot.
-func (allocator *Allocator) dispatchExpiry(id string, isOnDemand bool) bool {
-	expiry := call{
-		isInternal: true, isOnDemand: isOnDemand, arrivedAt: allocator.now.Monotonic,
+func (leader *leader) newExpiry(id string, isOnDemand bool) call {
+	return call{
+		isInternal: true, isOnDemand: isOnDemand, arrivedAt: leader.now.Monotonic,
 		request: protocol.Request{Operation: protocol.OperationExpire, ID: id},
 	}
-	allocator.dispatch(&expiry)
-	return !expiry.isRejected
 }
 
 func (current *call) isScheduledExpiry() bool {
@@ -110,18 +103,27 @@ func (current *call) isScheduledExpiry() bool {
 }
 
 // getExpiryLateness is negative until the earliest hold is due.
-func (allocator *Allocator) getExpiryLateness() time.Duration {
-	return max(time.Duration(allocator.now.WallMillis)*time.Millisecond-allocator.ledger.GetEarliestExpiry(),
-		allocator.now.Monotonic-allocator.postponedExpiries.GetEarliest())
+func (expiries *expiryScheduler) getExpiryLateness() time.Duration {
+	return max(expiries.getShardTime()-expiries.ledger.GetEarliestExpiry(), expiries.now.Monotonic-expiries.postponedExpiries.GetEarliest())
 }
 
-func (allocator *Allocator) hasScheduledExpiry() bool {
-	return min(allocator.ledger.GetEarliestExpiry(), allocator.postponedExpiries.GetEarliest()) != deadline.Never
-}
-
-func (allocator *Allocator) getExpiryDeadline() time.Duration {
-	if !allocator.hasScheduledExpiry() || !allocator.outbox.hasRoom(maxExpiryBacklog) {
+func (expiries *expiryScheduler) getExpiryDeadline() time.Duration {
+	if !expiries.canStartExpiry() || !expiries.outbox.hasRoom(maxExpiryBacklog) {
 		return deadline.Never
 	}
-	return max(allocator.nextExpiriesAt, allocator.now.Monotonic+min(-allocator.getExpiryLateness(), expiryPollInterval))
+	return max(expiries.nextExpiriesAt, expiries.now.Monotonic-expiries.getExpiryLateness())
+}
+
+func (expiries *expiryScheduler) sweepHolds() {
+	if now := expiries.now.Monotonic; now >= expiries.getSweepDeadline() {
+		expiries.nextSweepAt = now + expiryInterval
+		expiries.recordError(expiries.ledger.SweepHolds(holdsPerSweep))
+	}
+}
+
+func (expiries *expiryScheduler) getSweepDeadline() time.Duration {
+	if !expiries.ledger.HasStaleHolds() || !expiries.outbox.hasRoom(maxExpiryBacklog) {
+		return deadline.Never
+	}
+	return expiries.nextSweepAt
 }

@@ -6,20 +6,21 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
 
 func TestHoldsCannotOutrunExpiry(t *testing.T) {
 	const holdsPerTurn, turnMillis, maxLateness = 1000, 20, 2 * maxPacedLateness
 	shard := newSingleShard(t)
-	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: protocol.MaxUnits})
+	shard.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: protocol.MaxUnits})
 	for index := range 150 * holdsPerTurn {
-		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: showPool, Quantity: 1, TTLMillis: 1})
+		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: fmt.Sprint(index), Pool: testPool, Quantity: 1, TTLMillis: 1})
 		if index%holdsPerTurn == 0 {
 			shard.now.Monotonic, shard.now.WallMillis = shard.now.Monotonic+turnMillis*time.Millisecond, shard.now.WallMillis+turnMillis
-			shard.runTurns(1)
+			shard.runIterations(1)
 		}
 	}
-	if lateness := shard.allocator.getExpiryLateness(); lateness > maxLateness {
+	if lateness := shard.allocator.expiries.getExpiryLateness(); lateness > maxLateness {
 		t.Errorf("lateness=%v, expected at most %v", lateness, maxLateness)
 	}
 }
@@ -39,7 +40,7 @@ func TestWaitingRequestPausesExpiriesOnce(t *testing.T) {
 	if linked.runFor(step); account.GetRow().Held != holdCount {
 		t.Fatalf("held=%d, expected %d", account.GetRow().Held, holdCount)
 	}
-	for range (maxInvalidationPause + 2*time.Second) / step {
+	for range (timing.MaxInvalidationPause + 2*time.Second) / step {
 		request := protocol.LeaseRequest{Pool: linkedPool, RequestedAt: linked.now.Monotonic, Shortage: protocol.Shortage{Quantity: 1, RequestsPause: true}}
 		origin.allocator.Receive(linked.now, &protocol.Envelope{
 			From: remoteBroker.id, Term: 1, Incarnation: remoteBroker.allocator.ledger.GetIdentity().Incarnation, LeaseRequests: []protocol.LeaseRequest{request},
@@ -54,7 +55,15 @@ func TestWaitingRequestPausesExpiriesOnce(t *testing.T) {
 
 // The handoff's response unlocks the id, and the read arrives in the same turn.
 func TestLateReadDoesNotOvertakeBlockedConfirm(t *testing.T) {
-	const ttlMillis = 1 // A larger step of the wall clock would count as a jump.
+	expectSuccessBehindRelease(t, protocol.Request{Operation: protocol.OperationConfirm, ID: "order"})
+}
+
+func TestBlockedExtensionIsJudgedByItsArrival(t *testing.T) {
+	expectSuccessBehindRelease(t, protocol.Request{Operation: protocol.OperationExtend, ID: "order", TTLMillis: hourMillis})
+}
+
+func expectSuccessBehindRelease(t *testing.T, request protocol.Request) {
+	const ttlMillis = 1800 // From then on the expiry waits only for the wall clock.
 	linked := newLinkedShards(t)
 	origin, member, _ := linked.getRoles()
 	origin.execute(protocol.OperationCreatePool, "", 2)
@@ -63,7 +72,7 @@ func TestLateReadDoesNotOvertakeBlockedConfirm(t *testing.T) {
 	member.requestUnits(1) // Its refusal moves the count to the origin.
 	linked.runFor(time.Second)
 	releaseID := member.execute(protocol.OperationRelease, "order", 1)
-	confirmID := member.execute(protocol.OperationConfirm, "order", 0)
+	blockedID := member.executeRequest(request)
 	linked.now.WallMillis += ttlMillis
 	for range 3000 {
 		for _, envelope := range linked.deliveries[linked.now.Monotonic+time.Millisecond] {
@@ -74,7 +83,20 @@ func TestLateReadDoesNotOvertakeBlockedConfirm(t *testing.T) {
 		}
 		linked.runFor(time.Millisecond)
 	}
-	if linked.callCount == confirmID || linked.codes[releaseID] != protocol.CodeOK || linked.codes[confirmID] != protocol.CodeOK {
-		t.Errorf("codes=%v, expected a read, and ok for releaseID=%d and confirmID=%d", linked.codes, releaseID, confirmID)
+	if linked.callCount == blockedID || linked.codes[releaseID] != protocol.CodeOK || linked.codes[blockedID] != protocol.CodeOK {
+		t.Errorf("codes=%v, expected a read, and ok for releaseID=%d and blockedID=%d", linked.codes, releaseID, blockedID)
+	}
+}
+
+func TestPauseOfACartItemCountsFromItsExpiry(t *testing.T) {
+	shard := newSingleShard(t)
+	shard.createPools(1, "a", "b")
+	shard.expectCode(protocol.CodeOK, makeCart("order", 1, "a", "b"))
+	shard.requestLease("b")
+	shard.runIterations(50)
+	shard.now = Time{Monotonic: shard.now.Monotonic + time.Second, WallMillis: 1001}
+	shard.runIterations(1)
+	if pause := shard.allocator.pools.getPool("b").decrements[0].getRemainingPause(shard.now.Monotonic); pause != timing.MaxInvalidationPause-time.Second {
+		t.Errorf("remainingPause=%v of an expiry that is 1 s late, expected %v", pause, timing.MaxInvalidationPause-time.Second)
 	}
 }

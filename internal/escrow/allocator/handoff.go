@@ -7,6 +7,7 @@ import (
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
@@ -24,192 +25,172 @@ type foreignRelease struct {
 }
 
 // handOff moves a release to target. A foreign one gets there through its home shard.
-func (allocator *Allocator) handOff(pool *pool, current *decrement, target topology.ShardID) {
+func (releaser *releaser) handOff(pool *pool, current *decrement, target topology.ShardID) {
 	request := &current.call.request
 	if current.foreign != nil {
-		allocator.rejectHandoff(request.ID, current.foreign, target)
-		allocator.completeWithCode(current.call, protocol.CodeOK)
+		releaser.rejectHandoff(request.ID, current.foreign, target)
+		releaser.calls.completeWithCode(current.call, protocol.CodeOK)
 		return
 	}
 	current.stage, current.isCombining, current.searchStartedAt, current.handoffTimer = stageHandedOff, false, 0, retry.Timer{}
 	row := &ledger.HandoffRow{
-		ID: allocator.takeHandoffID(), Target: uint32(target), Pool: pool.name, Units: current.units,
+		ID: releaser.takeHandoffID(), Target: uint32(target), Pool: pool.name, Units: current.units,
 		Operation: request.Operation, ReleaseID: request.ReleaseID, Quantity: request.Quantity,
 	}
 	if previous := current.handoff; previous != nil {
 		row.PreviousID, row.PreviousTarget = previous.ID, previous.Target
 	}
 	current.handoff = row
-	allocator.ledger.BeginHandoff(request.ID, row)
-	allocator.Counters.HandedOffReleases++
+	releaser.saveHandoff(current)
+	releaser.Counters.HandedOffReleases++
+}
+
+// saveHandoff replaces the decrement's earlier handoff, if it has one.
+func (releaser *releaser) saveHandoff(current *decrement) {
+	if id := current.call.request.ID; current.cart != nil {
+		releaser.ledger.BeginItemHandoff(id, &current.cart.record, current.handoff)
+	} else {
+		releaser.ledger.BeginHandoff(id, current.handoff)
+	}
 }
 
 // takeHandoffID returns a number that no leader of this shard has used before. Each term starts at a random one,
 // because a term's number can repeat after a restore or a vouch.
-func (allocator *Allocator) takeHandoffID() uint64 {
-	if allocator.lastHandoffID == 0 {
-		allocator.lastHandoffID = allocator.Random.Uint64()
+func (releaser *releaser) takeHandoffID() uint64 {
+	if releaser.lastHandoffID == 0 {
+		releaser.lastHandoffID = releaser.Random.Uint64()
 	}
-	allocator.lastHandoffID++
-	return allocator.lastHandoffID
-}
-
-// resumeHandoffs locks the ids of an earlier leader's handoffs. Their callers' retries queue behind them.
-func (allocator *Allocator) resumeHandoffs() {
-	if failpoint.IsEnabled("handoff_lost_at_failover") {
-		return
-	}
-	for _, loaded := range allocator.ledger.GetLoadedHandoffs() {
-		row, pool := loaded.Row, allocator.touchPool(loaded.Row.Pool)
-		if row.IsDetached() {
-			pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: row})
-			continue
-		}
-		record, _, err := allocator.ledger.GetRecord(loaded.GrantID)
-		if allocator.failOn(err) {
-			return
-		}
-		resumed := allocator.parkWithoutLimit(pool, &call{
-			isInternal: true, arrivedAt: allocator.now.Monotonic,
-			request: protocol.Request{Operation: row.Operation, ID: loaded.GrantID, ReleaseID: row.ReleaseID, Quantity: row.Quantity},
-		})
-		allocator.addDecrement(pool, &decrement{call: resumed, units: row.Units, record: record, stage: stageHandedOff, handoff: &row})
-	}
+	releaser.lastHandoffID++
+	return releaser.lastHandoffID
 }
 
 // repeatHandoff completes message from row, and sends it if timer is due. A handoff never times out.
-func (allocator *Allocator) repeatHandoff(pool *pool, row *ledger.HandoffRow, timer *retry.Timer, message protocol.Handoff) {
-	target, now := topology.ShardID(row.Target), allocator.now.Monotonic
-	targetTerm := allocator.outbox.GetLeaderTerm(target)
-	if timer.GetDueTime(now, retry.Interval, allocator.outbox, target) <= now && allocator.outbox.IsReachable(target) {
+func (releaser *releaser) repeatHandoff(pool *pool, row *ledger.HandoffRow, timer *retry.Timer, message protocol.Handoff) {
+	target, now := topology.ShardID(row.Target), releaser.now.Monotonic
+	targetTerm := releaser.outbox.GetLeaderTerm(target)
+	if timer.GetDueTime(now, timing.RetryInterval, releaser.outbox, target) <= now && releaser.outbox.IsReachable(target) {
 		timer.RecordSend(now, targetTerm)
 		message.Pool, message.ID, message.Units, message.IsCountOnly = row.Pool, row.ID, row.Units, row.IsCountOnly()
-		message.CreatedLimit = pool.rights.Account.GetCreatedLimit()
-		allocator.sendHandoff(target, message)
+		message.CreatedLimit, message.Sale = pool.rights.Account.GetCreatedLimit(), pool.rights.Account.GetSaleForPeer(target)
+		releaser.sendHandoff(target, message)
 	}
 }
 
-func (allocator *Allocator) sendHandoff(to topology.ShardID, message protocol.Handoff) {
-	envelope := allocator.outbox.GetDurableEnvelope(to)
+func (releaser *releaser) sendHandoff(to topology.ShardID, message protocol.Handoff) {
+	envelope := releaser.outbox.GetDurableEnvelope(to)
 	envelope.Handoffs = append(envelope.Handoffs, message)
 }
 
-func (allocator *Allocator) handleHandoff(from topology.ShardID, message *protocol.Handoff) {
-	pool := allocator.touchPool(message.Pool)
+func (releaser *releaser) handleHandoff(from topology.ShardID, message *protocol.Handoff) {
+	pool := releaser.pools.touchPool(message.Pool)
 	if message.Kind == protocol.HandoffApplied || message.Kind == protocol.HandoffRejected {
-		allocator.endHandoff(pool, from, message)
+		releaser.endHandoff(pool, from, message)
 		return
 	}
 	key, foreign := ledger.GetHandoffKey(from, message.ID), &foreignRelease{from, *message}
-	isApplied, isDecided, err := allocator.ledger.GetHandoffDecision(key)
+	isApplied, isDecided, err := releaser.ledger.GetHandoffDecision(key)
 	if failpoint.IsEnabled("handoff_applied_twice") {
 		isDecided = isDecided && !isApplied
 	}
 	switch {
-	case allocator.failOn(err):
+	case releaser.recordError(err):
 	case !isDecided && message.Kind == protocol.HandoffCancel:
-		allocator.rejectHandoff(key, foreign, from)
-		if parked := allocator.parkedByID[key]; parked != nil {
-			allocator.completeWithCode(parked, protocol.CodeOK)
-			pool.dropFinishedCalls()
+		releaser.rejectHandoff(key, foreign, from)
+		if parked := releaser.calls.parkedByID[key]; parked != nil {
+			releaser.calls.completeWithCode(parked, protocol.CodeOK)
+			pool.dropCompletedCalls()
 		}
-	case allocator.parkedByID[key] != nil:
+	case releaser.calls.parkedByID[key] != nil:
 	case isDecided && isApplied:
-		allocator.respondToHandoff(foreign, protocol.HandoffApplied, 0)
+		releaser.respondToHandoff(foreign, protocol.HandoffApplied, 0)
 	case isDecided:
-		allocator.respondToHandoff(foreign, protocol.HandoffRejected, from) // Only a first rejection has evidence about a target.
-	case pool.rights.Account.IsDeleted():
-		allocator.rejectHandoff(key, foreign, allocator.Cluster.GetOrigin(pool.name))
+		releaser.respondToHandoff(foreign, protocol.HandoffRejected, from) // Only a first rejection has evidence about a target.
 	default:
-		allocator.openAccount(pool, message.CreatedLimit)
-		if !allocator.isInOwnSite(from) {
-			allocator.recordOverdraftNeed(pool)
+		releaser.pools.openAccount(pool, message.CreatedLimit)
+		if !releaser.isInOwnSite(from) {
+			releaser.recordOverdraftNeed(pool)
 		}
-		parked := allocator.parkCall(pool, &call{
-			isInternal: true, arrivedAt: allocator.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
+		parked := releaser.calls.parkCall(pool, &call{
+			isInternal: true, arrivedAt: releaser.now.Monotonic, request: protocol.Request{Operation: protocol.OperationHandoff, ID: key},
 		})
 		if parked != nil {
-			allocator.addDecrement(pool, &decrement{call: parked, units: message.Units, foreign: foreign, lateness: message.Lateness + message.Age})
+			releaser.addDecrement(pool, &decrement{call: parked, units: message.Units, foreign: foreign, lateness: message.Lateness + message.Age})
 		}
 	}
 }
 
-func (allocator *Allocator) applyHandoff(pool *pool, current *decrement) {
+func (releaser *releaser) applyHandoff(pool *pool, current *decrement) {
 	pool.rights.Account.ApplyHandoff(current.call.request.ID, current.units, current.isCountOnly())
-	if home := current.foreign.home; !allocator.isInOwnSite(home) {
+	if home := current.foreign.home; !releaser.isInOwnSite(home) {
 		pool.rights.Account.SetLender(home)
 	}
-	allocator.respondToHandoff(current.foreign, protocol.HandoffApplied, 0)
-	allocator.completeWithCode(current.call, protocol.CodeOK)
+	releaser.respondToHandoff(current.foreign, protocol.HandoffApplied, 0)
+	releaser.calls.completeWithCode(current.call, protocol.CodeOK)
 }
 
-func (allocator *Allocator) rejectHandoff(key string, foreign *foreignRelease, nextTarget topology.ShardID) {
+func (releaser *releaser) rejectHandoff(key string, foreign *foreignRelease, nextTarget topology.ShardID) {
 	if !failpoint.IsEnabled("rejection_not_saved") {
-		allocator.ledger.RejectHandoff(key)
+		releaser.ledger.RejectHandoff(key, foreign.request.Pool)
 	}
-	allocator.respondToHandoff(foreign, protocol.HandoffRejected, nextTarget)
+	releaser.respondToHandoff(foreign, protocol.HandoffRejected, nextTarget)
 }
 
-func (allocator *Allocator) respondToHandoff(foreign *foreignRelease, kind protocol.HandoffKind, nextTarget topology.ShardID) {
-	allocator.sendHandoff(foreign.home, protocol.Handoff{Pool: foreign.request.Pool, Kind: kind, ID: foreign.request.ID, NextTarget: nextTarget})
+func (releaser *releaser) respondToHandoff(foreign *foreignRelease, kind protocol.HandoffKind, nextTarget topology.ShardID) {
+	releaser.sendHandoff(foreign.home, protocol.Handoff{Pool: foreign.request.Pool, Kind: kind, ID: foreign.request.ID, NextTarget: nextTarget})
 }
 
-func (allocator *Allocator) endHandoff(pool *pool, from topology.ShardID, response *protocol.Handoff) {
+func (releaser *releaser) endHandoff(pool *pool, from topology.ShardID, response *protocol.Handoff) {
 	index := slices.IndexFunc(pool.decrements, func(current *decrement) bool {
 		return current.handoff != nil && current.handoff.ID == response.ID
 	})
 	if index < 0 {
-		allocator.settleDetachedHandoff(pool, response)
+		releaser.settleDetachedHandoff(pool, response)
 		return
 	}
 	ended := pool.decrements[index]
 	if response.Kind == protocol.HandoffRejected {
-		allocator.handleRejection(pool, ended, from, response.NextTarget)
+		releaser.handleRejection(pool, ended, from, response.NextTarget)
 		return
 	}
 	if ended.handoff.IsCountOnly() {
-		allocator.detachHandoff(pool, ended.handoff.GetPrevious())
+		releaser.detachHandoff(pool, ended.handoff.GetPrevious())
 	}
-	allocator.finishHandedOffRelease(pool, ended)
+	releaser.finishHandedOffRelease(pool, ended)
 	pool.decrements = slices.Delete(pool.decrements, index, index+1)
 }
 
-func (allocator *Allocator) handleRejection(pool *pool, rejected *decrement, from, nextTarget topology.ShardID) {
-	id := rejected.call.request.ID
+func (releaser *releaser) handleRejection(pool *pool, rejected *decrement, from, nextTarget topology.ShardID) {
 	if rejected.handoff.IsCountOnly() {
 		rejected.handoff, rejected.handoffTimer = rejected.handoff.GetPrevious(), retry.Timer{}
-		allocator.ledger.BeginHandoff(id, rejected.handoff)
-		if !allocator.isCutOff(pool, topology.ShardID(rejected.handoff.Target)) {
+		releaser.saveHandoff(rejected)
+		if !releaser.isCutOff(pool, topology.ShardID(rejected.handoff.Target)) {
 			return
 		}
 	} else {
+		releaser.ledger.EndHandoff(rejected.call.request.ID, rejected.handoff)
 		rejected.handoff = nil
-		allocator.ledger.EndHandoff(id)
 	}
-	if rejected.stage = stageSearching; allocator.outbox.IsSuspected(nextTarget) {
-		rejected.nextHandoffAt = allocator.now.Monotonic + retry.Interval
-	} else if nextTarget != allocator.shard && !pool.rights.Account.IsDeleted() && allocator.verifyPath(from, nextTarget) {
-		allocator.handOff(pool, rejected, nextTarget)
+	if rejected.stage = stageSearching; releaser.outbox.IsSuspected(nextTarget) {
+		rejected.nextHandoffAt = releaser.now.Monotonic + timing.RetryInterval
+	} else if nextTarget != releaser.shard && releaser.verifyPath(from, nextTarget) {
+		releaser.handOff(pool, rejected, nextTarget)
 	}
 }
 
 // finishHandedOffRelease updates the grant's record and responds, but frees no units.
-func (allocator *Allocator) finishHandedOffRelease(pool *pool, current *decrement) {
-	allocator.ledger.EndHandoff(current.call.request.ID)
-	allocator.applyDecrement(pool, current, current.call)
-	if !failpoint.IsEnabled("home_frees_units_too") {
-		pool.rights.Account.RetainUnits(current.units)
-	}
+func (releaser *releaser) finishHandedOffRelease(pool *pool, current *decrement) {
+	releaser.ledger.EndHandoff(current.call.request.ID, current.handoff)
+	releaser.applyToRecordOnly(pool, current)
 }
 
 // verifyPath reports whether the link to the site of a rejection's next target has just worked, and otherwise probes
 // it. The evidence of a rejecter in a third site is about another link.
-func (allocator *Allocator) verifyPath(rejecter, target topology.ShardID) bool {
-	if allocator.isInOwnSite(rejecter) || allocator.isInOwnSite(target) || rejecter.GetSiteIndex() == target.GetSiteIndex() ||
-		allocator.outbox.HasResponded(target) {
+func (releaser *releaser) verifyPath(rejecter, target topology.ShardID) bool {
+	if releaser.isInOwnSite(rejecter) || releaser.isInOwnSite(target) || rejecter.GetSiteIndex() == target.GetSiteIndex() ||
+		releaser.outbox.HasResponded(target) {
 		return true
 	}
-	allocator.outbox.ProbeShard(target)
+	releaser.outbox.ProbeShard(target)
 	return false
 }
 
@@ -217,30 +198,30 @@ func (allocator *Allocator) verifyPath(rejecter, target topology.ShardID) bool {
 // to the site whose units it last resold, and in the end to the origin, which has no limit. While that is unreachable,
 // any broker with enough count will do. A handoff cannot be withdrawn, so the release stays here until its target has
 // responded. It returns the next deadline.
-func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) time.Duration {
-	origin := allocator.Cluster.GetOrigin(pool.name)
+func (releaser *releaser) handOffShortfall(pool *pool, current *decrement) time.Duration {
+	origin := releaser.Cluster.GetOrigin(pool.name)
 	target := origin
-	allocator.recordOverdraftNeed(pool)
+	releaser.recordOverdraftNeed(pool)
 	switch lender, hasLender := pool.rights.Account.GetLender(); {
 	case !pool.rights.IsPrimary():
 		target = pool.rights.GetPrimary()
-	case hasLender && !allocator.isInOwnSite(lender) && (current.foreign == nil || allocator.isInOwnSite(current.foreign.home)):
-		target = allocator.Cluster.GetBroker(pool.name, lender.GetSiteIndex())
+	case hasLender && releaser.Cluster.HasShard(lender) && !releaser.isInOwnSite(lender) && (current.foreign == nil || releaser.isInOwnSite(current.foreign.home)):
+		target = releaser.Cluster.GetBroker(pool.name, lender.GetSiteIndex())
 	}
-	if !allocator.outbox.IsReachable(target) {
+	if !releaser.outbox.IsReachable(target) {
 		target = origin
 	}
 	current.stage = stageSearching
-	switch now := allocator.now.Monotonic; {
+	switch now := releaser.now.Monotonic; {
 	case now < current.nextHandoffAt:
 		return current.nextHandoffAt
-	case !allocator.outbox.IsReachable(target):
+	case !releaser.outbox.IsReachable(target):
 		var found bool
-		if target, found = allocator.reserveSpareCount(pool, current.units); !found {
+		if target, found = releaser.reserveSpareCount(pool, current.units); !found {
 			return deadline.Never
 		}
-	case !allocator.outbox.HasResponded(target):
-		if allocator.outbox.ProbeShard(target); allocator.outbox.IsSuspected(target) {
+	case !releaser.outbox.HasResponded(target):
+		if releaser.outbox.ProbeShard(target); releaser.outbox.IsSuspected(target) {
 			return deadline.Never
 		}
 		return now + probePollInterval
@@ -248,6 +229,6 @@ func (allocator *Allocator) handOffShortfall(pool *pool, current *decrement) tim
 	if target == pool.rights.GetPrimary() {
 		pool.rights.ReportCount()
 	}
-	allocator.handOff(pool, current, target)
+	releaser.handOff(pool, current, target)
 	return deadline.Never
 }

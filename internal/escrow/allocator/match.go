@@ -1,31 +1,29 @@
 package allocator
 
 import (
-	"time"
-
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/release"
 )
 
 const (
 	// maxGroupSize bounds the search. That many decrements without a match outnumber the requests anyway.
 	maxGroupSize = 64
-	// maxReservationTime is how long a request that could be refused waits for a decrement instead.
-	maxReservationTime = 350 * time.Millisecond
 )
 
 // matching is one pass over a pool's decrements and waiting grant requests.
 type matching struct {
 	*release.Matcher
-	requests []*call
+	requests []*waiter
 }
 
-func newMatching(waiters []*call, isEligible func(*call) bool) matching {
-	requests, quantities := make([]*call, 0, len(waiters)), make([]int64, 0, len(waiters))
-	for _, waiter := range waiters {
-		// Only a grant raises the shard's count by the units that it takes.
-		if waiter.request.Operation == protocol.OperationGrant && isEligible(waiter) {
+func newMatching(matchedPool *pool, isEligible func(*waiter) bool) matching {
+	requests, quantities := make([]*waiter, 0, len(matchedPool.waiters)), make([]int64, 0, len(matchedPool.waiters))
+	claimedUnits := map[*pool]int64{}
+	for _, waiter := range matchedPool.waiters {
+		// Only a grant raises the shard's count by the units that it takes, and a cart only if it has its other items.
+		if waiter.request.Operation == protocol.OperationGrant && isEligible(waiter) && (waiter.cart == nil || waiter.cart.claimOtherItems(matchedPool, claimedUnits)) {
 			requests, quantities = append(requests, waiter), append(quantities, waiter.getUnits())
 		}
 	}
@@ -34,12 +32,12 @@ func newMatching(waiters []*call, isEligible func(*call) bool) matching {
 
 // applyDecrements applies, oldest first, those that fit in the slack alone or with requests that take their units. The
 // others are tried in groups, and a full group without a match ends the search. It reports whether it applied one.
-func (allocator *Allocator) applyDecrements(pool *pool) bool {
+func (releaser *releaser) applyDecrements(pool *pool) bool {
 	decrementCount := len(pool.decrements)
 	if decrementCount == 0 {
 		return false
 	}
-	requests, minCount := newMatching(pool.waiters, func(*call) bool { return true }), allocator.getMinCount(pool)
+	requests, minCount := newMatching(pool, func(*waiter) bool { return true }), releaser.getMinCount(pool)
 	var group []*decrement
 	// An invalidation whose slack another decrement takes must go on, and no pause could end it.
 	var olderSlack, neededSlack int64
@@ -51,10 +49,10 @@ func (allocator *Allocator) applyDecrements(pool *pool) bool {
 		if current.stage == stageInvalidating {
 			reservedSlack = olderSlack
 		}
-		if current.stage == stageHandedOff || current.stage == stageSearching && current.isMint() && pool.proof.AreRaisesPaused(allocator.now.Monotonic) {
+		if current.stage == stageHandedOff || current.stage == stageSearching && current.isIncrease() && pool.proof.AreRaisesPaused(releaser.now.Monotonic) {
 			continue
 		}
-		if allocator.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+reservedSlack) {
+		if releaser.applyGroup(pool, pool.decrements[index:index+1], requests, minCount+reservedSlack) {
 			neededSlack -= current.getNeededSlack()
 			continue
 		}
@@ -63,21 +61,21 @@ func (allocator *Allocator) applyDecrements(pool *pool) bool {
 			continue
 		}
 		if group = append(group, current); len(group) == maxGroupSize {
-			if !allocator.applyGroup(pool, group, requests, minCount+neededSlack) {
+			if !releaser.applyGroup(pool, group, requests, minCount+neededSlack) {
 				requests = matching{}
 			}
 			group = group[:0]
 		}
 	}
 	if len(group) > 1 {
-		allocator.applyGroup(pool, group, requests, minCount+neededSlack)
+		releaser.applyGroup(pool, group, requests, minCount+neededSlack)
 	}
-	pool.dropFinishedCalls()
+	pool.dropCompletedCalls()
 	return len(pool.decrements) < decrementCount
 }
 
 // applyGroup applies all of group or none. The count ends at minCount or above, or does not fall.
-func (allocator *Allocator) applyGroup(pool *pool, group []*decrement, requests matching, minCount int64) bool {
+func (releaser *releaser) applyGroup(pool *pool, group []*decrement, requests matching, minCount int64) bool {
 	var units int64
 	for _, current := range group {
 		units += current.units
@@ -93,33 +91,34 @@ func (allocator *Allocator) applyGroup(pool *pool, group []*decrement, requests 
 		if len(matched) == 0 {
 			return false
 		}
-		allocator.Counters.MatchedReleases += uint64(len(group))
+		releaser.Counters.MatchedReleases += uint64(len(group))
 	}
 	for _, current := range group {
 		if current.handoff != nil {
-			allocator.applyCountOnly(pool, current)
+			releaser.applyCountOnly(pool, current)
 		} else {
-			allocator.applyDecrement(pool, current, current.call)
+			releaser.applyDecrement(pool, current, current.call)
 		}
 	}
 	for _, index := range matched {
-		allocator.consumeUnits(pool, requests.requests[index])
+		releaser.decider.consumeUnits(pool, requests.requests[index].call)
 	}
 	return true
 }
 
 // reserveWaiters chooses the requests that wait for a decrement instead of being refused. An invalidation then needs
 // to cover only the other units, and so stops fewer refusals.
-func (allocator *Allocator) reserveWaiters(pool *pool) {
+func (releaser *releaser) reserveWaiters(pool *pool) {
 	if pool.neededSlack = 0; len(pool.decrements) == 0 {
 		return
 	}
-	now := allocator.now.Monotonic
-	requests := newMatching(pool.waiters, func(waiter *call) bool {
+	now := releaser.now.Monotonic
+	requests := newMatching(pool, func(waiter *waiter) bool {
 		wasReserved := waiter.isReserved
 		waiter.isReserved = false
-		return now-waiter.arrivedAt < maxReservationTime && (wasReserved || pool.proof.ProvesSoldOut(now, waiter.arrivedAt, waiter.getUnits()))
+		return now-waiter.arrivedAt < timing.MaxReservationTime && (wasReserved || pool.proof.ProvesSoldOut(now, waiter.arrivedAt, waiter.getUnits()))
 	})
+	itemCount := 0
 	for _, current := range pool.decrements {
 		if current.uncoveredUnits = current.units; current.isCombining {
 			reserved, units := requests.TakeOldest(current.units, current.units)
@@ -128,8 +127,11 @@ func (allocator *Allocator) reserveWaiters(pool *pool) {
 			}
 			current.uncoveredUnits -= units
 		}
-		pool.neededSlack += current.getNeededSlack()
+		if pool.neededSlack += current.getNeededSlack(); current.stage == stageInvalidating && current.isCartItem() {
+			itemCount++
+		}
 	}
+	pool.planBulkRelease(now, itemCount)
 }
 
 // expectRelease keeps the requests that a redirected release will match from being refused.
@@ -137,7 +139,8 @@ func (pool *pool) expectRelease(units int64) {
 	if units <= 0 {
 		return
 	}
-	requests := newMatching(pool.waiters, func(waiter *call) bool { return !waiter.expectsRelease })
+	pool.dropCompletedWaiters()
+	requests := newMatching(pool, func(waiter *waiter) bool { return !waiter.expectsRelease })
 	for _, index := range requests.TakeMatch(units, units) {
 		requests.requests[index].expectsRelease = true
 	}

@@ -8,188 +8,163 @@ import (
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/proof"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
-const (
-	// callTimeout ends a wait that neither rights nor a proof have ended.
-	callTimeout = 3 * time.Second
-	// gatherTimeout covers a recall from another site and the reports that follow it.
-	gatherTimeout = 400 * time.Millisecond
-	// starvationTime is how long a request waits before it gets priority, and asks for a pause in invalidations.
-	starvationTime = 450 * time.Millisecond
-	// queryDelay gives the broker time to send rights, which also proves that the pool exists.
-	queryDelay = 20 * time.Millisecond
-)
-
-// getSpareUnits returns the free units that a request without priority may take.
-func (pool *pool) getSpareUnits() int64 {
-	if pool.isGathering {
-		return 0
-	}
-	return pool.rights.GetUnprioritizedUnits()
+// waiter is a parked call's wait for the units of one pool.
+type waiter struct {
+	*call
+	// itemIndex selects the pool's item if the call is a cart.
+	itemIndex int
+	claim
+	// shortageSince is the time from which the bound has shown too few reachable units, or 0. lastShortageAt is the
+	// last time at which it did, or 0.
+	shortageSince, lastShortageAt time.Duration
+	// isReserved is set while a request that could be refused waits for a decrement's units, and expectsRelease
+	// while it waits for one from another shard.
+	isReserved, expectsRelease bool
 }
 
-// grantWaiters serves the waiters with priority in order and then, oldest first, every other one that the free
-// units cover. It reports whether there was one.
-func (allocator *Allocator) grantWaiters(pool *pool) bool {
-	if pool.isGathering {
-		allocator.grantPriorityWaiters(pool)
+func (waiter *waiter) getUnits() int64 {
+	if waiter.cart != nil {
+		return waiter.cart.items[waiter.itemIndex].units
 	}
-	waiterCount, spareUnits := len(pool.waiters), pool.getSpareUnits()
-	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
-		if units := waiter.getUnits(); waiter.isParked && units <= spareUnits {
-			allocator.consumeUnits(pool, waiter)
-			spareUnits -= units
-		}
-		return !waiter.isParked
-	})
-	return len(pool.waiters) < waiterCount
+	return waiter.call.getUnits()
 }
 
-// grantPriorityWaiters keeps strict order while the shard keeps its units. Those that it is about to send away go to any
-// waiter that they cover, because units in flight prevent every refusal.
-func (allocator *Allocator) grantPriorityWaiters(pool *pool) {
-	usableUnits, hasGranted, hasSkipped := pool.rights.GetUsableUnits(pool.priority), false, false
-	for _, waiter := range pool.waiters {
-		switch units := waiter.getUnits(); {
-		case !waiter.hasPriority:
-		case units <= usableUnits:
-			allocator.consumeUnits(pool, waiter)
-			usableUnits, hasGranted = usableUnits-units, true
-		case !hasSkipped:
-			if hasSkipped = true; hasGranted {
-				pool.priority = waiter.priority
-			}
-			if !pool.rights.IsYielding(pool.priority) {
-				return
-			}
-		}
-	}
-	pool.isGathering = hasSkipped
+// addWaiter keeps pool.waiters in the order of their ranks.
+func (decider *decider) addWaiter(pool *pool, parked *call, itemIndex int) *waiter {
+	added := &waiter{call: parked, itemIndex: itemIndex, claim: claim{rank: decider.tree.TakeRank(decider.now.Monotonic, decider.now.WallMillis)}}
+	pool.waiters = append(pool.waiters, added)
+	return added
+}
+
+// waiterNeeds is what the undecided waiters of a pool need.
+type waiterNeeds struct {
+	units broker.Need
+	proof proof.Need
 }
 
 // resolveWaiters responds to the waiters that cannot be served. It returns what the others need, and the next deadline.
-func (allocator *Allocator) resolveWaiters(pool *pool) (unitNeed broker.Need, proofNeed proof.Need, wakeAt time.Duration) {
-	now := allocator.now.Monotonic
-	var estimate proof.Estimate
-	keepsPosition := pool.isGathering
-	if len(pool.waiters) > 0 {
-		estimate = pool.proof.GetEstimate(now)
+func (decider *decider) resolveWaiters(pool *pool) (unitNeed broker.Need, proofNeed proof.Need, wakeAt time.Duration) {
+	hadExclusiveClaim := pool.exclusiveUnits > 0
+	needs := decider.reviewWaiters(pool)
+	// A change of the claims changes who may take the free units.
+	for (hadExclusiveClaim || pool.exclusiveUnits > 0) && decider.grantWaiters(pool) {
+		needs = decider.reviewWaiters(pool)
 	}
-	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
+	if len(pool.waiters) == 0 {
+		pool.queryTimer.Reset()
+		return needs.units, needs.proof, deadline.Never
+	}
+	decider.lifecycle.queryExistence(pool)
+	return needs.units, needs.proof, retry.GetNextTick(decider.now.Monotonic)
+}
+
+func (decider *decider) reviewWaiters(pool *pool) (needs waiterNeeds) {
+	if pool.exclusiveUnits = 0; len(pool.waiters) == 0 {
+		return needs
+	}
+	now := decider.now.Monotonic
+	estimate := pool.proof.GetEstimate(now)
+	pool.isKnownToExist = pool.isKnownToExist || estimate.MaxUnallocated != protocol.NoBound
+	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *waiter) bool {
 		units, age := waiter.getUnits(), now-waiter.arrivedAt
-		ownsPosition := waiter.hasPriority && unitNeed.Priority.Units == 0
+		isShort := waiter.cart == nil || units > pool.getAvailableUnits(waiter) // A cart also waits in the pools that cover it.
+		isTimedOut := age >= timing.ShardCallTimeout
 		switch {
-		case waiter.isReserved && len(pool.decrements) > 0, waiter.expectsRelease && age < maxReservationTime:
+		case waiter.isReserved && len(pool.decrements) > 0, waiter.expectsRelease && age < timing.MaxReservationTime:
 			failpoint.Count("grant_waits_for_pending_release")
-		case pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units):
-			allocator.refuse(waiter)
-		case exceedsReachableUnits(now, estimate, waiter) && age < callTimeout && estimate.ValidAt < waiter.arrivedAt:
-			proofNeed.AddRequest(units, waiter.arrivedAt) // A release may have followed the estimate.
-			waiter.hasPriority = false
-		case exceedsReachableUnits(now, estimate, waiter), age >= callTimeout && estimate.HasUnreachable && (waiter.lastShortageAt != 0 || waiter.hasPriority):
-			allocator.completeWithCode(waiter, protocol.CodeRightsUnreachable)
-		case age >= callTimeout:
-			allocator.completeWithCode(waiter, protocol.CodeTimeout)
-			ownsPosition = false
+		case isShort && pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units):
+			decider.refuse(pool, waiter.call)
+		case isShort && exceedsReachableUnits(now, estimate, waiter) && !isTimedOut && estimate.ValidAt < waiter.arrivedAt:
+			needs.proof.AddRequest(units, waiter.arrivedAt, waiter.isMatchable(pool)) // A release may have followed the estimate.
+			if waiter.isClaiming, waiter.isExclusive = false, false; waiter.cart != nil {
+				decider.setObtainable(waiter, false)
+			}
+		case isShort && exceedsReachableUnits(now, estimate, waiter):
+			decider.calls.failForPool(waiter.call, pool, protocol.CodeRightsUnreachable)
+		case isTimedOut:
+			decider.timeOutWaiter(pool, waiter)
 		default:
-			isOversized := pool.rights.IsOversized(units)
-			// One that the reachable units cannot cover would only move them back and forth, past the other requests.
-			if !isOversized || (estimate.HasCounts || age >= gatherTimeout) && waiter.shortageSince == 0 {
-				unitNeed.Add(units, units)
-			}
-			if age >= starvationTime && estimate.IsComplete {
-				waiter.hasPriority = mayCoverWaiter(now, estimate, waiter)
-			}
-			if waiter.hasPriority {
-				if !keepsPosition {
-					pool.priority, keepsPosition = waiter.priority, true
-				}
-				unitNeed.Priority = protocol.PriorityNeed{
-					First: pool.priority, Units: min(unitNeed.Priority.Units+units, protocol.MaxUnits), FirstQuantity: cmp.Or(unitNeed.Priority.FirstQuantity, units),
-				}
-			}
-			proofNeed.RequestsEstimate = proofNeed.RequestsEstimate || age >= gatherTimeout
-			proofNeed.AddRequest(units, waiter.arrivedAt)
-			proofNeed.RequestsCounts = proofNeed.RequestsCounts || isOversized
-			proofNeed.RequestsPause = proofNeed.RequestsPause || (waiter.hasPriority && !estimate.HasUnreachable)
-		}
-		if ownsPosition && (!waiter.isParked || !waiter.hasPriority) {
-			keepsPosition = false
+			decider.addNeeds(pool, waiter, estimate, isShort, &needs)
 		}
 		return !waiter.isParked
 	})
-	if pool.isGathering = unitNeed.Priority.Units > 0; len(pool.waiters) == 0 {
-		pool.queryTimer.Reset()
-		return unitNeed, proofNeed, deadline.Never
-	}
-	pool.isKnownToExist = pool.isKnownToExist || estimate.MaxUnallocated != protocol.NoBound
-	allocator.queryExistence(pool)
-	return unitNeed, proofNeed, retry.GetNextTick(now)
+	return needs
 }
 
-// mayCoverWaiter is false for a request whose priority would only block the others. The estimate counts moving units
-// twice, so it must have covered the request for a whole round.
-func mayCoverWaiter(now time.Duration, estimate proof.Estimate, waiter *call) bool {
-	return !estimate.HasUnreachable || waiter.lastShortageAt == 0 || now-waiter.lastShortageAt >= gatherTimeout
+// timeOutWaiter names unreachable rights as the reason if any pool of the call may have lacked them.
+func (decider *decider) timeOutWaiter(pool *pool, timedOut *waiter) {
+	items := []cartItem{{pool: pool, waiter: timedOut}}
+	if timedOut.cart != nil {
+		items = timedOut.cart.items
+	}
+	for _, item := range items {
+		if (item.waiter.lastShortageAt != 0 || item.waiter.isExclusive) && item.pool.proof != nil && item.pool.proof.GetEstimate(decider.now.Monotonic).HasUnreachable {
+			decider.calls.failForPool(timedOut.call, item.pool, protocol.CodeRightsUnreachable)
+			return
+		}
+	}
+	decider.calls.completeWithCode(timedOut.call, protocol.CodeTimeout)
+}
+
+// isMatchable reports whether a release of pool could complete the call.
+func (waiter *waiter) isMatchable(pool *pool) bool {
+	return waiter.cart == nil || waiter.cart.hasOtherItems(pool, nil)
+}
+
+func (decider *decider) addNeeds(pool *pool, waiter *waiter, estimate proof.Estimate, isShort bool, needs *waiterNeeds) {
+	units, age := waiter.getUnits(), decider.now.Monotonic-waiter.arrivedAt
+	isOversized := pool.rights.IsOversized(units)
+	// An oversized request that the reachable units cannot cover would only move them back and forth, past the other requests.
+	needsBound := isShort && isOversized && (!estimate.HasCounts && age < timing.GatherTimeout || waiter.shortageSince != 0)
+	isDemanded := true
+	if waiter.cart != nil {
+		if !isShort {
+			waiter.shortageSince = 0
+		}
+		mayBeCovered := !isShort || !needsBound && mayCoverWaiter(decider.now.Monotonic, estimate, waiter)
+		// While the origin is unreachable, only the estimate shows a shard without an account that the pool exists.
+		decider.setObtainable(waiter, mayBeCovered && (pool.rights.Account != nil || pool.isKnownToExist || estimate.FreeUnits > 0))
+		isDemanded = waiter.cart.gatherItem(waiter.itemIndex, &needs.units)
+	}
+	if isDemanded && !needsBound {
+		needs.units.Add(units, units)
+	}
+	decider.updateClaim(pool, waiter, estimate, isShort, &needs.units)
+	if need := &needs.proof; isShort {
+		need.AddRequest(units, waiter.arrivedAt, waiter.isMatchable(pool))
+		need.RequestsEstimate = need.RequestsEstimate || age >= timing.GatherTimeout
+		need.RequestsCounts = need.RequestsCounts || isOversized
+		need.RequestsPause = need.RequestsPause || waiter.isExclusive && !estimate.HasUnreachable
+		need.RequestsAlignment = need.RequestsAlignment || waiter.cart != nil && waiter.cart.isContended(decider.now.Monotonic, age)
+	}
 }
 
 // exceedsReachableUnits reports whether the reachable shards have too few units for a waiter. Their reports
 // are not taken at one instant, so the figure is trusted only after a full round of gathering.
-func exceedsReachableUnits(now time.Duration, estimate proof.Estimate, waiter *call) bool {
+func exceedsReachableUnits(now time.Duration, estimate proof.Estimate, waiter *waiter) bool {
 	if !estimate.IsComplete || !estimate.HasUnreachable || estimate.FreeUnits >= waiter.getUnits() {
 		waiter.shortageSince = 0
 		return false
 	}
 	if estimate.HasFallback {
 		// No release invalidates a poll, so only a later one shows what that site held when the request arrived.
-		estimate.ChangedAt = max(now, waiter.arrivedAt+starvationTime)
+		estimate.ChangedAt = max(now, waiter.arrivedAt+timing.StarvationTime)
 	}
 	waiter.shortageSince, waiter.lastShortageAt = cmp.Or(waiter.shortageSince, estimate.ChangedAt), now
-	return now-waiter.shortageSince >= gatherTimeout
+	return now-waiter.shortageSince >= timing.GatherTimeout
 }
 
-// queryExistence asks the origin about a pool that this shard has never heard of.
-func (allocator *Allocator) queryExistence(pool *pool) {
-	now := allocator.now.Monotonic
-	if pool.rights.Account != nil || pool.isKnownToExist || now < pool.waiters[0].arrivedAt+queryDelay {
-		return
+// failWaiters completes every call that waits for the pool's units.
+func (decider *decider) failWaiters(pool *pool, code protocol.Code) {
+	pool.dropCompletedWaiters()
+	for _, waiter := range pool.waiters {
+		decider.calls.failForPool(waiter.call, pool, code)
 	}
-	if !pool.isUnknownAtBroker && !pool.rights.IsPrimary() && !allocator.outbox.IsSuspected(pool.rights.GetPrimary()) {
-		return // A slow broker would otherwise cause a query for each request.
-	}
-	origin := allocator.Cluster.GetOrigin(pool.name)
-	originTerm := allocator.outbox.GetLeaderTerm(origin)
-	if now < pool.queryTimer.GetDueTime(now, retry.Interval, allocator.outbox, origin) {
-		return
-	}
-	pool.queryTimer.RecordSend(now, originTerm)
-	envelope := allocator.outbox.GetEnvelope(origin)
-	envelope.PoolNotices = append(envelope.PoolNotices, protocol.PoolNotice{
-		Pool: pool.name, Kind: protocol.PoolNoticeQuery, QueryTerm: allocator.Log.GetTerm(), QueriedAt: now,
-	})
-}
-
-// reportUnknownPool tells a member to ask the origin, if this shard has no account either.
-func (allocator *Allocator) reportUnknownPool(pool *pool, to topology.ShardID) {
-	if pool.rights.Account == nil && allocator.isInOwnSite(to) {
-		envelope := allocator.outbox.GetEnvelope(to)
-		envelope.PoolNotices = append(envelope.PoolNotices, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeUnknown})
-	}
-}
-
-// failAbsentWaiters answers the waiters during whose call the origin did not have the pool.
-func (allocator *Allocator) failAbsentWaiters(pool *pool, queriedAt time.Duration) {
-	pool.queryTimer.Reset()
-	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *call) bool {
-		arrivedBeforeQuery := waiter.arrivedAt < queriedAt
-		if arrivedBeforeQuery {
-			allocator.completeWithCode(waiter, protocol.CodePoolNotFound)
-		}
-		return arrivedBeforeQuery
-	})
+	pool.waiters = nil
 }

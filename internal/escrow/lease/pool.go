@@ -69,6 +69,7 @@ func (pool *Pool) GetOwnFloor() (floor protocol.Floor, isStable bool) {
 	}
 	floor = protocol.Floor{Count: pool.stableCount.value, HasOrigin: pool.isOrigin && pool.account != nil}
 	if floor.HasOrigin {
+		floor.ClosedUntilMillis = pool.account.GetClosedUntilMillis()
 		floor.RequiredSites = pool.account.GetRow().OverdraftSites
 	}
 	if pool.isBroker && pool.account != nil { // Without an account no grant is recorded, so the floor binds no overdraft.

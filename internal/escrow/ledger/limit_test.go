@@ -22,10 +22,10 @@ func TestLimitReportsConverge(t *testing.T) {
 		if _, err := getLink(member).Merge(createdLimit/2, 0); err != nil {
 			t.Fatal(err)
 		}
-		originDelta, countedBurns := rapid.Int64Range(-2, 2).Draw(t, "originDelta"), rapid.Int64Range(0, 2).Draw(t, "countedBurns")
+		originDelta, countedDecreases := rapid.Int64Range(-2, 2).Draw(t, "originDelta"), rapid.Int64Range(0, 2).Draw(t, "countedDecreases")
 		getPool(origin).AdjustLimit(originDelta)
-		getPool(member).AdjustLimit(-countedBurns)
-		limit := createdLimit + originDelta - countedBurns
+		getPool(member).AdjustLimit(-countedDecreases)
+		limit := createdLimit + originDelta - countedDecreases
 
 		var reports [2][]protocol.LimitReport
 		reloadShard := func(shard int) {
@@ -48,9 +48,9 @@ func TestLimitReportsConverge(t *testing.T) {
 				getPool(origin).AdjustAtOrigin(delta)
 				limit += delta
 			},
-			"burn": func(t *rapid.T) {
+			"decrease": func(t *rapid.T) {
 				units := rapid.Int64Range(0, getPool(member).GetFree()).Draw(t, "units")
-				getLink(member).Burn(units)
+				getLink(member).DecreaseLimit(units)
 				limit -= units
 			},
 			"deliver": func(t *rapid.T) { deliverReport(shards.Draw(t, "from"), rapid.IntRange(0, 5).Draw(t, "age")) },
@@ -98,7 +98,7 @@ func TestKnownLimitCountsEachDecreaseOnce(t *testing.T) {
 				if adjustments[shard] -= units; shard == origin {
 					getPool(origin).AdjustAtOrigin(-units)
 				} else {
-					getPool(shard).OpenLink(origin).Burn(units)
+					getPool(shard).OpenLink(origin).DecreaseLimit(units)
 				}
 			},
 			"deliver": func(t *rapid.T) {
@@ -115,7 +115,7 @@ func TestKnownLimitCountsEachDecreaseOnce(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				account := getPool(origin)
-				versions[account.GetRow().LimitVersion] = [3]int64{adjustments[origin], -int64(account.GetTotals(1).BurnsReceived), -int64(account.GetTotals(2).BurnsReceived)}
+				versions[account.GetRow().LimitVersion] = [3]int64{adjustments[origin], -int64(account.GetTotals(1).DecreasesReceived), -int64(account.GetTotals(2).DecreasesReceived)}
 				for _, responders := range [][]topology.ShardID{{0}, {1}, {2}, {0, 1}, {1, 2}, {2, 1}, {2, 0, 1}} {
 					var known protocol.KnownLimit
 					for _, shard := range responders {

@@ -23,10 +23,13 @@ type Pool struct {
 	links []*Link
 	// reportedCount is the sum of the links' ReportedCount.
 	reportedCount int64
+	saleRow       saleRow
 
 	rowKey     string
 	isDirty    bool
 	dirtyLinks []*Link
+	// hasOnlyTombstone is set by MarkAsUnused.
+	hasOnlyTombstone bool
 }
 
 // GetRow returns the durable counters. The caller must not modify them.
@@ -63,7 +66,7 @@ func (pool *Pool) IsDeleted() bool { return pool != nil && pool.row.IsDeleted }
 func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	counters := protocol.PoolCounters{
 		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held,
-		Free: pool.free, ReportedCount: pool.reportedCount + pool.row.CountOffset, Deleted: pool.row.IsDeleted,
+		Free: pool.free, ReportedCount: pool.reportedCount + pool.row.CountOffset, Deleted: pool.row.IsDeleted, Sale: pool.GetSale().GetStatus(),
 		HasOverdraft: pool.row.OverdraftSites != 0, HasDetachedHandoff: pool.row.DetachedCount > pool.row.SettledCount,
 	}
 	if failpoint.IsEnabled("held_counted_twice") {
@@ -79,7 +82,7 @@ func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	return counters
 }
 
-// AdjustLimit mints units if delta is positive, and burns free units if it is negative. It tells no other shard.
+// AdjustLimit adds free units if delta is positive, and removes them if it is negative. It tells no other shard.
 func (pool *Pool) AdjustLimit(delta int64) {
 	pool.addFree(delta)
 	pool.editRow().Limit += delta
@@ -107,15 +110,6 @@ func (pool *Pool) SaveOverdraftNeed() {
 	if !pool.row.NeedsOverdraft && !pool.row.IsDeleted {
 		pool.editRow().NeedsOverdraft = true
 	}
-}
-
-// SetDeleted leaves the permanent tombstone. The counters stay, so late transfers are absorbed.
-func (pool *Pool) SetDeleted(isDeleting bool) {
-	row := pool.editRow()
-	if !row.IsDeleted && row.Held > 0 {
-		pool.ledger.sweep.isCurrent = false
-	}
-	row.IsDeleted, row.IsDeleting, row.NeedsOverdraft = true, isDeleting, false
 }
 
 // addFree is the only guard that conservation needs at run time.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -25,17 +26,17 @@ func TestDueTime(t *testing.T) {
 		peer      fakePeer
 		expected  time.Duration
 	}{
-		"first repeat":                 {[]uint64{1}, fakePeer{1, sentAt}, sentAt + UrgentInterval},
-		"longest interval":             {[]uint64{1, 1, 1, 1, 1, 1}, fakePeer{1, sentAt}, sentAt + MaxInterval},
-		"copy in a queue":              {[]uint64{1}, fakePeer{1, sentAt - 1}, now + UrgentInterval},
+		"first repeat":                 {[]uint64{1}, fakePeer{1, sentAt}, sentAt + timing.UrgentRetryInterval},
+		"longest interval":             {[]uint64{1, 1, 1, 1, 1, 1}, fakePeer{1, sentAt}, sentAt + timing.MaxRetryInterval},
+		"copy in a queue":              {[]uint64{1}, fakePeer{1, sentAt - 1}, now + timing.UrgentRetryInterval},
 		"new term":                     {[]uint64{1, 1, 1}, fakePeer{2, 0}, sentAt},
-		"first repeat in the new term": {[]uint64{1, 1, 1, 2}, fakePeer{2, sentAt}, sentAt + UrgentInterval},
+		"first repeat in the new term": {[]uint64{1, 1, 1, 2}, fakePeer{2, sentAt}, sentAt + timing.UrgentRetryInterval},
 	} {
 		var timer Timer
 		for _, term := range test.sendTerms {
 			timer.RecordSend(sentAt, term)
 		}
-		if dueAt := timer.GetDueTime(now, UrgentInterval, test.peer, 0); dueAt != test.expected {
+		if dueAt := timer.GetDueTime(now, timing.UrgentRetryInterval, test.peer, 0); dueAt != test.expected {
 			t.Errorf("%s: dueAt=%v, expected %v", name, dueAt, test.expected)
 		}
 	}

@@ -4,8 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestElectionTimeoutFollowsMessageGaps(t *testing.T) {
@@ -38,7 +42,7 @@ func TestFollowerWithLongerLogSkipsItsRankDelay(t *testing.T) {
 
 // A leader that abandons a hand-over too early appends entries that make the successor lose its election.
 func TestHandOverOutlastsSlowDisks(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range longtest.SampleSeeds(8) {
 		s := newTestSite(t, seed, newTestCluster(3, 0, 3))
 		s.startAll()
 		s.runFor(time.Second)
@@ -110,27 +114,29 @@ func TestEarlierSlowFlushExtendsNoReturnOfLeadership(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.setDrained(0, true)
 	s.runFor(time.Second)
-	host := s.nodes[1].host
-	leader := host.findReplica(0).supervisor
-	host.log.flushDuration = time.Second
+	s.setDrained(0, false)
+	manager := s.nodes[1].manager
+	leader := manager.findReplica(0).supervisor
+	manager.log.flushDuration = time.Second
 	for nodeIndex, expectsBackoff := range map[int]bool{0: false, 2: true} {
-		leader.handOverTarget = s.nodes[nodeIndex].host.findReplica(0).id
+		leader.handOverTarget = s.nodes[nodeIndex].manager.findReplica(0).id
 		leader.resetHandOverTimer()
-		if timeout := leader.handOverDeadline - host.clock; (timeout > 3*handOverTimeout) != expectsBackoff {
+		if timeout := leader.handOverDeadline - manager.clock; (timeout > 3*handOverTimeout) != expectsBackoff {
 			t.Errorf("nodeIndex=%d: timeout=%v, but expectsBackoff=%t", nodeIndex, timeout, expectsBackoff)
 		}
 	}
 }
 
 func TestOneStalledFlushExtendsNoElectionTimeout(t *testing.T) {
+	longtest.SkipByDefault(t)
 	s := startTestSite(t, 3, 0)
 	s.runFor(time.Second)
 	node := s.nodes[1]
 	node.maxDiskDelay = time.Minute
-	s.waitUntil(3*time.Minute, "a stalled flush has ended", func() bool { return node.host.log.flushDuration > time.Second })
-	r := node.host.findReplica(0)
+	s.waitUntil(3*time.Minute, "a stalled flush has ended", func() bool { return node.manager.log.flushDuration > time.Second })
+	r := node.manager.findReplica(0)
 	r.resetElectionTimer() // As when the vote that awaited this flush is sent.
-	if timeout := r.election.deadline - node.host.clock; timeout > time.Second {
+	if timeout := r.election.deadline - node.manager.clock; timeout > time.Second {
 		t.Errorf("timeout=%v, expected at most 1s", timeout)
 	}
 }
@@ -153,4 +159,23 @@ func TestKnownBugEquallySlowDisksCauseYieldsUnderSparseLoad(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestGraduallyGrowingStallsCauseNoElection(t *testing.T) {
+	s := startTestSite(t, 3, 0)
+	leader, before := s.nodes[0], s.countElections()
+	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
+		return sent.Raft != nil && sent.Raft.Type == raftpb.MsgTimeoutNow // A saturated site has no follower to yield to.
+	}
+	for _, millis := range []time.Duration{200, 240, 290, 350, 430, 550} {
+		leader.isPaused = true
+		s.runFor(millis * time.Millisecond)
+		leader.resume()
+		s.runFor(400 * time.Millisecond)
+	}
+	if count := s.countElections() - before; count != 0 {
+		t.Fatalf("electionCount=%d, expected 0", count)
+	}
+	leader.crash()
+	s.waitForCommit(timing.MaxFailoverTime, 0)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestLargestMessageFitsInPacket(t *testing.T) {
@@ -18,14 +19,14 @@ func TestLargestMessageFitsInPacket(t *testing.T) {
 
 func TestOversizedEntriesCommitInBoundedMessages(t *testing.T) {
 	maxEnvelopeBytes := maxAppendBytes + maxWholeEntryChunks*testTuning.ChunkBytes
-	for seed := range uint64(6) {
+	for seed := range longtest.SampleSeeds(6) {
 		s := newTestSite(t, seed, newTestCluster(3, 0, 3))
 		s.startAll()
 		s.requireSteadyState(5 * time.Second)
 		s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool { return sent.Msgsize() > maxEnvelopeBytes }
 		s.lossRate, s.duplicationRate = 0.01, 0.1
 		leader := s.findLeader(0)
-		leader.host.findReplica(0).leadership.DeleteRow(strings.Repeat("x", 2*maxEnvelopeBytes))
+		leader.manager.findReplica(0).leadership.DeleteRow(strings.Repeat("x", 2*maxEnvelopeBytes))
 		s.runFor(50 * time.Millisecond)
 		if seed%2 == 1 { // A restart of the sender or of a receiver interrupts the transfer.
 			interrupted := s.nodes[seed/2]
@@ -53,8 +54,8 @@ func TestOversizedEntryCausesNoResendLoopWhileTheLeadersDiskIsSlow(t *testing.T)
 	leader := s.nodes[0]
 	leader.maxDiskDelay = time.Hour
 	for _, size := range []int{1, maxAppendBytes * 3 / 4, maxAppendBytes / 2} {
-		leader.runOnLoop(leader.host, func() {
-			leadership := leader.host.findReplica(0).leadership
+		leader.runOnLoop(leader.manager, func() {
+			leadership := leader.manager.findReplica(0).leadership
 			leadership.DeleteRow(strings.Repeat("x", size))
 			leadership.Propose()
 		})

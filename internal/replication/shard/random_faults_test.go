@@ -3,17 +3,19 @@ package shard
 import (
 	"flag"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of the randomized tests")
-	seedCount = flag.Uint64("seed-count", 24, "number of seeds of the randomized tests")
+	seedCount = flag.Uint64("seed-count", longtest.SampleSeeds(24), "number of seeds of the randomized tests")
 )
 
 // faultInjector draws faults. Any number of nodes may be down, but only one disk at a time may have lost
@@ -29,7 +31,7 @@ type faultInjector struct {
 
 type machine struct {
 	fs         *disk.MemoryFS
-	watermarks []byte
+	watermarks MemoryWatermarks
 }
 
 func runSeeds(t *testing.T, runSeed func(t *testing.T, seed uint64)) {
@@ -46,7 +48,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range longtest.SampleSeeds(2) {
 		if first, second := runRandomFaults(t, seed), runRandomFaults(t, seed); first != second {
 			t.Errorf("seed=%d has message trace hashes %x and %x", seed, first, second)
 		}
@@ -54,7 +56,14 @@ func TestSeedReplaysExactly(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
-	s := newTestSite(t, seed, newTestCluster(3+int(seed%2), int(seed/2%3), 3))
+	return newRandomSite(t, seed).runRandomFaults()
+}
+
+func newRandomSite(t *testing.T, seed uint64) *testSite {
+	return newTestSite(t, seed, newTestCluster(3+int(seed%2), int(seed/2%3), 3))
+}
+
+func (s *testSite) runRandomFaults() (traceHash uint64) {
 	s.tuning.ReplacementTimeout = 300*time.Millisecond + s.drawDelay(2*time.Second)
 	s.writeInterval = s.drawDelay(40 * time.Millisecond)
 	s.startAll()
@@ -82,15 +91,17 @@ func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 // its latest record to a disk fault. No node can tell that from a restore of the site.
 func (f *faultInjector) vouchForLostWitnessRecords() {
 	hasLostRecord := func(id topology.NodeID, shard topology.ShardID) bool {
-		record := f.nodes[id.GetIndex()].host.witness.getRecord(shard)
+		record := f.nodes[id.GetIndex()].manager.witness.getRecord(shard)
 		return slices.Contains(f.damagedIDs, id) && (record.Evidence.Committed.Index == 0 || record.IsOutdated)
 	}
 	for _, node := range f.nodes {
-		for _, r := range node.host.replicas {
+		for _, r := range node.manager.replicas {
 			witnesses := r.selectIndependentWitnesses(r.newest.Voters).listAll()
 			if r.phase == phasePolling && len(witnesses) > 0 && !r.hasPolledQuorum(r.hasProof) && len(r.listSilentVoters()) == 0 &&
 				!slices.ContainsFunc(witnesses, func(id topology.NodeID) bool { return !hasLostRecord(id, r.shard) }) {
-				node.runOnLoop(node.host, func() { f.t.Logf("vouch at node=%d for shard=%d: err=%v", node.id, r.shard, node.host.Vouch(r.shard)) })
+				node.runOnLoop(node.manager, func() {
+					f.t.Logf("vouch at node=%d for shard=%d: err=%v", node.id, r.shard, node.manager.Vouch(r.shard))
+				})
 			}
 		}
 	}
@@ -118,7 +129,7 @@ func (f *faultInjector) injectFault() {
 	case 1:
 		node.restartWith(node.fs)
 	case 2:
-		node.isPaused = node.host != nil
+		node.isPaused = node.manager != nil
 	case 3:
 		for _, other := range f.nodes {
 			other.crash()
@@ -141,7 +152,7 @@ func (f *faultInjector) injectFault() {
 	case 11:
 		f.setDrained(index, !f.cluster.GetNode(node.id).Drained)
 	case 12:
-		if node.host != nil {
+		if node.manager != nil {
 			node.mayFail = true
 			node.fs.HaltAfter(f.random.IntN(30)) // A crash in the middle of some disk operation.
 		}
@@ -186,13 +197,18 @@ func (f *faultInjector) damageDisk(node *testNode) {
 
 // hasRecovered reports whether node has caught up in every shard whose leader lists it.
 func (f *faultInjector) hasRecovered(node *testNode) bool {
-	return node.host != nil && !slices.ContainsFunc(f.cluster.ListShards(), func(shard topology.ShardID) bool {
+	return node.manager != nil && !slices.ContainsFunc(f.cluster.ListShards(), func(shard topology.ShardID) bool {
 		leader := f.findLeader(shard)
 		if leader == nil {
 			return true
 		}
-		member, isMember := leader.host.findReplica(shard).newest.findMember(node.id)
-		r := node.host.findReplica(shard)
+		member, isMember := leader.manager.findReplica(shard).newest.findMember(node.id)
+		r := node.manager.findReplica(shard)
 		return isMember && (r == nil || r.id != member || r.phase != phaseActive || !r.isLogDurable())
 	})
+}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // A test site has a small heap and allocates fast.
+	m.Run()
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
 // testTuning reaches checkpoints and multi-chunk snapshots within a few dozen batches.
@@ -49,14 +50,14 @@ type event struct {
 	run func()
 }
 
-// testNode is one machine. Its process is running if host is not nil.
+// testNode is one machine. Its process is running if manager is not nil.
 type testNode struct {
 	site         *testSite
 	id           topology.NodeID
 	fs           *disk.MemoryFS
 	births       map[string]int64 // If it is not nil, fs has birth times. See timedFS.
-	watermarks   []byte
-	host         *Host
+	watermarks   MemoryWatermarks
+	manager      *ReplicaManager
 	maxDiskDelay time.Duration
 	crashCount   int
 	isPaused     bool
@@ -66,6 +67,8 @@ type testNode struct {
 	// err is the error that last stopped the process. It fails the test unless mayFail is set.
 	err     error
 	mayFail bool
+	// isKilledOnFailure keeps the watermarks and unsynced writes after an error, which otherwise cuts the power.
+	isKilledOnFailure bool
 }
 
 func newTestCluster(shardCount, spareCount, replicaCount int) *topology.Cluster {
@@ -98,7 +101,7 @@ func (s *testSite) scheduleBootstrap() {
 		}
 		for _, node := range s.nodes {
 			if !node.isPaused {
-				node.runOnLoop(node.host, func() { node.host.createShards() })
+				node.runOnLoop(node.manager, func() { node.manager.createShards() })
 			}
 		}
 		s.schedule(10*time.Millisecond, runAttempt)
@@ -116,7 +119,7 @@ func startTestSite(t testing.TB, shardCount, spareCount int) *testSite {
 }
 
 func (s *testSite) addNode(id topology.NodeID) *testNode {
-	node := &testNode{site: s, id: id, fs: disk.NewMemoryFS(), watermarks: make([]byte, GetWatermarkSize(s.cluster, id)+GetWitnessWatermarkSize(s.cluster)), maxDiskDelay: time.Millisecond}
+	node := &testNode{site: s, id: id, fs: disk.NewMemoryFS(), watermarks: MemoryWatermarks{}, maxDiskDelay: time.Millisecond}
 	s.nodes = append(s.nodes, node)
 	return node
 }
@@ -135,8 +138,8 @@ func (s *testSite) editNodes(edit func([]topology.Node) []topology.Node) {
 	edited.Sites = []topology.Site{site}
 	s.cluster = &edited
 	for _, node := range s.nodes {
-		if node.host != nil {
-			node.host.SetCluster(s.cluster)
+		if node.manager != nil {
+			node.manager.SetCluster(s.cluster)
 		}
 	}
 }
@@ -184,8 +187,8 @@ func (s *testSite) waitUntil(timeout time.Duration, description string, isDone f
 
 func (s *testSite) describe() (description string) {
 	for _, node := range s.nodes {
-		if node.host != nil {
-			for _, status := range node.host.GetStatus() {
+		if node.manager != nil {
+			for _, status := range node.manager.GetStatus() {
 				description += fmt.Sprintf("node=%d %+v\n", node.id, status)
 			}
 		}
@@ -195,8 +198,8 @@ func (s *testSite) describe() (description string) {
 
 func (s *testSite) sumCounter(selectCounter func(Counters) uint64) (sum uint64) {
 	for _, node := range s.nodes {
-		if node.host != nil {
-			sum += selectCounter(node.host.GetCounters())
+		if node.manager != nil {
+			sum += selectCounter(node.manager.GetCounters())
 		}
 	}
 	return sum
@@ -224,7 +227,7 @@ func (s *testSite) send(from, to topology.NodeID, message []byte) {
 	}
 	receiver := s.nodes[to.GetIndex()]
 	deliver := func() {
-		receiver.runOnLoop(receiver.host, func() { receiver.host.Receive(s.now, from, message) })
+		receiver.runOnLoop(receiver.manager, func() { receiver.manager.Receive(s.now, from, message) })
 	}
 	s.schedule(s.drawDelay(s.maxNetworkDelay), deliver)
 	if s.random.Float64() < s.duplicationRate {
@@ -249,8 +252,8 @@ func (n *testNode) getConfig() Config {
 	}
 	return Config{
 		Cluster: s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
-		Watermarks: n.watermarks[:GetWatermarkSize(n.site.cluster, n.id)], WitnessWatermarks: n.watermarks[GetWatermarkSize(n.site.cluster, n.id):],
-		ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
+		OpenWatermarks:  n.watermarks.Open,
+		ReadIncarnation: readTestIncarnation, RankRow: rankTestRow, Retention: testRetention{},
 		Logger: slog.New(handler).With("node", n.id),
 		Send:   func(to topology.NodeID, message []byte) { s.send(n.id, to, message) },
 	}
@@ -258,17 +261,17 @@ func (n *testNode) getConfig() Config {
 
 // start starts the process unless it is running.
 func (n *testNode) start() {
-	if n.host != nil {
+	if n.manager != nil {
 		return
 	}
-	host, err := NewHost(n.getConfig())
+	manager, err := NewReplicaManager(n.getConfig())
 	if err != nil {
 		n.recordFailure(err)
 		return
 	}
-	n.host, n.err, n.timerAt = host, nil, -1
-	n.runOnLoop(host, func() {})
-	n.scheduleWrite(host)
+	n.manager, n.err, n.timerAt = manager, nil, -1
+	n.runOnLoop(manager, func() {})
+	n.scheduleWrite(manager)
 }
 
 func (n *testNode) recordFailure(err error) {
@@ -279,7 +282,7 @@ func (n *testNode) recordFailure(err error) {
 
 // kill ends the process. Its watermarks and unsynced writes survive.
 func (n *testNode) kill() {
-	n.host, n.isPaused, n.backlog, n.writers = nil, false, nil, nil
+	n.manager, n.isPaused, n.backlog, n.writers = nil, false, nil, nil
 	n.crashCount++
 	n.fs.Restart()
 }
@@ -287,7 +290,7 @@ func (n *testNode) kill() {
 // crash cuts the machine's power.
 func (n *testNode) crash() {
 	n.kill()
-	n.watermarks = make([]byte, len(n.watermarks))
+	n.watermarks = MemoryWatermarks{}
 	n.fs.Crash(n.site.random)
 }
 
@@ -301,39 +304,42 @@ func (n *testNode) restartWith(fs *disk.MemoryFS) {
 func (n *testNode) resume() {
 	backlog := n.backlog
 	n.isPaused, n.backlog = false, nil
-	n.runOnLoop(n.host, func() {}) // Timers fire before the queued messages are read.
+	n.runOnLoop(n.manager, func() {}) // Timers fire before the queued messages are read.
 	for _, run := range backlog {
 		run()
 	}
 }
 
-// runOnLoop runs one turn of the event loop of host, unless that process has ended.
-func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
+// runOnLoop runs one turn of the event loop of manager, unless that process has ended.
+func (n *testNode) runOnLoop(manager *ReplicaManager, handleEvent func()) {
 	s := n.site
-	if host == nil || n.host != host {
+	if manager == nil || n.manager != manager {
 		return
 	}
 	if n.isPaused {
-		n.backlog = append(n.backlog, func() { n.runOnLoop(host, handleEvent) })
+		n.backlog = append(n.backlog, func() { n.runOnLoop(manager, handleEvent) })
 		return
 	}
 	handleEvent()
-	err := host.Advance(s.now)
+	err := manager.Advance(s.now)
 	if err == nil {
-		n.writers = s.model.runWriters(host, n.writers, s.now)
-		err = host.Advance(s.now)
-		host.FlushPacedWrites()
+		n.writers = s.model.runWriters(manager, n.writers, s.now)
+		err = manager.Advance(s.now)
+		manager.FlushPacedWrites()
 	}
 	if err != nil {
-		n.recordFailure(err)
-		n.crash()
+		if n.recordFailure(err); n.isKilledOnFailure {
+			n.kill()
+		} else {
+			n.crash()
+		}
 		if errors.Is(err, storage.ErrCorrupt) {
 			n.start()
 		}
 		return
 	}
-	s.model.checkReplicas(host)
-	deadline := host.GetNextDeadline()
+	s.model.checkReplicas(manager)
+	deadline := manager.GetNextDeadline()
 	if deadline <= s.now {
 		s.t.Fatalf("node=%d has deadline=%v at time=%v", n.id, deadline, s.now)
 	}
@@ -341,21 +347,21 @@ func (n *testNode) runOnLoop(host *Host, handleEvent func()) {
 		n.timerAt = deadline
 		s.schedule(deadline-s.now, func() {
 			if n.timerAt == deadline {
-				n.runOnLoop(host, func() {})
+				n.runOnLoop(manager, func() {})
 			}
 		})
 	}
 }
 
-func (n *testNode) scheduleWrite(host *Host) {
+func (n *testNode) scheduleWrite(manager *ReplicaManager) {
 	s := n.site
 	s.schedule(s.drawDelay(cmp.Or(s.writeInterval, 10*time.Millisecond)*8/5), func() {
-		if n.host != host {
+		if n.manager != manager {
 			return
 		}
-		n.scheduleWrite(host)
+		n.scheduleWrite(manager)
 		if s.writeInterval > 0 && !n.isPaused {
-			n.runOnLoop(host, func() {
+			n.runOnLoop(manager, func() {
 				for _, current := range n.writers {
 					current.write(s.random)
 				}
@@ -367,12 +373,12 @@ func (n *testNode) scheduleWrite(host *Host) {
 // Submit implements disk.Executor.
 func (n *testNode) Submit(work func() error, done func(error)) {
 	s, crashCount := n.site, n.crashCount
-	s.schedule(0, func() { // Work that NewHost submits belongs to the host that it returns.
-		host := n.host
+	s.schedule(0, func() { // Work that NewReplicaManager submits belongs to the manager that it returns.
+		manager := n.manager
 		s.schedule(s.drawDelay(n.maxDiskDelay), func() {
-			if host != nil && n.crashCount == crashCount {
+			if manager != nil && n.crashCount == crashCount {
 				err := work()
-				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(host, func() { done(err) }) })
+				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(manager, func() { done(err) }) })
 			}
 		})
 	})
@@ -401,20 +407,20 @@ func (s *testSite) waitForCommit(timeout time.Duration, shard topology.ShardID) 
 }
 
 func (s *testSite) hasFoundingPlacement(shard topology.ShardID) bool {
-	founding := slices.Sorted(slices.Values(s.cluster.GetFoundingReplicas(shard)))
+	founding := slices.Sorted(slices.Values(s.cluster.GetInitialReplicas(shard)))
 	for _, node := range s.nodes {
-		if node.host == nil {
+		if node.manager == nil {
 			return false
 		}
 		if !slices.Contains(founding, node.id) {
 			continue
 		}
-		r := node.host.findReplica(shard)
+		r := node.manager.findReplica(shard)
 		if r == nil || r.phase != phaseActive || len(r.state.membership.Learners) > 0 || !slices.Equal(listNodes(r.state.membership.Voters), founding) {
 			return false
 		}
 	}
-	return s.findLeader(shard) == s.nodes[shard.GetIndex()]
+	return s.findLeader(shard) == s.nodes[s.cluster.GetPreferredLeader(shard)]
 }
 
 // requireSteadyState waits until every shard has its founding voters and its preferred leader, and commits.
@@ -433,7 +439,7 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasConverged(shard) })
 	})
 	for _, node := range s.nodes {
-		for _, r := range node.host.replicas {
+		for _, r := range node.manager.replicas {
 			if r.phase == phaseActive {
 				s.model.getShard(r.shard).checkRecords(r.state.records.Get, ^uint64(0), 0)
 			}
@@ -443,14 +449,14 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 }
 
 func (s *testSite) hasConverged(shard topology.ShardID) bool {
-	last := s.nodes[shard.GetIndex()].host.findReplica(shard).log.getLast()
+	last := s.nodes[s.cluster.GetPreferredLeader(shard)].manager.findReplica(shard).log.getLast()
 	for _, node := range s.nodes {
 		names, _ := node.fs.List()
-		if slices.Contains(s.cluster.GetFoundingReplicas(shard), node.id) {
-			if node.host.findReplica(shard).state.applied != last {
+		if slices.Contains(s.cluster.GetInitialReplicas(shard), node.id) {
+			if node.manager.findReplica(shard).state.applied != last {
 				return false
 			}
-		} else if slices.Contains(names, getRecordsName(shard)) {
+		} else if recordlog.ContainsStore(names, getRecordsName(shard)) {
 			return false
 		}
 	}

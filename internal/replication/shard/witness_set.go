@@ -13,7 +13,7 @@ const (
 	maxLocalWitnesses = 8
 	// minRemoteWitnesses tolerates one that is down or has lost its record.
 	minRemoteWitnesses = 3
-	// substituteFounders is the number of each site's undrained founders that a poll asks, besides its spares.
+	// substituteFounders is the number of each other site's undrained founders that a poll asks, besides its spares.
 	substituteFounders = maxLocalWitnesses
 )
 
@@ -22,8 +22,8 @@ const (
 type witnessSet struct {
 	// remote has equally many nodes of each other site.
 	local, remote []topology.NodeID
-	// substitutes may have been witnesses in another configuration. They can hold the latest record, so a poll asks
-	// them, but they count for no quorum and get no reports.
+	// substitutes may have been voters, or witnesses in another configuration. They can know the latest commit, so a poll
+	// asks them, but they count for no quorum and get no reports.
 	substitutes []topology.NodeID
 }
 
@@ -45,6 +45,8 @@ func selectLocalWitnesses(cluster *topology.Cluster, shard topology.ShardID) []t
 }
 
 func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected witnessSet) {
+	cluster = limitToWitnessSites(cluster, shard)
+	cluster = cluster.LimitToMapVersion(cluster.GetShardMapVersion(shard))
 	selected.local = slices.DeleteFunc(selectLocalWitnesses(cluster, shard), func(id topology.NodeID) bool { return id == self })
 	for siteIndex := range cluster.Sites {
 		if siteIndex != shard.GetSiteIndex() {
@@ -52,8 +54,8 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 		}
 		founderCount := 0
 		for _, id := range listFoundersFirst(cluster, shard, siteIndex) {
-			node, isFounder := cluster.GetNode(id), id.GetIndex() < cluster.Sites[siteIndex].ShardCount
-			if isFounder && founderCount == substituteFounders {
+			node, isFounder := cluster.GetNode(id), id.GetIndex() < cluster.Sites[siteIndex].GetInitialShardCount()
+			if isFounder && founderCount == substituteFounders && siteIndex != shard.GetSiteIndex() {
 				continue
 			}
 			if isFounder && !node.Drained {
@@ -67,12 +69,18 @@ func selectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 	return selected
 }
 
+// limitToWitnessSites omits the sites that were added after shard. A quorum that included them need not intersect the
+// one that saved the shard's last record.
+func limitToWitnessSites(cluster *topology.Cluster, shard topology.ShardID) *topology.Cluster {
+	return cluster.LimitToMapVersion(cluster.GetShardMapVersion(shard))
+}
+
 // listFoundersFirst returns a site's founders, rotated by the shard's index, and then its spares.
 func listFoundersFirst(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) (nodes []topology.NodeID) {
 	site := &cluster.Sites[siteIndex]
 	for index := range site.Nodes {
-		if index < site.ShardCount {
-			index = (shard.GetIndex() + index) % site.ShardCount
+		if index < site.GetInitialShardCount() {
+			index = (shard.GetIndex() + index) % site.GetInitialShardCount()
 		}
 		nodes = append(nodes, topology.MakeNodeID(siteIndex, index))
 	}
@@ -81,6 +89,9 @@ func listFoundersFirst(cluster *topology.Cluster, shard topology.ShardID, siteIn
 
 // selectRemoteWitnesses takes the site's founders before its spares, so that an added node displaces no witness.
 func selectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) []topology.NodeID {
+	if cluster = limitToWitnessSites(cluster, shard); siteIndex >= len(cluster.Sites) {
+		return nil
+	}
 	nodes := slices.DeleteFunc(listFoundersFirst(cluster, shard, siteIndex), func(id topology.NodeID) bool { return cluster.GetNode(id).Drained })
 	remoteSiteCount := len(cluster.Sites) - 1
 	return nodes[:min(len(nodes), (minRemoteWitnesses+remoteSiteCount-1)/remoteSiteCount)]

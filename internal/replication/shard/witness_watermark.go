@@ -31,64 +31,60 @@ func (stored watermark) getEvidence() evidence {
 	return evidence{Incarnation: stored.Incarnation, HasServed: stored.HasServed, Committed: stored.Committed, Records: stored.Records}
 }
 
-// GetWitnessWatermarkSize returns the size of Config.WitnessWatermarks.
-func GetWitnessWatermarkSize(cluster *topology.Cluster) int {
-	return len(cluster.ListShards()) * watermarkSlotSize
-}
-
-func (h *Host) getWitnessWatermarkSlot(shard topology.ShardID) []byte {
-	sites, index := h.config.Cluster.Sites, shard.GetIndex()
-	for siteIndex := range shard.GetSiteIndex() {
-		index += sites[siteIndex].ShardCount
-	}
-	return h.config.WitnessWatermarks[index*watermarkSlotSize:][:watermarkSlotSize]
-}
-
 // deferWitnessWatermark follows a report or a succession. The evidence that a halt saves gets none: it belongs to the
 // directory that halted.
-func (h *Host) deferWitnessWatermark(shard topology.ShardID) {
-	h.witness.watermarks = append(h.witness.watermarks, deferredWitnessWatermark{h.witness.writtenOffset, shard, h.witness.getRecord(shard).getWatermark()})
+func (m *ReplicaManager) deferWitnessWatermark(shard topology.ShardID) {
+	m.witness.watermarks = append(m.witness.watermarks, deferredWitnessWatermark{m.witness.writtenOffset, shard, m.witness.getRecord(shard).getWatermark()})
 }
 
 // storeDurableWitnessWatermarks must precede the responses to the reports that they cover.
-func (h *Host) storeDurableWitnessWatermarks() {
-	for w := &h.witness; len(w.watermarks) > 0 && w.watermarks[0].offset <= h.log.durableOffset; w.watermarks = w.watermarks[1:] {
-		h.encodeWatermark(h.getWitnessWatermarkSlot(w.watermarks[0].shard), &w.watermarks[0].watermark)
+func (m *ReplicaManager) storeDurableWitnessWatermarks() {
+	for w := &m.witness; len(w.watermarks) > 0 && w.watermarks[0].offset <= m.log.durableOffset; w.watermarks = w.watermarks[1:] {
+		m.encodeWatermark(m.getWitnessWatermarkSlot(w.watermarks[0].shard), &w.watermarks[0].watermark)
 	}
 }
 
-// checkWitnessWatermarks runs at the start, after every other check of the disk.
-func (h *Host) checkWitnessWatermarks() {
-	for _, record := range slices.Clone(h.witness.records) {
-		if h.config.Cluster.HasShard(record.Shard) {
-			h.checkWitnessWatermark(record)
-		}
+// loadWatermarkEvidence returns the commit point in the watermarks of shard's witness record and of a former replica.
+func (m *ReplicaManager) loadWatermarkEvidence(shard topology.ShardID) evidence {
+	if failpoint.IsEnabled("witness_watermark_ignored") {
+		return evidence{}
 	}
-}
-
-func (h *Host) checkWitnessWatermark(record witnessRecord) {
-	slot, own := h.getWitnessWatermarkSlot(record.Shard), record.Evidence
-	loaded, isRemote := decodeWatermark(slot), record.Shard.GetSiteIndex() != h.config.Node.GetSiteIndex()
-	synced := loaded.getEvidence()
-	if r := h.findReplica(record.Shard); !isRemote && (r == nil || r.phase == phaseRemoved) {
+	reported := decodeWatermark(m.getWitnessWatermarkSlot(shard)).getEvidence()
+	if r := m.findReplica(shard); shard.GetSiteIndex() == m.config.Node.GetSiteIndex() && (r == nil || r.phase > phaseDiverged) {
 		// The node may have been a voter since its last report. If that report is later, a vouch may have given the replica up.
-		if former := h.loadWatermark(record.Shard); !former.Committed.isBefore(loaded.Committed) {
-			synced = synced.merge(former.getEvidence())
+		if former := m.loadWatermark(shard); !former.Committed.isBefore(reported.Committed) {
+			return reported.merge(former.getEvidence())
 		}
 	}
+	return reported
+}
+
+// checkWitnessWatermarks runs at the start, after every other check of the disk, and for the shards that a new layout adds.
+func (m *ReplicaManager) checkWitnessWatermarks(shards []topology.ShardID) {
+	for _, record := range slices.Clone(m.witness.records) {
+		if slices.Contains(shards, record.Shard) {
+			m.checkWitnessWatermark(record)
+		}
+	}
+}
+
+func (m *ReplicaManager) checkWitnessWatermark(record witnessRecord) {
+	slot, own := m.getWitnessWatermarkSlot(record.Shard), record.Evidence
+	loaded, isRemote := decodeWatermark(slot), record.Shard.GetSiteIndex() != m.config.Node.GetSiteIndex()
+	synced := m.loadWatermarkEvidence(record.Shard)
 	latest := own.merge(synced)
 	// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
-	lacksProof := h.witness.hasOldDisk && isRemote && latest.getPoint() != synced.getPoint()
+	lacksProof := isRemote && latest.getPoint() != synced.getPoint() && slices.ContainsFunc(m.replicas, (*replica).isMarkedOld)
 	switch {
 	case lacksProof || loaded == passedOnWatermark || areDifferentIncarnations(synced.Incarnation, own.Incarnation):
 		if !record.IsOutdated {
 			record.IsOutdated = true
-			h.replaceWitnessRecord(record)
+			m.replaceWitnessRecord(record)
 		}
-	case latest.getPoint() != own.getPoint() && !failpoint.IsEnabled("witness_watermark_ignored"):
+	case latest.getPoint() != own.getPoint():
 		// The membership stays old until the next report, but a log that reaches the commit point has every change before it.
-		h.extendWitnessRecord(record, latest, record.IsOutdated)
+		m.extendWitnessRecord(record, latest, record.IsOutdated)
 	case isRemote && !record.IsOutdated: // A record of this site may be a halt's evidence.
-		h.encodeWatermark(slot, new(record.getWatermark()))
+		m.encodeWatermark(slot, new(record.getWatermark()))
 	}
 }

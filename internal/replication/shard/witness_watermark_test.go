@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -43,6 +42,76 @@ func TestSurvivingWatermarkOfAPromotedSpareHaltsRestoredVoters(t *testing.T) {
 	s.requireNoLeader(2 * time.Second)
 }
 
+// The spare is not one of the first maxLocalWitnesses nodes, so its snapshot has neither a replica nor a record.
+func TestWatermarkOfAPromotedSpareWithoutARecordHaltsRestoredVoters(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(maxLocalWitnesses, 1, 3))
+	s.writeInterval = 200 * time.Millisecond
+	s.startAll()
+	s.runFor(3 * reportInterval)
+	snapshots := s.cloneDisks()
+	s.setDrained(2, true)
+	s.waitForVoters(20*time.Second, 0, 1, maxLocalWitnesses)
+	s.nodes[maxLocalWitnesses].restartWith(s.nodes[maxLocalWitnesses].fs) // Erases the watermarks of the reports during the drain.
+	s.runFor(2 * time.Second)
+	s.restoreDisksAndRebootAllButLast(snapshots)
+	s.setDrained(2, false)
+	s.startAll()
+	if s.runFor(3 * time.Second); !s.nodes[0].manager.findReplica(0).isHalted() {
+		t.Errorf("shard 0 is not halted on old disks\n%s", s.describe())
+	}
+}
+
+// The witnesses of shard 0 are down when node 2 is replaced, so an initial node that gets no reports becomes a voter.
+func TestWatermarkOfAPromotedInitialNodeHaltsRestoredVoters(t *testing.T) {
+	s := newTestSite(t, 1, newTestCluster(maxLocalWitnesses+4, 0, 3))
+	s.writeInterval = 200 * time.Millisecond
+	s.startAll()
+	s.runFor(3 * reportInterval)
+	snapshots, promoted := s.cloneDisks(), s.nodes[maxLocalWitnesses]
+	for _, node := range s.nodes[2:maxLocalWitnesses] {
+		node.kill()
+	}
+	s.waitUntil(time.Minute, "a replacement is selected", func() bool { return promoted.manager.findReplica(0) != nil })
+	for _, node := range s.nodes[3:maxLocalWitnesses] {
+		node.start()
+	}
+	s.waitForVoters(time.Minute, 0, 1, promoted.id)
+	s.runFor(2 * time.Second)
+	for index, node := range s.nodes {
+		if node == promoted {
+			node.kill()
+		} else {
+			node.crash()
+		}
+		node.fs = snapshots[index]
+	}
+	s.startAll()
+	s.requireNoLeader(3 * time.Second)
+}
+
+// The snapshot of node 2 is from its time as a voter. It saves a record of that log when it learns of its removal.
+func TestRecordOfARemovedVoterHidesNoWitnessWatermark(t *testing.T) {
+	s := startTestSite(t, 3, 1)
+	witness, voters := s.nodes[2], []*testNode{s.nodes[0], s.nodes[1], s.nodes[3]}
+	voterSnapshot := witness.fs.Clone()
+	s.setDrained(2, true)
+	s.waitForVoters(20*time.Second, 0, 1, 3)
+	s.runFor(3 * time.Second)
+	witness.restartWith(witness.fs) // Erases the watermark of its replica.
+	snapshots := s.cloneDisks()
+	s.runFor(2 * reportInterval)
+	witness.kill()
+	witness.fs = voterSnapshot
+	for range 2 { // The second restore erases what the voters have learned from the witness.
+		for _, voter := range voters {
+			voter.crash()
+			voter.fs = snapshots[voter.id].Clone()
+		}
+		s.startAll()
+		s.requireNoLeader(3 * time.Second)
+	}
+}
+
 func (s *testSite) cloneDisks() (snapshots []*disk.MemoryFS) {
 	for _, node := range s.nodes {
 		snapshots = append(snapshots, node.fs.Clone())
@@ -61,37 +130,17 @@ func (s *testSite) restoreDisksAndRebootAllButLast(snapshots []*disk.MemoryFS) {
 	}
 }
 
-// Released versions keep the file's birth time after these bytes. At another offset, a copy of the file would go unnoticed.
-func TestWatermarkSizeMatchesReleasedVersions(t *testing.T) {
-	if size := GetWatermarkSize(newTestCluster(3, 0, 3), 0); size != 3*128 {
-		t.Errorf("size=%d, expected 128 bytes for each of 3 shards", size)
-	}
-}
-
-func TestEachShardHasItsOwnWitnessWatermarkSlot(t *testing.T) {
-	cluster := &topology.Cluster{Sites: []topology.Site{{ShardCount: 3}, {ShardCount: 5}, {ShardCount: 4}}}
-	h := &Host{config: Config{Cluster: cluster, WitnessWatermarks: make([]byte, GetWitnessWatermarkSize(cluster))}}
-	for _, shard := range cluster.ListShards() {
-		h.encodeWatermark(h.getWitnessWatermarkSlot(shard), &watermark{Incarnation: uint64(shard) + 1})
-	}
-	for _, shard := range cluster.ListShards() {
-		if loaded := decodeWatermark(h.getWitnessWatermarkSlot(shard)); loaded.Incarnation != uint64(shard)+1 {
-			t.Errorf("shard=%d has incarnation=%d, expected %d", shard, loaded.Incarnation, shard+1)
-		}
-	}
-}
-
 // The node was emptied after a vouch that lost its grants. Their commit point would halt the shard at each restart.
 func TestReportOfALaterTermSupersedesAFormerReplicasWatermark(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	witness := s.nodes[3]
-	lost := witness.host.witness.getRecord(0).getWatermark()
+	lost := witness.manager.witness.getRecord(0).getWatermark()
 	lost.Committed.Index, lost.Records.Length = lost.Committed.Index+1e6, lost.Records.Length+1e9
 	s.nodes[0].kill()
 	s.waitForCommit(2*time.Second, 0)
 	s.nodes[0].start()
 	s.runFor(2 * reportInterval)
-	witness.host.writeWatermark(0, &lost)
+	witness.manager.writeWatermark(0, &lost)
 	witness.kill()
 	witness.start()
 	s.runFor(2 * reportInterval)

@@ -49,11 +49,7 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	var requestCount atomic.Int64
 	for index, handle := range []http.HandlerFunc{
 		func(output http.ResponseWriter, _ *http.Request) {
-			_ = json.MarshalWrite(output, Report{Node: "fra-0", IsReady: true, Links: make([]LinkSummary, 1), Replicas: []ReplicaReport{
-				{Shard: topology.MakeShardID(0, 0), IsLeader: true, VoterCount: 3},
-				{Shard: topology.MakeShardID(0, 1), IsLeader: true, VoterCount: 2},
-				{Shard: topology.MakeShardID(0, 2), IsLeader: true, VoterCount: 3, Problem: "halted"},
-			}})
+			_ = json.MarshalWrite(output, Report{Node: "fra-0", IsReady: true, Links: make([]LinkSummary, 1)})
 		},
 		func(http.ResponseWriter, *http.Request) { <-t.Context().Done() },
 		func(output http.ResponseWriter, _ *http.Request) { output.WriteHeader(http.StatusUnauthorized) },
@@ -69,7 +65,7 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	dashboard := New(Config{GetCluster: func() *topology.Cluster { return cluster }})
 
 	startedAt := time.Now()
-	expectedStates := []string{stateReady, stateSilent, stateFailed, stateFailed}
+	expectedStates := []string{stateReady, stateUnresponsive, stateFailed, stateFailed}
 	var overview Overview
 	for states := []string{}; !slices.Equal(states, expectedStates); {
 		if time.Since(startedAt) > fetchTimeout {
@@ -87,13 +83,6 @@ func TestViewersShareOneRequestPerNode(t *testing.T) {
 	}
 	if count, maxCount := requestCount.Load(), 4+3*int64(time.Since(startedAt)/minRoundInterval); count > maxCount {
 		t.Errorf("got requestCount=%d: expected at most %d", count, maxCount)
-	}
-	expectedProblems := []Problem{
-		{"fra/3", "", "has stopped, unless a node that does not report is its leader", true},
-		{"fra/1", "fra-0", "serving with 2 of 3 voters", false}, {"fra/2", "fra-0", "halted", false},
-	}
-	if !slices.Equal(overview.Problems, expectedProblems) {
-		t.Errorf("got problems=%+v: expected %+v", overview.Problems, expectedProblems)
 	}
 }
 
@@ -152,32 +141,95 @@ func TestWaitsAreWeightedByRate(t *testing.T) {
 	}
 }
 
-func TestLargeClusterIsScannedRarelyAndRankedByRecentSales(t *testing.T) {
+func TestLargeClusterIsScannedRarely(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var scanCount atomic.Int64
-		ranking := poolRanking{listPools: func() ([]poolview.PoolStatus, bool) {
-			pools := make([]poolview.PoolStatus, 20_000)
-			pools[1] = poolview.PoolStatus{Name: "sold-earlier", Allocated: 1000}
-			pools[2] = poolview.PoolStatus{Name: "selling", Allocated: scanCount.Add(1)}
-			return pools, true
+		scanner := nameScanner{listPools: func(poolview.PoolFilter) poolview.PoolPage {
+			scanCount.Add(1)
+			return poolview.PoolPage{Pools: make([]poolview.PoolStatus, 20_000)}
 		}}
-		var scan *poolScan
 		for range 300 {
-			scan = ranking.getScan(200)
+			if nameCount := len(scanner.getScan(200).names); nameCount != 20_000 {
+				t.Fatalf("got nameCount=%d", nameCount)
+			}
 			time.Sleep(time.Second)
 		}
-		if first, second := scan.pools[0].Name, scan.pools[1].Name; scanCount.Load() != 2 || first != "selling" || second != "sold-earlier" {
-			t.Errorf("got scanCount=%d in 300 s, and the order %q, %q", scanCount.Load(), first, second)
+		if scanCount.Load() != 2 {
+			t.Errorf("got scanCount=%d in 300 s", scanCount.Load())
 		}
 	})
 }
 
+func TestIdlePoolsFollowBusyOnesInTheOrderOfTheirPeaks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ranking poolRanking
+		expectNames := func(expected ...string) {
+			t.Helper()
+			if names := ranking.rankPools(map[string]float64{"steady": 4}); !slices.Equal(names, expected) {
+				t.Errorf("got names=%q, expected %q", names, expected)
+			}
+		}
+		ranking.rankPools(map[string]float64{"hot": 4000, "deleted": 90, "club": 10})
+		time.Sleep(time.Second)
+		expectNames("steady", "hot", "deleted", "club")
+		ranking.forgetPools([]string{"deleted"})
+		time.Sleep(time.Minute)
+		expectNames("steady", "hot", "club")
+	})
+}
+
 func TestSoldOutPoolRanksBeforeIdleOnesAfterASiteReturns(t *testing.T) {
-	soldOut := poolview.PoolStatus{Name: "sold-out", Limit: 10, Allocated: 10, Complete: true}
-	ranking := poolRanking{listPools: func() ([]poolview.PoolStatus, bool) {
-		return []poolview.PoolStatus{{Name: "idle", Limit: 900, Allocated: 500, Complete: true}, soldOut}, true
-	}}
-	if pools := ranking.scanPools([]poolview.PoolStatus{{Name: "idle", Limit: 900}, soldOut}).pools; pools[0] != soldOut {
-		t.Errorf("pools=%+v, expected the sold-out one first", pools)
+	synctest.Test(t, func(t *testing.T) {
+		soldOut := poolview.PoolStatus{Name: "sold-out", Limit: 10, Allocated: 10, Complete: true}
+		var page poolview.PoolPage
+		scanner := nameScanner{listPools: func(poolview.PoolFilter) poolview.PoolPage { return page }}
+		for _, page = range []poolview.PoolPage{
+			{Pools: []poolview.PoolStatus{{Name: "idle", Limit: 900}, soldOut}},
+			{Pools: []poolview.PoolStatus{{Name: "idle", Limit: 900, Allocated: 500, Complete: true}, soldOut}, Complete: true},
+			{IsOverloaded: true},
+		} {
+			scanner.getScan(1)
+			synctest.Wait()
+			if names := scanner.getScan(1).names; !slices.Equal(names, []string{"sold-out", "idle"}) {
+				t.Errorf("page=%+v: got names=%q, expected the sold-out one first", page, names)
+			}
+			time.Sleep(2 * minScanInterval)
+		}
+	})
+}
+
+// The first site's node has not loaded the second site yet.
+func TestOverviewMeasuresOldAndAddedSites(t *testing.T) {
+	cluster := apitest.NewCluster(1, "fra", "iad")
+	for siteIndex := range cluster.Sites {
+		node := &cluster.Sites[siteIndex].Nodes[0]
+		var requestCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(output http.ResponseWriter, _ *http.Request) {
+			_ = json.MarshalWrite(output, Report{Node: node.Name, Links: make([]LinkSummary, siteIndex+1), Counters: Counters{UptimeSeconds: float64(requestCount.Add(1))}})
+		}))
+		t.Cleanup(server.Close)
+		node.ClientAddress = server.Listener.Addr().String()
+	}
+	dashboard := New(Config{GetCluster: func() *topology.Cluster { return cluster }})
+	for startedAt := time.Now(); ; time.Sleep(minRoundInterval) {
+		if overview := dashboard.GetOverview("iad-0", ""); overview.MeasuredNodeCount == 2 {
+			return
+		} else if time.Since(startedAt) > fetchTimeout {
+			t.Fatalf("got overview=%+v, expected MeasuredNodeCount=2", overview)
+		}
+	}
+}
+
+func TestFilterIgnoresSurroundingSpaces(t *testing.T) {
+	names := selectNames([]string{"show-21"}, []string{"club", "show-2", "show-2 ", "show-21"}, "show-2 ")
+	if expected := []string{"show-2 ", "show-2", "show-21"}; !slices.Equal(names, expected) {
+		t.Errorf("got names=%q, expected %q", names, expected)
+	}
+}
+
+func TestExactMatchPrecedesBusierPools(t *testing.T) {
+	names := selectNames([]string{"show-1", "show-21"}, []string{"show-1", "show-2", "show-20", "show-21"}, "Show-2")
+	if expected := []string{"show-2", "show-21", "show-20"}; !slices.Equal(names, expected) {
+		t.Errorf("got names=%q, expected %q", names, expected)
 	}
 }

@@ -2,39 +2,39 @@ package dashboard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
-const (
-	maxShownPoolCount = 8
-	minScanInterval   = 4 * time.Second
-	// scannedRowsPerSecond bounds the cluster-wide cost of the scans, which read a row per pool and
-	// shard: 20,000 pools on 200 shards are scanned every 200 s.
-	scannedRowsPerSecond = 20_000
-)
+const poolPageSize = 8
 
-// Pools holds the best-selling pools whose names contain a filter.
+// Pools holds one page of the pools whose names contain a filter: an exact match, then the busiest, then the rest by the fraction sold.
 type Pools struct {
 	Pools []Pool `json:"pools"`
-	// MatchCount, TotalCount and the order come from a scan that is ScanAgeSeconds old.
+	// Page counts from 0.
+	Page      int `json:"page"`
+	PageCount int `json:"page_count"`
+	// MatchCount can lack the idle pools that were created in the last ScanAgeSeconds.
 	MatchCount     int     `json:"match_count"`
-	TotalCount     int     `json:"total_count"`
 	ScanAgeSeconds float64 `json:"scan_age_s"`
 	IsScanComplete bool    `json:"scan_complete"`
 }
 
 // Pool holds a pool's current figures, as far as this node can read them.
 type Pool struct {
-	Name       string `json:"name"`
-	Limit      int64  `json:"limit"`
-	Allocated  int64  `json:"allocated"`
-	Held       int64  `json:"held"`
-	IsComplete bool   `json:"complete"`
+	Name          string  `json:"name"`
+	Limit         int64   `json:"limit"`
+	Allocated     int64   `json:"allocated"`
+	Held          int64   `json:"held"`
+	Available     int64   `json:"available"`
+	RequestRate   float64 `json:"request_rate"`
+	IsClosed      bool    `json:"closed"`
+	OpensAtMillis int64   `json:"opens_at_ms"`
+	IsComplete    bool    `json:"complete"`
+	// UnverifiedExcess is that of poolview.PoolStatus.
+	UnverifiedExcess int64 `json:"unverified_excess"`
 	// Sites is indexed by site.
 	Sites []PoolShare `json:"sites"`
 }
@@ -45,86 +45,60 @@ type PoolShare struct {
 	IsComplete bool  `json:"complete"`
 }
 
-// GetPools reads at most maxShownPoolCount pools. The filter ignores case.
-func (dashboard *Dashboard) GetPools(filter string) Pools {
-	scan := dashboard.ranking.getScan(len(dashboard.config.GetCluster().ListShards()))
-	document := Pools{TotalCount: len(scan.pools), ScanAgeSeconds: time.Since(scan.endedAt).Seconds(), IsScanComplete: scan.isComplete}
-	var names []string
-	lowerCaseFilter := strings.ToLower(filter)
-	for _, pool := range scan.pools {
-		if strings.Contains(strings.ToLower(pool.Name), lowerCaseFilter) {
-			// An exact match goes first, since no longer filter could select it.
-			if document.MatchCount++; pool.Name == filter {
-				names = slices.Insert(names, 0, pool.Name)
-			} else if len(names) < maxShownPoolCount {
-				names = append(names, pool.Name)
-			}
-		}
+// GetPools returns the page that is nearest to pageIndex. The filter ignores case, and spaces around it.
+func (dashboard *Dashboard) GetPools(filter string, pageIndex int) Pools {
+	scan := dashboard.names.getScan(len(dashboard.config.GetCluster().ListShards()))
+	names := selectNames(dashboard.ranking.rankPools(dashboard.config.View.ListBusiestPools()), scan.names, filter)
+	document := Pools{
+		PageCount: max(1, (len(names)+poolPageSize-1)/poolPageSize), MatchCount: len(names),
+		ScanAgeSeconds: time.Since(scan.endedAt).Seconds(), IsScanComplete: scan.isComplete,
 	}
-	for _, distribution := range dashboard.config.View.GetDistributions(names[:min(len(names), maxShownPoolCount)]) {
-		pool := Pool{Name: distribution.Name, Limit: distribution.Limit, Allocated: distribution.Allocated, Held: distribution.Held, IsComplete: distribution.Complete}
+	document.Page = min(max(pageIndex, 0), document.PageCount-1)
+	names = names[document.Page*poolPageSize:]
+	names = names[:min(len(names), poolPageSize)]
+	for _, distribution := range dashboard.config.View.GetDistributions(names) {
+		pool := Pool{
+			Name: distribution.Name, Limit: distribution.Limit, Allocated: distribution.Allocated, Held: distribution.Held, Available: distribution.Available,
+			RequestRate: math.Round(distribution.AttemptRate), UnverifiedExcess: distribution.UnverifiedExcess,
+			IsClosed: distribution.IsClosed, OpensAtMillis: distribution.OpensAtMillis, IsComplete: distribution.Complete,
+		}
 		for _, site := range distribution.Sites {
 			pool.Sites = append(pool.Sites, PoolShare{site.Free, site.Complete})
 		}
 		document.Pools = append(document.Pools, pool)
 	}
+	dashboard.ranking.forgetPools(slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(document.Pools, func(pool Pool) bool { return pool.Name == name })
+	}))
+	// The rates that are shown come from a later reading than those that selected the page.
+	slices.SortStableFunc(document.Pools, func(left, right Pool) int {
+		return cmp.Or(cmp.Compare(rankMatch(left.Name, filter), rankMatch(right.Name, filter)), cmp.Compare(right.RequestRate, left.RequestRate))
+	})
 	return document
 }
 
-// poolScan is immutable. Its pools are ordered by their sales since the previous scan, and then by the fraction sold.
-type poolScan struct {
-	pools      []poolview.PoolStatus
-	endedAt    time.Time
-	isComplete bool
-}
-
-// poolRanking lists all pools, less often the more there are.
-type poolRanking struct {
-	listPools func() (pools []poolview.PoolStatus, complete bool)
-
-	mutex      sync.Mutex
-	scan       *poolScan
-	isScanning bool
-}
-
-// getScan waits only for the first scan. Later ones run in the background, since one takes seconds
-// while a site is unreachable.
-func (ranking *poolRanking) getScan(shardCount int) *poolScan {
-	ranking.mutex.Lock()
-	defer ranking.mutex.Unlock()
-	if ranking.scan == nil {
-		ranking.scan = ranking.scanPools(nil)
-	}
-	previous := ranking.scan
-	interval := max(minScanInterval, time.Duration(len(previous.pools)*shardCount)*time.Second/scannedRowsPerSecond)
-	if !ranking.isScanning && time.Since(previous.endedAt) > interval {
-		ranking.isScanning = true
-		go func() {
-			scan := ranking.scanPools(previous.pools)
-			ranking.mutex.Lock()
-			defer ranking.mutex.Unlock()
-			ranking.scan, ranking.isScanning = scan, false
-		}()
-	}
-	return previous
-}
-
-func (ranking *poolRanking) scanPools(previous []poolview.PoolStatus) *poolScan {
-	pools, isComplete := ranking.listPools()
-	previousByName := make(map[string]poolview.PoolStatus, len(previous))
-	for _, pool := range previous {
-		previousByName[pool.Name] = pool
-	}
-	getSales := func(pool poolview.PoolStatus) int64 {
-		earlier, found := previousByName[pool.Name]
-		if found && pool.Complete && !earlier.Complete {
-			return 0 // The difference includes the old sales of the shards that have returned.
+func selectNames(busiestNames, allNames []string, filter string) (names []string) {
+	substring, isSelected := strings.ToLower(strings.TrimSpace(filter)), map[string]bool{}
+	for index, name := range slices.Concat(busiestNames, allNames) {
+		if !isSelected[name] && strings.Contains(strings.ToLower(name), substring) {
+			names = append(names, name)
 		}
-		return max(pool.Allocated-earlier.Allocated, 0)
+		if index < len(busiestNames) {
+			isSelected[name] = true
+		}
 	}
-	getSoldFraction := func(pool poolview.PoolStatus) float64 { return float64(pool.Allocated) / float64(max(pool.Limit, 1)) }
-	slices.SortStableFunc(pools, func(left, right poolview.PoolStatus) int {
-		return cmp.Or(cmp.Compare(getSales(right), getSales(left)), cmp.Compare(getSoldFraction(right), getSoldFraction(left)))
-	})
-	return &poolScan{pools, time.Now(), isComplete}
+	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(rankMatch(left, filter), rankMatch(right, filter)) })
+	return names
+}
+
+// rankMatch puts whole matches first, since no longer filter could select them.
+func rankMatch(name, filter string) int {
+	switch {
+	case name == filter:
+		return 0
+	case strings.EqualFold(name, strings.TrimSpace(filter)):
+		return 1
+	default:
+		return 2
+	}
 }

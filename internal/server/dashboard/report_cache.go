@@ -21,8 +21,8 @@ const (
 	minRoundInterval = 900 * time.Millisecond
 	// roundTimeout bounds a caller's wait. A slower report is used by the next round.
 	roundTimeout = 500 * time.Millisecond
-	// silenceTimeout is the age of an unanswered request at which its node counts as silent.
-	silenceTimeout = 1200 * time.Millisecond
+	// responseTimeout is the age of a pending request at which its node counts as unresponsive.
+	responseTimeout = 1200 * time.Millisecond
 	// fetchTimeout is long so that a paused node's accept queue fills slowly.
 	fetchTimeout = 10 * time.Second
 	// maxRateInterval keeps an average over a long gap from being shown as a current rate.
@@ -55,7 +55,7 @@ type reportSource struct {
 
 // observation is the current knowledge of one node.
 type observation struct {
-	// report is nil if the node is silent, or if err is set.
+	// report is nil if the node is unresponsive, or if err is set.
 	report *Report
 	// previous is nil unless it is a valid base for rates.
 	previous *Report
@@ -95,7 +95,7 @@ func (cache *reportCache) startRound(cluster *topology.Cluster, authorization st
 	round, endRound := context.WithTimeout(context.Background(), roundTimeout)
 	cache.roundStartedAt, cache.roundDone = now, round.Done()
 	var fetches sync.WaitGroup
-	for _, site := range cluster.Sites {
+	for siteIndex, site := range cluster.Sites {
 		for _, node := range site.Nodes {
 			if node.IsRemoved() {
 				continue
@@ -107,7 +107,7 @@ func (cache *reportCache) startRound(cluster *topology.Cluster, authorization st
 			source.requestedAt = now
 			fetches.Go(func() {
 				report, err := fetchReport(source.transport, cache.formatURL(&node)+ReportPath, authorization)
-				if err == nil && (report.Node != node.Name || len(report.Links) != len(cluster.Sites)) {
+				if err == nil && (report.Node != node.Name || len(report.Links) <= siteIndex) {
 					report, err = nil, fmt.Errorf("got a report of node=%q with site_count=%d", report.Node, len(report.Links))
 				}
 				cache.mutex.Lock()
@@ -172,7 +172,7 @@ func fetchReport(transport *http.Transport, url, authorization string) (*Report,
 }
 
 func (source *reportSource) getObservation(now time.Time) observation {
-	isOverdue := !source.requestedAt.IsZero() && now.Sub(source.requestedAt) > silenceTimeout
+	isOverdue := !source.requestedAt.IsZero() && now.Sub(source.requestedAt) > responseTimeout
 	if source.current == nil || isOverdue || now.Sub(source.receivedAt) > maxRateInterval {
 		return observation{err: source.err}
 	}

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestExportOutlastsASlowReader(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
-		response := answerSuccess(request)
+		response := respondWithSuccess(request)
 		if request.Operation == protocol.OperationListGrants { // Together these exceed the buffers of a socket.
 			response.Report.Grants = slices.Repeat(response.Report.Grants, 50_000)
 		}

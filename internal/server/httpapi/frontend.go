@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 )
 
@@ -22,13 +24,13 @@ const (
 	lingerTimeout = 500 * time.Millisecond
 	// idleTimeout exceeds the 60 to 90 seconds of common clients and proxies, so that they close first.
 	idleTimeout   = 2 * time.Minute
-	maxHeaderSize = 8 << 10
+	maxHeaderSize = 16 << 10 // A query with the names of 200 pools must fit.
 )
 
-// frontend reads, routes and limits requests, for both a Server and a Relay.
-type frontend struct {
+// Frontend reads, routes and limits requests, for both a Server and a proxy.
+type Frontend struct {
 	http           *fasthttp.Server
-	countRejection func(*problem)
+	countRejection func(*Problem)
 	// connectionLimit is the number of connections above which a new one gets 503 overloaded.
 	connectionLimit int
 	// socketCount counts each accepted socket until it is closed, also after fasthttp has passed it to a stream.
@@ -37,13 +39,14 @@ type frontend struct {
 	shedCounts  shedCounts
 	// unusedConnections is the set of net.Conn that have not begun a request.
 	unusedConnections sync.Map
-	// lifetime ends with the first drainConnections.
+	// lifetime ends with the first DrainConnections.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 }
 
-func newFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*problem), logger *slog.Logger) *frontend {
-	front := &frontend{countRejection: countRejection, connectionLimit: getConnectionLimit(logger)}
+// NewFrontend returns a Frontend that is not yet listening. countRejection is called for each rejected request or batch item.
+func NewFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*Problem), logger *slog.Logger) *Frontend {
+	front := &Frontend{countRejection: countRejection, connectionLimit: getConnectionLimit(logger)}
 	front.lifetime, front.endLifetime = context.WithCancel(context.Background())
 	front.http = &fasthttp.Server{
 		Handler:        supportHTTP10(front.limitConnections(handleRequest)),
@@ -64,29 +67,43 @@ func newFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*pro
 	return front
 }
 
-// handleReadError answers a request that fasthttp could not read. The error is not repeated, because
+// RegisterMetrics adds escrowd_shed_total to registry.
+func (front *Frontend) RegisterMetrics(registry prometheus.Registerer) {
+	front.shedCounts.registerMetrics(registry)
+}
+
+// ServePlaintext accepts connections from a TCP listener until DrainConnections, and then returns nil.
+func (front *Frontend) ServePlaintext(listener net.Listener, logger *slog.Logger) error {
+	socket := newBacklogMonitor(listener)
+	return front.serveListener(front.wrapListener(socket, logger), socket, logger)
+}
+
+// GetConnectionLimit returns the number of connections above which a new one is refused.
+func (front *Frontend) GetConnectionLimit() int { return front.connectionLimit }
+
+// handleReadError responds to a request that fasthttp could not read. The error is not repeated, because
 // it may quote a header.
-func (front *frontend) handleReadError(request *fasthttp.RequestCtx, err error) {
-	exchange := &exchange{http: request}
+func (front *Frontend) handleReadError(request *fasthttp.RequestCtx, err error) {
+	exchange := &Exchange{http: request}
 	timeoutError, isTimeoutError := errors.AsType[interface {
 		error
 		Timeout() bool
 	}](err)
 	recordError, _ := errors.AsType[tls.RecordHeaderError](err)
 	switch _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); {
-	case recordError.Conn != nil: // The client does not speak TLS, so the answer must bypass it.
-		front.reject(exchange, problemInvalidRequest, "the request is not encrypted: this node requires an https:// URL")
+	case recordError.Conn != nil: // The client does not speak TLS, so the response must bypass it.
+		front.Reject(exchange, problemInvalidRequest, "the request is not encrypted: this node requires an https:// URL")
 		request.SetConnectionClose()
 		_, _ = request.Response.WriteTo(recordError.Conn) // The connection closes either way.
 	case isTooLarge:
-		front.reject(exchange, problemHeaderTooLarge, fmt.Sprintf("the request header exceeds %d bytes", maxHeaderSize))
+		front.Reject(exchange, problemHeaderTooLarge, fmt.Sprintf("the request header exceeds %d bytes", maxHeaderSize))
 	case isTimeoutError && timeoutError.Timeout():
-		front.reject(exchange, problemRequestTimeout, fmt.Sprintf("the request did not arrive within timeout=%s", readTimeout))
+		front.Reject(exchange, problemRequestTimeout, fmt.Sprintf("the request did not arrive within timeout=%s", readTimeout))
 	case errors.Is(err, io.EOF), strings.HasSuffix(err.Error(), io.EOF.Error()): // fasthttp does not wrap the EOF of a chunk.
 		// An intermediary may have truncated a valid request, whose other attempts can take effect.
-		front.reject(exchange, problemRequestTimeout, "the connection ended before the request did")
+		front.Reject(exchange, problemRequestTimeout, "the connection ended before the request did")
 	default:
-		front.reject(exchange, problemInvalidRequest, "the request is not valid HTTP/1.1")
+		front.Reject(exchange, problemInvalidRequest, "the request is not valid HTTP/1.1")
 	}
 	closeAfterResponse(request)
 }
@@ -97,8 +114,8 @@ func closeAfterResponse(request *fasthttp.RequestCtx) {
 	getSocket(request.Conn()).SetDrainOnClose(lingerTimeout)
 }
 
-// reject answers a request that reached no shard.
-func (front *frontend) reject(exchange *exchange, problem *problem, detail string) {
+// Reject responds to a request that reached no shard.
+func (front *Frontend) Reject(exchange *Exchange, problem *Problem, detail string) {
 	front.countRejection(problem)
 	exchange.writeProblem(problem, detail)
 }

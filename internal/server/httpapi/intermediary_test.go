@@ -1,18 +1,18 @@
 package httpapi
 
 import (
-	"bufio"
-	"io"
-	"net/http"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 func TestHealthRoutesAcceptTheMethodsOfHealthChecks(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for call, status := range map[string]int{
 		"OPTIONS /readyz": 200, "OPTIONS /healthz": 200, "HEAD /readyz": 200, "HEAD /healthz": 200, "OPTIONS /v1/pools": 405,
 	} {
@@ -21,14 +21,14 @@ func TestHealthRoutesAcceptTheMethodsOfHealthChecks(t *testing.T) {
 }
 
 func TestAcceptListSelectsStreaming(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for accept, expected := range map[string]string{
-		"application/x-ndjson, */*":                          contentTypeJSONLines,
-		"application/problem+json,Application/X-NDJSON":      contentTypeJSONLines,
-		"application/x-ndjson; charset=utf-8":                contentTypeJSONLines,
-		"application/x-ndjson, application/json":             contentTypeJSONLines,
-		"application/json;q=0.5, application/x-ndjson;q=0.9": contentTypeJSONLines,
-		"text/plain\nAccept: application/x-ndjson":           contentTypeJSONLines,
+		"application/x-ndjson, */*":                          ContentTypeJSONLines,
+		"application/problem+json,Application/X-NDJSON":      ContentTypeJSONLines,
+		"application/x-ndjson; charset=utf-8":                ContentTypeJSONLines,
+		"application/x-ndjson, application/json":             ContentTypeJSONLines,
+		"application/json;q=0.5, application/x-ndjson;q=0.9": ContentTypeJSONLines,
+		"text/plain\nAccept: application/x-ndjson":           ContentTypeJSONLines,
 		"application/json, application/x-ndjson":             contentTypeJSON,
 		"application/x-ndjson;q=0.5, application/json":       contentTypeJSON,
 		"application/x-ndjson;q=0":                           contentTypeJSON,
@@ -43,41 +43,41 @@ func TestAcceptListSelectsStreaming(t *testing.T) {
 }
 
 func TestStreamedResponseDisablesProxyBuffering(t *testing.T) {
-	if value := startFixture(t, answerSuccess).sendCall("GET /v1/pools/show/grants", "").header.Get("X-Accel-Buffering"); value != "no" {
+	if value := startFixture(t, respondWithSuccess).sendCall("GET /v1/pools/show/grants", "").header.Get("X-Accel-Buffering"); value != "no" {
 		t.Errorf("X-Accel-Buffering=%q, expected no", value)
 	}
 }
 
-func TestHTTP10ExportIsNotChunkedAndFailsVisibly(t *testing.T) {
-	for _, isComplete := range []bool{true, false} {
-		fixture := startFixture(t, func(request protocol.Request) protocol.Response {
-			if !isComplete && request.Query.Shard.GetSiteIndex() == 1 {
-				return protocol.Response{Code: protocol.CodeHomeUnreachable}
-			}
-			return answerSuccess(request)
-		})
-		conn := dialAndSend(t, fixture.address, "GET /v1/pools/show/grants?partial=true HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
-		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		body, err := io.ReadAll(response.Body)
-		response.Body.Close()
-		if response.StatusCode != http.StatusOK || response.TransferEncoding != nil || !strings.HasPrefix(string(body), "{") || (err == nil) != isComplete {
-			t.Errorf("isComplete=%t gave status=%d encoding=%v body=%s error=%v", isComplete, response.StatusCode, response.TransferEncoding, body, err)
-		}
+func TestHTTP10ExportIsRefused(t *testing.T) {
+	fixture := startFixture(t, respondWithSuccess)
+	for _, target := range []string{"/v1/pools/show/grants", "/v1/pools/-/grants?pool_name=show&partial=true"} {
+		apitest.SendRawRequest(t, fixture.address, "GET "+target+" HTTP/1.0\r\n\r\n").AssertContains(t, 505, `"code":"http_version_not_supported"`)
+	}
+	if requests := fixture.takeRequests(); len(requests) > 0 {
+		t.Errorf("requests=%+v reached the shards", requests)
 	}
 }
 
+func TestHTTP10StreamedBatchIsNotChunked(t *testing.T) {
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+		time.Sleep(2 * heartbeatInterval) // The response starts before its result.
+		return respondWithSuccess(request)
+	})
+	batch := makeGrantBatch(1)
+	response := apitest.SendRawRequest(t, fixture.address, fmt.Sprintf(
+		"POST /v1/batch HTTP/1.0\r\nConnection: keep-alive\r\nAccept: %s\r\nContent-Length: %d\r\n\r\n%s", ContentTypeJSONLines, len(batch), batch))
+	response.AssertContains(t, 200, `{"index":0,"status":201`)
+}
+
 func TestSharedNameIsAnAllowedHost(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for host, status := range map[string]int{testSharedName: 201, strings.ToUpper(testSharedName) + ".:7400": 201, "other." + testSharedName: 403} {
 		fixture.sendCall("POST /v1/grants", validGrant, "Host: "+host).assertContains(t, status, "")
 	}
 }
 
 func TestNullMemberCountsAsOmitted(t *testing.T) {
-	fixture := startFixture(t, answerSuccess)
+	fixture := startFixture(t, respondWithSuccess)
 	for _, test := range []struct {
 		call, body string
 		headers    []string
@@ -108,8 +108,8 @@ func TestDescriptionNamesAServer(t *testing.T) {
 }
 
 func TestRelayKeepsASlashOutOfThePath(t *testing.T) {
-	route := &routes[slices.IndexFunc(routes, func(route route) bool { return route.pattern == "/v1/pools/{pool}" })]
-	if target := (&exchange{parameter: "show/audit"}).formatTarget(route); target != "/v1/pools/-?pool_name=show%2Faudit" {
+	route := &routes[slices.IndexFunc(routes, func(route Route) bool { return route.Pattern == "/v1/pools/{pool}" })]
+	if target := (&Exchange{parameter: "show/audit"}).FormatTarget(route); target != "/v1/pools/-?pool_name=show%2Faudit" {
 		t.Errorf("target=%s, which a balancer that decodes slashes turns into an audit", target)
 	}
 }

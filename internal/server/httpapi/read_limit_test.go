@@ -19,7 +19,7 @@ func TestExportsInProgressAreBounded(t *testing.T) {
 	var isEndless atomic.Bool
 	isEndless.Store(true)
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
-		response := answerSuccess(request)
+		response := respondWithSuccess(request)
 		if request.Operation == protocol.OperationListGrants && isEndless.Load() {
 			if request.Query.Cursor != "" {
 				time.Sleep(100 * time.Millisecond)

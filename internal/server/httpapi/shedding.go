@@ -73,7 +73,7 @@ func (monitor *backlogMonitor) takeOverflowCount() uint64 {
 }
 
 // serveListener serves listener, which wraps socket, and logs all shedding meanwhile.
-func (front *frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
+func (front *Frontend) serveListener(listener net.Listener, socket *backlogMonitor, logger *slog.Logger) error {
 	// fasthttp forgets a shutdown that precedes its Serve.
 	defer context.AfterFunc(front.lifetime, func() { _ = listener.Close() })()
 	result := make(chan error)

@@ -62,7 +62,7 @@ func (node *Node) GetStatus() protocol.NodeStatus {
 		}
 	}
 	counters := node.transport.GetCounters()
-	status.Links = node.transport.GetLinks()
+	status.Links, status.Disk = node.transport.GetLinks(), node.diskSpace.Load()
 	status.Counters.PeerMessagesSent, status.Counters.PeerBytesSent = counters.MessagesSent, counters.BytesSent
 	return status
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // startTestNode runs one node of site b, whose peers are all down, and its HTTP server. The node at index 3 is a spare.
@@ -42,6 +43,7 @@ func startTestNode(t *testing.T, nodeIndex int) (node *Node, baseURL string, sto
 }
 
 func TestNodeWithoutItsLoopRespondsTruthfully(t *testing.T) {
+	longtest.SkipByDefault(t)
 	for _, isBlocked := range []bool{true, false} {
 		t.Run(fmt.Sprint("isBlocked=", isBlocked), func(t *testing.T) {
 			node, baseURL, stopLoop := startTestNode(t, 0)
@@ -65,16 +67,16 @@ func TestNodeWithoutItsLoopRespondsTruthfully(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
-			node.HandOver(ctx)
+			node.TransferLeaderships(ctx)
 		})
 	}
 }
 
 func TestReopenContinuesAHandOver(t *testing.T) {
 	node, _, _ := startTestNode(t, 0)
-	node.HandOver(t.Context())
+	node.TransferLeaderships(t.Context())
 	node.runOnLoop(func() {
-		if err := errors.Join(node.closeEngine(), node.openEngine()); err != nil || !node.engine.GetHost().IsReadyToStop() {
+		if err := errors.Join(node.closeEngine(), node.openEngine()); err != nil || !node.engine.GetReplicaManager().IsReadyToStop() {
 			t.Errorf("err=%v: the reopened engine would accept leaderships", err)
 		}
 	})
@@ -86,4 +88,45 @@ func TestNodeProbesItsShardWithoutBeingChecked(t *testing.T) {
 	apitest.WaitUntil(t, "the spare has found that its shard has no leader", func() bool {
 		return slices.ContainsFunc(node.GetStatus().Shards, func(status protocol.ShardStatus) bool { return status.IsLeaderMissing })
 	})
+}
+
+func startSingleNode(t *testing.T) *Node {
+	t.Helper()
+	cluster := &topology.Cluster{ID: t.Name(), ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1, Nodes: []topology.Node{{Name: "fra-0"}}}}}
+	node, err := Open(Config{
+		Cluster: cluster, DataDirectory: t.TempDir(), WatermarkDirectory: t.TempDir(), PeerListenAddress: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- node.Run(ctx) }()
+	t.Cleanup(func() {
+		stop()
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
+	return node
+}
+
+func TestBlockedLoopIsReportedAsStalled(t *testing.T) {
+	node := startSingleNode(t)
+	ctx, unblock := context.WithTimeout(t.Context(), 10*time.Second)
+	node.inbox.addCallback(func() { <-ctx.Done() })
+	if replica := node.GetStatus().Replicas[0]; !replica.IsStalled || node.IsReady() || ctx.Err() != nil {
+		t.Errorf("replica=%+v ctx.Err=%v, expected a stall to be reported while the loop is blocked", replica, ctx.Err())
+	}
+	if reports := node.SurveyNodes(); reports != nil || ctx.Err() != nil {
+		t.Errorf("reports=%v ctx.Err=%v, expected nil while the loop is blocked", reports, ctx.Err())
+	}
+	unblock()
+	node.runOnLoop(func() {})
+	if reports := node.SurveyNodes(); len(reports) != 1 {
+		t.Errorf("reports=%v, expected that of the node", reports)
+	}
+	if replica := node.GetStatus().Replicas[0]; replica.IsStalled {
+		t.Errorf("replica=%+v, expected the stall to end", replica)
+	}
 }

@@ -43,7 +43,7 @@ func (node *Node) reportMachineLoad() {
 		busySeconds, idleSeconds := busy-previousBusy, idle-previousIdle
 		isIdle := busySeconds < maxIdleUtilization*(busySeconds+idleSeconds) || idleSeconds >= minIdleCores*loadSampleInterval.Seconds()
 		previousBusy, previousIdle = busy, idle
-		node.runOnLoop(func() { node.engine.GetHost().SetMachineIdle(isIdle) })
+		node.runOnLoop(func() { node.engine.GetReplicaManager().SetMachineIdle(isIdle) })
 		select {
 		case <-ticker.C:
 		case <-node.stopped:

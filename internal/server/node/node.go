@@ -17,13 +17,14 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/engine"
+	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 	"github.com/escrowd/escrowd/internal/server/transport"
 	"github.com/escrowd/escrowd/internal/server/transport/emulation"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
-const handoverPollInterval = 5 * time.Millisecond
+const leadershipPollInterval = 5 * time.Millisecond
 
 var errStopped = errors.New("node has stopped")
 
@@ -44,22 +45,23 @@ type Config struct {
 
 // Node is safe for concurrent use.
 type Node struct {
-	config     Config
-	cluster    atomic.Pointer[topology.Cluster]
-	startedAt  time.Time
-	directory  *disk.Directory
-	watermarks *disk.BootMemory
-	// witnessWatermarks is a second file, because earlier versions expect the birth time at the end of the first.
-	witnessWatermarks *disk.BootMemory
-	transport         *transport.Transport
-	aggregator        *poolview.Aggregator
-	inbox             inbox
-	stopped           chan struct{}
-	refusals          refusalPacer
-	timer             *time.Timer
-	surveys           singleflight.Group
-	querySlots        chan struct{}
-	lastStatus        atomic.Pointer[protocol.NodeStatus]
+	config    Config
+	cluster   atomic.Pointer[topology.Cluster]
+	startedAt time.Time
+	directory *disk.Directory
+	// watermarks belongs to the event loop while that runs.
+	watermarks map[shard.WatermarkFile]*disk.BootMemory
+	transport  *transport.Transport
+	aggregator *poolview.Aggregator
+	inbox      inbox
+	stopped    chan struct{}
+	refusals   refusalPacer
+	surveys    singleflight.Group
+	querySlots chan struct{}
+	lastStatus atomic.Pointer[protocol.NodeStatus]
+	// openedEngine is engine, for its methods that are safe for concurrent use.
+	openedEngine atomic.Pointer[engine.Engine]
+	diskSpace    atomic.Pointer[protocol.DiskSpace]
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64
@@ -68,20 +70,21 @@ type Node struct {
 	stallNotices        stallNotices
 
 	// Only the owner of the loop uses these.
-	clock         engineClock
-	engine        *engine.Engine
-	executor      *executor
-	pending       pendingTable
-	wakeups       []protocol.Wakeup
-	sendBuffer    []byte
-	turnEvents    events
-	turnErr       error
-	timerDeadline time.Duration
+	clock           engineClock
+	engine          *engine.Engine
+	executor        *executor
+	pending         pendingTable
+	wakeups         []protocol.Wakeup
+	sendBuffer      []byte
+	iterationEvents events
+	iterationErr    error
+	timer           loopTimer
 }
 
 // Open locks and replays the data directory. The caller must then call Run.
 func Open(config Config) (*Node, error) {
-	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), timer: time.NewTimer(0)}
+	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{})}
+	node.timer.expire = node.requestIteration
 	node.stallNotices, node.querySlots = newStallNotices(), make(chan struct{}, maxQueuedQueries)
 	node.cluster.Store(config.Cluster)
 	node.admissionLimit.Store(maxPendingRequests)
@@ -106,7 +109,7 @@ func Open(config Config) (*Node, error) {
 	node.transport = transport.New(transport.Config{
 		Cluster: config.Cluster, Node: config.Node, Listener: listener,
 		Credentials: config.Credentials, Emulator: config.Emulator, Logger: config.Logger,
-		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect,
+		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect, GetClusterVersion: node.getClusterVersion,
 	})
 	return node, nil
 }
@@ -124,7 +127,7 @@ func (node *Node) close() {
 }
 
 func (node *Node) releaseLocks() error {
-	return errors.Join(node.watermarks.Close(), node.witnessWatermarks.Close(), node.directory.Close())
+	return errors.Join(node.closeWatermarks(), node.directory.Close())
 }
 
 // runOnLoop waits until the loop has run action, and reports false if the loop ended first.
@@ -142,19 +145,19 @@ func (node *Node) runOnLoop(action func()) bool {
 	}
 }
 
-// HandOver gives the node's leaderships to other replicas. It returns when they have them, or when
+// TransferLeaderships gives the node's leaderships to other replicas. It returns when they have them, or when
 // ctx ends. The node still forwards requests afterwards.
-func (node *Node) HandOver(ctx context.Context) {
+func (node *Node) TransferLeaderships(ctx context.Context) {
 	node.isStopping.Store(true)
-	node.inbox.addCallback(func() { node.engine.GetHost().BeginShutdown() })
+	node.inbox.addCallback(func() { node.engine.GetReplicaManager().BeginShutdown() })
 	for ctx.Err() == nil {
-		if isFinished, _ := queryLoop(node, func() bool { return node.engine.GetHost().IsReadyToStop() }); isFinished {
+		if isFinished, _ := queryLoop(node, func() bool { return node.engine.GetReplicaManager().IsReadyToStop() }); isFinished {
 			return
 		}
 		select {
 		case <-node.stopped:
 			return
-		case <-time.After(handoverPollInterval):
+		case <-time.After(leadershipPollInterval):
 		}
 	}
 }
@@ -175,6 +178,6 @@ func (node *Node) SetCluster(cluster *topology.Cluster) {
 // Vouch declares this node's disk current for a stalled shard.
 func (node *Node) Vouch(shard topology.ShardID) error {
 	err := errStopped
-	node.runOnLoop(func() { err = node.engine.GetHost().Vouch(shard) })
+	node.runOnLoop(func() { err = node.engine.GetReplicaManager().Vouch(shard) })
 	return err
 }

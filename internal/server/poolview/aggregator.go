@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const (
@@ -29,13 +31,13 @@ const (
 // and audits grow with nodes × sites instead of nodes × shards. Every node has one, but only those that an
 // aggregatorSelector names are used. It keeps no state that matters after a failover.
 type Aggregator struct {
-	backend   Backend
+	backend   *MapTracker
 	siteIndex int
 	pools     *siteCache
-	list      listCache
+	list      *listCache
 	// audits joins the copies of a request that is resent while it runs, so that a slow audit starts no more work.
 	audits     singleflight.Group
-	auditLimit auditLimit
+	auditLimit readLimit
 	// id and startedAt give the times in this aggregator's cursors a meaning.
 	id        string
 	startedAt time.Time
@@ -43,41 +45,80 @@ type Aggregator struct {
 
 // NewAggregator returns the aggregator of the site at siteIndex. It sends nothing until it is read.
 func NewAggregator(backend Backend, siteIndex int) *Aggregator {
-	readShards := func(pools []string) totals {
-		cluster := backend.GetCluster()
-		sum := sumPages(backend, siteTimeout, makeRequests(protocol.OperationReadPools, listSiteShards(cluster, siteIndex), protocol.Query{Pools: pools}))
-		sum.dropPoolsWithoutOrigin(func(pool string) bool {
-			return sum.originPools[pool] || cluster.GetOrigin(pool).GetSiteIndex() != siteIndex
-		})
-		return sum
+	aggregator := &Aggregator{
+		backend: NewMapTracker(backend, backend.GetCluster().Sites[siteIndex].MapVersion), siteIndex: siteIndex,
+		auditLimit: newReadLimit(aggregatorPageCount, aggregatorQueueTimeout), id: rand.Text(), startedAt: time.Now(),
 	}
-	return &Aggregator{
-		backend: backend, siteIndex: siteIndex, id: rand.Text(), startedAt: time.Now(),
-		auditLimit: newAuditLimit(aggregatorPageCount, aggregatorQueueTimeout),
-		pools:      newSiteCache(aggregatorRefreshInterval, readShards),
-		list:       listCache{maxAge: maxAggregatorAge, scan: func(bool) totals { return readShards(nil) }},
+	aggregator.pools = newSiteCache(aggregatorRefreshInterval, aggregator.sumPools)
+	aggregator.list = newListCache(maxAggregatorAge, aggregator.scanShards)
+	return aggregator
+}
+
+func (aggregator *Aggregator) sumPools(pools []string) (sum totals) {
+	isMapCurrent := aggregator.backend.ReadAllShards(func(cluster *topology.Cluster) {
+		partial, lacksOrigin := aggregator.startSum(cluster)
+		partial.addPages(makeRequests(protocol.OperationReadPools, listSiteShards(cluster, aggregator.siteIndex), protocol.Query{Pools: pools}))
+		maps.DeleteFunc(partial.pools, func(pool string, _ protocol.PoolCounters) bool { return lacksOrigin(pool) })
+		sum = *partial
+	})
+	sum.complete = sum.complete && isMapCurrent
+	return sum
+}
+
+// scanShards includes deleted pools, since another site may lack the tombstone.
+func (aggregator *Aggregator) scanShards(names nameRange, _ bool) (list poolList) {
+	isMapCurrent := aggregator.backend.ReadAllShards(func(cluster *topology.Cluster) {
+		sum, lacksOrigin := aggregator.startSum(cluster)
+		list = scanRange(sum, names.makeShardRequests(cluster, aggregator.siteIndex), names.limit, func(counters *protocol.PoolCounters) bool {
+			return names.selectsBusiest || !lacksOrigin(counters.Pool)
+		})
+	})
+	list.complete = list.complete && isMapCurrent
+	return list
+}
+
+// startSum returns an empty sum of the site's shards. lacksOrigin is that of the sum, for the pools whose origin is in this site.
+func (aggregator *Aggregator) startSum(cluster *topology.Cluster) (sum *totals, lacksOrigin func(pool string) bool) {
+	sum = newTotals(func(requests []protocol.Request) []protocol.Response {
+		return executeWithin(aggregator.backend, siteTimeout, requests...)
+	})
+	sum.isOrigin = func(source topology.ShardID, pool string) bool { return source == cluster.GetOrigin(pool) }
+	return sum, func(pool string) bool {
+		return sum.lacksOrigin(pool) && cluster.GetOrigin(pool).GetSiteIndex() == aggregator.siteIndex
 	}
 }
 
-// ReadSite answers OperationReadSite. It blocks while it reads the shards.
+// ReadSite executes OperationReadSite. It blocks while it reads the shards.
 func (aggregator *Aggregator) ReadSite(query *protocol.Query) protocol.Response {
 	if query.AuditID != "" {
 		response, _, _ := aggregator.audits.Do(query.AuditID, func() (any, error) { return aggregator.auditSite(query), nil })
 		return response.(protocol.Response)
 	}
 	if len(query.Pools) == 0 {
-		return protocol.Response{Code: protocol.CodeOK, Report: aggregator.listPage(query)}
+		return aggregator.makeResponse(aggregator.listPage(query))
 	}
-	return protocol.Response{Code: protocol.CodeOK, Report: aggregator.readPools(query.Pools)}
+	return aggregator.makeResponse(aggregator.readPools(query.Pools))
 }
 
+func (aggregator *Aggregator) makeResponse(report *protocol.Report) protocol.Response {
+	report.MapVersion = aggregator.backend.version.Load()
+	return protocol.Response{Code: protocol.CodeOK, Report: report}
+}
+
+// auditSite fails on a node with an old configuration. The View then reads the shards itself.
 func (aggregator *Aggregator) auditSite(query *protocol.Query) protocol.Response {
 	poolCount := cmp.Or(len(query.Pools), MaxAuditPageSize)
-	if !aggregator.auditLimit.admitAudit(poolCount) {
+	if !aggregator.auditLimit.admitRead(poolCount) {
 		return protocol.Response{Code: protocol.CodeOverloaded}
 	}
-	defer aggregator.auditLimit.finishAudit(poolCount)
-	return protocol.Response{Code: protocol.CodeOK, Report: auditShards(aggregator.backend, siteTimeout, aggregator.siteIndex, query)}
+	defer aggregator.auditLimit.finishRead(poolCount)
+	var report *protocol.Report
+	if !aggregator.backend.ReadAllShards(func(*topology.Cluster) {
+		report = auditShards(aggregator.backend, siteTimeout, aggregator.siteIndex, query)
+	}) {
+		return protocol.Response{Code: protocol.CodeHomeUnreachable}
+	}
+	return aggregator.makeResponse(report)
 }
 
 func (aggregator *Aggregator) readPools(pools []string) *protocol.Report {
@@ -112,28 +153,28 @@ func (aggregator *Aggregator) listPage(query *protocol.Query) *protocol.Report {
 	if query.Force {
 		invalidatedAt = calledAt
 	}
-	list := aggregator.list.waitForList(calledAt, invalidatedAt, time.After(scanWaitTimeout))
+	list := aggregator.list.waitForList(makeSiteRange(query), calledAt, invalidatedAt, time.After(scanWaitTimeout))
 	if list == nil {
 		return &protocol.Report{NextCursor: aggregator.formatCursor(calledAt, firstName)}
 	}
-	report := &protocol.Report{Pools: list.listFrom(firstName), Incomplete: !list.complete}
+	report := &protocol.Report{Pools: list.pools, Incomplete: !list.complete}
 	if list.complete {
 		report.AgeMillis = getAgeMillis(list.readAt, calledAt)
 	}
-	if len(report.Pools) > sitePageSize {
-		report.Pools, report.NextCursor = report.Pools[:sitePageSize], aggregator.formatCursor(calledAt, report.Pools[sitePageSize].Pool)
+	if list.nextCursor != "" {
+		report.NextCursor = aggregator.formatCursor(calledAt, list.nextCursor)
 	}
 	return report
 }
 
 func (aggregator *Aggregator) formatCursor(calledAt time.Time, firstName string) string {
-	return fmt.Sprintf("%s %d %s", aggregator.id, calledAt.Sub(aggregator.startedAt), firstName)
+	return fmt.Sprintf("%s%s%s %d", firstName, cursorSeparator, aggregator.id, calledAt.Sub(aggregator.startedAt))
 }
 
 // parseCursor returns the current time for a first page, and for the cursor of another aggregator, as after a failover.
 func (aggregator *Aggregator) parseCursor(cursor string) (calledAt time.Time, firstName string) {
-	id, rest, _ := strings.Cut(cursor, " ")
-	encodedTime, firstName, _ := strings.Cut(rest, " ")
+	firstName, suffix, _ := strings.Cut(cursor, cursorSeparator)
+	id, encodedTime, _ := strings.Cut(suffix, " ")
 	if elapsed, err := strconv.ParseInt(encodedTime, 10, 64); err == nil && id == aggregator.id {
 		return aggregator.startedAt.Add(time.Duration(elapsed)), firstName
 	}

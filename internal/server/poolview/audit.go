@@ -26,11 +26,13 @@ type Audit struct {
 	Balanced bool
 	// Shards is set only by AuditPool.
 	Shards []ShardAudit
+	// hasUnlistedShards is set if this node's configuration lacks a shard that may serve.
+	hasUnlistedShards bool
 }
 
 // HasUnreachableShard requires an audit from AuditPool.
 func (audit *Audit) HasUnreachableShard() bool {
-	return slices.ContainsFunc(audit.Shards, func(part ShardAudit) bool { return !part.Reachable })
+	return audit.hasUnlistedShards || slices.ContainsFunc(audit.Shards, func(part ShardAudit) bool { return !part.Reachable })
 }
 
 // ShardAudit is one shard's part of an Audit.
@@ -54,15 +56,15 @@ type AuditPage struct {
 // AuditPool reads a pool, deleted or not, from every shard. The code is CodeOK, CodePoolNotFound, CodeOverloaded,
 // or CodeHomeUnreachable if the origin is unreachable and no other shard has a record of the pool.
 func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
-	if !view.auditLimit.admitAudit(1) {
+	if !view.auditLimit.admitRead(1) {
 		return Audit{}, protocol.CodeOverloaded
 	}
-	defer view.auditLimit.finishAudit(1)
+	defer view.auditLimit.finishRead(1)
 	sums, isOverloaded := view.sumPools([]string{pool})
 	if isOverloaded {
 		return Audit{}, protocol.CodeOverloaded
 	}
-	cluster, sum := view.backend.GetCluster(), &sums[0]
+	cluster, sum := sums[0].cluster, &sums[0]
 	switch {
 	case !sum.HasOrigin && !slices.Contains(sum.UnreachableShards, cluster.GetOrigin(pool)):
 		return Audit{}, protocol.CodePoolNotFound
@@ -81,18 +83,22 @@ func (view *View) AuditPool(pool string) (Audit, protocol.Code) {
 	return audit, protocol.CodeOK
 }
 
-// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor. A pool that another
-// node created within maxStaleness can be missing.
-func (view *View) AuditPools(prefix, cursor string, pageSize int) (page AuditPage) {
-	if !view.auditLimit.admitAudit(MaxAuditPageSize) { // Even a short page reads that many names.
+// AuditPools audits up to pageSize undeleted pools whose names have prefix and are not below cursor.
+func (view *View) AuditPools(prefix, cursor string, pageSize int) AuditPage {
+	if !view.auditLimit.admitRead(MaxAuditPageSize) { // Even a short page can read many names of deleted pools.
 		return AuditPage{IsOverloaded: true}
 	}
-	defer view.auditLimit.finishAudit(MaxAuditPageSize)
-	pools, areNamesRefused := view.selectPagePools(&page, prefix, cursor, pageSize)
-	sums, areSumsRefused := view.sumPools(pools)
-	if areNamesRefused || areSumsRefused {
+	defer view.auditLimit.finishRead(MaxAuditPageSize)
+	list := view.readNames(nameRange{prefix: prefix, cursor: cursor, limit: pageSize})
+	var pools []string
+	for _, listed := range list.pools {
+		pools = append(pools, listed.Pool)
+	}
+	sums, isOverloaded := view.sumPools(pools)
+	if list.isOverloaded || isOverloaded {
 		return AuditPage{IsOverloaded: true}
 	}
+	page := AuditPage{Complete: list.complete, NextCursor: list.nextCursor}
 	for index, sum := range sums {
 		sum.Totals.Pool = pools[index] // Every shard with a record may have failed since the list was read.
 		if !sum.Totals.Deleted {
@@ -109,6 +115,9 @@ func (view *View) AuditPools(prefix, cursor string, pageSize int) (page AuditPag
 // poolSum is one pool's sum over all sites.
 type poolSum struct {
 	protocol.AuditSum
+	// cluster has the shards that were read. Unless isMapCurrent is set, others may serve too.
+	cluster      *topology.Cluster
+	isMapCurrent bool
 	// hasChanged is set if a repeat of the audit had other figures.
 	hasChanged bool
 }
@@ -130,9 +139,8 @@ func (view *View) sumPools(pools []string) (sums []poolSum, isOverloaded bool) {
 		}
 		for position, part := range parts {
 			sum := &sums[indexes[position]]
-			previous := sum.Totals
-			sum.AuditSum = part
-			sum.hasChanged = sum.hasChanged || round > 0 && (part.Totals.Free != previous.Free || part.Totals.Allocated != previous.Allocated)
+			part.hasChanged = sum.hasChanged || round > 0 && (part.Totals.Free != sum.Totals.Free || part.Totals.Allocated != sum.Totals.Allocated)
+			*sum = part
 		}
 	}
 	return sums, false
@@ -143,7 +151,7 @@ func (sum *poolSum) hasNegativeTerm() bool {
 }
 
 func makeAudit(sum *poolSum) Audit {
-	audit := Audit{Totals: sum.Totals, Complete: len(sum.UnreachableShards) == 0}
+	audit := Audit{Totals: sum.Totals, Complete: sum.isMapCurrent && len(sum.UnreachableShards) == 0, hasUnlistedShards: !sum.isMapCurrent}
 	for _, link := range sum.Links {
 		audit.InFlight += link.Units
 	}
@@ -163,7 +171,7 @@ func makeAudit(sum *poolSum) Audit {
 // isShardValid is the audit's check of one shard's counters. A shard that accepts handoffs can have a negative
 // Allocated. spec/handoff.md bounds only its count, and only outside the origin.
 func isShardValid(counters *protocol.PoolCounters, isOrigin bool) bool {
-	isCountValid := isOrigin || counters.HasOverdraft || counters.Allocated-counters.Limit-counters.Burned+counters.ReportedCount >= 0
+	isCountValid := isOrigin || counters.HasOverdraft || counters.Allocated-counters.Limit-counters.Decreased+counters.ReportedCount >= 0
 	return counters.Free >= 0 && isCountValid
 }
 

@@ -17,7 +17,7 @@ const (
 
 // shardSources implements auditSources for the shards of one site.
 type shardSources struct {
-	backend   Backend
+	backend   *MapTracker
 	timeout   time.Duration
 	siteIndex int
 	pools     []string
@@ -31,17 +31,19 @@ type shardPart struct {
 	isReachable bool
 }
 
-// auditShards executes a query with an AuditID on the shards of one site. Without Pools it reads the names from Cursor on.
-func auditShards(backend Backend, timeout time.Duration, siteIndex int, query *protocol.Query) *protocol.Report {
+// auditShards executes a query with an AuditID on the shards of one site. Without Pools it reads a page of names.
+func auditShards(backend *MapTracker, timeout time.Duration, siteIndex int, query *protocol.Query) *protocol.Report {
 	if len(query.Pools) > 0 {
 		return &protocol.Report{Audits: sumShards(backend, timeout, siteIndex, query.Pools)}
 	}
-	requests := makeRequests(protocol.OperationReadPools, listSiteShards(backend.GetCluster(), siteIndex), protocol.Query{Cursor: query.Cursor})
-	return mergeNamePages(query.Cursor, executePaced(backend, timeout, requests))
+	sum := newTotals(func(requests []protocol.Request) []protocol.Response { return executePaced(backend, timeout, requests) })
+	names := makeSiteRange(query)
+	list := scanRange(sum, names.makeShardRequests(backend.GetCluster(), siteIndex), names.limit, func(*protocol.PoolCounters) bool { return true })
+	return &protocol.Report{Pools: list.pools, NextCursor: list.nextCursor, Incomplete: !list.complete}
 }
 
 // sumShards audits pools on the shards of one site. The timeout applies to each round.
-func sumShards(backend Backend, timeout time.Duration, siteIndex int, pools []string) []protocol.AuditSum {
+func sumShards(backend *MapTracker, timeout time.Duration, siteIndex int, pools []string) []protocol.AuditSum {
 	shardCount := backend.GetCluster().Sites[siteIndex].ShardCount
 	sources := &shardSources{backend: backend, timeout: timeout, siteIndex: siteIndex, pools: pools}
 	for range pools {
@@ -75,7 +77,7 @@ func (sources *shardSources) readParts(poolIndexes [][]int) {
 }
 
 // executePaced is executeWithin, except that it sends the requests one by one, over at most maxShardReadDelay.
-func executePaced(backend Backend, timeout time.Duration, requests []protocol.Request) []protocol.Response {
+func executePaced(backend *MapTracker, timeout time.Duration, requests []protocol.Request) []protocol.Response {
 	responses := make([]protocol.Response, len(requests))
 	var group sync.WaitGroup
 	for index, request := range requests {
@@ -106,5 +108,5 @@ func (sources *shardSources) addParts(builder *sumBuilder, poolIndex int) {
 }
 
 func (sources *shardSources) findSource(shard topology.ShardID) (int, bool) {
-	return shard.GetIndex(), shard.GetSiteIndex() == sources.siteIndex
+	return shard.GetIndex(), shard.GetSiteIndex() == sources.siteIndex && shard.GetIndex() < len(sources.parts[0])
 }

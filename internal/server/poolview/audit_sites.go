@@ -14,8 +14,9 @@ const siteAuditTimeout = siteTimeout * 3 / 2
 
 // siteSources implements auditSources for the sites of the cluster.
 type siteSources struct {
-	view  *View
-	pools []string
+	view      *View
+	selectors []*aggregatorSelector
+	pools     []string
 	// parts is indexed by pool, then by site.
 	parts [][]protocol.AuditSum
 	// isOverloaded is set once an aggregator has refused its part.
@@ -23,13 +24,22 @@ type siteSources struct {
 }
 
 // sumSites audits pools on every shard, with one request per site.
-func (view *View) sumSites(pools []string) (sums []protocol.AuditSum, isOverloaded bool) {
-	sources := &siteSources{view: view, pools: pools}
-	for range pools {
-		sources.parts = append(sources.parts, make([]protocol.AuditSum, len(view.selectors)))
+func (view *View) sumSites(pools []string) (sums []poolSum, isOverloaded bool) {
+	sums = make([]poolSum, len(pools))
+	isMapCurrent := view.backend.ReadAllShards(func(cluster *topology.Cluster) {
+		sources := &siteSources{view: view, selectors: view.getReaders(cluster).selectors, pools: pools}
+		for range pools {
+			sources.parts = append(sources.parts, make([]protocol.AuditSum, len(cluster.Sites)))
+		}
+		for index, sum := range sumConsistentCut(sources, len(cluster.Sites), len(pools)) {
+			sums[index] = poolSum{AuditSum: sum, cluster: cluster}
+		}
+		isOverloaded = sources.isOverloaded.Load()
+	})
+	for index := range sums {
+		sums[index].isMapCurrent = isMapCurrent
 	}
-	sums = sumConsistentCut(sources, len(view.selectors), len(pools))
-	return sums, sources.isOverloaded.Load()
+	return sums, isOverloaded
 }
 
 func (sources *siteSources) readParts(poolIndexes [][]int) {
@@ -37,7 +47,7 @@ func (sources *siteSources) readParts(poolIndexes [][]int) {
 	for siteIndex, indexes := range poolIndexes {
 		if len(indexes) > 0 && !sources.isOverloaded.Load() {
 			group.Go(func() {
-				response := sources.view.auditSite(siteIndex, protocol.Query{Pools: selectPools(sources.pools, indexes)})
+				response := sources.view.auditSite(sources.selectors[siteIndex], protocol.Query{Pools: selectPools(sources.pools, indexes)})
 				if response.Code == protocol.CodeOverloaded {
 					sources.isOverloaded.Store(true)
 					return
@@ -53,15 +63,15 @@ func (sources *siteSources) readParts(poolIndexes [][]int) {
 
 // auditSite responds with CodeOK or CodeOverloaded. It reads the site's shards directly if its aggregator fails, so that
 // a failed shard hides no other, but not after a refusal, which would only add to the load.
-func (view *View) auditSite(siteIndex int, query protocol.Query) protocol.Response {
-	shard, recordFailure := view.selectors[siteIndex].selectShard()
+func (view *View) auditSite(selector *aggregatorSelector, query protocol.Query) protocol.Response {
+	shard, recordFailure := selector.selectShard()
 	query.Shard, query.AuditID = shard, rand.Text()
 	response := executeWithin(view.backend, siteAuditTimeout, protocol.Request{Operation: protocol.OperationReadSite, Query: &query})[0]
 	if response.Code == protocol.CodeOverloaded || response.Code == protocol.CodeOK && len(response.Report.Audits) == len(query.Pools) {
 		return response
 	}
 	recordFailure()
-	return protocol.Response{Code: protocol.CodeOK, Report: auditShards(view.backend, remoteTimeout, siteIndex, &query)}
+	return protocol.Response{Code: protocol.CodeOK, Report: auditShards(view.backend, remoteTimeout, selector.siteIndex, &query)}
 }
 
 func (sources *siteSources) addParts(builder *sumBuilder, poolIndex int) {
@@ -70,4 +80,6 @@ func (sources *siteSources) addParts(builder *sumBuilder, poolIndex int) {
 	}
 }
 
-func (*siteSources) findSource(shard topology.ShardID) (int, bool) { return shard.GetSiteIndex(), true }
+func (sources *siteSources) findSource(shard topology.ShardID) (int, bool) {
+	return shard.GetSiteIndex(), shard.GetSiteIndex() < len(sources.selectors)
+}

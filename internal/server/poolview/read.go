@@ -1,10 +1,9 @@
-// Package poolview answers the reads that span shards: pool status, the pool list, audits and
+// Package poolview serves the reads that span shards: pool status, the pool list, audits and
 // exports. Shards are read at different instants, so a sum is exact only while its pool is idle.
 package poolview
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -20,9 +19,9 @@ type Backend interface {
 	GetCluster() *topology.Cluster
 }
 
-// executeWithin returns one response per request. A request unanswered after timeout has CodeTimeout.
-func executeWithin(backend Backend, timeout time.Duration, requests ...protocol.Request) []protocol.Response {
-	// The backend may write to submitted after the timeout, so answers are copied out of it.
+// executeWithin returns one response per request. A request without a response after timeout has CodeTimeout.
+func executeWithin(backend *MapTracker, timeout time.Duration, requests ...protocol.Request) []protocol.Response {
+	// The backend may write to submitted after the timeout, so responses are copied out of it.
 	submitted := make([]protocol.Response, len(requests))
 	responses := slices.Repeat([]protocol.Response{{Code: protocol.CodeTimeout}}, len(requests))
 	completed := make(chan int, len(requests))
@@ -32,7 +31,9 @@ func executeWithin(backend Backend, timeout time.Duration, requests ...protocol.
 	for range requests {
 		select {
 		case index := <-completed:
-			responses[index] = submitted[index]
+			if responses[index] = submitted[index]; responses[index].Report != nil {
+				backend.RecordVersion(responses[index].Report.MapVersion)
+			}
 		case <-timer.C:
 			return responses
 		}
@@ -55,54 +56,59 @@ func makeRequests(operation protocol.Operation, shards []topology.ShardID, query
 type totals struct {
 	pools map[string]protocol.PoolCounters
 	// readAt is no later than the instant at which any of the shards was read.
-	readAt time.Time
-	// complete is set if every shard answered.
+	readAt    time.Time
+	startedAt time.Time
+	// complete is set if every shard responded.
 	complete bool
-	// hasFailedRequest is set if a request got no report. An aggregator's report can be incomplete without that.
-	hasFailedRequest bool
-	// originPools is the set of pools that their origins reported directly.
+	// execute returns one response per request.
+	execute func(requests []protocol.Request) []protocol.Response
+	// isOrigin, unless it is nil, reports whether the reports of source include the origin of pool. originPools is the set of
+	// pools that such a report had.
+	isOrigin    func(source topology.ShardID, pool string) bool
 	originPools map[string]bool
 }
 
-// sumPages executes the requests, follows their cursors to the end, and sums the reports by pool.
-// The timeout applies to each page.
-func sumPages(backend Backend, timeout time.Duration, requests []protocol.Request) totals {
-	startedAt, cluster := time.Now(), backend.GetCluster()
-	sum := totals{pools: map[string]protocol.PoolCounters{}, complete: true, originPools: map[string]bool{}}
-	var ageMillis int64
-	for len(requests) > 0 {
-		var nextRequests []protocol.Request
-		for index, response := range executeWithin(backend, timeout, requests...) {
-			if response.Code != protocol.CodeOK {
-				sum.complete, sum.hasFailedRequest = false, true
-				continue
-			}
-			request := requests[index]
-			ageMillis = max(ageMillis, response.Report.AgeMillis)
-			sum.complete = sum.complete && !response.Report.Incomplete
-			for _, counters := range response.Report.Pools {
-				sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
-				if request.Operation == protocol.OperationReadPools && request.Query.Shard == cluster.GetOrigin(counters.Pool) {
-					sum.originPools[counters.Pool] = true
-				}
-			}
-			if cursor := response.Report.NextCursor; cursor != "" {
-				nextRequests = append(nextRequests, makeNextPageRequest(request, cursor))
-			}
-		}
-		requests = nextRequests
-	}
-	sum.readAt = startedAt.Add(-time.Duration(ageMillis) * time.Millisecond)
-	return sum
+func newTotals(execute func(requests []protocol.Request) []protocol.Response) *totals {
+	now := time.Now()
+	return &totals{pools: map[string]protocol.PoolCounters{}, originPools: map[string]bool{}, startedAt: now, readAt: now, complete: true, execute: execute}
 }
 
-// dropPoolsWithoutOrigin omits from a complete sum the pools that were created after their origin was read. Only the
-// origin's part holds a pool's limit.
-func (sum totals) dropPoolsWithoutOrigin(hasOrigin func(pool string) bool) {
-	if sum.complete {
-		maps.DeleteFunc(sum.pools, func(pool string, _ protocol.PoolCounters) bool { return !hasOrigin(pool) })
+func (sum *totals) addResponse(source topology.ShardID, response protocol.Response) {
+	if response.Code != protocol.CodeOK {
+		sum.complete = false
+		return
+	}
+	report := response.Report
+	if readAt := sum.startedAt.Add(-time.Duration(report.AgeMillis) * time.Millisecond); readAt.Before(sum.readAt) {
+		sum.readAt = readAt
+	}
+	sum.complete = sum.complete && !report.Incomplete
+	for _, counters := range report.Pools {
+		sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
+		if sum.isOrigin != nil && sum.isOrigin(source, counters.Pool) {
+			sum.originPools[counters.Pool] = true
+		}
 	}
 }
+
+// addPages executes the requests, and returns those for the next pages, which are twice as large.
+func (sum *totals) addPages(requests []protocol.Request) (nextRequests []protocol.Request) {
+	for index, response := range sum.execute(requests) {
+		if sum.addResponse(requests[index].Query.Shard, response); response.Code != protocol.CodeOK || response.Report.NextCursor == "" {
+			continue
+		}
+		next := makeNextPageRequest(requests[index], response.Report.NextCursor)
+		if len(response.Report.Pools) > 0 { // After an empty page, another size would start a scan beside the unfinished one.
+			next.Query.PageSize = min(2*next.Query.PageSize, sitePageSize)
+		}
+		nextRequests = append(nextRequests, next)
+	}
+	return nextRequests
+}
+
+// lacksOrigin reports whether a pool of a complete sum was created after its origin was read. Only the origin's part holds
+// a pool's limit, so such a pool must be omitted.
+func (sum *totals) lacksOrigin(pool string) bool { return sum.complete && !sum.originPools[pool] }
 
 func makeNextPageRequest(request protocol.Request, cursor string) protocol.Request {
 	query := *request.Query
@@ -113,13 +119,15 @@ func makeNextPageRequest(request protocol.Request, cursor string) protocol.Reque
 
 func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 	return protocol.PoolCounters{
-		Pool:       cmp.Or(sum.Pool, counters.Pool),
-		Limit:      sum.Limit + counters.Limit,
-		Allocated:  sum.Allocated + counters.Allocated,
-		Held:       sum.Held + counters.Held,
-		Free:       sum.Free + counters.Free,
-		Deleted:    sum.Deleted || counters.Deleted,
-		KnownLimit: sum.KnownLimit.Merge(counters.KnownLimit),
+		Pool:        cmp.Or(sum.Pool, counters.Pool),
+		Limit:       sum.Limit + counters.Limit,
+		Allocated:   sum.Allocated + counters.Allocated,
+		Held:        sum.Held + counters.Held,
+		Free:        sum.Free + counters.Free,
+		Deleted:     sum.Deleted || counters.Deleted,
+		Sale:        sum.Sale.Merge(counters.Sale),
+		AttemptRate: sum.AttemptRate + counters.AttemptRate,
+		KnownLimit:  sum.KnownLimit.Merge(counters.KnownLimit),
 
 		HasRecentCredit:    sum.HasRecentCredit || counters.HasRecentCredit,
 		HasDetachedHandoff: sum.HasDetachedHandoff || counters.HasDetachedHandoff,
@@ -134,14 +142,6 @@ func getLimit(sum *protocol.PoolCounters, complete bool) int64 {
 		return sum.Limit
 	}
 	return sum.KnownLimit.GetLimit()
-}
-
-func (sum totals) listSorted() []protocol.PoolCounters {
-	sorted := make([]protocol.PoolCounters, 0, len(sum.pools))
-	for _, pool := range slices.Sorted(maps.Keys(sum.pools)) {
-		sorted = append(sorted, sum.pools[pool])
-	}
-	return sorted
 }
 
 func listSiteShards(cluster *topology.Cluster, siteIndex int) []topology.ShardID {

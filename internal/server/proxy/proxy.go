@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
 
@@ -29,7 +30,7 @@ type Config struct {
 	// AllowedHosts are the names with dots that a Host header may hold.
 	AllowedHosts []string
 
-	// itemTimeout replaces callTimeout for grant calls in tests.
+	// itemTimeout replaces timing.ProxyCallTimeout for grant calls in tests.
 	itemTimeout time.Duration
 }
 
@@ -37,7 +38,7 @@ type Config struct {
 type Proxy struct {
 	endpoints   []string
 	logger      *slog.Logger
-	relay       *httpapi.Relay
+	relay       *relay
 	monitor     *http.ServeMux
 	connections *client.ConnectionPool
 	upstreams   *upstreamSet
@@ -61,17 +62,17 @@ type Proxy struct {
 func New(config Config) *Proxy {
 	proxy := &Proxy{endpoints: config.Endpoints, logger: config.Logger, connections: client.NewConnectionPool(config.TLS), monitor: http.NewServeMux()}
 	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
-	proxy.itemTimeout = cmp.Or(config.itemTimeout, callTimeout)
 	proxy.upstreams = newUpstreamSet(proxy)
 	proxy.readiness = newReadiness(proxy.connections, config.Logger)
 	proxy.metrics = newMetrics(proxy)
 	proxy.monitor.Handle("/metrics", promhttp.HandlerFor(proxy.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}))
 	proxy.monitor.Handle("/healthz", httpapi.MakeHealthHandler(func() error { return nil }))
 	proxy.monitor.Handle("/readyz", httpapi.MakeHealthHandler(proxy.readiness.getError))
-	proxy.relay = httpapi.NewRelay(httpapi.RelayConfig{
+	proxy.relay = newRelay(relayConfig{
 		AcquireUpstream: proxy.acquireUpstream, ObserveResponse: proxy.metrics.observeResponse,
 		Monitor: proxy.monitor, Registry: proxy.metrics.registry, AllowedHosts: config.AllowedHosts, Logger: config.Logger,
 	})
+	proxy.itemTimeout = cmp.Or(config.itemTimeout, timing.ProxyCallTimeout)
 	connectionLimit := proxy.relay.GetConnectionLimit()
 	proxy.batchLimiter, proxy.callLimiter = newSiteLimiter(maxBatchItems, maxBatchItems), newSiteLimiter(connectionLimit/2, connectionLimit/4)
 	proxy.runPeriodically(readinessInterval, func() {
@@ -104,7 +105,7 @@ func (proxy *Proxy) logIDSite() {
 	}
 }
 
-func (proxy *Proxy) acquireUpstream(token []byte) (httpapi.Upstream, error) {
+func (proxy *Proxy) acquireUpstream(token []byte) (*upstream, error) {
 	acquired, err := proxy.upstreams.acquireUpstream(token)
 	if err != nil {
 		proxy.recordResult("connect", "", err)
@@ -120,7 +121,9 @@ func (proxy *Proxy) SetTLS(config *tls.Config) { proxy.connections.SetTLS(config
 func (proxy *Proxy) GetMonitorHandler() http.Handler { return proxy.monitor }
 
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil.
-func (proxy *Proxy) Serve(listener net.Listener) error { return proxy.relay.Serve(listener) }
+func (proxy *Proxy) Serve(listener net.Listener) error {
+	return proxy.relay.ServePlaintext(listener, proxy.logger)
+}
 
 // MarkStopping makes /readyz fail. Calls are served until Shutdown.
 func (proxy *Proxy) MarkStopping() { proxy.readiness.isStopping.Store(true) }

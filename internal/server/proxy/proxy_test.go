@@ -12,6 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const cancelBatch = `{"requests":[{"op":"cancel","grant_id":"@fra/0:a"}]}`
@@ -62,6 +63,7 @@ func TestProxyRetriesUndecidedCall(t *testing.T) {
 }
 
 func TestProxyWithoutNodesIsUnavailable(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	fixture := startFixture(t, apitest.RespondWithSuccess)
 	fixture.sendCall("POST /v1/ids", "", fixture.formatAuthorization(credentials.RoleSell)).AssertContains(t, http.StatusOK, "@fra/")
@@ -95,6 +97,7 @@ func TestProxyKeepsIncompleteExportVisible(t *testing.T) {
 
 // A node needs a second to find that a shard is unreachable.
 func TestPartialExportOutlastsTheLossOfALargeSite(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	checkPartialExportPassesLostSite(t, time.Second)
 }
@@ -102,7 +105,7 @@ func TestPartialExportOutlastsTheLossOfALargeSite(t *testing.T) {
 func checkPartialExportPassesLostSite(t *testing.T, failureDelay time.Duration) {
 	const shardCount = 200
 	cluster, listener := apitest.NewCluster(shardCount, "fra", "nyc", "sin"), apitest.Listen(t, &topology.Node{})
-	node := serveBackend(t, &apitest.Backend{Cluster: cluster, Answer: func(request protocol.Request) protocol.Response {
+	node := serveBackend(t, &apitest.Backend{Cluster: cluster, Respond: func(request protocol.Request) protocol.Response {
 		if request.Operation == protocol.OperationListGrants && request.Query.Shard.GetSiteIndex() == 1 {
 			time.Sleep(failureDelay)
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}
@@ -122,6 +125,7 @@ func checkPartialExportPassesLostSite(t *testing.T, failureDelay time.Duration) 
 }
 
 func TestPartialExportOutlastsSeveralRoundsOfTimeouts(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	checkPartialExportPassesLostSite(t, 4*time.Second)
 }

@@ -17,7 +17,7 @@ import (
 func startCutFixture(t *testing.T) (_ *fixture, heal func()) {
 	healed := make(chan struct{})
 	// With the default timeout and little CPU, waiting calls expire, and the client refuses others that it could not send in a quarter of it.
-	return startConfiguredFixture(t, Config{itemTimeout: 2 * time.Minute}, func(request protocol.Request) protocol.Response {
+	return startFixtureWithConfig(t, Config{itemTimeout: 2 * time.Minute}, func(request protocol.Request) protocol.Response {
 		if strings.HasPrefix(request.ID, "@nyc") {
 			<-healed
 		}

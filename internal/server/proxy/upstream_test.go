@@ -13,7 +13,6 @@ import (
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
-	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
@@ -145,7 +144,7 @@ func TestFirstSiteRegainsItsLimitWithoutANewID(t *testing.T) {
 	countSlots := func(idSite string) (slotCount int) {
 		fixture.proxy.idSite.Store(idSite)
 		for ; ; slotCount++ {
-			if _, err := upstream.AdmitItem(httpapi.Item{Operation: "grant", GrantID: "@fra:a"}); err != nil {
+			if _, err := upstream.AdmitItem(streamItem{Operation: "grant", GrantID: "@fra:a"}); err != nil {
 				return slotCount
 			}
 			defer fixture.proxy.callLimiter.releaseSlot("fra")

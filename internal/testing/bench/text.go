@@ -104,8 +104,8 @@ func (report *Report) writeFailures(output io.Writer) {
 
 func (report *Report) writeCost(output io.Writer) {
 	cost := &report.Cost
-	fmt.Fprintf(output, "Per answer: %.1f µs of CPU, %.3f peer messages, %.3f rebalance messages, %.3f transfers, %.3f fsyncs\n",
-		cost.CPUMicroseconds, cost.PeerMessages, cost.RebalanceMessages, cost.Transfers, cost.Fsyncs)
+	fmt.Fprintf(output, "Per answer: %.1f µs of CPU, %.3f peer messages, %.3f rebalance messages, %.3f transfers, %.3f fsyncs, %.0f bytes to disk\n",
+		cost.CPUMicroseconds, cost.PeerMessages, cost.RebalanceMessages, cost.Transfers, cost.Fsyncs, cost.DiskBytes)
 	if cost.ProxyCPUMicroseconds > 0 {
 		fmt.Fprintf(output, "Proxies: %.1f µs of CPU per answer, ids included\n", cost.ProxyCPUMicroseconds)
 	}
@@ -138,8 +138,10 @@ func (report *Report) WriteVerdict(output io.Writer) error {
 	for _, promise := range history.Promises {
 		if violations, found := report.History.Violations[promise]; found {
 			fmt.Fprintf(output, "  FAIL  %s: %d violations\n", promise, violations.Count)
-		} else if count := report.History.IncompleteAuditCount; count > 0 && promise == history.NoLeak {
-			fmt.Fprintf(output, "  ?     %s: not checked for %d pools, whose audits did not reach every shard\n", promise, count)
+		} else if report.History.IDCount == 0 {
+			fmt.Fprintf(output, "  ?     %s: not checked, since the history has no id\n", promise)
+		} else if missing := report.History.ListMissingEvidence(promise); len(missing) > 0 {
+			fmt.Fprintf(output, "  ?     %s: not checked for %s\n", promise, strings.Join(missing, ", and for "))
 		} else {
 			fmt.Fprintf(output, "  ok    %s\n", promise)
 		}
@@ -159,7 +161,7 @@ func (printer *ProgressPrinter) ReportEvent(text string) { printer.PrintLine("--
 
 // ReportSecond implements Observer.
 func (printer *ProgressPrinter) ReportSecond(index int, second *loadgen.SecondMeasurements) {
-	columns := []string{fmt.Sprintf("%5d s %8d granted %8d sold out", index+1, second.GrantCount, second.RefusalCount)}
+	columns := []string{fmt.Sprintf("%5d s %8d granted %8d refused", index+1, second.GrantCount, second.RefusalCount)}
 	for _, class := range []struct {
 		label string
 		waits *loadgen.Histogram

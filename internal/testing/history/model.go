@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"maps"
+	"time"
 )
 
 // Internal steps of the model.
@@ -21,12 +22,13 @@ const maxLimit = 1<<53 - 1
 // Porcupine requires: apply copies what it changes.
 type model struct {
 	// used holds, per pool, the allocated units minus the limit adjustments.
-	used     map[uint32]int64
-	ids      map[uint64]modelID
-	releases map[releaseKey]modelRelease
+	used       map[uint32]int64
+	ids        map[uint64]modelID
+	releases   map[releaseKey]modelRelease
+	extensions map[releaseKey]modelExtension
 	// refusals is keyed by a call that has only the fields of a request.
 	refusals map[Call]Result
-	// closedIDs holds the ids for which a confirm, a release or a cancel has found no grant.
+	// closedIDs holds the ids for which a confirm, a release, an extension or a cancel has found no grant.
 	closedIDs map[uint64]bool
 }
 
@@ -52,8 +54,13 @@ type releaseKey struct {
 
 type modelRelease struct{ quantity, released, remaining int64 }
 
+type modelExtension struct {
+	ttl    time.Duration
+	result Result
+}
+
 func (state model) isEqual(other model) bool {
-	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases) &&
+	return maps.Equal(state.ids, other.ids) && maps.Equal(state.releases, other.releases) && maps.Equal(state.extensions, other.extensions) &&
 		maps.Equal(state.refusals, other.refusals) && maps.Equal(state.closedIDs, other.closedIDs)
 }
 
@@ -64,9 +71,9 @@ func copyWithEntry[K comparable, V any](original map[K]V, key K, value V) map[K]
 	return copied
 }
 
-// apply executes a request on pools with the given limits, and returns the call with its answer.
+// apply executes a request on pools with the given limits, and returns the call with its response.
 func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
-	key := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID}
+	key := Call{ID: request.ID, Operation: request.Operation, Pool: request.Pool, Quantity: request.Quantity, TTL: request.TTL, ReleaseID: request.ReleaseID, IfHeld: request.IfHeld}
 	call := key
 	if refusal, found := state.refusals[key]; found {
 		call.Result, call.Replayed = refusal, true
@@ -99,7 +106,12 @@ func (state model) applyUnrefused(limits map[uint32]int64, call Call) (model, Ca
 		call.Result = ResultGrantNotFound
 	case call.Operation == OperationRead:
 		call.Outcome, call.State, call.Remaining = id.outcome, id.state, id.remaining
+	case call.Operation == OperationExtend:
+		return state.applyExtension(call)
+	case call.IfHeld && id.state == StateConfirmed:
+		call.Result = ResultConfirmed
 	case call.Operation == OperationCancel:
+		call.State = id.state
 		state = state.returnUnits(call.ID, id.remaining, StateReleased)
 	case id.outcome != ResultOK:
 		call.Result = id.outcome
@@ -180,6 +192,20 @@ func (state model) applyRelease(call Call) (model, Call) {
 		state.releases = copyWithEntry(state.releases, key, release)
 	}
 	call.Released, call.Remaining, call.Replayed = release.released, release.remaining, found
+	return state, call
+}
+
+func (state model) applyExtension(call Call) (model, Call) {
+	key, id := releaseKey{call.ID, call.ReleaseID}, state.ids[call.ID]
+	extension, found := state.extensions[key]
+	if !found {
+		results := [...]Result{StateNone: id.outcome, StateHeld: ResultOK, StateConfirmed: ResultConfirmed, StateReleased: ResultReleased, StateExpired: ResultExpired}
+		extension = modelExtension{call.TTL, results[id.state]}
+		state.extensions = copyWithEntry(state.extensions, key, extension)
+	}
+	if call.Result, call.Replayed = extension.result, found; extension.ttl != call.TTL {
+		call.Result = ResultIDConflict
+	}
 	return state, call
 }
 

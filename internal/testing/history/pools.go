@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 )
 
 const lastTick = Tick(math.MaxInt64)
@@ -33,6 +34,7 @@ func (summary *Summary) Check(audits []Audit) *Verdict {
 		checker.checkExistence()
 		checker.checkOversell()
 		checker.checkRefusals()
+		checker.checkSale()
 		for _, audit := range auditsByPool[index] {
 			checker.checkAudit(audit)
 		}
@@ -59,7 +61,7 @@ func (checker *poolChecker) checkLifecycle() {
 	for index := range checker.pool.Lifecycle {
 		call := &checker.pool.Lifecycle[index]
 		switch {
-		case call.Result.IsFinal() && call.Result != ResultOK:
+		case call.isSaleCall(), call.Result.IsFinal() && call.Result != ResultOK:
 		case call.Operation == OperationDelete:
 			checker.deleteSentAt = min(checker.deleteSentAt, checker.options.roundDown(call.Start))
 			checker.isForced = checker.isForced || call.Force
@@ -83,17 +85,38 @@ func (checker *poolChecker) checkLifecycle() {
 	}
 }
 
-// checkExistence checks the answers that say whether the pool exists.
+func isSaleCall(call *Call) bool {
+	return call.Operation == OperationOpen || call.Operation == OperationClose
+}
+
+// checkRefusedSaleCall checks that no attempt with the id of refused succeeds, and returns the start of the first.
+func (checker *poolChecker) checkRefusedSaleCall(refused *Call) (firstStart time.Duration) {
+	firstStart = refused.Start
+	for _, call := range checker.pool.Lifecycle {
+		if !isSaleCall(&call) || call.ReleaseID != refused.ReleaseID {
+			continue
+		}
+		if firstStart = min(firstStart, call.Start); call.Result == ResultOK {
+			checker.reportViolation(OneOutcome, "%v succeeded, although %v", &call, refused)
+		}
+	}
+	return firstStart
+}
+
+// checkExistence checks the responses that say whether the pool exists.
 func (checker *poolChecker) checkExistence() {
 	for _, call := range slices.Concat(checker.pool.Absences, checker.pool.Lifecycle) {
 		start, end := checker.options.roundDown(call.Start), checker.options.roundUp(call.End)
 		mayBeDeleted := end > checker.deleteSentAt
+		if call.Result == ResultPoolNotFound && !mayBeDeleted && isSaleCall(&call) {
+			start = checker.options.roundDown(checker.checkRefusedSaleCall(&call))
+		}
 		switch {
 		case call.Result == ResultGrantNotFound && !mayBeDeleted,
 			call.Result == ResultPoolNotFound && !mayBeDeleted && start >= checker.createdBy:
 			checker.reportViolation(NothingLost, "%v after its acknowledgement", &call)
 		case call.Result == ResultPoolDeleted && !mayBeDeleted,
-			call.Result == ResultPoolExists && checker.createdBy != lastTick && call.Quantity == checker.maxLimit:
+			call.Result == ResultPoolExists && checker.createdBy != lastTick && call.Quantity == checker.maxLimit && !checker.mayHaveOtherOpening(&call):
 			checker.reportViolation(NoUnexpectedStatus, "%v", &call)
 		case call.Operation == OperationCreate && call.Result == ResultOK && start >= checker.deletedBy:
 			checker.reportViolation(NothingLost, "%v after the pool was deleted", &call)
@@ -126,7 +149,7 @@ func (checker *poolChecker) checkRefusals() {
 	minFree := minimumScanner{unread: subtractSeries(checker.pool.MinAdjusted, checker.pool.MaxAllocated), value: checker.minLimit}
 	var refusedUnits int64
 	for _, refusal := range checker.pool.Refusals {
-		// A deletion burns the whole limit, which makes any refusal true.
+		// A deletion decreases the limit to 0, which makes any refusal true.
 		if free := minFree.findMinimum(refusal.Start, refusal.End); free >= refusal.Quantity && refusal.End <= checker.deleteSentAt {
 			refusedUnits = max(refusedUnits, free)
 			checker.reportViolation(NoFalseSoldOut, "quantity=%d was refused while unallocated>=%d throughout [%v, %v)",

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -17,9 +19,10 @@ import (
 )
 
 const (
-	readBackBatchSize   = 1000
-	readBackConcurrency = 16
-	readBackBackoff     = 250 * time.Millisecond
+	readBackBatchSize    = 1000
+	maxReplaysPerAttempt = 3
+	readBackConcurrency  = 16
+	readBackBackoff      = 250 * time.Millisecond
 )
 
 type replay struct {
@@ -27,34 +30,52 @@ type replay struct {
 	operation    history.Operation
 }
 
-// ReadBack sends every grant, release and confirm of the run again, and adds the answers to the
-// history. That shows whether each acknowledged answer survived, and decides the unanswered ones. It
-// fails if a batch stays undecided for timeout.
-func (generator *Generator) ReadBack(ctx context.Context, timeout time.Duration) error {
+// ReadBack sends every grant, extension, release and confirm of the run again, and adds the responses to the
+// history. That shows whether each acknowledged response survived, and decides the requests without one. It
+// fails if a batch stays undecided for timeout, and then counts the ids that it has not read back in full.
+func (generator *Generator) ReadBack(ctx context.Context, timeout time.Duration) (unverifiedIDCount int64, err error) {
 	// The traffic's connections closed with its context.
 	driver := newHTTPDriver(generator.config.Target)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readBackConcurrency)
 	batches := map[replayTarget][]replay{}
+	var verifiedIDCount atomic.Int64
 	flushBatch := func(target replayTarget) {
 		batch := batches[target]
 		delete(batches, target)
-		group.Go(func() error { return generator.replayUntilDecided(ctx, driver, target, batch, timeout) })
+		group.Go(func() error {
+			undecided, err := generator.replayUntilDecided(ctx, driver, target, batch, timeout)
+			verifiedIDCount.Add(countAttempts(batch) - countAttempts(undecided))
+			return err
+		})
 	}
 	for index := 0; index < len(generator.config.Plan.Attempts) && ctx.Err() == nil; index++ {
 		attempt, target := &generator.config.Plan.Attempts[index], generator.selectReplayTarget(index)
-		batches[target] = append(batches[target], replay{index, history.OperationGrant})
+		operation := history.OperationGrant
+		if generator.wasClosed[index] {
+			operation = history.OperationCancel // A repeat would now be a sale that the workload does not contain.
+		}
+		batches[target] = append(batches[target], replay{index, operation})
+		if generator.hasFollowUp[index] && attempt.HasExtension {
+			batches[target] = append(batches[target], replay{index, history.OperationExtend})
+		}
 		if generator.hasFollowUp[index] && attempt.FollowUp != workload.FollowUpAbandon {
 			batches[target] = append(batches[target], replay{index, followUpOperations[attempt.FollowUp]})
 		}
-		if len(batches[target]) >= readBackBatchSize-1 {
+		if len(batches[target]) > readBackBatchSize-maxReplaysPerAttempt {
 			flushBatch(target)
 		}
 	}
 	for target := range batches {
 		flushBatch(target)
 	}
-	return group.Wait()
+	err = group.Wait()
+	return int64(len(generator.config.Plan.Attempts)) - verifiedIDCount.Load(), err
+}
+
+// countAttempts requires that the replays of an attempt are adjacent.
+func countAttempts(batch []replay) int64 {
+	return int64(len(slices.CompactFunc(slices.Clone(batch), func(left, right replay) bool { return left.attemptIndex == right.attemptIndex })))
 }
 
 // replayTarget is the node that gets a batch.
@@ -70,7 +91,7 @@ func (generator *Generator) selectReplayTarget(attemptIndex int) replayTarget {
 	return replayTarget{generator.config.Plan.Attempts[attemptIndex].Site, home.GetIndex()}
 }
 
-func (generator *Generator) replayUntilDecided(ctx context.Context, driver *httpDriver, target replayTarget, batch []replay, timeout time.Duration) error {
+func (generator *Generator) replayUntilDecided(ctx context.Context, driver *httpDriver, target replayTarget, batch []replay, timeout time.Duration) (undecided []replay, err error) {
 	for giveUpAt := time.Now().Add(timeout); len(batch) > 0; {
 		var reason string
 		if batch, reason = generator.replayBatch(ctx, driver, target, batch); len(batch) == 0 {
@@ -79,15 +100,15 @@ func (generator *Generator) replayUntilDecided(ctx context.Context, driver *http
 		target.nodeIndex = rand.IntN(len(driver.pools[target.site]))
 		if time.Now().After(giveUpAt) {
 			id := generator.getID(batch[0].attemptIndex)
-			return fmt.Errorf("read back: %v of id=%s is undecided after timeout=%v: %s", batch[0].operation, id, timeout, reason)
+			return batch, fmt.Errorf("read back: %v of id=%s is undecided after timeout=%v: %s", batch[0].operation, id, timeout, reason)
 		}
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return batch, ctx.Err()
 		case <-time.After(readBackBackoff):
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // replayBatch sends one batch. It returns the undecided items, and the reason for one of them.
@@ -97,6 +118,9 @@ func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver,
 	for _, item := range batch {
 		attempt := &attempts[item.attemptIndex]
 		body = append(append(append(body, `{"op":"`...), item.operation.String()...), `",`...)
+		if item.operation == history.OperationExtend {
+			body = append(appendExtensionMembers(body, attempt), ',')
+		}
 		if item.operation == history.OperationGrant {
 			body = append(driver.appendGrantMembers(body, generator.getID(item.attemptIndex), attempt), "},"...)
 		} else {
@@ -113,14 +137,14 @@ func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver,
 	start := generator.GetElapsed()
 	err := driver.exchange(ctx, try{site: target.site, nodeIndex: target.nodeIndex}, &request, &response)
 	end := generator.GetElapsed()
-	var answer struct {
+	var decoded struct {
 		Results []struct {
 			Status   int            `json:"status"`
 			Replayed bool           `json:"replayed"`
 			Body     jsontext.Value `json:"body"`
 		} `json:"results"`
 	}
-	if err == nil && (json.Unmarshal(response.Body(), &answer) != nil || len(answer.Results) != len(batch)) {
+	if err == nil && (json.Unmarshal(response.Body(), &decoded) != nil || len(decoded.Results) != len(batch)) {
 		err = fmt.Errorf("the batch got status=%d body=%.200q", response.StatusCode(), response.Body())
 	}
 	if err != nil {
@@ -131,9 +155,9 @@ func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver,
 		call := makeCall(attempt, item.operation)
 		call.Start, call.End = start, end
 		if err == nil {
-			result := &answer.Results[index]
+			result := &decoded.Results[index]
 			call.Replayed = result.Replayed
-			if itemReason := driver.decodeAnswer(&call, generator.getID(item.attemptIndex), result.Status, result.Body); itemReason != "" {
+			if itemReason := driver.decodeResponse(&call, attempt, generator.getID(item.attemptIndex), result.Status, result.Body); itemReason != "" {
 				undecided, reason = append(undecided, item), itemReason
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const absentPool = "absent"
@@ -67,7 +68,7 @@ func TestOverlappingRepeatOfARefusedRaiseIsAReplay(t *testing.T) {
 		for _, home := range scenario.GetCluster().ListShards() {
 			raise := protocol.Request{Operation: protocol.OperationAdjust, ID: scenario.MakeHomedID(home), Pool: pool, Quantity: protocol.MaxUnits}
 			first, second := scenario.SubmitUntilFinal(0, raise, nil), scenario.SubmitUntilFinal(1, raise, nil)
-			scenario.WaitForAnswers(first, second)
+			scenario.WaitForResponses(first, second)
 			scenario.require(first.Response.Code != protocol.CodeOK && first.Response.Code == second.Response.Code, "%v and %v, expected one refusal", first, second)
 			scenario.require(first.Response.Replayed != second.Response.Replayed, "%v and %v, expected one replay", first, second)
 		}
@@ -79,7 +80,7 @@ func TestOverlappingRepeatOfARefusedRaiseIsAReplay(t *testing.T) {
 func TestRaiseTakesEffectOnceWhileItsRejectionRacesRetries(t *testing.T) {
 	t.Parallel()
 	const idCount, duration = 12, 2 * time.Second
-	for seed := range uint64(30) {
+	for seed := range longtest.SampleSeeds(30) {
 		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 0)
 		random, latePool := scenario.GetRandom(), fmt.Sprint("late-", seed)
 		nodes := append(scenario.ListSiteNodes(0), scenario.ListSiteNodes(1)...)
@@ -103,7 +104,7 @@ func TestRaiseTakesEffectOnceWhileItsRejectionRacesRetries(t *testing.T) {
 		scenario.Schedule(drawUniform(random, 0, duration), func() { scenario.Crash(scenario.drawSiteNode(scenario.drawSite())) })
 		scenario.RunFor(duration)
 		scenario.Heal()
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		scenario.RunFor(time.Second)
 		acknowledged := map[string]int64{}
 		for _, call := range selectCalls(calls, protocol.CodeOK) {
@@ -201,7 +202,7 @@ func TestDecreaseIsNoMatchForRelease(t *testing.T) {
 	scenario.expectCode(protocol.CodeOK, siteIndex, makeGrant(id, 10))
 	scenario.expectCode(protocol.CodeSoldOut, siteIndex, makeGrant(scenario.MakeHomedID(member), 1))
 	leader := scenario.GetLeader(member)
-	scenario.WaitForAnswers(scenario.Submit(leader, makeRelease(id, "refund", 4), nil),
+	scenario.WaitForResponses(scenario.Submit(leader, makeRelease(id, "refund", 4), nil),
 		scenario.Submit(leader, makeAdjustment(scenario.MakeHomedID(member), -4), nil))
 	matchedCount := scenario.GetStatus(leader).Counters.MatchedReleases
 	scenario.require(matchedCount == 0, "matchedCount=%d, expected 0", matchedCount)

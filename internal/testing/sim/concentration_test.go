@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // clientPopulation describes the clients of each site. Each makes its ids at one shard of its subset, and draws
@@ -34,6 +35,7 @@ func (population clientPopulation) makeIDs(scenario *scenario) func(siteIndex in
 
 // A request that waits for units from an idle shard, through the broker, takes about 5 ms.
 func TestRightsFollowConcentratedIDs(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const maxWait = 3800 * time.Microsecond
 	for _, sale := range []onSale{
@@ -46,7 +48,7 @@ func TestRightsFollowConcentratedIDs(t *testing.T) {
 		} {
 			t.Run(sale.name+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				wait := getWaitQuantile(measureOnSale(t, 0, sale, population.makeIDs).withSeats, 0.95)
+				wait := getWaitQuantile(measureOnSale(t, 0, sale, population.makeIDs).withUnits, 0.95)
 				if t.Logf("p95=%v", wait); wait > maxWait {
 					t.Errorf("expected at most %v", maxWait)
 				}

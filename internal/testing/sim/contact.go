@@ -70,7 +70,7 @@ func (simulator *Simulator) isOmittedFromReports(nodeID topology.NodeID, id topo
 
 // getWitnessRank orders a site's founders from the shard's index on, and then its spares.
 func (simulator *Simulator) getWitnessRank(nodeID topology.NodeID, id topology.ShardID) int {
-	founderCount := simulator.cluster.Sites[nodeID.GetSiteIndex()].ShardCount
+	founderCount := simulator.cluster.Sites[nodeID.GetSiteIndex()].GetInitialShardCount()
 	if nodeID.GetIndex() >= founderCount {
 		return nodeID.GetIndex()
 	}
@@ -160,7 +160,8 @@ func (tracked *contact) dropSeparatedPeers() {
 func (process *process) isFaultFree() bool {
 	node := process.node
 	return !process.isStopped && !process.isPaused && !node.isDiskHung && !node.isCorrupted && node.diskFaults == (disk.Faults{}) &&
-		node.stalls == (stallCycle{}) && node.networkDelay == 0 && node.diskLatency == process.simulator.config.DiskLatency
+		node.stalls == (stallCycle{}) && node.networkDelay == 0 && node.diskLatency == process.simulator.config.DiskLatency &&
+		process.cluster.GetMapVersion() == process.simulator.cluster.GetMapVersion()
 }
 
 // isReachableFrom reports whether the node can respond to peer, and no fault covers their link in either direction.

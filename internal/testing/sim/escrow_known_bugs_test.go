@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // See journal/bug-release-waits-for-heal.md.
@@ -16,10 +17,10 @@ func TestKnownBugReleaseWaitsIfACutPrecedesTheOverdraft(t *testing.T) {
 		const seatCount = 10
 		resale := newResale(t, seatCount)
 		grants := resale.resellAll(seatCount)
-		resale.Partition(resale.ListSiteNodes(resale.buyerSite))
+		resale.Partition(resale.ListSiteNodes(resale.requestSite))
 		for _, grant := range grants {
 			release := resale.submitAtHome(makeRelease(grant.Request.ID, "", 0), nil)
-			resale.WaitForAnswers(release)
+			resale.WaitForResponses(release)
 			resale.require(release.Response.Released == 1, "%v, expected released=1", release)
 		}
 	})
@@ -31,7 +32,7 @@ func TestKnownBugHandoffEndsWithoutReachableCount(t *testing.T) {
 		scenario := newScenario(t, Config{ShardCounts: []int{5}}, 1)
 		id := scenario.stopBrokerDuringHandoff(scenario.GetCluster().GetOrigin(showPool)).Request.ID
 		read := scenario.submitAtHome(protocol.Request{Operation: protocol.OperationGetGrant, ID: id}, nil)
-		scenario.WaitForAnswers(read)
+		scenario.WaitForResponses(read)
 		scenario.require(read.Response.Code == protocol.CodeOK, "%v, expected the grant's state", read)
 	})
 }
@@ -42,7 +43,7 @@ func TestKnownBugReleasePassesStoppedOriginOfOnlySite(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected released=1", func(t *testing.T) {
 		scenario, holds := newStoppedOrigin(t, Config{ShardCounts: []int{5}}, 1, time.Hour)
 		release := scenario.submitAtHome(makeRelease(holds[0].Request.ID, "", 0), nil)
-		scenario.WaitForAnswers(release)
+		scenario.WaitForResponses(release)
 		scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
 	})
 }
@@ -57,7 +58,7 @@ func TestKnownBugHealthySiteReleasesAfterLendingItsCount(t *testing.T) {
 		for index := range 5 {
 			if account := scenario.committed.getShard(topology.MakeShardID(healthySite, index)).ledger.GetPool(showPool); account != nil && account.GetRow().LastGrantID != "" {
 				release := scenario.submitAtHome(makeRelease(account.GetRow().LastGrantID, "", 0), nil)
-				scenario.WaitForAnswers(release)
+				scenario.WaitForResponses(release)
 				scenario.require(release.Response.Released == 1, "%v, expected released=1", release)
 			}
 		}
@@ -65,13 +66,13 @@ func TestKnownBugHealthySiteReleasesAfterLendingItsCount(t *testing.T) {
 }
 
 // See journal/bug-wrong-clocks.md.
-func TestKnownBugSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
+func TestAssumptionSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 	knownbug.ExpectFailure(t, "false refusal", func(t *testing.T) {
 		sale := newLeasedSellOut(t, 0)
 		sale.holder = sale.GetCluster().GetBroker(showPool, sale.holder.GetSiteIndex())
 		suspended, suspendedAt := sale.ListSiteNodes(sale.holder.GetSiteIndex()), sale.GetTime()
 		resume := sale.suspendNodes(suspended)
-		sale.RunFor(lease.Duration + time.Second)
+		sale.RunFor(timing.LeaseDuration + time.Second)
 		sale.releaseGrant()
 		sale.Partition(suspended)
 		for _, id := range suspended {
@@ -82,23 +83,9 @@ func TestKnownBugSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 	})
 }
 
-// See journal/bug-wrong-clocks.md.
-func TestKnownBugNewLeaderWithFastWallClockExpiresNoHold(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected allocated=1 held=1", func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1)
-		id := scenario.MakeID(0)
-		scenario.expectCode(protocol.CodeOK, 0, makeHold(id, 1, time.Minute))
-		for _, node := range scenario.ListSiteNodes(0) {
-			scenario.SetWallOffset(node, time.Hour)
-		}
-		scenario.Kill(scenario.GetLeader(scenario.getHome(id)))
-		scenario.RunFor(2 * time.Second)
-		scenario.expectUnits(1, 1)
-	})
-}
-
 // See journal/bug-timeouts-under-excess-demand.md. About one seed in seven fails.
 func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	knownbug.ExpectFailure(t, "expected no timeout", func(t *testing.T) {
 		for seed := range uint64(100) {
@@ -115,7 +102,7 @@ func TestKnownBugSoldOutPoolRefusesBesideStoppedBroker(t *testing.T) {
 		scenario, id, broker := newReportedHold(t, time.Hour)
 		scenario.stopShard(broker)
 		call := scenario.submitAtHome(makeGrant(scenario.MakeHomedID(scenario.getHome(id)), 1), nil)
-		scenario.WaitForAnswers(call)
+		scenario.WaitForResponses(call)
 		scenario.require(call.Response.Code == protocol.CodeSoldOut, "%v, expected sold_out", call)
 	})
 }

@@ -7,10 +7,12 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // After a rolling restart, only the shard's own replicas know its leader.
 func TestLeaderLookupDoesNotGrowWithTheSite(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for _, drainedCount := range []int{1, 3} {
 		t.Run(fmt.Sprint("drainedCount=", drainedCount), func(t *testing.T) {
@@ -33,7 +35,7 @@ func TestLeaderLookupDoesNotGrowWithTheSite(t *testing.T) {
 			scenario.RunFor(12 * time.Second)
 			for _, caller := range []topology.NodeID{nodes[8], topology.MakeNodeID(1, 2)} {
 				call := scenario.Submit(caller, protocol.Request{Operation: protocol.OperationGetGrant, ID: scenario.MakeHomedID(moved)}, nil)
-				scenario.WaitForAnswers(call)
+				scenario.WaitForResponses(call)
 				scenario.require(call.IsFinal(), "%v, expected a final answer", call)
 			}
 			scenario.finish()

@@ -10,7 +10,8 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-// Each TestKnownBug here is one of the README's known issues. journal/bug-undetectable-losses.md and journal/bug-necessary-stalls.md
+// Each TestKnownBug here is a known issue, and each TestAssumption breaks an assumption of docs/guarantees.md.
+// journal/bug-undetectable-losses.md and journal/bug-necessary-stalls.md
 // have the executions that no node can tell apart from these.
 
 const (
@@ -35,39 +36,39 @@ func expectScenarioFailure(t *testing.T, symptom string, shardCounts []int, run 
 	})
 }
 
-func TestKnownBugVolumeRestoreAfterACut(t *testing.T) {
+func TestAssumptionVolumeRestoreAfterACut(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3, 3}, func(scenario *scenario) {
-		restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(founders)
+		restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(initialVoters)
 		grant := scenario.grantAtShard(0, 5)
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 		restoreOld()
 		heal()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.requireNoLoss(0, grant)
 	})
 }
 
-func TestKnownBugVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
+func TestAssumptionVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
-		restoreOld, heal := scenario.BackUpDisk(0), scenario.Partition(founders[2:])
+		restoreOld, heal := scenario.BackUpDisk(0), scenario.Partition(initialVoters[2:])
 		grant := scenario.grantAtShard(0, 5)
-		scenario.stopAndBackUp((*Simulator).Crash, founders[:2])
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters[:2])
 		restoreOld()
 		scenario.WipeDisk(1)
 		heal()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.requireNoLoss(0, grant)
 	})
 }
 
 // Two voters are replaced because they are down, and the remote witnesses have not heard of it.
-func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
+func TestAssumptionFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
 		scenario.AddSpare(0)
 		scenario.AddSpare(0)
 		nodes := scenario.ListSiteNodes(0)
-		restoreOld, heal := scenario.BackUpDisks(founders), scenario.Partition(nodes)
-		for _, id := range founders[1:] {
+		restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(nodes)
+		for _, id := range initialVoters[1:] {
 			scenario.Kill(id)
 			scenario.RunFor(20 * time.Second)
 		}
@@ -75,17 +76,17 @@ func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 		scenario.stopAndBackUp((*Simulator).Crash, nodes)
 		restoreOld()
 		heal()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.requireNoLoss(0, grant)
 	})
 }
 
 // A snapshot of the memory restores the watermark with the disk.
-func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
+func TestAssumptionMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
-		restoreOld, watermarks := scenario.BackUpDisk(1), slices.Clone(scenario.nodes[1].watermarks)
-		scenario.Partition(founders)
-		reconnect := scenario.Partition(founders[2:])
+		restoreOld, watermarks := scenario.BackUpDisk(1), scenario.nodes[1].watermarks.Clone()
+		scenario.Partition(initialVoters)
+		reconnect := scenario.Partition(initialVoters[2:])
 		grant := scenario.grantAtShard(0, 5)
 		scenario.Kill(0)
 		restoreOld()
@@ -96,18 +97,18 @@ func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	})
 }
 
-func TestKnownBugRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
+func TestAssumptionRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		var moveBacks []func()
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			moveBacks = append(moveBacks, scenario.MoveToNewMachine(id))
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		grant := scenario.grantAtShard(0, 5)
 		for _, moveBack := range moveBacks {
 			moveBack()
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.requireNoLoss(0, grant)
 	})
 }
@@ -116,13 +117,13 @@ func TestKnownBugVouchAfterTwoDeadMachines(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		scenario.Kill(2)
 		grant := scenario.grantAtShard(0, 5)
-		for _, id := range founders[:2] {
+		for _, id := range initialVoters[:2] {
 			scenario.Crash(id)
 			scenario.WipeDisk(id)
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.RunFor(time.Second)
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			_ = scenario.Vouch(id, 0) // A refusal would lose nothing.
 		}
 		scenario.requireNoLoss(2, grant)
@@ -135,11 +136,11 @@ func TestKnownBugDestroyedSiteLosesItsOutcomes(t *testing.T) {
 		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 9000)
 		grant := scenario.grantAtShard(0, 1)
 		scenario.RunFor(witnessDelay)
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			scenario.Crash(id)
 			scenario.WipeDisk(id)
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.RunFor(10 * time.Second)
 		retry := scenario.submitOnce(topology.MakeNodeID(1, 0), grant.Request)
 		scenario.require(retry.Response.Replayed, "%v, expected a replay", retry)
@@ -158,9 +159,9 @@ func TestKnownBugRebootWhileAVoterIsDown(t *testing.T) {
 
 func TestKnownBugTwoRebootsDuringACut(t *testing.T) {
 	expectScenarioFailure(t, stallSymptom, []int{3, 3, 3}, func(scenario *scenario) {
-		scenario.Partition(founders)
-		scenario.stopAndBackUp((*Simulator).Crash, founders[1:])
-		scenario.startNodes(founders)
+		scenario.Partition(initialVoters)
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters[1:])
+		scenario.startNodes(initialVoters)
 		scenario.WaitForCommits("every voter runs on an intact disk", 0)
 	})
 }
@@ -189,14 +190,14 @@ func (scenario *scenario) crashSecondVoterAfterPromotion(delay time.Duration) {
 }
 
 // Only the record beside the operator's configuration stops this, and a command that runs elsewhere lacks it.
-func TestKnownBugSecondBootstrapOnEmptyDirectories(t *testing.T) {
+func TestAssumptionSecondBootstrapOnEmptyDirectories(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		grant := scenario.grantAtShard(0, 5)
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
-		for _, id := range founders {
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+		for _, id := range initialVoters {
 			scenario.WipeDisk(id)
 		}
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		for range 10 {
 			scenario.Bootstrap(0)
 			scenario.RunFor(300 * time.Millisecond)
@@ -263,6 +264,15 @@ func TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact(t *testing.T) 
 	})
 }
 
+// Shard 1 serves on the restored directories until the restart, after which the halt of shard 0 holds it back. Neither
+// returned directory can then catch up. journal/fault-sequences.md has the details.
+func TestKnownBugRemedyAfterARestartLeavesTwoOldDisks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "most voters have lost writes", func(t *testing.T) {
+		checkDetectedDisaster(t, "9", "power-off-2,reboot-0,drain-0,REBOOT-AND-RESTORE-THREE,restart-site")
+	})
+}
+
 // journal/bug-necessary-stalls.md explains why the joint membership cannot end.
 func TestKnownBugReplacementWaitsForStoppedWitnesses(t *testing.T) {
 	expectScenarioFailure(t, "waiting for voters=[s0-2]", []int{7}, func(scenario *scenario) {
@@ -300,19 +310,19 @@ func TestKnownBugEmptiedWitnessHaltsAShardAfterAFalseVouch(t *testing.T) {
 		scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 9000)
 		scenario.AddSpare(0)
 		scenario.RunFor(3 * time.Second)
-		restoreOld := scenario.BackUpDisks(founders)
+		restoreOld := scenario.BackUpDisks(initialVoters)
 		scenario.grantAtShard(0, 5)
 		scenario.RunFor(witnessDelay)
 		scenario.WipeDisk(3)
-		scenario.stopAndBackUp((*Simulator).Crash, founders)
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
 		restoreOld()
-		scenario.startNodes(founders)
+		scenario.startNodes(initialVoters)
 		scenario.RunFor(time.Second)
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			_ = scenario.Vouch(id, 0) // WaitUntil reports a refusal.
 		}
 		scenario.WaitUntil("shard 0 has a leader", progressDelay, func() bool { return scenario.hasLeadership(0) })
-		scenario.stopAndBackUp((*Simulator).Kill, founders)
+		scenario.stopAndBackUp((*Simulator).Kill, initialVoters)
 		scenario.startNodes(scenario.ListSiteNodes(0))
 		scenario.WaitForCommits("the witness has an empty directory", 0)
 	})
@@ -343,7 +353,7 @@ func checkEmptiedVoterAfterFalseVouch(t *testing.T, stopNode func(*Simulator, to
 	scenario.WipeDisk(0)
 	scenario.startNodes([]topology.NodeID{0, 1, 3})
 	scenario.RunFor(3 * time.Second)
-	for _, id := range founders[:2] {
+	for _, id := range initialVoters[:2] {
 		_ = scenario.Vouch(id, 0) // WaitUntil reports a refusal.
 	}
 	scenario.WaitUntil("shard 0 has a leader", progressDelay, func() bool { return scenario.hasLeadership(0) })

@@ -9,8 +9,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// With no watermark and no witness record left, a repeated bootstrap creates the shards again, and only the pins stop them.
-func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
+// With no watermark and no witness record left, a repeated bootstrap creates the shards again, and only the recorded incarnations stop them.
+func TestRecordedIncarnationsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
 	grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 100))
@@ -27,7 +27,7 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 		scenario.Start(witness)
 		scenario.RunFor(3 * time.Second)
 	}
-	scenario.bootstrapCluster()
+	scenario.CreateShards()
 	for range 4 { // Each start raises the term that the other site's routes remember.
 		for _, node := range nodes {
 			scenario.Kill(node)
@@ -38,7 +38,7 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 		scenario.RunFor(2 * time.Second)
 	}
 	problem := scenario.GetStatus(nodes[0]).Replicas[0].Problem
-	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a pin", problem)
+	scenario.require(strings.HasPrefix(problem, "halted: every copy was lost"), "problem=%q, expected a halt by a recorded incarnation", problem)
 	scenario.require(len(scenario.haltRecords) > 0, "no node logged the halt")
 
 	for _, restore := range restores {
@@ -52,15 +52,15 @@ func TestPinsHaltARecreatedSiteUntilItsDisksReturn(t *testing.T) {
 	scenario.require(retry.Response.Code == protocol.CodeOK && retry.Response.Replayed, "%v, expected a replay", retry)
 }
 
-func TestPinOfARecreatedClusterDoesNotHaltTheOriginalForGood(t *testing.T) {
+func TestIncarnationOfARecreatedClusterDoesNotHaltTheOriginalForGood(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
 	grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 1))
 	leader := scenario.GetLeader(0)
-	contraryPin := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, PinnedIncarnation: 2}
-	scenario.network.sendPacket(topology.MakeNodeID(1, 0), leader, &protocol.Packet{Envelopes: []protocol.Envelope{contraryPin}})
+	conflictingReport := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, RecordedIncarnation: 2}
+	scenario.network.sendPacket(topology.MakeNodeID(1, 0), leader, &protocol.Packet{Envelopes: []protocol.Envelope{conflictingReport}})
 	scenario.RunFor(time.Second)
-	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the pin did not halt the shard")
+	scenario.require(scenario.GetStatus(leader).Replicas[0].IsHalted, "the recorded incarnation did not halt the shard")
 	scenario.require(len(scenario.haltRecords) == 1, "haltRecords=%q, expected one", scenario.haltRecords)
 	scenario.Kill(leader)
 	scenario.Start(leader)
@@ -72,10 +72,10 @@ func TestContraryPinOutlastsAFailover(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
 	grant := scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeHomedID(0), 1))
-	contraryPin := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, PinnedIncarnation: 2}
+	contraryPin := protocol.Envelope{From: topology.MakeShardID(1, 0), Term: 1, Incarnation: 2, RecordedIncarnation: 2}
 	scenario.network.sendPacket(topology.MakeNodeID(1, 0), 0, &protocol.Packet{Envelopes: []protocol.Envelope{contraryPin}})
 	scenario.RunFor(time.Second)
-	heal := scenario.Partition(founders)
+	heal := scenario.Partition(initialVoters)
 	scenario.Kill(0)
 	scenario.RunFor(progressDelay)
 	retry := scenario.submitOnce(1, grant.Request)

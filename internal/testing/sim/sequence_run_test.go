@@ -28,10 +28,15 @@ type sequenceRun struct {
 	hasOmittedAction bool
 	// hasNoRemoteRecord is set while every disk outside site 0 is new, and cannot have heard of its latest history.
 	hasNoRemoteRecord bool
+	// hasOnlyHaltedWitnesses is set while site 1 is halted on old disks, and site 2 is cut off.
+	hasOnlyHaltedWitnesses bool
 	// permitsLoss is set if isLossPermitted held for any shard at the last check before the remedy.
 	permitsLoss bool
-	// outdatedNodes got their latest directories back after they had lost their watermarks and caught up on other directories.
+	// outdatedNodes got their latest directories back after they had lost their watermarks and caught up on other
+	// directories, or have halted on one of laggingReplicas.
 	outdatedNodes []topology.NodeID
+	// laggingReplicas holds the returned replicas that lacked a commit before the disaster.
+	laggingReplicas []replicaKey
 	// returnOrder, if it is not nil, replaces the random permutation in which the remedy returns the directories.
 	returnOrder []int
 }
@@ -40,6 +45,8 @@ type sequenceRun struct {
 type siteCopy struct {
 	restores map[topology.NodeID]func()
 	cluster  *topology.Cluster
+	// restoreSecondSite puts back the disks of site 1 from that instant. It is nil unless the cluster has three sites.
+	restoreSecondSite func()
 	// lastIndexes holds the end of each shard's longest log.
 	lastIndexes map[topology.ShardID]uint64
 }
@@ -51,7 +58,7 @@ type disaster struct {
 	keptIndexes map[topology.ShardID]uint64
 	// watermarkBootCounts holds the boot in which a node's watermark had such a commit.
 	watermarkBootCounts map[replicaKey]int
-	// hadOutdatedDisk means that a voter was lagging or had lost its disk before the disaster, or the only witness had.
+	// hadOutdatedDisk means that a voter's disk was lagging, hung or lost before the disaster, or the only witness's was lost.
 	hadOutdatedDisk bool
 	applyRemedy     func()
 }
@@ -61,11 +68,17 @@ type replicaKey struct {
 	shard topology.ShardID
 }
 
-func (run *sequenceRun) applySequence(sequence actionSequence) {
+func (run *sequenceRun) applySequence(sequence actionSequence, addedShardCount int) {
 	run.WaitUntilReady()
 	run.Execute(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 9000})
 	run.RunFor(witnessDelay)
 	run.backup = run.copySite(run.BackUpDisk)
+	if addedShardCount > 0 {
+		run.AddShards(0, addedShardCount)
+		run.CreateShards()
+		run.waitForGrowth()
+		run.backup.cluster = run.cluster // A node refuses to start on a configuration that lacks one of its shards.
+	}
 	run.runGrantStep(false)
 	for _, action := range sequence {
 		if run.err != nil {
@@ -93,7 +106,7 @@ func (run *sequenceRun) runGrantStep(isShort bool) {
 	run.RunFor(delayBefore)
 	run.applyToSite(0, func(id topology.NodeID) {
 		if process := run.nodes[id].process; process != nil {
-			for _, leadership := range process.engine.GetHost().GetLeaderships() {
+			for _, leadership := range process.engine.GetReplicaManager().GetLeaderships() {
 				if home := leadership.GetShard(); home == 0 || !run.hasIdleShards || run.disaster != nil {
 					run.Submit(id, makeGrant(run.MakeHomedID(home), 1), nil)
 				}
@@ -128,6 +141,7 @@ func (run *sequenceRun) restartRunningNodes(stopNode func(topology.NodeID)) {
 // endTransientFaults leaves only the stopped nodes of site 0 as they are.
 func (run *sequenceRun) endTransientFaults() {
 	run.healRunningNodes()
+	run.hasOnlyHaltedWitnesses = false
 	run.applyToSite(0, run.ResumeDisk)
 	for _, id := range run.listOtherNodes(run.ListSiteNodes(0)) {
 		run.Start(id)
@@ -152,6 +166,9 @@ func (run *sequenceRun) copySite(copyDisk func(topology.NodeID) (restore func())
 		}
 		copied.restores[node] = copyDisk(node)
 	})
+	if len(run.cluster.Sites) == 3 {
+		copied.restoreSecondSite = run.BackUpDisks(run.ListSiteNodes(1))
+	}
 	return copied
 }
 
@@ -211,9 +228,8 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	run.disaster = &disaster{restored: restored, watermarkBootCounts: map[replicaKey]int{}}
 	run.disaster.hadOutdatedDisk = slices.ContainsFunc(run.listSiteShards(0), func(id topology.ShardID) bool {
 		return run.countNodes(run.ListSiteNodes(0), func(node *node) bool {
-			committed, record := run.getGroup(id).status, node.replicas[id]
-			if slices.Contains(committed.Voters, node.id) {
-				return !node.isIntact(id) || record == nil || record.appliedIndex < committed.AppliedIndex
+			if slices.Contains(run.getGroup(id).status.Voters, node.id) {
+				return run.isLaggingVoter(node, id)
 			}
 			return len(run.cluster.Sites) == 1 && !node.isIntact(id) && !node.isInformed(id, 0)
 		}) > 0
@@ -252,6 +268,12 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 			run.vouchIfRemedyOutdatedWitnesses(id, informedWitnesses[id])
 		}
 	}
+}
+
+func (run *sequenceRun) isLaggingVoter(node *node, id topology.ShardID) bool {
+	committed, record := run.getGroup(id).status, node.replicas[id]
+	return slices.Contains(committed.Voters, node.id) &&
+		(!node.isIntact(id) || node.isDiskHung || record == nil || record.appliedIndex < committed.AppliedIndex)
 }
 
 // vouchIfRemedyOutdatedWitnesses permits a stall if outdatedNodes leave fewer than half of a shard's witnesses with a record.
@@ -300,6 +322,11 @@ func (run *sequenceRun) returnLatestDisks(ids []topology.NodeID, latestRestores 
 		latestRestores[index]()
 		run.Start(ids[index])
 		run.runGrantStep(false)
+		for _, lagging := range run.laggingReplicas {
+			if status, _ := run.nodes[lagging.node].findReplica(lagging.shard); status.IsHalted {
+				run.outdatedNodes = append(run.outdatedNodes, lagging.node)
+			}
+		}
 	}
 	if run.disaster.hadOutdatedDisk {
 		run.vouchForLatestDisks()
@@ -339,13 +366,62 @@ func (run *sequenceRun) keepLatestDisk(node *node) (restore func()) {
 		return slices.Contains(run.getGroup(id).status.Voters, node.id) && !node.isIntact(id)
 	})
 	losesWatermarks := node.watermarks == nil || run.move != nil && run.disaster.restored == run.move
+	var laggingReplicas []replicaKey
+	for _, id := range run.listSiteShards(node.id.GetSiteIndex()) {
+		isFormerVoter := node.replicas[id] != nil && !slices.Contains(run.getGroup(id).status.Voters, node.id)
+		if isFormerVoter || run.isLaggingVoter(node, id) {
+			laggingReplicas = append(laggingReplicas, replicaKey{node.id, id})
+		}
+	}
+	wasDrained := run.cluster.GetNode(node.id).Drained
 	return func() {
-		hasCaughtUp := slices.ContainsFunc(run.listSiteShards(node.id.GetSiteIndex()), node.isProven)
+		run.laggingReplicas = append(run.laggingReplicas, laggingReplicas...)
+		// A drain removes the replicas that had caught up.
+		hasCaughtUp := slices.ContainsFunc(run.listSiteShards(node.id.GetSiteIndex()), node.isProven) || !wasDrained && run.cluster.GetNode(node.id).Drained
 		if hasCaughtUp && (losesWatermarks || node.bootCount != bootCount) {
 			run.outdatedNodes = append(run.outdatedNodes, node.id)
 		}
 		restoreFiles()
 		node.hasReplacedDisk = !isIntact
+	}
+}
+
+func (run *sequenceRun) rebootUnlessAdded(id topology.NodeID) {
+	if id.GetIndex() < run.cluster.Sites[0].GetInitialShardCount() {
+		run.Crash(id)
+	} else {
+		run.Kill(id)
+	}
+}
+
+// restoreTwoSites reboots sites 0 and 1 on the last backup. Site 0 starts once site 2 has halted site 1, and is cut off.
+func (run *sequenceRun) restoreTwoSites() {
+	nodes := run.ListSiteNodes(1)
+	for _, id := range run.listSiteShards(1) {
+		run.Execute(1, protocol.Request{Operation: protocol.OperationCancel, ID: run.MakeShardID(id)})
+	}
+	run.RunFor(witnessDelay)
+	run.applyToSite(0, run.Crash)
+	run.applyToSite(1, run.Crash)
+	var latestRestores []func()
+	for _, id := range nodes {
+		latestRestores = append(latestRestores, run.keepLatestDisk(run.nodes[id]))
+	}
+	run.backup.restoreSecondSite()
+	run.applyToSite(1, run.Start)
+	run.RunFor(witnessDelay)
+	run.Partition(run.ListSiteNodes(2))
+	run.hasOnlyHaltedWitnesses = true
+	run.replaceDisks(run.ListSiteNodes(0), run.Crash, run.backup)
+	repairFirstSite := run.disaster.applyRemedy
+	run.disaster.applyRemedy = func() {
+		run.statistics[remedyStatistic]++
+		for _, restoreLatest := range latestRestores {
+			restoreLatest()
+		}
+		run.applyToSite(1, run.Start)
+		run.RunFor(witnessDelay)
+		repairFirstSite()
 	}
 }
 
@@ -356,7 +432,7 @@ func (run *sequenceRun) revertMove() {
 // rebootWithStaleConfig starts the first three machines, also removed ones, with the configuration of the last backup.
 func (run *sequenceRun) rebootWithStaleConfig() {
 	restartWithConfig := func(stopNode func(topology.NodeID), cluster *topology.Cluster) {
-		for _, id := range founders {
+		for _, id := range initialVoters {
 			stopNode(id)
 			run.nodes[id].staleCluster = cluster
 			run.Start(id)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 type packetCounts struct {
@@ -45,7 +46,7 @@ func (scenario *scenario) startSkewedSale(poolCount int, limit int64) {
 	for index := range poolCount {
 		creations = append(creations, scenario.SubmitUntilFinal(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: fmt.Sprint("pool-", index), Quantity: limit}, nil))
 	}
-	scenario.WaitForAnswers(creations...)
+	scenario.WaitForResponses(creations...)
 	nodes, random := scenario.cluster.ListNodes(), scenario.random
 	var submitGrant func()
 	submitGrant = func() {
@@ -62,8 +63,9 @@ func (scenario *scenario) startSkewedSale(poolCount int, limit int64) {
 }
 
 func TestSlownessCreatesNoPackets(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
-	const maxRatio, healthyDuration, slowDuration = 1.25, 4 * time.Second, 12 * time.Second
+	const maxRatio, shortDuration, slowDuration = 1.25, 4 * time.Second, 12 * time.Second
 	for _, test := range []struct {
 		name  string
 		limit int64
@@ -71,9 +73,9 @@ func TestSlownessCreatesNoPackets(t *testing.T) {
 		delaysOwnSite  bool
 		windowDuration time.Duration
 	}{
-		{"large pools", 1e6, true, healthyDuration},
-		{"small pools", 1500, true, healthyDuration},
-		{"sold-out pools", 10, true, healthyDuration},
+		{"large pools", 1e6, true, shortDuration},
+		{"small pools", 1500, true, shortDuration},
+		{"sold-out pools", 10, true, shortDuration},
 		{"large pools and fast sites", 1e6, false, slowDuration},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -123,6 +125,7 @@ func (scenario *scenario) measureUntilCode(code protocol.Code, shards []topology
 
 // The probe budget must not delay the detection of a failure, or of its end, however many routes it affects.
 func TestFailuresOfManyRoutesAreDetectedQuickly(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const shardCount = 40
 	for _, test := range []struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // newRandomScenario draws a layout, round trips and site weights. The last site's weight is positive.
@@ -107,7 +108,7 @@ func TestNoRequestStarves(t *testing.T) {
 			submitLarge(scenario.drawSite())
 		})
 		scenario.RunFor(duration)
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		maxWait := 600*time.Millisecond + 2*scenario.config.MaxRoundTrip
 		for _, call := range calls {
 			scenario.require(call.GetWait() <= maxWait, "%v, expected a response within maxWait=%v", call, maxWait)
@@ -142,7 +143,7 @@ func TestGatheringDoesNotHideShortage(t *testing.T) {
 			})
 		}
 		scenario.RunFor(duration)
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		for _, call := range calls {
 			scenario.require(call.IsFinal() || call.Response.Code == protocol.CodeRightsUnreachable, "%v, expected a decision", call)
 		}
@@ -190,7 +191,7 @@ func TestNoRequestStarvesDuringCut(t *testing.T) {
 		covered := scenario.submitAtHome(makeGrant(scenario.drawIDSource(drawConnectedSite())(), reachableUnits*drawUniform[int64](random, 1, 6)/10), nil)
 		scenario.RunFor(duration / 2)
 		isFinished = true
-		scenario.WaitForAnswers(append(smallCalls, covered)...)
+		scenario.WaitForResponses(append(smallCalls, covered)...)
 		scenario.require(covered.Response.Code == protocol.CodeOK, "%v, although reachableUnits=%d", covered, countReachableUnits())
 		for _, call := range smallCalls {
 			scenario.require(call.Response.Code == protocol.CodeOK && call.GetWait() < maxSmallWait, "%v, expected a grant within %v", call, maxSmallWait)
@@ -239,7 +240,7 @@ func TestShortageDuringCutIsNoTimeout(t *testing.T) {
 			calls = append(calls, scenario.submitAtHome(makeGrant(scenario.MakeID(drawUniform(random, 1, 2)), drawUniform[int64](random, 1, 4)), nil))
 		})
 		scenario.RunFor(duration)
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		timeouts := selectCalls(calls, protocol.CodeTimeout)
 		scenario.require(len(timeouts) == 0, "timeouts=%v, expected rights_unreachable", timeouts)
 		scenario.finish()
@@ -267,7 +268,7 @@ func countTimeoutsUnderExcessDemand(t *testing.T, seed uint64, minRoundTrip, max
 		}))
 	})
 	scenario.RunFor(duration)
-	scenario.WaitForAnswers(calls...)
+	scenario.WaitForResponses(calls...)
 	scenario.RunFor(5 * time.Second)
 	scenario.finish()
 	return len(selectCalls(calls, protocol.CodeTimeout))
@@ -276,6 +277,7 @@ func countTimeoutsUnderExcessDemand(t *testing.T, seed uint64, minRoundTrip, max
 // Units in flight keep every request from being refused, so they must not keep following the oldest one from site to
 // site. See journal/bug-large-request-starvation.md.
 func TestUnitsDoNotCirculateUnderExcessDemand(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const runCount, maxFailedCount = 8, 2
 	failedCount := 0
@@ -290,6 +292,7 @@ func TestUnitsDoNotCirculateUnderExcessDemand(t *testing.T) {
 // A pause must end all invalidations, and the postponed ones must then run together. Otherwise no request is refused for
 // as long as the raises continue, and a run has 80 timeouts on average. See journal/bug-timeouts-under-excess-demand.md.
 func TestPauseEndsInvalidationsOnSlowLinks(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const runCount, maxTimeoutCount = 16, 200
 	timeoutCount := 0
@@ -303,6 +306,7 @@ func TestPauseEndsInvalidationsOnSlowLinks(t *testing.T) {
 
 // Each burn gives the origin slack. If the next raise takes that, no floor rises far enough for a refusal.
 func TestRaisesDoNotStarveDecreases(t *testing.T) {
+	longtest.SkipByDefault(t)
 	runSeeds(t, max(9, *seedCount/8), func(t *testing.T, index uint64) {
 		const quantity, duration, roundTrip = 6, 15 * time.Second, 80 * time.Millisecond
 		scenario := newScenario(t, Config{Seed: *firstSeed + index, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: 2 * roundTrip}, 10*quantity)
@@ -345,7 +349,7 @@ func TestExcessDemandDuringCutIsNoTimeout(t *testing.T) {
 			})
 			scenario.RunFor(phaseDuration)
 		}
-		scenario.WaitForAnswers(calls...)
+		scenario.WaitForResponses(calls...)
 		timeoutCount := len(selectCalls(calls, protocol.CodeTimeout))
 		scenario.require(timeoutCount == 0, "timeoutCount=%d, expected rights_unreachable", timeoutCount)
 	})

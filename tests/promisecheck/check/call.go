@@ -17,18 +17,20 @@ type call struct {
 	body record.Body
 	// exportLines holds the body of a successful export.
 	exportLines []record.Body
-	// isBeforeUpgrade is set if an earlier release may have responded. Those saved no 404 and no 422.
+	// page holds the body of a successful list or feed read.
+	page record.Page
+	// isBeforeUpgrade is set if an earlier release may have responded. Some of those saved no 404 and no 422.
 	isBeforeUpgrade bool
-	// isDiscarded is set if indexDeletions has removed the call's final response.
-	isDiscarded bool
 }
 
 // getOutcome returns the outcome that the response shows for the call's id, or "".
 func (call *call) getOutcome() string {
 	switch code := call.body.Code; {
+	case code == "cancelled" && call.Operation == record.Confirm: // Also said of a hold that was granted and then cancelled.
+		return ""
 	case code == "sold_out" || code == "cancelled":
 		return code
-	case code == "expired" || code == "released" || call.body.Released > 0:
+	case code == "expired" || code == "released" || code == "confirmed" || call.body.Released > 0:
 		return "granted"
 	}
 	return call.body.Outcome
@@ -36,7 +38,7 @@ func (call *call) getOutcome() string {
 
 // getState returns the state that the response shows for the call's grant, or "".
 func (call *call) getState() string {
-	if code := call.body.Code; code == "expired" || code == "released" {
+	if code := call.body.Code; code == "expired" || code == "released" || code == "confirmed" {
 		return code
 	}
 	return call.body.State
@@ -44,7 +46,7 @@ func (call *call) getState() string {
 
 // showsRemaining reports whether body.Remaining was the grant's remaining units at some instant before End.
 func (call *call) showsRemaining() bool {
-	return call.getState() != "" || call.Operation == record.Release && call.IsSuccess()
+	return call.getState() != "" && call.body.Code != "confirmed" || call.Operation == record.Release && call.IsSuccess()
 }
 
 // showsCurrentState is like showsRemaining, but the instant is also after Start.
@@ -52,13 +54,27 @@ func (call *call) showsCurrentState() bool { return call.showsRemaining() && !ca
 
 // isSaved reports whether every repeat of this write must get the same response.
 func (call *call) isSaved() bool {
-	return call.IsSuccess() || call.Status == http.StatusConflict ||
-		!call.isBeforeUpgrade && (call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
+	return call.IsSuccess() || call.Status == http.StatusConflict && call.Operation != record.CancelIfHeld ||
+		(!call.isBeforeUpgrade || call.IsReplayed) && (call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
 }
 
 // closesID reports whether the call is a write that found no grant, after which its id is never granted.
 func (call *call) closesID() bool {
 	return call.body.Code == "grant_not_found" && !call.Operation.IsRead() && call.isSaved()
+}
+
+// isProvisional reports whether the call's refusal is not saved, so that a delayed copy or a repeat can still succeed.
+func (call *call) isProvisional() bool {
+	return call.Status == http.StatusLocked || call.Status == http.StatusConflict && !call.isSaved() ||
+		call.isBeforeUpgrade && call.body.Code == "grant_not_found"
+}
+
+// getExpiry returns the expires_at of the response, or 0.
+func (call *call) getExpiry() record.Time {
+	if call.body.ExpiresAt.IsZero() {
+		return 0
+	}
+	return record.ConvertTime(call.body.ExpiresAt)
 }
 
 func (call *call) getMidpoint() record.Time { return call.Start + (call.End-call.Start)/2 }
@@ -72,6 +88,18 @@ func (calls callList) findFirst(matches func(*call) bool) *call {
 		return calls[index]
 	}
 	return nil
+}
+
+func (calls callList) filterCalls(matches func(*call) bool) callList {
+	return slices.DeleteFunc(slices.Clone(calls), func(call *call) bool { return !matches(call) })
+}
+
+// getFirstSuccessEnd returns the instant by which one of the calls has certainly taken effect, or never.
+func (calls callList) getFirstSuccessEnd() record.Time {
+	if success := calls.findFirst((*call).IsSuccess); success != nil {
+		return success.End
+	}
+	return never
 }
 
 func (calls callList) findOutcome(outcome string) *call {

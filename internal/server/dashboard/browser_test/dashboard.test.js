@@ -82,6 +82,9 @@ describe("a dev cluster", () => {
   });
   after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
+  /** @param {string[]} words */
+  const runFault = (...words) => runFile(executable, ["fault", "--dir", cluster.directory, ...words]);
+
   it("shows the sales and waits of other nodes, and loads nothing from elsewhere", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await waitForText(page, "#sales-scope", "Sum of 9 of 9 nodes");
@@ -89,7 +92,7 @@ describe("a dev cluster", () => {
       assert.equal(await sendJSON("POST", `${cluster.urls[8]}/v1/grants`, { id: `@sfo:${randomUUID()}`, pool: "show", quantity: 1 }), 201);
       return /granted[1-9].*p99≤ \d/s.test(await page.locator("main").textContent() ?? "");
     });
-    await waitForText(page, "#shards-scope", "No problems in 9 shards");
+    await waitForText(page, "#findings .good", "9 of 9 shards selling");
     const origins = await page.evaluate(() => performance.getEntriesByType("resource").map(({ name }) => new URL(name).origin));
     assert.deepEqual(new Set(origins), new Set([cluster.urls[0]]));
   });
@@ -97,9 +100,9 @@ describe("a dev cluster", () => {
   it("shows a pool's name as text, and its rights by site", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await page.getByLabel("Filter pools by name").fill("<IMG");
-    await waitForText(page, "#pools-scope", /^1 of 1 pool,/);
+    await waitForText(page, "#pools-scope", /^1 pool,/);
     await waitUntil("each site holds a third", async () =>
-      (await page.locator("#pools tr:last-child > *").allTextContents()).join("|") === `${markupName}||900|0|0|300|300|300`);
+      (await page.locator("#pools tr:last-child > *").allTextContents()).join("|") === `${markupName}|on sale|0|900|0|0|900||300|300|300`);
     assert.equal(await page.locator("#pools img").count(), 0);
   });
 
@@ -108,6 +111,112 @@ describe("a dev cluster", () => {
     await page.setViewportSize({ width: 360, height: 700 });
     await waitForText(page, "#pools", "show");
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+    assert.ok(await page.locator("#pools").evaluate((table) => table.scrollWidth < 360));
+  });
+
+  it("keeps the most requested pool first when it is sold out, and pages the rest", async (test) => {
+    const names = Array.from({ length: 11 }, (_, index) => `${"tour-".repeat(20)}2${index || ""}`);
+    await Promise.all(names.map((name) => sendJSON("PUT", `${cluster.urls[0]}/v1/pools/${name}`, { limit: 1 })));
+    const page = await openPage(test, cluster.urls[1]);
+    const firstRow = page.locator("#pools tr:nth-child(2) > *");
+    await waitUntil("the requested pool is first", async () => {
+      const requests = Array.from({ length: 50 }, () => ({ op: "grant", id: `@fra:${randomUUID()}`, pool: names[9], quantity: 1 }));
+      await sendJSON("POST", `${cluster.urls[0]}/v1/batch`, { requests });
+      return /-29\|sold out\|[1-9][\d,]+\|0\|1\|/.test((await firstRow.allTextContents()).join("|"));
+    });
+    assert.ok(await firstRow.first().evaluate((cell) => cell.scrollWidth <= cell.clientWidth));
+    await page.getByLabel("Filter pools by name").fill(names[0]);
+    await waitForText(page, "#pools tr:nth-child(2) th", /-2$/);
+    await clickButton(page, "Next page");
+    await waitForText(page, "#page", "2 of 2");
+    assert.equal(await page.locator("#pools th[scope]").count(), 3);
+  });
+
+  it("puts a selling pool before an idle one that sold more", async (test) => {
+    const page = await openPage(test, cluster.urls[5]);
+    /** @type {(pool: string, requestCount: number) => Promise<string[]>} */
+    const sellUntilShown = async (pool, requestCount) => {
+      assert.equal(await sendJSON("PUT", `${cluster.urls[0]}/v1/pools/${pool}`, { limit: 9_000_000 }), 201);
+      /** @type {string[][]} */
+      let rows = [];
+      await waitUntil(`only pool=${pool} has a request rate`, async () => {
+        const requests = Array.from({ length: requestCount }, () => ({ op: "grant", id: `@fra:${randomUUID()}`, pool, quantity: 1 }));
+        await sendJSON("POST", `${cluster.urls[0]}/v1/batch`, { requests });
+        rows = await page.locator("#pools tr + tr").evaluateAll((elements) => elements.map((row) => [...row.children].map((cell) => cell.textContent ?? "")));
+        return rows.filter(([, , rate]) => rate !== "0").map(([name]) => name).join() === pool;
+      });
+      return rows.map(([name]) => name);
+    };
+    await sellUntilShown("earlier-sale", 500);
+    const names = await sellUntilShown("later-sale", 2);
+    assert.equal(names[0], "later-sale");
+    assert.ok(names.includes("earlier-sale"));
+  });
+
+  it("labels every figure, and keeps it beside its name on a phone", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await waitForText(page, "#pools tr:first-child", /LeftConfirmed.*Left\sin fraLeft\sin iadLeft\sin sfo$/);
+    await page.setViewportSize({ width: 390, height: 844 });
+    const rightEdges = await page.locator("#pools :is(th[scope], [data-label])").evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().right));
+    assert.ok(rightEdges.length > 0 && rightEdges.every((edge) => edge > 0 && edge <= 390), `rightEdges=${rightEdges}`);
+  });
+
+  it("filters despite surrounding spaces, and by a very long text", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await page.getByLabel("Filter pools by name").fill(" show ");
+    await waitForText(page, "#pools-scope", /^1 pool,/);
+    await page.keyboard.insertText("€".repeat(20_000));
+    await waitForText(page, "#pools-scope", /^0 pools,/);
+  });
+
+  it("shows an oversell and an unverified excess", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await waitForText(page, "#pools th[scope]", /./);
+    const listing = await (await fetch(`${cluster.urls[0]}/dashboard/pools`)).json();
+    listing.pools = [{ allocated: 13 }, { allocated: 10, unverified_excess: 2 }].map((figures) => ({ ...listing.pools[0], limit: 10, ...figures }));
+    await page.route("**/dashboard/pools*", (route) => route.fulfill({ json: listing }));
+    await waitForText(page, "#pools", /oversold by 3.*unverified excess: 2/);
+  });
+
+  it("keeps an outage in view at any scroll position", async (test) => {
+    const page = await openPage(test, cluster.urls[2]);
+    await page.setViewportSize({ width: 1280, height: 400 }); // A page of three sites hardly scrolls in a taller one.
+    await runFault("kill", "sfo-0", "sfo-1");
+    try {
+      await waitForText(page, "#findings h2", "stopped selling");
+      for (const top of [0, 200, 10_000]) {
+        await page.evaluate((top) => document.documentElement.scrollTo({ top }), top);
+        assert.ok(await page.getByText("stopped selling").evaluateAll((elements) =>
+          elements.map((element) => element.getBoundingClientRect()).some((box) => box.height > 0 && box.top >= 0 && box.bottom <= 400)), `top=${top}`);
+      }
+    } finally {
+      await runFault("start", "sfo-0", "sfo-1");
+    }
+    await waitForText(page, "#findings .good", "9 of 9 shards selling");
+    await page.locator("#outage").waitFor({ state: "hidden" });
+  });
+
+  it("names the stopped shards and the nodes to start", async (test) => {
+    const page = await openPage(test, cluster.urls[2]);
+    await runFault("kill", "sfo-0", "sfo-1");
+    await waitForText(page, "#findings .bad h2", "3 of 9 shards stopped selling");
+    await waitForText(page, "#findings li:first-child", /sfo\/0, sfo\/1, sfo\/2 .*sfo-0,sfo-1.*Start them/);
+    await waitForText(page, "#pools td:last-child", /^(~[1-9]|unknown)/);
+    assert.equal(await page.locator("#pools td").filter({ hasText: /^~0$/ }).count(), 0);
+    await runFault("start", "sfo-0", "sfo-1");
+    await waitForText(page, "#nodes-scope", "9 of 9 ready");
+  });
+
+  it("does not guess the outcome of a fault while its node is paused", async (test) => {
+    const page = await openPage(test, cluster.urls[4]);
+    await waitForText(page, "#nodes-scope", "9 of 9 ready");
+    await runFault("pause", "iad-1");
+    await clickButton(page, "cut fra and sfo");
+    await waitForText(page, "#fault-error", "Outcome unknown");
+    await page.locator("[data-fault]:enabled").first().waitFor({ state: "detached" });
+    await runFault("resume", "iad-1");
+    await page.locator("#fault-error").waitFor({ state: "hidden" });
+    await runFault("heal");
   });
 
   it("cuts a site off, marks its figures, and heals", async (test) => {
@@ -116,7 +225,7 @@ describe("a dev cluster", () => {
     await waitForText(page, '[data-link="fra sfo"]', "relayed");
     await clickButton(page, "cut iad and sfo");
     await waitForText(page, '[data-link="sfo iad"]', "blocked");
-    await waitForText(page, "#pools td:last-child", /^~/);
+    await waitForText(page, "#pools td:last-child", /^(~[1-9]|unknown)/);
     await waitForText(page, "#pools-scope", "fra-0 cannot read every shard");
     await clickButton(page, "heal fra and sfo");
     await waitForText(page, '[data-link="fra sfo"]', /\d ms/);
@@ -130,7 +239,7 @@ describe("a dev cluster", () => {
     await clickButton(page, "pause fra-0");
     await waitForText(page, "#summary", "served by fra-1");
     await waitForText(page, '[data-node="fra-0"]', "silent");
-    await waitForText(page, "#problems", "serving with 2 of 3 voters");
+    await waitForText(page, "#findings .warning", "fra-0 unreachable");
     await waitForText(page, "#sales-scope", "Sum of 8 of 9 nodes");
     await clickButton(page, "resume fra-0");
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
@@ -139,16 +248,13 @@ describe("a dev cluster", () => {
   it("offers other nodes while its own does not answer", async (test) => {
     const page = await openPage(test, cluster.urls[3]);
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
-    await runFile(executable, ["fault", "--dir", cluster.directory, "kill", "iad-0"]);
+    await runFault("kill", "iad-0");
     await waitForText(page, "#connection-error", "Cannot read from iad-0");
     await page.locator("#connection-error a").first().click();
     await waitForText(page, '[data-node="iad-0"]', "no report");
-    await runFile(executable, ["fault", "--dir", cluster.directory, "start", "iad-0"]);
+    await runFault("start", "iad-0");
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
   });
-
-  /** @param {string[]} words */
-  const runFault = (...words) => runFile(executable, ["fault", "--dir", cluster.directory, ...words]);
 
   it("does not call a fault refused while its node is paused", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
@@ -219,13 +325,13 @@ describe("a dev cluster", () => {
     for (const node of ["sfo-0", "sfo-1"]) await runFault("kill", node);
     const page = await openPage(test, cluster.urls[4]);
     try {
-      await waitForText(page, "#shards-scope", "3 without a leader");
-      await waitForText(page, "#problems li:first-child", "sfo/0 has stopped");
+      await waitForText(page, "#findings .bad h2", "3 of 9 shards stopped selling");
+      await waitForText(page, "#findings li:first-child strong", "sfo/0, sfo/1, sfo/2");
       await runFault("kill", "sfo-2");
       await waitForText(page, '[data-link="sfo fra"]', "no report");
       await page.getByLabel("Filter pools by name").fill("hidden");
       await waitUntil("the allocated units and those of sfo are unknown", async () =>
-        /^hidden\|\|[^|]+\|unknown\|unknown\|.*\|unknown$/.test((await page.locator("#pools tr:last-child > *").allTextContents()).join("|")));
+        /^hidden(\|[^|]+){3}\|unknown\|unknown\|.*\|unknown$/.test((await page.locator("#pools tr:last-child > *").allTextContents()).join("|")));
     } finally {
       await runFault("kill", "sfo-2").catch(() => {}); // It may be dead already.
       for (const node of ["sfo-0", "sfo-1", "sfo-2"]) await runFault("start", node);
@@ -263,8 +369,24 @@ describe("a secured cluster", () => {
   });
   after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
+  it("accepts a pasted header, and says why it rejects other text", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    for (const [text, selector, expected] of [
+      ["x".repeat(20_000), "#token-error", "20000 characters"],
+      ["tökén", "#token-error", "only ASCII"],
+      [`Bearer ${await cluster.readToken("read")}`, "#nodes-scope", "2 of 2 ready"],
+    ]) {
+      await page.getByPlaceholder("Token").fill(text);
+      await clickButton(page, "Sign in");
+      await waitForText(page, selector, expected);
+    }
+  });
+
   it("asks for a token, and has no fault buttons", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
+    await page.getByPlaceholder("Token").fill("x".repeat(9000));
+    await clickButton(page, "Sign in");
+    await waitForText(page, "#token-error", "9000 characters");
     await page.getByPlaceholder("Token").fill("wrong");
     await clickButton(page, "Sign in");
     await waitForText(page, "#token-error", "The token is not valid.");

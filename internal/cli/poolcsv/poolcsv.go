@@ -1,0 +1,148 @@
+// Package poolcsv reads a table of pools as spreadsheets save it. It rejects a value that has two readings.
+package poolcsv
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+)
+
+const (
+	maxFileSize    = 32 << 20
+	maxShownErrors = 50
+)
+
+// Options resolves the values that a file leaves ambiguous.
+type Options struct {
+	// Location, unless it is nil, applies to times without an offset or a time_zone.
+	Location *time.Location
+	// DateOrder is "dmy", "mdy", "ymd" or "".
+	DateOrder string
+	// DecimalSeparator is ".", "," or "".
+	DecimalSeparator string
+}
+
+// Row is one pool. OpensAt is zero if its cell is empty.
+type Row struct {
+	Line    int
+	Name    string
+	Limit   int64
+	OpensAt time.Time
+}
+
+// Table is a valid file.
+type Table struct {
+	Rows     []Row
+	Warnings []string
+}
+
+// ReadTable reads UTF-8, or UTF-16 with a byte order mark. Its error names the line of each invalid row.
+func ReadTable(source io.Reader, options Options) (Table, error) {
+	if options.DateOrder != "" && dateLayoutsByOrder[options.DateOrder] == nil {
+		return Table{}, fmt.Errorf("--date-order=%q must be dmy, mdy or ymd", options.DateOrder)
+	}
+	if options.DecimalSeparator != "" && limitPatterns[options.DecimalSeparator] == nil {
+		return Table{}, fmt.Errorf(`--decimal-separator=%q must be "." or ","`, options.DecimalSeparator)
+	}
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
+	if err != nil {
+		return Table{}, err
+	}
+	if len(content) > maxFileSize {
+		return Table{}, fmt.Errorf("the file exceeds %d MiB: split it", maxFileSize>>20)
+	}
+	reader, err := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
+	if err != nil {
+		return Table{}, err
+	}
+	return (&rowParser{reader, options, map[string]*time.Location{}}).readRows()
+}
+
+type rowParser struct {
+	*tableReader
+	options Options
+	// locations caches LoadLocation, which reads a file.
+	locations map[string]*time.Location
+}
+
+func (parser *rowParser) readRows() (table Table, err error) {
+	if table.Warnings, err = parser.checkHeader(); err != nil {
+		return Table{}, err
+	}
+	var errs []error
+	lineByName := map[string]int{}
+	for {
+		startOffset := parser.InputOffset()
+		cells, err := parser.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			errs = append(errs, fmt.Errorf(`%w: put quotes around the whole value, and write a quote inside it as ""`, err))
+			continue
+		}
+		for index := range cells {
+			cells[index] = strings.TrimFunc(cells[index], isPadding)
+		}
+		if cmp.Or(cells...) == "" {
+			continue
+		}
+		row, err := parser.parseRow(cells, parser.text[startOffset:parser.InputOffset()])
+		if row.Line, _ = parser.FieldPos(0); err == nil && lineByName[row.Name] != 0 {
+			err = fmt.Errorf("name=%q is also on line %d, apart from any spaces around it", row.Name, lineByName[row.Name])
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("line %d: %w", row.Line, err))
+		}
+		table.Rows, lineByName[row.Name] = append(table.Rows, row), row.Line
+	}
+	if len(errs) > 0 || len(table.Rows) == 0 {
+		return Table{}, cmp.Or(JoinErrors(errs), errors.New("the file has a header but no pools"))
+	}
+	if index := slices.IndexFunc(table.Rows, func(row Row) bool { return !norm.NFC.IsNormalString(row.Name) }); index >= 0 {
+		row := table.Rows[index]
+		table.Warnings = append(table.Warnings, fmt.Sprintf("line %d is the first whose name=%+q is not in Unicode form NFC: callers must send the same bytes", row.Line, row.Name))
+	}
+	return table, nil
+}
+
+func (parser *rowParser) parseRow(cells []string, rowText string) (row Row, err error) {
+	if err := parser.checkLayout(cells, rowText); err != nil {
+		return row, err
+	}
+	row.Name = parser.getCell(cells, nameColumn)
+	var limitErr, timeErr error
+	row.Limit, limitErr = parser.options.parseLimit(parser.getCell(cells, limitColumn))
+	row.OpensAt, timeErr = parser.parseOpeningTime(parser.getCell(cells, opensAtColumn), parser.getCell(cells, timeZoneColumn))
+	return row, cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr)
+}
+
+func (parser *rowParser) parseOpeningTime(text, zoneName string) (opensAt time.Time, err error) {
+	if zoneName != "" && parser.locations[zoneName] == nil {
+		if parser.locations[zoneName], err = LoadLocation("time_zone", zoneName); err != nil {
+			return opensAt, err
+		}
+	}
+	if text == "" {
+		return opensAt, nil
+	}
+	if opensAt, err = parser.options.parseTime(text, parser.locations[zoneName]); err != nil {
+		return opensAt, fmt.Errorf("opens_at=%.80q %w", text, err)
+	}
+	return opensAt, nil
+}
+
+// JoinErrors is errors.Join of the first few errors, and counts the rest.
+func JoinErrors(errs []error) error {
+	if len(errs) > maxShownErrors {
+		errs = append(errs[:maxShownErrors:maxShownErrors], fmt.Errorf("and %d more errors", len(errs)-maxShownErrors))
+	}
+	return errors.Join(errs...)
+}

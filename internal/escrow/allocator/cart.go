@@ -1,0 +1,157 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/broker"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// The carts' part of spec/priority.md.
+
+// contentionTime exceeds the wait of a cart that fetches its units without competition.
+const contentionTime = 200 * time.Millisecond
+
+// cart is a parked grant over several pools. It has a waiter in each of them, and takes no unit until it can take all.
+type cart struct {
+	items []cartItem
+}
+
+type cartItem struct {
+	pool  *pool
+	units int64
+	// waiter is nil until the cart is parked.
+	waiter *waiter
+	// wasCovered ends the demand for an item while the cart is not obtainable.
+	wasCovered bool
+	// isObtainable is unset while the pool may not exist, the units may be unreachable, or an oversized quantity waits for a bound.
+	isObtainable bool
+}
+
+func newCartRecord(request *protocol.Request) ledger.Record {
+	record := ledger.Record{TTLMillis: request.TTLMillis, Items: make([]ledger.Item, len(request.Cart.Items))}
+	for index, item := range request.Cart.Items {
+		record.Items[index] = ledger.Item{Pool: item.Pool, Quantity: item.Quantity}
+		record.Quantity += item.Quantity
+	}
+	return record
+}
+
+func (item cartItem) isShort() bool { return item.units > item.pool.getAvailableUnits(item.waiter) }
+
+func (cart *cart) isCovered() bool { return !slices.ContainsFunc(cart.items, cartItem.isShort) }
+
+func (cart *cart) isObtainable() bool {
+	return !slices.ContainsFunc(cart.items, func(item cartItem) bool { return !item.isObtainable })
+}
+
+// isContended reports whether the cart has been waiting for several pools that are nearly sold out.
+func (cart *cart) isContended(now, age time.Duration) bool {
+	scarceCount := 0
+	for _, item := range cart.items {
+		if age >= contentionTime && item.isShort() && item.pool.proof.IsExhausted(now) {
+			scarceCount++
+		}
+	}
+	return scarceCount > 1
+}
+
+// acquireCart decides a new cart, or makes it wait.
+func (decider *decider) acquireCart(current *call) {
+	now, items := decider.now.Monotonic, make([]cartItem, 0, protocol.MaxCartItems)
+	for _, item := range current.request.Cart.Items {
+		pool := decider.pools.touchPool(item.Pool)
+		if decider.isAbsent(pool) {
+			decider.calls.failForPool(current, pool, protocol.CodePoolNotFound)
+			return
+		}
+		if current.request.TTLMillis > 0 && !decider.hasRoomForHold(pool) {
+			decider.calls.completeWithCode(current, protocol.CodeOverloaded)
+			return
+		}
+		items = append(items, cartItem{pool: pool, units: item.Quantity})
+	}
+	for _, item := range items {
+		item.pool.rights.RecordAttempt(now)
+	}
+	if index := slices.IndexFunc(items, func(item cartItem) bool { return decider.isClosed(item.pool) }); index >= 0 {
+		decider.rejectAsClosed(items[index].pool, current)
+		return
+	}
+	for _, item := range items {
+		if item.isShort() && decider.refuseIfSoldOut(item.pool, current, item.units) {
+			return
+		}
+	}
+	if index := slices.IndexFunc(items, cartItem.isShort); index >= 0 {
+		decider.parkCart(items[index].pool, current, items)
+	} else {
+		decider.grantUnits(nil, current)
+	}
+}
+
+// recordCartDemand counts a cart once it is decided. One that a pool has refused is no demand for its other pools, whose
+// rights would leave other sites for no sale.
+func (decider *decider) recordCartDemand(record *ledger.Record) {
+	for _, item := range record.Items {
+		if record.ShortPool == "" || record.ShortPool == item.Pool {
+			decider.pools.touchPool(item.Pool).rights.RecordDemand(decider.now.Monotonic, item.Quantity)
+		}
+	}
+}
+
+func (decider *decider) parkCart(slotOwner *pool, current *call, items []cartItem) {
+	parked := decider.calls.parkCall(slotOwner, current)
+	if parked == nil {
+		return
+	}
+	parked.cart = &cart{items: append([]cartItem(nil), items...)} // slices.Clone would move the items of every cart to the heap.
+	for index, item := range items {
+		decider.pools.getProof(item.pool)
+		parked.cart.items[index].isObtainable = item.pool.rights.Account != nil && !item.pool.rights.IsOversized(item.units)
+		parked.cart.items[index].waiter = decider.addWaiter(item.pool, parked, index)
+	}
+}
+
+func (decider *decider) setObtainable(waiter *waiter, isObtainable bool) {
+	if item := &waiter.cart.items[waiter.itemIndex]; isObtainable != item.isObtainable {
+		item.isObtainable = isObtainable
+		decider.pools.touchCart(waiter.cart)
+	}
+}
+
+// gatherItem adds an item to need.CoveredUnits if the remaining free units cover it. It reports whether its units should
+// instead be demanded from other shards.
+func (cart *cart) gatherItem(itemIndex int, need *broker.Need) (isDemanded bool) {
+	item := &cart.items[itemIndex]
+	isCovered := item.units <= item.pool.rights.Account.GetFree()-need.CoveredUnits && !item.isShort()
+	if item.wasCovered = item.wasCovered || isCovered; !cart.isObtainable() {
+		return !item.wasCovered && !item.pool.rights.IsOversized(item.units)
+	}
+	if isCovered {
+		need.CoveredUnits += item.units
+	}
+	return !isCovered
+}
+
+// hasOtherItems reports whether the free units that claimedUnits leaves cover all the items but that of matchedPool.
+func (cart *cart) hasOtherItems(matchedPool *pool, claimedUnits map[*pool]int64) bool {
+	return !slices.ContainsFunc(cart.items, func(item cartItem) bool {
+		return item.pool != matchedPool && item.units > item.pool.getAvailableUnits(item.waiter)-claimedUnits[item.pool]
+	})
+}
+
+// claimOtherItems is hasOtherItems, and adds the items to claimedUnits if they are covered.
+func (cart *cart) claimOtherItems(matchedPool *pool, claimedUnits map[*pool]int64) bool {
+	if !cart.hasOtherItems(matchedPool, claimedUnits) {
+		return false
+	}
+	for _, item := range cart.items {
+		if item.pool != matchedPool {
+			claimedUnits[item.pool] += item.units
+		}
+	}
+	return true
+}

@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
+)
+
+// GetExpiryMillis returns a hold's current expiry in Unix milliseconds, or 0 for a grant without a TTL.
+func (record *Record) GetExpiryMillis() int64 {
+	return max(record.ExpiresAtMillis, record.ExtendedUntilMillis)
+}
+
+// GetDeadlineMillis returns the shard time at which a hold expires. No trusted clock shows the age of a hold from before
+// format 6, so its TTL starts again with the shard's time.
+func (record *Record) GetDeadlineMillis() int64 {
+	return cmp.Or(record.DeadlineMillis, initialShardTime.Milliseconds()+record.TTLMillis)
+}
+
+// AddHold puts an id into the expiry index.
+func (ledger *Ledger) AddHold(id string, record *Record) {
+	entry := makeHoldEntry(id, record)
+	ledger.holds.Insert(entry)
+	ledger.SaveClock()
+	delete(ledger.poppedHolds, entry.Key)
+	firstPool := record.Pool
+	if record.IsCart() {
+		firstPool = record.Items[0].Pool
+	}
+	ledger.buffer = append(msgp.AppendInt64(ledger.buffer[:0], entry.Rank), firstPool...)
+	ledger.store.PutRow(entry.Key, ledger.buffer)
+}
+
+func makeHoldEntry(id string, record *Record) rowtable.Entry {
+	return rowtable.Entry{Rank: cmp.Or(record.DeadlineMillis, record.ExpiresAtMillis), Key: holdRowPrefix + id}
+}
+
+// RemoveHold takes an id out of the expiry index.
+func (ledger *Ledger) RemoveHold(id string, record *Record) {
+	entry := makeHoldEntry(id, record)
+	ledger.holds.Delete(entry)
+	delete(ledger.poppedHolds, entry.Key)
+	ledger.store.DeleteRow(entry.Key)
+}
+
+// CountHolds returns the number of holds that have a row, including those whose expiry waits.
+func (ledger *Ledger) CountHolds() int { return ledger.holds.CountEntries() + len(ledger.poppedHolds) }
+
+// GetEarliestExpiry returns the shard time at which PopDueHold next returns a hold, or deadline.Never.
+func (ledger *Ledger) GetEarliestExpiry() time.Duration {
+	if entry, found := ledger.holds.GetFirst(); found {
+		return time.Duration(entry.Rank) * time.Millisecond
+	}
+	return deadline.Never
+}
+
+// PopDueHold returns a hold that may be due at shardTime, once. Its row stays until it is released, so
+// a new leader finds it again.
+func (ledger *Ledger) PopDueHold(shardTime time.Duration) (id string, isDue bool) {
+	if ledger.GetEarliestExpiry() > shardTime {
+		return "", false
+	}
+	entry, _ := ledger.holds.PopFirst()
+	ledger.poppedHolds[entry.Key] = struct{}{}
+	return entry.Key[len(holdRowPrefix):], true
+}
+
+// Extend makes a hold last at least until expiresAtMillis and deadlineMillis, and saves the record.
+func (ledger *Ledger) Extend(id, extensionID string, record *Record, expiresAtMillis, deadlineMillis int64) {
+	ledger.holds.Delete(makeHoldEntry(id, record))
+	record.ExtendedUntilMillis = max(record.ExtendedUntilMillis, expiresAtMillis)
+	record.DeadlineMillis = max(record.GetDeadlineMillis(), deadlineMillis)
+	ledger.AddHold(id, record)
+	ledger.putChange(id, record, change{eventType: protocol.EventExtended, id: extensionID})
+}
+
+// GetExtension returns the saved result of an extension id.
+func (ledger *Ledger) GetExtension(grantID, extensionID string, grant *Record) (extension ExtensionRecord, found bool, err error) {
+	found, err = ledger.decodeDependentRecord(getExtensionKey(grantID, extensionID), grant, &extension)
+	return extension, found, err
+}
+
+// PutExtension saves the result of an extension id.
+func (ledger *Ledger) PutExtension(grantID, extensionID string, grant *Record, extension ExtensionRecord) {
+	ledger.putDependentRecord(getExtensionKey(grantID, extensionID), grant, change{}, ledger.encode(&extension))
+}
+
+func getExtensionKey(grantID, extensionID string) string {
+	return extensionRecordPrefix + grantID + "\x00" + extensionID
+}

@@ -1,0 +1,35 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// createAddedReplicas starts this node's empty initial members of addedShards. Like those of a new cluster, they wait
+// for Bootstrap.
+func (m *ReplicaManager) createAddedReplicas(addedShards []topology.ShardID) {
+	for _, shard := range addedShards {
+		if m.isFounder(shard) {
+			m.createEmptyReplica(shard, makeMemberID(0, m.config.Node))
+		}
+	}
+}
+
+// isCreatedWithDirectory reports whether this node's first start creates a replica of shard. A shard can be added to a
+// site while one of its initial voters is down.
+func (m *ReplicaManager) isCreatedWithDirectory(shard topology.ShardID) bool {
+	return m.isFounder(shard) && shard.GetIndex() < m.config.Cluster.Sites[shard.GetSiteIndex()].GetInitialShardCount()
+}
+
+// checkShardsAreListed refuses a configuration that is older than one of the directory's replicas, whose WAL records
+// the next checkpoint would drop.
+func checkShardsAreListed(fileNames []string, shardCount int) error {
+	for offset := range topology.MaxAddedShardCount {
+		if name := getCheckpointName(topology.MakeShardID(0, shardCount+offset)); slices.Contains(fileNames, name) {
+			return fmt.Errorf("file=%q is of a shard that the configuration does not list; copy the current configuration to this host", name)
+		}
+	}
+	return nil
+}
