@@ -15,8 +15,10 @@ import (
 func (engine *Engine) SetCluster(cluster *topology.Cluster) {
 	// A ledger can name a shard that this node did not know, and its route has no valid node.
 	maps.DeleteFunc(engine.directory.routes, func(shard topology.ShardID, _ *route) bool { return !engine.config.Cluster.HasShard(shard) })
+	previous := engine.config.Cluster
 	engine.config.Cluster = cluster
 	engine.replicas.SetCluster(cluster)
+	engine.adoptRecoveries(previous)
 	engine.budget.siteQueries.rate = newPacketBudget(len(cluster.Sites)).siteQueries.rate
 	engine.updateServingCluster()
 }
@@ -46,7 +48,7 @@ func (engine *Engine) isConfigurationOutdated() bool {
 
 // getUnknownShardCode returns the result of a request for a site or shard that the configuration does not list.
 func (engine *Engine) getUnknownShardCode() protocol.Code {
-	if engine.isConfigurationOutdated() {
+	if engine.isConfigurationOutdated() || engine.retirements.knownCount > engine.config.Cluster.CountRecoveries() {
 		return protocol.CodeHomeUnreachable
 	}
 	return protocol.CodeInvalidRequest

@@ -99,5 +99,6 @@ func (engine *Engine) RaiseClusterVersion(version protocol.Version) {
 
 func (engine *Engine) sendVersionedPacket(to topology.NodeID, packet *protocol.Packet) {
 	packet.ClusterVersion, packet.ServingMapVersion = engine.GetClusterVersion(), engine.servingMapVersion
+	engine.describeRecoveries(to, packet)
 	engine.config.Send(to, packet)
 }

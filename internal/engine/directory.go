@@ -50,7 +50,8 @@ func (directory *directory) getRoute(shard topology.ShardID) *route {
 }
 
 func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
-	if !directory.engine.config.Cluster.HasShard(notice.Shard) {
+	cluster := directory.engine.config.Cluster
+	if recoveryNumber, _ := protocol.SplitTerm(notice.Term); !cluster.HasShard(notice.Shard) || notice.Term > 0 && recoveryNumber < cluster.GetRecoveryNumber(notice.Shard) {
 		return
 	}
 	route := directory.getRoute(notice.Shard)

@@ -63,6 +63,7 @@ type Engine struct {
 	replicaLookups map[topology.ShardID]replicaLookup
 	versionGate    *versionGate
 	shardClocks    map[topology.ShardID]ledger.ShardClock
+	retirements    retirementTracker
 	// servingCluster is the part of config.Cluster up to servingMapVersion, with this node's site in any case.
 	servingMapVersion uint32
 	servingCluster    *topology.Cluster
@@ -81,6 +82,8 @@ func New(config Config) (*Engine, error) {
 	engine.shardClocks = map[topology.ShardID]ledger.ShardClock{}
 	engine.directory = newDirectory(engine)
 	engine.router = newRouter(engine)
+	engine.retirements.outdatedPeers = map[topology.NodeID]time.Duration{}
+	engine.adoptRecoveries(&topology.Cluster{})
 	engine.updateServingCluster()
 	var err error
 	if engine.versionGate, err = openVersionGate(config.FS, config.Logger, protocol.SupportedVersions); err != nil {
@@ -116,7 +119,7 @@ func (engine *Engine) GetAdmissionLimit() int {
 // Receive handles a packet. The engine keeps its strings and pointers, but not its slices.
 func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.Packet) {
 	engine.now = now
-	if !engine.versionGate.admitVersion(packet.ClusterVersion) {
+	if !engine.versionGate.admitVersion(packet.ClusterVersion) || !engine.admitRecoveries(from, packet) {
 		return
 	}
 	engine.raiseServingMapVersion(packet.ServingMapVersion)
@@ -169,6 +172,8 @@ func (engine *Engine) execute(shard topology.ShardID, caller allocator.Caller, r
 		network{engine}.Respond(shard, caller, nil)
 	case request.Operation == protocol.OperationReadSite:
 		engine.config.ReadSite(*request, engine.makeResponder(shard, caller))
+	case leader.GetPhase().IsInheriting():
+		leader.Execute(engine.now, caller, request)
 	case request.Operation == protocol.OperationReadEvents:
 		engine.readEvents(leader.leadership, request.Query, engine.makeResponder(shard, caller))
 	case request.Operation == protocol.OperationVerifyRaise:
@@ -250,7 +255,7 @@ func (engine *Engine) advanceReplicas() error {
 			continue
 		}
 		started, err := allocator.New(engine.now, allocator.Config{
-			Cluster: engine.config.Cluster, Log: leadership, Records: leadership, Network: network{engine}, ShardClock: engine.shardClocks[leadership.GetShard()],
+			Cluster: engine.config.Cluster, Log: leadership, Records: leadership, RecordLog: leadership, Network: network{engine}, ShardClock: engine.shardClocks[leadership.GetShard()],
 			Random: engine.config.Random, Logger: engine.config.Logger, Counters: &engine.counters, ServingMapVersion: engine.servingMapVersion,
 		})
 		if err != nil {

@@ -20,7 +20,9 @@ const (
 
 // readEvents executes OperationReadEvents. The records are read and converted off the event loop.
 func (engine *Engine) readEvents(leadership *shard.Leadership, query *protocol.Query, respond func(*protocol.Response)) {
-	offset, length := ledger.GetEventOffset(query.Position), leadership.GetRecordLength()
+	logStarts := engine.findLeader(leadership.GetShard()).GetLogStarts()
+	position, isKnown := logStarts.ResolvePosition(query.Position)
+	offset, length := ledger.GetEventOffset(position), leadership.GetRecordLength()
 	mapVersion := engine.findLeader(leadership.GetShard()).GetMapVersion()
 	respondWithPage := func(page *protocol.EventPage, err error) {
 		if err != nil {
@@ -30,7 +32,7 @@ func (engine *Engine) readEvents(leadership *shard.Leadership, query *protocol.Q
 		page.HasMore = ledger.GetEventOffset(page.NextPosition) < length
 		respond(&protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Events: page, MapVersion: mapVersion}})
 	}
-	if offset > length { // The reader has been to a newer leader.
+	if offset > length || !isKnown { // The reader has been to a newer leader.
 		respond(&protocol.Response{Code: protocol.CodeHomeUnreachable})
 		return
 	}
@@ -43,7 +45,8 @@ func (engine *Engine) readEvents(leadership *shard.Leadership, query *protocol.Q
 		return
 	}
 	engine.eventScanCount++
-	collector := ledger.NewEventCollector(leadership.GetRows().Clone(), query.Position, query.PageSize)
+	collector := ledger.NewEventCollector(leadership.GetRows().Clone(), position, query.PageSize)
+	collector.LogStarts = logStarts
 	leadership.ScanRecords(offset, eventScanBytes, collector.AddRecord, func(endOffset int64, err error) {
 		buildPage := func(versions map[string][]recordlog.Record, err error) {
 			var page *protocol.EventPage

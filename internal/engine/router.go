@@ -116,7 +116,7 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 	engine := router.engine
 	shard, isValid := selectShard(engine.config.Cluster, request)
 	if !isValid {
-		engine.config.Respond(token, &protocol.Response{Code: engine.getUnknownShardCode()})
+		engine.executeWithoutShard(token, request)
 		return
 	}
 	if failpoint.IsEnabled("id_has_two_home_shards") {

@@ -23,7 +23,8 @@ func (engine *Engine) GetStatus() protocol.NodeStatus {
 			_, _, hasLeader := engine.replicas.GetLeader(shard)
 			isLeaderMissing = !hasLeader
 		}
-		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: notice.Node, Term: notice.Term, IsLeaderMissing: isLeaderMissing})
+		_, term := protocol.SplitTerm(notice.Term)
+		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: notice.Node, Term: term, IsLeaderMissing: isLeaderMissing})
 	}
 	return status
 }
@@ -39,7 +40,7 @@ func (engine *Engine) getReplicaStatuses() []protocol.ReplicaStatus {
 			TransitionVoters: slices.Concat(replica.OutgoingVoters, replica.PendingVoters),
 		}
 		if leader := engine.findLeader(replica.Shard); leader != nil && status.Problem == "" {
-			status.Problem, status.IsHalted = leader.GetProblem(), leader.IsHalted()
+			status.Problem, status.IsHalted, status.Phase = leader.GetProblem(), leader.IsHalted(), leader.GetPhase()
 		}
 		statuses = append(statuses, status)
 	}

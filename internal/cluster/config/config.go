@@ -41,13 +41,14 @@ type Security struct {
 }
 
 type fileDocument struct {
-	Version        int            `toml:"version"`
-	ClusterID      string         `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, shards and brokers are fixed once a node has started."`
-	Replicas       int            `toml:"replicas"`
-	SharedNames    []string       `toml:"shared_names,omitempty"`
-	EventRetention string         `toml:"event_retention"`
-	Security       *Security      `toml:"security,omitempty"`
-	Sites          []siteDocument `toml:"sites"`
+	Version        int                `toml:"version"`
+	ClusterID      string             `toml:"cluster_id" comment:"cluster_id, replicas, the order of sites and nodes, shards and brokers are fixed once a node has started."`
+	Replicas       int                `toml:"replicas"`
+	SharedNames    []string           `toml:"shared_names,omitempty"`
+	EventRetention string             `toml:"event_retention"`
+	Security       *Security          `toml:"security,omitempty"`
+	Sites          []siteDocument     `toml:"sites"`
+	Recoveries     []recoveryDocument `toml:"recoveries,omitempty"`
 }
 
 type siteDocument struct {
@@ -147,7 +148,7 @@ func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
 		}
 		cluster.Sites = append(cluster.Sites, site)
 	}
-	return cluster, nil
+	return cluster, parseRecoveries(cluster, document.Recoveries)
 }
 
 func (file *File) buildDocument() *fileDocument {
@@ -158,6 +159,7 @@ func (file *File) buildDocument() *fileDocument {
 		SharedNames:    file.Cluster.SharedNames,
 		EventRetention: file.Cluster.EventRetention.String(),
 		Security:       file.Security,
+		Recoveries:     formatRecoveries(file.Cluster),
 	}
 	for _, site := range file.Cluster.Sites {
 		siteEntry := siteDocument{

@@ -20,7 +20,7 @@ const (
 )
 
 // CheckSuccessor reports why next cannot replace previous in a running cluster. A successor may
-// append nodes, shards and sites, change addresses, and drain or remove nodes. Anything else would move ids away
+// append nodes, shards, sites and recoveries, change addresses, and drain or remove nodes. Anything else would move ids away
 // from their stored outcomes or pools from their origins, or renumber nodes.
 func CheckSuccessor(previous, next *topology.Cluster) error {
 	err := cmp.Or(
@@ -28,6 +28,7 @@ func CheckSuccessor(previous, next *topology.Cluster) error {
 		requireUnchanged("replicas", previous.ReplicaCount, next.ReplicaCount),
 		requireUnchanged("the number of sites without map_version", previous.GetInitialSiteCount(), next.GetInitialSiteCount()),
 		requireNoFewer("sites", len(previous.Sites), len(next.Sites)),
+		checkRecoveriesSuccessor(previous.Recoveries, next.Recoveries),
 	)
 	for index := 0; err == nil && index < len(previous.Sites); index++ {
 		err = checkSiteSuccessor(fmt.Sprintf("sites[%d]", index), &previous.Sites[index], &next.Sites[index])

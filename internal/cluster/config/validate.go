@@ -21,7 +21,7 @@ const maxListLength = math.MaxUint16
 
 // Validate checks every value. The error names the file, the key and the cause.
 func (file *File) Validate() error {
-	if err := cmp.Or(validateCluster(file.Cluster), validateSharedNames(file.Cluster.SharedNames), file.Security.validatePaths()); err != nil {
+	if err := cmp.Or(validateCluster(file.Cluster), validateRecoveries(file.Cluster), validateSharedNames(file.Cluster.SharedNames), file.Security.validatePaths()); err != nil {
 		return fmt.Errorf("%s: %w", file.Path, err)
 	}
 	return nil

@@ -34,6 +34,9 @@ type Packet struct {
 	EchoedQueryTime time.Duration
 	// ServingMapVersion is the newest version of the cluster map of which the sender knows a shard to have served.
 	ServingMapVersion uint32
+	// RecoveryCount is that of the sender's configuration. Retirements is set if the receiver's is known to be lower.
+	RecoveryCount uint32
+	Retirements   []Retirement
 }
 
 // Reset empties the packet and keeps its capacity. It must precede decoding, which leaves the fields that an older sender
@@ -92,7 +95,7 @@ type LeaderNotice struct {
 type Envelope struct {
 	From topology.ShardID
 	To   topology.ShardID
-	// Term is the sender's Raft term. It names the sender's volatile lease state.
+	// Term is the sender's, from MakeTerm. It names the sender's volatile lease state.
 	Term uint64
 	// Incarnation is drawn when the sending shard is created; peers record the first one they see.
 	Incarnation uint64
@@ -114,6 +117,8 @@ type Envelope struct {
 	EchoedTime time.Duration
 	// MapHash accompanies RequestsIncarnation. It identifies the map that added the sender.
 	MapHash uint64
+	// ToRecoveryNumber names the receiver's incarnation. Term names the sender's.
+	ToRecoveryNumber uint32
 }
 
 // CountItems returns the number of per-pool messages in the envelope.
@@ -269,6 +274,8 @@ type Handoff struct {
 	Sale *Sale
 	// IsCartItem is a hint in a request.
 	IsCartItem bool
+	// IsUncounted is set in a HandoffApplied if the target applied it before disk format 6, which keeps totals.
+	IsUncounted bool
 }
 
 // LeaseRequest asks another site's broker for its floor, or the own site's for a bound: see spec/sold-out.md.

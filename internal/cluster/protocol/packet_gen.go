@@ -332,8 +332,8 @@ func (z Direction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint32(o, uint32(z.From))
 	o = msgp.AppendUint32(o, uint32(z.To))
 	o = msgp.AppendUint64(o, z.Term)
@@ -403,6 +403,7 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.SentAt)
 	o = msgp.AppendDuration(o, z.EchoedTime)
 	o = msgp.AppendUint64(o, z.MapHash)
+	o = msgp.AppendUint32(o, z.ToRecoveryNumber)
 	return
 }
 
@@ -738,6 +739,14 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ToRecoveryNumber, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ToRecoveryNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -780,7 +789,7 @@ func (z *Envelope) Msgsize() (s int) {
 	for za0007 := range z.Handoffs {
 		s += z.Handoffs[za0007].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size
+	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -1042,8 +1051,8 @@ func (z *ForwardedResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.ID)
@@ -1063,6 +1072,7 @@ func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsCartItem)
+	o = msgp.AppendBool(o, z.IsUncounted)
 	return
 }
 
@@ -1182,6 +1192,14 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUncounted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUncounted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1202,7 +1220,7 @@ func (z *Handoff) Msgsize() (s int) {
 	} else {
 		s += z.Sale.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1694,8 +1712,8 @@ func (z *LimitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replication)))
 	for za0001 := range z.Replication {
@@ -1748,6 +1766,15 @@ func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.QueriedAt)
 	o = msgp.AppendDuration(o, z.EchoedQueryTime)
 	o = msgp.AppendUint32(o, z.ServingMapVersion)
+	o = msgp.AppendUint32(o, z.RecoveryCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Retirements)))
+	for za0008 := range z.Retirements {
+		o, err = z.Retirements[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retirements", za0008)
+			return
+		}
+	}
 	return
 }
 
@@ -1991,6 +2018,39 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecoveryCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retirements")
+			return
+		}
+		if zb0012 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Retirements) >= int(zb0012) {
+			z.Retirements = (z.Retirements)[:zb0012]
+		} else {
+			z.Retirements = make([]Retirement, zb0012)
+		}
+		for za0008 := range z.Retirements {
+			bts, err = z.Retirements[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retirements", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2029,7 +2089,10 @@ func (z *Packet) Msgsize() (s int) {
 	for za0007 := range z.LeaderNotices {
 		s += z.LeaderNotices[za0007].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size
+	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0008 := range z.Retirements {
+		s += z.Retirements[za0008].Msgsize()
+	}
 	return
 }
 

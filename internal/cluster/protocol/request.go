@@ -41,6 +41,9 @@ const (
 	OperationClosePool     Operation = 21 // Pool, Query.Shard, Query.SaleCallID
 	OperationReadEvents    Operation = 30 // Query.Shard, Query.Position, Query.PageSize; executed by the shard's node
 	OperationVerifyRaise   Operation = 31 // ID, Pool, Query.Claim of an unverified Event; executed by the origin's node
+
+	OperationRecoverShard Operation = 40 // Query.Shard, Query.Recovery
+	OperationRecoverNode  Operation = 41 // Query.Recovery; executed by the node that takes the request
 )
 
 // Request is one validated operation. Executing it again is always safe.
@@ -112,6 +115,7 @@ type Query struct {
 	Position uint64
 	// DeletionKey is scoped to the pool and to Force. All deletions without a key share "".
 	DeletionKey string
+	Recovery    *RecoveryRequest
 }
 
 // Code is the result of a Request.
@@ -144,6 +148,7 @@ const (
 	CodeReservedPoolName    Code = 23 // A new pool name satisfies pathname.IsReservedPoolName.
 	CodePoolClosed          Code = 24 // It is not saved, so another copy of the request can be granted later.
 	CodeTooManySaleCalls    Code = 25
+	CodeRecovering          Code = 40 // The result depends on commits that may be lost, until the settlement.
 )
 
 // Response is the result of a Request. A replayed Response equals the original in every field but Replayed, Routing and GrantState.
@@ -226,6 +231,7 @@ type Report struct {
 	Events *EventPage
 	// MapVersion is a version of the cluster map that has every shard that had served when the report was made.
 	MapVersion uint32
+	Recovery   *RecoveryReport
 }
 
 // AuditSum is the audit of one pool on a set of shards. The sums of disjoint sets can be added.
@@ -288,6 +294,8 @@ type PoolCounters struct {
 	Sale               SaleStatus
 	// AttemptRate is the grant requests per second with new ids, whatever their results.
 	AttemptRate float32
+	// Quarantined is ledger.PoolRow.RetiredUnits.
+	Quarantined int64
 }
 
 // RecentCreditInterval exceeds the usual time between the first and the last reading in a sum of PoolCounters.

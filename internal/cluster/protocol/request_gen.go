@@ -828,8 +828,8 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Decreased)
@@ -861,6 +861,7 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendFloat32(o, z.AttemptRate)
+	o = msgp.AppendInt64(o, z.Quarantined)
 	return
 }
 
@@ -1056,6 +1057,14 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Quarantined, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quarantined")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1070,15 +1079,15 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolCounters) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.KnownLimit.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Sale.Msgsize() + msgp.Float32Size
+	s = 3 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.KnownLimit.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Sale.Msgsize() + msgp.Float32Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1102,6 +1111,15 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.SelectsBusiest)
 	o = msgp.AppendUint64(o, z.Position)
 	o = msgp.AppendString(o, z.DeletionKey)
+	if z.Recovery == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Recovery.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovery")
+			return
+		}
+	}
 	return
 }
 
@@ -1292,6 +1310,25 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Recovery = nil
+		} else {
+			if z.Recovery == nil {
+				z.Recovery = new(RecoveryRequest)
+			}
+			bts, err = z.Recovery.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recovery")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1311,14 +1348,19 @@ func (z *Query) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Pools[za0001])
 	}
 	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.IntSize + msgp.StringPrefixSize + len(z.SaleCallID) + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.DeletionKey)
+	if z.Recovery == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Recovery.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
 		o, err = z.Pools[za0001].MarshalMsg(o)
@@ -1360,6 +1402,15 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, z.MapVersion)
+	if z.Recovery == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Recovery.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovery")
+			return
+		}
+	}
 	return
 }
 
@@ -1523,6 +1574,25 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Recovery = nil
+		} else {
+			if z.Recovery == nil {
+				z.Recovery = new(RecoveryReport)
+			}
+			bts, err = z.Recovery.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recovery")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1559,6 +1629,11 @@ func (z *Report) Msgsize() (s int) {
 		s += z.Events.Msgsize()
 	}
 	s += msgp.Uint32Size
+	if z.Recovery == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Recovery.Msgsize()
+	}
 	return
 }
 

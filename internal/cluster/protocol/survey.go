@@ -11,6 +11,7 @@ import (
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace Version with:uint8
+//msgp:replace RecoveryPhase with:uint8
 //msgp:limit arrays:65536
 
 // StatusMessage asks for the receiver's NodeReport if Report is nil, and is the response otherwise.
@@ -55,6 +56,8 @@ type ReplicaStatus struct {
 	IsHalted bool
 	// IsStalled is set if the replica leads but commits nothing, or its disk completes no write.
 	IsStalled bool
+	// Phase is set on a leader.
+	Phase RecoveryPhase
 }
 
 // IsLeader reports whether the replica leads its shard.

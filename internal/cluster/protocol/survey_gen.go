@@ -190,8 +190,8 @@ func (z *NodeReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendString(o, z.Role)
 	o = msgp.AppendUint64(o, z.Term)
@@ -212,6 +212,7 @@ func (z *ReplicaStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsProven)
 	o = msgp.AppendBool(o, z.IsHalted)
 	o = msgp.AppendBool(o, z.IsStalled)
+	o = msgp.AppendUint8(o, uint8(z.Phase))
 	return
 }
 
@@ -382,6 +383,18 @@ func (z *ReplicaStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint8
+			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Phase")
+				return
+			}
+			z.Phase = RecoveryPhase(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -396,7 +409,7 @@ func (z *ReplicaStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicaStatus) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Role) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.TransitionVoters) * (msgp.Uint32Size)) + msgp.IntSize + msgp.StringPrefixSize + len(z.Problem) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Role) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.TransitionVoters) * (msgp.Uint32Size)) + msgp.IntSize + msgp.StringPrefixSize + len(z.Problem) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 

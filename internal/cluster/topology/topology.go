@@ -50,6 +50,8 @@ type Cluster struct {
 	SharedNames []string
 	// EventRetention is how long a deleted pool's events stay readable, and its records use space.
 	EventRetention time.Duration
+	// Recoveries only grows.
+	Recoveries []Recovery
 }
 
 // Site is a region.

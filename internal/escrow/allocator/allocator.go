@@ -57,12 +57,13 @@ type Network interface {
 type Config struct {
 	Cluster *topology.Cluster
 	Log     Log
-	// Records is nil if Log keeps its records in memory.
-	Records  RecordCache
-	Network  Network
-	Random   *rand.Rand
-	Logger   *slog.Logger
-	Counters *protocol.Counters
+	// Records and RecordLog are nil if Log keeps its records in memory.
+	Records   RecordCache
+	RecordLog RecordLog
+	Network   Network
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	Counters  *protocol.Counters
 	// ShardClock is what this process has observed of the shard's time before this term.
 	ShardClock ledger.ShardClock
 	// ServingMapVersion is a hint, as in protocol.Packet.
@@ -81,6 +82,7 @@ type Allocator struct {
 	raiser    *limitRaiser
 	editor    *grantEditor
 	expiries  *expiryScheduler
+	settler   *settler
 }
 
 // New starts a term. Its cost does not depend on the number of pools or holds.
@@ -99,6 +101,9 @@ func New(now Time, config Config) (*Allocator, error) {
 	allocator.raiser = &limitRaiser{leader: leader, decider: allocator.decider, releaser: allocator.releaser}
 	allocator.editor = &grantEditor{leader: leader, releaser: allocator.releaser}
 	allocator.expiries = &expiryScheduler{leader: leader, editor: allocator.editor}
+	allocator.settler = &settler{inheritor: &inheritor{leader: leader}, releaser: allocator.releaser, sales: allocator.sales}
+	loaded.SetTime(now.WallMillis)
+	allocator.adoptRecoveries()
 	allocator.startRegistration()
 	allocator.releaser.resumeReleases()
 	return allocator, allocator.err
@@ -110,6 +115,7 @@ func (allocator *Allocator) Advance(now Time) error {
 	allocator.setTime(now)
 	allocator.advanceRegistration()
 	if allocator.IsServing() {
+		allocator.settler.advanceScans()
 		allocator.loader.resumeCalls(allocator.dispatch)
 		allocator.expiries.expireHolds()
 		allocator.expiries.sweepHolds()

@@ -69,6 +69,9 @@ func (calls *callTable) failForPool(current *call, pool *pool, code protocol.Cod
 // admitCall reports whether a call may run now. Otherwise it has blocked the call behind the owner of its id, or repeated
 // the result of an earlier copy or attempt.
 func (calls *callTable) admitCall(current *call) bool {
+	if calls.ledger.IsFrozen() && calls.deferUntilSettled(current) {
+		return false
+	}
 	if owner := calls.parkedByID[current.request.ID]; owner != nil {
 		calls.addBlockedCall(owner, current)
 		return false

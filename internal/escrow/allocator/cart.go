@@ -30,15 +30,6 @@ type cartItem struct {
 	isObtainable bool
 }
 
-func newCartRecord(request *protocol.Request) ledger.Record {
-	record := ledger.Record{TTLMillis: request.TTLMillis, Items: make([]ledger.Item, len(request.Cart.Items))}
-	for index, item := range request.Cart.Items {
-		record.Items[index] = ledger.Item{Pool: item.Pool, Quantity: item.Quantity}
-		record.Quantity += item.Quantity
-	}
-	return record
-}
-
 func (item cartItem) isShort() bool { return item.units > item.pool.getAvailableUnits(item.waiter) }
 
 func (cart *cart) isCovered() bool { return !slices.ContainsFunc(cart.items, cartItem.isShort) }

@@ -1,8 +1,6 @@
 package allocator
 
 import (
-	"slices"
-
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -74,7 +72,7 @@ func (decider *decider) replayDecision(current *call, record *ledger.Record) {
 	switch {
 	case record.Outcome == protocol.OutcomeCancelled && !isAdjustment:
 		decider.completeDecision(current, record, true)
-	case record.IsAdjustment != isAdjustment || !hasRequestedItems(record, request) || record.TTLMillis != request.TTLMillis:
+	case !record.MatchesRequest(request):
 		decider.calls.completeWithCode(current, protocol.CodeIDConflict)
 	case current.isRaise():
 		decider.completeClaim(current) // Only the origin knows whether the claim took effect.
@@ -85,32 +83,12 @@ func (decider *decider) replayDecision(current *call, record *ledger.Record) {
 	}
 }
 
-func hasRequestedItems(record *ledger.Record, request *protocol.Request) bool {
-	if request.Cart == nil {
-		return record.Pool == request.Pool && record.Quantity == request.Quantity
-	}
-	return slices.EqualFunc(record.Items, request.Cart.Items, func(saved ledger.Item, requested protocol.Item) bool {
-		return saved.Pool == requested.Pool && saved.Quantity == requested.Quantity
-	})
-}
-
 // getUnits returns the free units that a call for one pool consumes.
 func (current *call) getUnits() int64 {
 	if current.deletedAccount != nil {
 		return current.deletedAccount.GetKnownLimit()
 	}
 	return max(current.request.Quantity, -current.request.Quantity)
-}
-
-func (current *call) newRecord() ledger.Record {
-	request := &current.request
-	if request.Cart != nil {
-		return newCartRecord(request)
-	}
-	return ledger.Record{
-		Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis,
-		IsAdjustment: request.Operation == protocol.OperationAdjust,
-	}
 }
 
 // acquireUnits decides a call that consumes free units, or makes it wait.
@@ -141,7 +119,7 @@ func (decider *decider) refuseIfSoldOut(pool *pool, current *call, units int64) 
 
 // grantUnits takes the units of a grant from account, or those of a cart from all its pools.
 func (decider *decider) grantUnits(account *ledger.Pool, current *call) {
-	request, record := &current.request, current.newRecord()
+	request, record := &current.request, ledger.NewRecord(&current.request)
 	if request.TTLMillis > 0 {
 		record.ExpiresAtMillis, record.DeadlineMillis = decider.now.WallMillis+request.TTLMillis, decider.makeDeadlineMillis(request.TTLMillis)
 	}
@@ -161,7 +139,7 @@ func (decider *decider) consumeUnits(pool *pool, current *call) {
 		decider.grantUnits(pool.rights.Account, current)
 	case protocol.OperationAdjust:
 		pool.rights.DecreaseLimit(current.getUnits())
-		record := current.newRecord()
+		record := ledger.NewRecord(&current.request)
 		decider.ledger.SaveDecrease(current.request.ID, &record)
 		decider.completeDecision(current, &record, false)
 	default:
@@ -176,7 +154,7 @@ func (decider *decider) refuse(pool *pool, current *call) {
 		decider.lifecycle.decideDeletion(pool, current, protocol.CodePoolInUse)
 		return
 	}
-	record := current.newRecord()
+	record := ledger.NewRecord(&current.request)
 	if record.Outcome = protocol.OutcomeSoldOut; record.IsCart() {
 		record.ShortPool = pool.name
 		decider.recordCartDemand(&record)
@@ -191,7 +169,7 @@ func (decider *decider) completeDecision(current *call, record *ledger.Record, i
 		Code: getOutcomeCode(record.Outcome), Replayed: isReplay, Routing: decider.getRouting(current),
 		Grant: protocol.Grant{Pool: record.ShortPool, ExpiresAtMillis: record.ExpiresAtMillis, Outcome: record.Outcome},
 	}
-	if isReplay && !record.IsAdjustment {
+	if isReplay && !record.IsAdjustment && !decider.isIDFrozen(current.request.ID) {
 		response.GrantState = record.State
 	}
 	decider.calls.completeCall(current, &response)
@@ -221,7 +199,7 @@ func (current *call) isRaise() bool {
 
 // claimID reserves an unused id for a raise.
 func (decider *decider) claimID(current *call) {
-	record := current.newRecord()
+	record := ledger.NewRecord(&current.request)
 	record.Outcome = protocol.OutcomeGranted
 	decider.ledger.PutRecord(current.request.ID, &record)
 	decider.completeClaim(current)
@@ -234,7 +212,7 @@ func (decider *decider) completeClaim(current *call) {
 }
 
 func (decider *decider) completeIncrease(current *call, isReplay bool) {
-	record := current.newRecord()
+	record := ledger.NewRecord(&current.request)
 	record.Outcome = protocol.OutcomeGranted
 	decider.completeDecision(current, &record, isReplay)
 }

@@ -213,7 +213,7 @@ func (releaser *releaser) saveRelease(current *call, units int64, record *ledger
 		release.Pool, release.Remaining = item.Pool, item.Remaining
 	}
 	if !failpoint.IsEnabled("release_applied_twice") {
-		releaser.ledger.PutRelease(request.ID, getReleaseID(request.ReleaseID, release.Pool), record, release)
+		releaser.ledger.PutRelease(request.ID, ledger.GetReleaseID(request.ReleaseID, release.Pool), record, release)
 	}
 	releaser.completeRelease(current, release, false)
 }
@@ -238,12 +238,4 @@ func (releaser *releaser) failDecrements(pool *pool) {
 		}
 	}
 	pool.dropCompletedCalls()
-}
-
-// getReleaseID gives each item of a cart an implicit release id of its own. itemPool is "" unless one was requested.
-func getReleaseID(requestedID, itemPool string) string {
-	if requestedID == "" && itemPool != "" {
-		return "\x00" + itemPool
-	}
-	return requestedID
 }

@@ -52,6 +52,9 @@ func (releaser *releaser) repeatDetachedHandoffs(pool *pool) time.Duration {
 // isCutOff reports whether target and its site's broker are unreachable. Beside a serving broker, a stopped member
 // usually prevents no sold_out, whereas a detached handoff would.
 func (releaser *releaser) isCutOff(pool *pool, target topology.ShardID) bool {
+	if target == ledger.UnknownPeer {
+		return true
+	}
 	if !releaser.Cluster.HasShard(target) || !releaser.outbox.IsSuspected(target) {
 		return false
 	}
@@ -69,7 +72,15 @@ func (releaser *releaser) applyCountOnly(pool *pool, current *decrement) {
 }
 
 func (releaser *releaser) detachHandoff(pool *pool, row *ledger.HandoffRow) {
-	pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: pool.rights.Account.DetachHandoff(row)})
+	pool.addDetachedHandoff(pool.rights.Account.DetachHandoff(row))
+}
+
+func (pool *pool) addDetachedHandoff(row ledger.HandoffRow) {
+	if row.HasRetiredTarget() {
+		pool.rights.Account.QuarantineHandoff(&row)
+	} else {
+		pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: row})
+	}
 }
 
 func (releaser *releaser) settleDetachedHandoff(pool *pool, response *protocol.Handoff) {
@@ -77,6 +88,7 @@ func (releaser *releaser) settleDetachedHandoff(pool *pool, response *protocol.H
 	if index < 0 {
 		return
 	}
+	pool.countHandoff(&pool.detachedHandoffs[index].row, response)
 	pool.rights.Account.SettleHandoff(&pool.detachedHandoffs[index].row, response.Kind == protocol.HandoffApplied)
 	pool.rights.Account.SettledAt = releaser.now.Monotonic
 	pool.detachedHandoffs = slices.Delete(pool.detachedHandoffs, index, index+1)

@@ -44,6 +44,8 @@ func (allocator *Allocator) dispatch(current *call) {
 		allocator.sales.executeSaleCall(current)
 	case protocol.OperationReadPools:
 		allocator.reporter.executeReadPools(current)
+	case protocol.OperationRecoverShard:
+		allocator.settler.executeStep(current)
 	case protocol.OperationListGrants:
 		allocator.reporter.executeListGrants(current)
 	default:
@@ -55,7 +57,8 @@ func (allocator *Allocator) dispatch(current *call) {
 // far behind, and the sender repeats them. Config.Cluster must list the sender.
 func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	allocator.setTime(now)
-	if !allocator.outbox.hasRoom(maxPeerBacklog) || !allocator.checkIncarnation(envelope) {
+	if !allocator.outbox.hasRoom(maxPeerBacklog) || !allocator.isOfCurrentIncarnations(envelope) ||
+		!allocator.checkIncarnation(envelope) || allocator.GetPhase().IsInheriting() {
 		return
 	}
 	from, term, monotonic := envelope.From, envelope.Term, now.Monotonic

@@ -101,7 +101,7 @@ func getHoldCode(record *ledger.Record) protocol.Code {
 
 // completeWithState adds the current state to a replay, whose body describes the past.
 func (editor *grantEditor) completeWithState(current *call, response *protocol.Response, record *ledger.Record) {
-	if response.Replayed {
+	if response.Replayed && !editor.isIDFrozen(current.request.ID) {
 		response.GrantState = record.State
 	}
 	editor.calls.completeCall(current, response)
@@ -164,19 +164,13 @@ func (editor *grantEditor) decideExtension(request *protocol.Request, record *le
 }
 
 func (editor *grantEditor) executeRelease(current *call, record *ledger.Record) {
-	request, itemPool, remaining := &current.request, "", record.Remaining
-	switch item, found := record.FindItem(request.Pool); {
-	case request.Pool != "" && !found && record.Outcome != protocol.OutcomeCancelled:
-		editor.calls.completeWithCode(current, protocol.CodePoolNotInGrant)
-		return
-	case !record.IsCart():
-	case found:
-		itemPool, remaining = item.Pool, item.Remaining
-	case request.Quantity > 0:
-		editor.calls.completeWithCode(current, protocol.CodePoolRequired)
+	request := &current.request
+	itemPool, remaining, code := record.SelectReleasedItem(request)
+	if code != protocol.CodeOK {
+		editor.calls.completeWithCode(current, code)
 		return
 	}
-	saved, found, err := editor.ledger.GetRelease(request.ID, getReleaseID(request.ReleaseID, itemPool), record)
+	saved, found, err := editor.ledger.GetRelease(request.ID, ledger.GetReleaseID(request.ReleaseID, itemPool), record)
 	if editor.recordError(err) {
 		return
 	}

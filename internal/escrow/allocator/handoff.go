@@ -102,7 +102,7 @@ func (releaser *releaser) handleHandoff(from topology.ShardID, message *protocol
 		}
 	case releaser.calls.parkedByID[key] != nil:
 	case isDecided && isApplied:
-		releaser.respondToHandoff(foreign, protocol.HandoffApplied, 0)
+		releaser.sendHandoff(from, protocol.Handoff{Pool: message.Pool, Kind: protocol.HandoffApplied, ID: message.ID, IsUncounted: releaser.ledger.IsHandoffUncounted(key)})
 	case isDecided:
 		releaser.respondToHandoff(foreign, protocol.HandoffRejected, from) // Only a first rejection has evidence about a target.
 	default:
@@ -121,6 +121,7 @@ func (releaser *releaser) handleHandoff(from topology.ShardID, message *protocol
 
 func (releaser *releaser) applyHandoff(pool *pool, current *decrement) {
 	pool.rights.Account.ApplyHandoff(current.call.request.ID, current.units, current.isCountOnly())
+	pool.rights.Account.CountHandoff(current.foreign.home, -current.units, current.isCountOnly())
 	if home := current.foreign.home; !releaser.isInOwnSite(home) {
 		pool.rights.Account.SetLender(home)
 	}
@@ -152,11 +153,23 @@ func (releaser *releaser) endHandoff(pool *pool, from topology.ShardID, response
 		releaser.handleRejection(pool, ended, from, response.NextTarget)
 		return
 	}
+	pool.countHandoff(ended.handoff, response)
 	if ended.handoff.IsCountOnly() {
 		releaser.detachHandoff(pool, ended.handoff.GetPrevious())
 	}
 	releaser.finishHandedOffRelease(pool, ended)
 	pool.decrements = slices.Delete(pool.decrements, index, index+1)
+}
+
+// countHandoff keeps the home's totals equal and opposite to the target's.
+func (pool *pool) countHandoff(row *ledger.HandoffRow, response *protocol.Handoff) {
+	target := topology.ShardID(row.Target)
+	if response.IsUncounted {
+		target = ledger.UnknownPeer
+	}
+	if response.Kind == protocol.HandoffApplied {
+		pool.rights.Account.CountHandoff(target, row.Units, row.IsCountOnly())
+	}
 }
 
 func (releaser *releaser) handleRejection(pool *pool, rejected *decrement, from, nextTarget topology.ShardID) {

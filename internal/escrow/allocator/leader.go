@@ -31,6 +31,10 @@ type leader struct {
 	termStartedAt time.Duration
 	// postponedExpiries holds the ids that ledger.PopDueHold has returned before they were due.
 	postponedExpiries deadline.Queue[string]
+	// ownIDPrefix starts the ids that no predecessor can have decided.
+	ownIDPrefix string
+	// frozenExpiries are the ids of the inherited holds that ledger.PopDueHold has returned before the activation.
+	frozenExpiries []string
 }
 
 func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {

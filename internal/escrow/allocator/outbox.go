@@ -178,7 +178,7 @@ func (outbox *outbox) emitCommitted() {
 func (outbox *outbox) sendEnvelopes(envelopes []*protocol.Envelope) {
 	for _, envelope := range envelopes {
 		envelope.From, envelope.Term = outbox.Log.GetShard(), outbox.Log.GetTerm()
-		envelope.Incarnation = outbox.ledger.GetIdentity().Incarnation
+		envelope.Incarnation, envelope.ToRecoveryNumber = outbox.ledger.GetIdentity().Incarnation, outbox.ledger.GetRecoveryNumber(envelope.To)
 		outbox.Network.SendEnvelope(envelope)
 	}
 }

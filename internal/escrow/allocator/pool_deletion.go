@@ -115,13 +115,7 @@ func (lifecycle *poolLifecycle) advanceDeletion(pool *pool) time.Duration {
 }
 
 func (lifecycle *poolLifecycle) handleTombstone(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
-	if pool.rights.Account == nil {
-		lifecycle.pools.openAccount(pool, 0)
-		pool.rights.Account.MarkAsUnused()
-	}
-	if !pool.rights.Account.IsDeleted() { // The origin must keep spreading its own.
-		pool.rights.Account.SetDeleted(false)
-	}
+	lifecycle.pools.saveTombstone(pool)
 	notice.Kind = protocol.PoolNoticeDeleteAck
 	lifecycle.sendPoolNotice(from, notice)
 }

@@ -55,6 +55,9 @@ func (lifecycle *poolLifecycle) failAbsentWaiters(pool *pool, queriedAt time.Dur
 }
 
 func (lifecycle *poolLifecycle) handleExistenceQuery(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
+	if pool.rights.Account == nil && lifecycle.ledger.IsFrozen() {
+		return // The creation may be among the lost commits.
+	}
 	notice.Kind = protocol.PoolNoticeExists
 	if pool.rights.Account == nil || pool.rights.Account.IsDeleted() {
 		notice.Kind = protocol.PoolNoticeAbsent

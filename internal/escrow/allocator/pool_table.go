@@ -69,11 +69,39 @@ func (pools *poolTable) getProof(pool *pool) *proof.Pool {
 
 func (pools *poolTable) openAccount(pool *pool, createdLimit int64) {
 	if pool.rights.Account != nil {
+		pool.rights.Account.LearnCreatedLimit(createdLimit)
 		return
 	}
 	pool.rights.Account = pools.ledger.AddPool(pool.name, createdLimit)
 	if pool.proof != nil {
 		pool.proof.SetAccount(pool.rights.Account)
+	}
+}
+
+// saveTombstone follows the news of a deletion.
+func (pools *poolTable) saveTombstone(pool *pool) {
+	if pool.rights.Account == nil {
+		pools.openAccount(pool, 0)
+		pool.rights.Account.MarkAsUnused()
+	}
+	if !pool.rights.Account.IsDeleted() { // The origin must keep spreading its own.
+		pool.rights.Account.SetDeleted(false)
+	}
+}
+
+// schedulePool makes an Advance look at a pool, but not at too many at once.
+func (pools *poolTable) schedulePool(name string) *pool {
+	pool := pools.getPool(name)
+	pool.wakeAt = min(pools.now.Monotonic, pool.wakeAt)
+	pools.poolTimers.Set(pool, pool.wakeAt)
+	return pool
+}
+
+// announcePool follows a step of a recovery that has changed or added the pool's rows.
+func (pools *poolTable) announcePool(name string) {
+	pool := pools.schedulePool(name)
+	if pools.openAccount(pool, pools.ledger.GetPool(name).GetCreatedLimit()); !pool.rights.Account.IsDeleted() {
+		pool.rights.AnnounceTotals()
 	}
 }
 

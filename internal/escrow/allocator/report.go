@@ -25,7 +25,7 @@ type reporter struct {
 }
 
 func (reporter *reporter) executeReadPools(current *call) {
-	query, report := current.request.Query, &protocol.Report{}
+	query, report := current.request.Query, &protocol.Report{Incomplete: reporter.ledger.IsFrozen()}
 	var accounts []*ledger.Pool
 	for _, name := range query.Pools {
 		if account := reporter.ledger.GetPool(name); account != nil {

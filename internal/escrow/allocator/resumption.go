@@ -29,9 +29,7 @@ func (pools *poolTable) resumePools() {
 			pools.nextResumptionAt = deadline.Never
 			return
 		}
-		pool := pools.getPool(name)
-		pool.wakeAt = min(now, pool.wakeAt)
-		pools.poolTimers.Set(pool, pool.wakeAt)
+		pools.schedulePool(name)
 	}
 }
 
@@ -43,7 +41,7 @@ func (releaser *releaser) resumeReleases() {
 	for _, loaded := range releaser.ledger.GetLoadedHandoffs() {
 		row, pool := &loaded.Row, releaser.pools.touchPool(loaded.Row.Pool)
 		if row.IsDetached() {
-			pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: *row})
+			pool.addDetachedHandoff(*row)
 			continue
 		}
 		record, found, err := releaser.ledger.GetRecord(loaded.GrantID)

@@ -63,3 +63,9 @@ func (pool *Pool) listNonEmptyMembers() (members []topology.ShardID) {
 	}
 	return members
 }
+
+// AnnounceTotals follows a change to the count or the links that no method of Pool has made.
+func (pool *Pool) AnnounceTotals() {
+	pool.ReportCount()
+	pool.announcer.AnnounceUnsettled(pool.Account)
+}

@@ -67,12 +67,14 @@ func (pool *Pool) GetOwnFloor() (floor protocol.Floor, isStable bool) {
 	if pool.stableCount.observe(pool.getLeasableCount(), pool.leader.log); !pool.stableCount.isKnown {
 		return protocol.Floor{}, false
 	}
-	floor = protocol.Floor{Count: pool.stableCount.value, HasOrigin: pool.isOrigin && pool.account != nil}
+	// The count of a retired origin, or of a retired broker with an overdraft, is unknown until the settlement.
+	hasAccount := pool.account != nil && (!pool.account.IsFrozen() || failpoint.IsEnabled("frozen_origin_leases"))
+	floor = protocol.Floor{Count: pool.stableCount.value, HasOrigin: pool.isOrigin && hasAccount}
 	if floor.HasOrigin {
 		floor.ClosedUntilMillis = pool.account.GetClosedUntilMillis()
 		floor.RequiredSites = pool.account.GetRow().OverdraftSites
 	}
-	if pool.isBroker && pool.account != nil { // Without an account no grant is recorded, so the floor binds no overdraft.
+	if pool.isBroker && hasAccount { // Without an account no grant is recorded, so the floor binds no overdraft.
 		floor.Sites = protocol.MakeSiteSet(pool.leader.shard.GetSiteIndex())
 	}
 	if failpoint.IsEnabled("origin_leases_before_creation") {

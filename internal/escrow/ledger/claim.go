@@ -34,6 +34,7 @@ func (ledger *Ledger) GetIncreaseDecision(id string, claim uint32) (isApplied, f
 // IncreaseLimit raises the limit for an undecided claim.
 func (pool *Pool) IncreaseLimit(id string, claim uint32, units int64) {
 	pool.AdjustAtOrigin(units)
+	pool.SaveLimitRecord()
 	cause := change{protocol.EventAdjusted, id, pool.Name, units}
 	pool.ledger.putDependentRecord(GetIncreaseKey(id, claim), &Record{Pool: pool.Name, IsAdjustment: true}, cause, nil)
 }

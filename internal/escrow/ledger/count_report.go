@@ -33,7 +33,7 @@ func (link *Link) ReportCount(count int64) {
 
 func (link *Link) getExternalUnits() int64 {
 	pool := link.pool
-	return pool.free + pool.row.Allocated + pool.row.CountOffset - pool.row.Limit - int64(link.row.Received-link.row.Sent)
+	return pool.free + pool.row.Allocated + pool.row.CountOffset + pool.row.RetiredCount - pool.row.Limit - int64(link.row.Received-link.row.Sent)
 }
 
 // GetCountReport returns a member's report. Only the version of a broker's has a meaning.

@@ -6,6 +6,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
@@ -34,6 +35,7 @@ func (pool *Pool) Purge() {
 	for _, link := range pool.links {
 		ledger.store.DeleteRow(link.getRowKey())
 	}
+	pool.takeHandoffTotals(func(topology.ShardID) bool { return true })
 	*pool.editRow() = PoolRow{IsDeleted: true, IsDeleting: pool.row.IsDeleting, IsPurged: true, PurgeGeneration: ledger.deletions.Generation}
 	pool.retainEvents()
 	pool.free, pool.reportedCount, pool.links, pool.dirtyLinks = 0, 0, nil, nil

@@ -19,7 +19,9 @@ const (
 const _ = uint(1<<poolIndexBits - protocol.MaxCartItems)
 
 // GetEventOffset returns the offset in the record log from which the events at or after position are read.
-func GetEventOffset(position uint64) int64 { return int64(position >> poolIndexBits) }
+func GetEventOffset(position uint64) int64 {
+	return int64(position & (1<<recoveryNumberShift - 1) >> poolIndexBits)
+}
 
 func getFirstPosition(offset int64) uint64 { return uint64(offset) << poolIndexBits }
 
@@ -36,6 +38,8 @@ type EventCollector struct {
 	// incompleteIndexes lists the events that need the records of lookupKeys.
 	incompleteIndexes []int
 	err               error
+	// LogStarts gives the positions of the page their recovery numbers.
+	LogStarts LogStarts
 }
 
 // NewEventCollector collects up to limit events from startPosition on. rows must not change.
@@ -98,8 +102,10 @@ func (c *EventCollector) BuildPage(endOffset int64, versions map[string][]record
 	}
 	for index := range c.events {
 		if event := &c.events[index]; event.Type != protocol.EventNone {
+			event.Position = c.LogStarts.addRecoveryNumber(event.Position)
 			page.Encoded, _ = event.MarshalMsg(page.Encoded) // Fails only for types that an event does not contain.
 		}
 	}
+	page.NextPosition = c.LogStarts.addRecoveryNumber(page.NextPosition)
 	return page, c.err
 }

@@ -12,7 +12,9 @@ import (
 //msgp:vartuple HandoffRow Identity LeaseHolder ResultRow Record ReleaseRecord
 //msgp:vartuple Item ExtensionRecord CartReleaseRow ItemHandoff
 //msgp:replace protocol.Code with:uint8
+//msgp:replace protocol.RecoveryPhase with:uint8
 //msgp:vartuple PoolRow LinkRow DeletionRow ClockRow
+//msgp:vartuple HandoffTotals LimitRecord LogStart
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.SiteSet with:uint64
 //msgp:replace protocol.State with:uint8
@@ -22,20 +24,24 @@ import (
 // formatVersion covers every key and value in this file.
 const formatVersion = 6
 
+// firstRecoverableFormat added the handoff totals, and the records of limits and sales.
+const firstRecoverableFormat = 6
+
 // Row keys start with one of these bytes.
 const (
-	identityRowPrefix    = "i"
-	incarnationRowPrefix = "k" // + big-endian peer: that peer's incarnation
-	poolRowPrefix        = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
-	linkRowPrefix        = "l" // + big-endian peer + pool name: LinkRow
-	handoffRowPrefix     = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
-	cartReleaseRowPrefix = "r" // + grant id: CartReleaseRow
-	holdRowPrefix        = "h" // + id: Record.DeadlineMillis and the name of its first pool. Before format 6: only Record.ExpiresAtMillis
-	clockRowPrefix       = "t" // ClockRow
-	deletionRowPrefix    = "d" // DeletionRow
-	saleRowPrefix        = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale
-	retentionRowPrefix   = "f" // + big-endian PoolRow.PurgeGeneration: the time of that purge, until the pool is freed
-	resultRowPrefix      = "a" // + big-endian slot: ResultRow
+	identityRowPrefix      = "i"
+	incarnationRowPrefix   = "k" // + big-endian peer: that peer's incarnation
+	poolRowPrefix          = "p" // + pool name: PoolRow. Bytes that formats 1 and 2 wrote after it are ignored.
+	linkRowPrefix          = "l" // + big-endian peer + pool name: LinkRow
+	handoffRowPrefix       = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
+	cartReleaseRowPrefix   = "r" // + grant id: CartReleaseRow
+	holdRowPrefix          = "h" // + id: Record.DeadlineMillis and the name of its first pool. Before format 6: only Record.ExpiresAtMillis
+	clockRowPrefix         = "t" // ClockRow
+	deletionRowPrefix      = "d" // DeletionRow
+	saleRowPrefix          = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale
+	retentionRowPrefix     = "f" // + big-endian PoolRow.PurgeGeneration: the time of that purge, until the pool is freed
+	resultRowPrefix        = "a" // + big-endian slot: ResultRow
+	handoffTotalsRowPrefix = "x" // + pool name + "\x00" + big-endian peer: HandoffTotals
 )
 
 // A Record is stored under its id, where an empty value means none. Ids have no control characters, so these keys cannot collide.
@@ -52,6 +58,9 @@ const (
 	rangeRecordPrefix     = "\x12" // + big-endian node and index of a callRange that has such records: no value
 	confirmRecordPrefix   = "\x0c" // + grant id, once a confirm was refused: no value
 	refusalRecordPrefix   = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code and then its pool
+	limitRecordPrefix     = "\x1a" // + pool name: LimitRecord
+	saleRecordPrefix      = "\x1b" // + pool name: a protocol.Sale with only its last call
+	startRecordPrefix     = "\x1c" // The recovery number of the incarnation that wrote the following records
 )
 
 // Identity tells a shard apart from one that was created again after losing every copy.
@@ -71,6 +80,20 @@ type Identity struct {
 	MapVersion uint32
 	// MapHash identifies that version's map.
 	MapHash uint64
+
+	// These describe the recoveries up to which the shard has fenced: see spec/settlement.md.
+	RecoveryCount  uint32
+	RecoveriesHash uint64
+	Retirements    []protocol.Retirement
+	Phase          protocol.RecoveryPhase
+	// InheritedLength is the part of the record log that was copied from a predecessor, and IndexedLength the part that the rows reflect.
+	InheritedLength, IndexedLength int64
+	// KnownUntilMillis is the Unix time of the last inherited record.
+	KnownUntilMillis int64
+	LogStarts        []LogStart
+	// UncountedLength is the length of the record log at the upgrade to format 6. Until a fence has reset it, the handoff totals with
+	// UnknownPeer also include the units that the shard's own grants had then.
+	UncountedLength int64
 }
 
 // PoolRow is a shard's durable part of a pool, links aside.
@@ -128,6 +151,9 @@ type PoolRow struct {
 	IsPurged bool
 	// PurgeGeneration is the DeletionRow.Generation that the purge began.
 	PurgeGeneration uint64
+	// RetiredUnits is this shard's part of the pool's quarantined units, and RetiredCount a term of its count. A settlement
+	// makes each sum to 0 over all shards: see spec/settlement.md.
+	RetiredUnits, RetiredCount int64
 }
 
 // DeletionRow tracks what the deleted pools of a shard leave to be freed.
@@ -302,4 +328,24 @@ type HandoffRow struct {
 	// These are set in a count-only handoff, and name the unanswered one that it follows.
 	PreviousID     uint64
 	PreviousTarget uint32
+}
+
+// HandoffTotals is the handoffs that one peer has applied for this shard, less those that this shard has applied for it.
+type HandoffTotals struct {
+	Units int64
+	// Count sums the count-only ones.
+	Count int64
+}
+
+// LimitRecord is an origin's part of a pool's limit.
+type LimitRecord struct {
+	CreatedLimit int64
+	// NetUnits is what the origin has minted, less its own decreases.
+	NetUnits int64
+}
+
+// LogStart is the offset of the first record that an incarnation wrote.
+type LogStart struct {
+	RecoveryNumber uint32
+	Offset         int64
 }

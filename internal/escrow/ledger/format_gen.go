@@ -491,10 +491,63 @@ func (z *HandoffRow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z HandoffTotals) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Units)
+	o = msgp.AppendInt64(o, z.Count)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HandoffTotals) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z HandoffTotals) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendInt(o, z.FormatVersion)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.IsRegistered)
@@ -505,6 +558,28 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.MapVersion)
 	o = msgp.AppendUint64(o, z.MapHash)
+	o = msgp.AppendUint32(o, z.RecoveryCount)
+	o = msgp.AppendUint64(o, z.RecoveriesHash)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Retirements)))
+	for za0002 := range z.Retirements {
+		o, err = z.Retirements[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retirements", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint8(o, uint8(z.Phase))
+	o = msgp.AppendInt64(o, z.InheritedLength)
+	o = msgp.AppendInt64(o, z.IndexedLength)
+	o = msgp.AppendInt64(o, z.KnownUntilMillis)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LogStarts)))
+	for za0003 := range z.LogStarts {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.LogStarts[za0003].RecoveryNumber)
+		o = msgp.AppendInt64(o, z.LogStarts[za0003].Offset)
+	}
+	o = msgp.AppendInt64(o, z.UncountedLength)
 	return
 }
 
@@ -594,6 +669,142 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecoveryCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecoveriesHash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveriesHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retirements")
+			return
+		}
+		if zb0004 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Retirements) >= int(zb0004) {
+			z.Retirements = (z.Retirements)[:zb0004]
+		} else {
+			z.Retirements = make([]protocol.Retirement, zb0004)
+		}
+		for za0002 := range z.Retirements {
+			bts, err = z.Retirements[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retirements", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Phase")
+				return
+			}
+			z.Phase = protocol.RecoveryPhase(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.InheritedLength, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InheritedLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IndexedLength, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IndexedLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KnownUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownUntilMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogStarts")
+			return
+		}
+		if zb0006 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LogStarts) >= int(zb0006) {
+			z.LogStarts = (z.LogStarts)[:zb0006]
+		} else {
+			z.LogStarts = make([]LogStart, zb0006)
+		}
+		for za0003 := range z.LogStarts {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LogStarts", za0003)
+				return
+			}
+			for zb0007 > 0 {
+				z.LogStarts[za0003].RecoveryNumber, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LogStarts", za0003, "RecoveryNumber")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.LogStarts[za0003].Offset, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LogStarts", za0003, "Offset")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UncountedLength, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UncountedLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -608,7 +819,11 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Identity) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason) + msgp.ArrayHeaderSize + (len(z.Disputers) * (msgp.Uint32Size)) + msgp.Uint32Size + msgp.Uint64Size
+	s = 3 + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.HaltReason) + msgp.ArrayHeaderSize + (len(z.Disputers) * (msgp.Uint32Size)) + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Retirements {
+		s += z.Retirements[za0002].Msgsize()
+	}
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LogStarts) * (23 + msgp.Uint32Size + msgp.Int64Size)) + msgp.Int64Size
 	return
 }
 
@@ -839,6 +1054,59 @@ func (z LeaseHolder) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LimitRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.CreatedLimit)
+	o = msgp.AppendInt64(o, z.NetUnits)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LimitRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.CreatedLimit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatedLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NetUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NetUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LimitRecord) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LinkRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 14
@@ -1000,10 +1268,63 @@ func (z *LinkRow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LogStart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.RecoveryNumber)
+	o = msgp.AppendInt64(o, z.Offset)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LogStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.RecoveryNumber, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LogStart) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -1037,6 +1358,8 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.SettledCount)
 	o = msgp.AppendBool(o, z.IsPurged)
 	o = msgp.AppendUint64(o, z.PurgeGeneration)
+	o = msgp.AppendInt64(o, z.RetiredUnits)
+	o = msgp.AppendInt64(o, z.RetiredCount)
 	return
 }
 
@@ -1277,6 +1600,22 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RetiredUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetiredUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RetiredCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetiredCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1295,7 +1634,7 @@ func (z *PoolRow) Msgsize() (s int) {
 	for za0002 := range z.IncludedDecreases {
 		s += z.IncludedDecreases[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -34,6 +34,10 @@ func RankRow(key, value string) (ranks rowtable.Ranks) {
 		if _, _, err := msgp.ReadInt64Bytes([]byte(value)); err == nil {
 			return ranks
 		}
+	case strings.HasPrefix(key, handoffTotalsRowPrefix):
+		if _, err := new(HandoffTotals).UnmarshalMsg([]byte(value)); err == nil {
+			return ranks
+		}
 	case strings.HasPrefix(key, poolRowPrefix):
 		if row, err := decodePoolRow(value); err == nil {
 			if row.IsLeased || row.IsDeleted && !row.isFinal() || row.NeedsOverdraft || row.needsUpgrade() {

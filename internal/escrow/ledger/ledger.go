@@ -83,7 +83,7 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 		_, err = ledger.identity.UnmarshalMsg(value)
 	case incarnationRowPrefix:
 		ledger.incarnations[decodePeer(suffix)], _, err = msgp.ReadUint64Bytes(value)
-	case poolRowPrefix, linkRowPrefix, holdRowPrefix, saleRowPrefix, retentionRowPrefix:
+	case poolRowPrefix, linkRowPrefix, holdRowPrefix, saleRowPrefix, retentionRowPrefix, handoffTotalsRowPrefix:
 		err = fmt.Errorf("value=%x is malformed", value) // Valid ones are not in preloadIndex.
 	case handoffRowPrefix:
 		loaded := LoadedHandoff{GrantID: suffix}

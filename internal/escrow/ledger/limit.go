@@ -21,6 +21,9 @@ func (pool *Pool) AdjustAtOrigin(delta int64) {
 }
 
 func (pool *Pool) addLimitVersion(delta int64) {
+	if pool.ledger.GetPhase() == protocol.PhaseFrozen {
+		return // The last version may include delta. RebuildOrigin starts the next.
+	}
 	var includedDecreases []protocol.DecreaseTotal
 	for _, link := range pool.links {
 		if link.row.DecreasesReceived != 0 {

@@ -18,7 +18,7 @@ type Pool struct {
 
 	ledger *Ledger
 	row    PoolRow
-	// free is row.Limit - row.Allocated + the links' balances. It is derived, never stored.
+	// free is row.Limit - row.Allocated - row.RetiredUnits + the links' balances. It is derived, never stored.
 	free  int64
 	links []*Link
 	// reportedCount is the sum of the links' ReportedCount.
@@ -30,6 +30,8 @@ type Pool struct {
 	dirtyLinks []*Link
 	// hasOnlyTombstone is set by MarkAsUnused.
 	hasOnlyTombstone bool
+	// handoffTotals is nil until it has been loaded.
+	handoffTotals []peerHandoffs
 }
 
 // GetRow returns the durable counters. The caller must not modify them.
@@ -48,7 +50,7 @@ func (pool *Pool) GetCount() int64 {
 	if pool == nil {
 		return 0
 	}
-	return pool.row.Allocated - pool.row.Limit + pool.reportedCount + pool.row.CountOffset
+	return pool.row.Allocated - pool.row.Limit + pool.reportedCount + pool.row.CountOffset + pool.row.RetiredCount
 }
 
 // GetCreatedLimit returns the limit that the pool was created with, or 0 for a nil pool.
@@ -65,8 +67,8 @@ func (pool *Pool) IsDeleted() bool { return pool != nil && pool.row.IsDeleted }
 // GetCounters returns the shard's part of the pool for status and audit.
 func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 	counters := protocol.PoolCounters{
-		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held,
-		Free: pool.free, ReportedCount: pool.reportedCount + pool.row.CountOffset, Deleted: pool.row.IsDeleted, Sale: pool.GetSale().GetStatus(),
+		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held, Quarantined: pool.row.RetiredUnits,
+		Free: pool.free, ReportedCount: pool.reportedCount + pool.row.CountOffset + pool.row.RetiredCount, Deleted: pool.row.IsDeleted, Sale: pool.GetSale().GetStatus(),
 		HasOverdraft: pool.row.OverdraftSites != 0, HasDetachedHandoff: pool.row.DetachedCount > pool.row.SettledCount,
 	}
 	if failpoint.IsEnabled("held_counted_twice") {

@@ -77,15 +77,21 @@ func (ledger *Ledger) decodePool(rowKey, value string) *Pool {
 	if saleValue, found := ledger.rows.Get(saleRowPrefix + pool.Name); found {
 		pool.saleRow, _ = decodeSaleRow(saleValue)
 	}
-	pool.free = pool.row.Limit - pool.row.Allocated
 	for linkKey := range ledger.rows.GetIndex(linkIndex).RangeKeys(rankPool(pool.Name).Value) {
 		if getPoolName(linkKey) == pool.Name {
 			linkValue, _ := ledger.rows.Get(linkKey)
 			link := pool.addLink(decodePeer(linkKey[len(linkRowPrefix):]))
 			link.row, _ = decodeLinkRow(linkValue)
-			pool.free += link.row.getBalance()
-			pool.reportedCount += link.row.ReportedCount
 		}
 	}
+	pool.deriveCounters()
 	return pool
+}
+
+func (pool *Pool) deriveCounters() {
+	pool.free, pool.reportedCount = pool.row.Limit-pool.row.Allocated-pool.row.RetiredUnits, 0
+	for _, link := range pool.links {
+		pool.free += link.row.getBalance()
+		pool.reportedCount += link.row.ReportedCount
+	}
 }

@@ -30,7 +30,11 @@ func decodeSaleRow(value string) (saleRow, error) {
 }
 
 func (pool *Pool) putSaleRow(row saleRow) {
+	previous := pool.saleRow.sale
 	pool.saleRow = row
+	if row.sale != previous {
+		pool.saveSaleRecord()
+	}
 	value, _ := row.sale.MarshalMsg(msgp.AppendBool(nil, row.isAnnouncing)) // Fails only for types that a Sale does not contain.
 	pool.ledger.store.PutRow(saleRowPrefix+pool.Name, value)
 }

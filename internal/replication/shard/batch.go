@@ -18,6 +18,8 @@ const (
 	operationPutRow    operationKind = 1
 	operationDeleteRow operationKind = 2
 	operationPutRecord operationKind = 3
+	// operationAppendChunk has no key: see inheritance.go.
+	operationAppendChunk operationKind = 4
 )
 
 func appendOperation(data []byte, kind operationKind, key string, value []byte) []byte {
@@ -36,7 +38,7 @@ func getOperationSize(keySize, valueSize int) int {
 func decodeOperation(data []byte) (kind operationKind, key, value, remainder []byte) {
 	kind, data = operationKind(data[0]), data[1:]
 	keySize, keySizeWidth := binary.Uvarint(data)
-	if keySizeWidth <= 0 || kind > operationPutRecord {
+	if keySizeWidth <= 0 || kind > operationAppendChunk {
 		return 0, nil, nil, nil
 	}
 	valueSize, valueSizeWidth := binary.Uvarint(data[keySizeWidth:])

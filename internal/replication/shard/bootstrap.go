@@ -22,7 +22,7 @@ func (m *ReplicaManager) Bootstrap() (problems map[topology.ShardID]string) {
 	for _, shard := range cluster.ListShards() {
 		state, found := m.creationStates[shard]
 		if !found {
-			state.Problem = fmt.Sprintf("none of nodes=%v has responded", m.listNames(cluster.GetInitialReplicas(shard)))
+			state.Problem = fmt.Sprintf("none of nodes=%v has responded", m.listNames(cluster.GetFoundingReplicas(shard)))
 		}
 		if !state.IsCreated {
 			problems[shard], isSitePending[shard.GetSiteIndex()] = state.Problem, true
@@ -54,12 +54,7 @@ func (m *ReplicaManager) recordCreationStates(states []creationState) {
 
 func (m *ReplicaManager) createShards() (states []creationState) {
 	for _, r := range m.replicas {
-		if r.phase == phasePolling && r.canCreateShard() {
-			r.logger.Info("creating the shard")
-			r.adoptAnswers(r.findLongestLog(r.hasAnswered))
-		} else if r.role == raft.StatePreCandidate && r.hardState.Term == 0 {
-			r.election.deadline = m.clock // The other voters dropped its requests until they had created the shard.
-		}
+		r.createShard()
 		if r.isOutsideGroup() {
 			continue
 		}
@@ -73,14 +68,18 @@ func (m *ReplicaManager) createShards() (states []creationState) {
 }
 
 // canCreateShard reports whether every voter and witness has responded, and none knows of a commit. A damaged disk
-// may have known of one.
+// may have known of one. A recovery follows the loss of disks and witnesses, so it relies on the registrars for those.
 func (r *replica) canCreateShard() bool {
-	return !r.knowsOfCommit() && !r.getMark().isKnownLoss() && r.newest.hasMember(r.id) && len(r.listNodesMissingForCreation()) == 0 && r.awaitEvidence()
+	return !r.knowsOfCommit() && (!r.getMark().isKnownLoss() || r.recoveryNumber > 0) &&
+		r.newest.hasMember(r.id) && len(r.listNodesMissingForCreation()) == 0 && r.awaitEvidence()
 }
 
 func (r *replica) knowsOfCommit() bool { return r.getEvidence().Committed.Index > 0 }
 
 func (r *replica) listNodesMissingForCreation() []topology.NodeID {
+	if r.recoveryNumber > 0 {
+		return listNodes(r.listSilentVoters())
+	}
 	nodes := append(listNodes(r.listSilentVoters()), slices.DeleteFunc(r.witnesses.listAll(), r.hasWitnessResponded)...)
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
@@ -88,8 +87,20 @@ func (r *replica) listNodesMissingForCreation() []topology.NodeID {
 
 func (r *replica) describeMissingShard() string {
 	description := "no responding node has any data of this shard; run `escrowd cluster bootstrap` if the cluster is new, and otherwise check --data-dir"
+	if r.recoveryNumber > 0 {
+		description = "no responding node has any data of this incarnation; check --data-dir, or repeat `escrowd cluster recover`"
+	}
 	if missing := r.listNodesMissingForCreation(); len(missing) > 0 {
 		description += fmt.Sprintf("; start nodes=%v", r.manager.listNames(missing))
 	}
 	return description
+}
+
+func (r *replica) createShard() {
+	if r.phase == phasePolling && r.canCreateShard() {
+		r.logger.Info("creating the shard")
+		r.adoptAnswers(r.findLongestLog(r.hasAnswered))
+	} else if r.role == raft.StatePreCandidate && r.hardState.Term == 0 {
+		r.election.deadline = r.manager.clock // The other voters dropped its requests until they had created the shard.
+	}
 }

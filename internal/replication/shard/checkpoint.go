@@ -37,22 +37,24 @@ type checkpointer struct {
 func (m *ReplicaManager) newCheckpoint(shard topology.ShardID, member memberID) *checkpoint {
 	founding := getFoundingMembership(m.config.Cluster, shard)
 	return &checkpoint{
-		Identity: m.identity,
-		Shard:    shard,
-		Member:   member,
-		Newest:   founding,
-		Image:    image{Membership: founding},
-		Log:      logRecord{Epoch: m.config.Random.Uint64()},
+		Identity:       m.identity,
+		Shard:          shard,
+		Member:         member,
+		RecoveryNumber: m.config.Cluster.GetRecoveryNumber(shard),
+		Newest:         founding,
+		Image:          image{Membership: founding},
+		Log:            logRecord{Epoch: m.config.Random.Uint64()},
 	}
 }
 
 func (r *replica) captureCheckpoint(applied image, unapplied []*raftpb.Entry) *checkpoint {
 	return &checkpoint{
-		Identity: r.manager.identity,
-		Shard:    r.shard,
-		Member:   r.id,
-		Newest:   r.newest,
-		Image:    applied,
+		Identity:       r.manager.identity,
+		Shard:          r.shard,
+		Member:         r.id,
+		RecoveryNumber: r.recoveryNumber,
+		Newest:         r.newest,
+		Image:          applied,
 		Log: logRecord{
 			Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(unapplied),
 			Runs: r.runs, IsUnwitnessed: r.recovery.isUnwitnessed, WitnessedNodeCount: r.recovery.witnessedNodeCount, DiskRunID: r.recovery.diskRunID,
@@ -167,6 +169,10 @@ func (r *replica) replaceWithEmpty(successor memberID) {
 // writeSuccessor replaces the checkpoint before it deletes the records, so that a crash between the two
 // leaves a consistent directory.
 func (r *replica) writeSuccessor() {
+	if r.isRetired() {
+		r.finishRetirement()
+		return
+	}
 	m := r.manager
 	empty := m.newCheckpoint(r.shard, r.checkpointer.successor)
 	empty.Newest = r.newest

@@ -36,7 +36,7 @@ func TestRecordLogDropsObsoleteRecords(t *testing.T) {
 	s.waitForCompactions()
 	for _, node := range s.nodes {
 		size := 0
-		for _, name := range node.listFiles(getRecordsName(0)) {
+		for _, name := range node.listFiles(formatRecordsName(0, 0)) {
 			size += len(node.readFile(name))
 		}
 		if size > valueBytes {
@@ -116,7 +116,7 @@ func TestEveryCompactedRecordLogDamaged(t *testing.T) {
 			t.Fatal("the shard has a leader without an intact disk")
 		}
 		repairNode := func(node, donor *testNode) {
-			for _, name := range donor.listFiles(getRecordsName(0)) {
+			for _, name := range donor.listFiles(formatRecordsName(0, 0)) {
 				node.writeFileAt(name+recordlog.DonorSuffix, donor.readFile(name), 0)
 			}
 			node.restartWithCrash(s.random.IntN(200), seed%2 == 0)
@@ -138,11 +138,11 @@ func TestStartResumesTheRenameOfARepairedLog(t *testing.T) {
 	s := startCompactedSite(t, 1)
 	node := s.nodes[1]
 	node.kill()
-	node.requireNoError(recordlog.Rename(node.fs, getRecordsName(0), getRepairedName(0)))
+	node.requireNoError(recordlog.Rename(node.fs, formatRecordsName(0, 0), getRepairedName(0)))
 	node.fs.HaltAfter(8)
-	err := recordlog.Rename(node.fs, getRepairedName(0), getRecordsName(0))
+	err := recordlog.Rename(node.fs, getRepairedName(0), formatRecordsName(0, 0))
 	if node.crash(); err == nil || len(node.listSegments()) == 0 {
-		t.Fatalf("err=%v files=%q, expected segments under both names", err, node.listFiles(getRecordsName(0)))
+		t.Fatalf("err=%v files=%q, expected segments under both names", err, node.listFiles(formatRecordsName(0, 0)))
 	}
 	if node.start(); node.manager.GetCounters().Rebuilds > 0 {
 		t.Errorf("files=%q count as damaged", node.listFiles(storage.QuarantineInfix))

@@ -70,7 +70,7 @@ func startSiteWithLongLog(t *testing.T) *testSite {
 }
 
 func TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered(t *testing.T) {
-	records, tail := getRecordsName(0), getRecordsName(0)+".tail"
+	records, tail := formatRecordsName(0, 0), formatRecordsName(0, 0)+".tail"
 	for name, damage := range map[string]func(*testNode){
 		"missing checkpoint": func(n *testNode) { n.requireNoError(n.fs.Remove(getCheckpointName(0))) },
 		"missing replica": func(n *testNode) {
@@ -131,9 +131,9 @@ func TestIntactRecordLogOfAnotherHistoryIsDamage(t *testing.T) {
 	node := s.nodes[1]
 	saved, err := node.manager.readCheckpoint(0, getCheckpointName(0))
 	node.crash()
-	node.requireNoError(err, recordlog.Remove(node.fs, getRecordsName(0)))
+	node.requireNoError(err, recordlog.Remove(node.fs, formatRecordsName(0, 0)))
 	executor := &disk.QueueExecutor{}
-	foreign, err := recordlog.Open(node.fs, executor, getRecordsName(0), recordlog.Options{})
+	foreign, err := recordlog.Open(node.fs, executor, formatRecordsName(0, 0), recordlog.Options{})
 	node.requireNoError(err)
 	node.requireNoError(foreign.Put(nil, make([]byte, saved.Image.RecordLength-recordlog.RecordOverhead)))
 	foreign.Sync(func(err error) { node.requireNoError(err) })
@@ -153,7 +153,7 @@ func TestDamagedLeaderDoesNotStopAnIntactFollower(t *testing.T) {
 	s.runFor(time.Second)
 	follower.start()
 	leader.mayFail = true
-	leader.writeFileAt(getRecordsName(0), make([]byte, 64), follower.manager.findReplica(0).state.records.GetLength()-32)
+	leader.writeFileAt(formatRecordsName(0, 0), make([]byte, 64), follower.manager.findReplica(0).state.records.GetLength()-32)
 	s.requireSteadyState(10 * time.Second)
 	if count := leader.manager.GetCounters().Rebuilds; count != 1 || follower.manager.GetCounters().Rebuilds != 0 {
 		t.Errorf("rebuildCount=%d on the leader, expected it alone to rebuild", count)
@@ -226,7 +226,7 @@ func TestEveryRecordLogDamaged(t *testing.T) {
 		s.runFor(time.Duration(seed) * 7 * time.Millisecond)
 		for index, node := range s.nodes {
 			node.kill()
-			node.fs.FlipBit(getRecordsName(0), int64(index+1)*disk.BlockSize+9, 0)
+			node.fs.FlipBit(formatRecordsName(0, 0), int64(index+1)*disk.BlockSize+9, 0)
 		}
 		s.tuning = testTuning
 		for _, node := range s.nodes {
@@ -236,10 +236,10 @@ func TestEveryRecordLogDamaged(t *testing.T) {
 		if s.findLeader(0) != nil {
 			t.Fatal("the shard has a leader without an intact disk")
 		}
-		quarantined, repaired := getRecordsName(0)+storage.QuarantineInfix+"-1", getRepairedName(0)
+		quarantined, repaired := formatRecordsName(0, 0)+storage.QuarantineInfix+"-1", getRepairedName(0)
 		for index, node := range s.nodes[:2] {
 			node.copyFile(quarantined, repaired)
-			node.copyFile(getRecordsName(0)+".tail"+storage.QuarantineInfix+"-1", repaired+".tail")
+			node.copyFile(formatRecordsName(0, 0)+".tail"+storage.QuarantineInfix+"-1", repaired+".tail")
 			if node.restartWith(node.fs); node.manager.findReplica(0).log.getLast().Index > 0 {
 				t.Fatal("the node has restored a log that is still damaged")
 			}
@@ -303,7 +303,7 @@ func TestRepairedRecordLogOfACopiedDirectoryKeepsThatMark(t *testing.T) {
 	for _, node := range s.nodes {
 		node.crash()
 	}
-	node, records := s.nodes[0], getRecordsName(0)
+	node, records := s.nodes[0], formatRecordsName(0, 0)
 	node.requireNoError(writeMarks(node.fs, []byte{byte(markCopied), 0, 0}))
 	node.copyFile(records, getRepairedName(0))
 	node.copyFile(records+".tail", getRepairedName(0)+".tail")

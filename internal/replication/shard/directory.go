@@ -26,7 +26,15 @@ func getCheckpointName(shard topology.ShardID) string {
 	return fmt.Sprintf("shard-%d.checkpoint", shard.GetIndex())
 }
 
-func getRecordsName(shard topology.ShardID) string {
+// getRecordsName returns the name of the record log of the shard's current incarnation.
+func (m *ReplicaManager) getRecordsName(shard topology.ShardID) string {
+	return formatRecordsName(shard, m.config.Cluster.GetRecoveryNumber(shard))
+}
+
+func formatRecordsName(shard topology.ShardID, recoveryNumber uint32) string {
+	if recoveryNumber > 0 {
+		return fmt.Sprintf("shard-%d.%d.records", shard.GetIndex(), recoveryNumber)
+	}
 	return fmt.Sprintf("shard-%d.records", shard.GetIndex())
 }
 
@@ -93,7 +101,7 @@ func (m *ReplicaManager) loadDirectory() error {
 	}
 	shards, damages := listSiteShards(m.config.Cluster, m.config.Node), map[topology.ShardID]replicaDamage{}
 	for _, shard := range shards {
-		if err := recordlog.ResumeRename(m.config.FS, names, getRepairedName(shard), getRecordsName(shard)); err != nil {
+		if err := recordlog.ResumeRename(m.config.FS, names, getRepairedName(shard), m.getRecordsName(shard)); err != nil {
 			return m.wrapShardError(shard, err)
 		}
 	}
@@ -135,7 +143,7 @@ func (m *ReplicaManager) loadDirectory() error {
 		if err == nil && m.findReplica(shard) == nil {
 			err = m.createMissingReplica(shard, names)
 		}
-		if err == nil && (recordlog.ContainsStore(names, getRepairedName(shard)) || recordlog.ContainsDonor(names, getRecordsName(shard))) {
+		if err == nil && (recordlog.ContainsStore(names, getRepairedName(shard)) || recordlog.ContainsDonor(names, m.getRecordsName(shard))) {
 			err = m.restoreRepairedReplica(shard)
 		}
 		if err != nil {
@@ -156,6 +164,9 @@ func (m *ReplicaManager) readCheckpoint(shard topology.ShardID, name string) (*c
 	}
 	if err == nil && saved.Shard != shard {
 		err = fmt.Errorf("%w: file=%q belongs to shardIndex=%d", storage.ErrCorrupt, name, saved.Shard.GetIndex())
+	}
+	if err == nil {
+		err = m.checkRecoveryIsListed(shard, saved.RecoveryNumber)
 	}
 	return &saved, err
 }
@@ -190,7 +201,7 @@ func (m *ReplicaManager) startLoadingReplica(shard topology.ShardID, damages map
 // founding member before any WAL record.
 func (m *ReplicaManager) findMissingCheckpoints(shards []topology.ShardID, names []string, damages map[topology.ShardID]replicaDamage) error {
 	for _, shard := range shards {
-		isExpected := recordlog.ContainsStore(names, getRecordsName(shard)) || (m.isCreatedWithDirectory(shard) && m.log.wal.GetSize() > 0)
+		isExpected := recordlog.ContainsStore(names, m.getRecordsName(shard)) || (m.isCreatedWithDirectory(shard) && m.log.wal.GetSize() > 0)
 		if isExpected && !slices.Contains(names, getCheckpointName(shard)) {
 			err := fmt.Errorf("%w: file=%q is missing", storage.ErrCorrupt, getCheckpointName(shard))
 			if !m.isReplicated() {
@@ -203,7 +214,7 @@ func (m *ReplicaManager) findMissingCheckpoints(shards []topology.ShardID, names
 }
 
 func (m *ReplicaManager) isFounder(shard topology.ShardID) bool {
-	return slices.Contains(m.config.Cluster.GetInitialReplicas(shard), m.config.Node)
+	return slices.Contains(m.config.Cluster.GetFoundingReplicas(shard), m.config.Node)
 }
 
 // createMissingReplica creates the watermark's member, or else a founding one. If the membership has changed since,
@@ -249,7 +260,7 @@ func startLoadingState(config Config, r *replica, saved *checkpoint, options rec
 	waitForRows := sync.OnceValues(func() (state, error) { return restoreState(&saved.Image, config.RankRow) })
 	go func() { _, _ = waitForRows() }() // A pure function, so the result is deterministic.
 	r.log.compacted, r.checkpointer.rowBytes = saved.Image.Applied, len(saved.Image.Rows)
-	name := getRecordsName(r.shard)
+	name := formatRecordsName(r.shard, r.recoveryNumber)
 	if r.newest.hasRemoved(r.id) {
 		r.phase = phaseRemoved
 		return func() (err error) {

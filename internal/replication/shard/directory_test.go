@@ -84,7 +84,7 @@ func TestCorruptRecordStopsTheNode(t *testing.T) {
 	s.runUntilCheckpointed()
 	node := s.nodes[0]
 	node.mayFail = true
-	node.fs.FlipBit(getRecordsName(0), int64(bytes.Index(node.readFile(getRecordsName(0)), []byte("id-"))), 0) // A digest is never read.
+	node.fs.FlipBit(formatRecordsName(0, 0), int64(bytes.Index(node.readFile(formatRecordsName(0, 0)), []byte("id-"))), 0) // A digest is never read.
 	manager := node.manager
 	node.runOnLoop(manager, func() { s.model.getShard(0).checkRecords(node.writers[0].leadership.GetRecord, ^uint64(0), 0) })
 	if !errors.Is(manager.err, storage.ErrCorrupt) {

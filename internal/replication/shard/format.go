@@ -60,7 +60,8 @@ type witnessRecord struct {
 	// record can contradict a disk, but not confirm one.
 	IsOutdated bool
 	// Displaced is the record that a passed-on one has replaced, until a leader has found its own history to cover it.
-	Displaced *evidence
+	Displaced      *evidence
+	RecoveryNumber uint32
 	// savedAt is a ReplicaManager.clock value, or 0 for a record that an earlier process saved.
 	savedAt time.Duration `msg:"-"`
 }
@@ -99,7 +100,8 @@ type checkpoint struct {
 	Newest membership
 	Image  image
 	// Log holds the entries after the image.
-	Log logRecord
+	Log            logRecord
+	RecoveryNumber uint32
 }
 
 // appendEncoding appends the encoding of value to buffer.

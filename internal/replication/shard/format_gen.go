@@ -38,8 +38,8 @@ func (z blob) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Identity)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Member))
@@ -58,6 +58,7 @@ func (z *checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Log")
 		return
 	}
+	o = msgp.AppendUint32(o, z.RecoveryNumber)
 	return
 }
 
@@ -126,6 +127,14 @@ func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecoveryNumber, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -140,7 +149,7 @@ func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *checkpoint) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Identity) + msgp.Uint32Size + msgp.Uint64Size + z.Newest.Msgsize() + z.Image.Msgsize() + z.Log.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Identity) + msgp.Uint32Size + msgp.Uint64Size + z.Newest.Msgsize() + z.Image.Msgsize() + z.Log.Msgsize() + msgp.Uint32Size
 	return
 }
 
@@ -665,8 +674,8 @@ func (z *watermark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
@@ -687,6 +696,7 @@ func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, z.RecoveryNumber)
 	return
 }
 
@@ -771,6 +781,14 @@ func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecoveryNumber, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -791,5 +809,6 @@ func (z *witnessRecord) Msgsize() (s int) {
 	} else {
 		s += z.Displaced.Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }

@@ -78,11 +78,11 @@ func TestFullDiskDuringARepairLosesNothing(t *testing.T) {
 		},
 		"checkpoint": func(n *testNode) []string {
 			n.fs.FlipBit(getCheckpointName(0), 100, 0)
-			return []string{getCheckpointName(0), getRecordsName(0), n.listUsedSegments()[1]}
+			return []string{getCheckpointName(0), formatRecordsName(0, 0), n.listUsedSegments()[1]}
 		},
 		"record log": func(n *testNode) []string {
-			n.fs.FlipBit(getRecordsName(0), 100, 0)
-			return []string{getCheckpointName(0), getRecordsName(0)}
+			n.fs.FlipBit(formatRecordsName(0, 0), 100, 0)
+			return []string{getCheckpointName(0), formatRecordsName(0, 0)}
 		},
 	} {
 		t.Run(kind, func(t *testing.T) {
@@ -125,14 +125,14 @@ func TestFullDiskDuringARebuildEndsWithTheSpace(t *testing.T) {
 	s := startSiteWithLongLog(t)
 	node := s.nodes[1]
 	node.crash()
-	node.fs.FlipBit(getRecordsName(0), 100, 0)
+	node.fs.FlipBit(formatRecordsName(0, 0), 100, 0)
 	damaged := node.fs.Clone()
 	node.start()
 	s.waitUntil(5*time.Second, "node 1 has fetched records", func() bool { return node.manager.findReplica(0).state.records.GetLength() > 0 })
 	node.fs.SetFaults(disk.Faults{DiskFull: true})
 	node.mayFail = true
 	s.waitUntil(5*time.Second, "node 1 stops", func() bool { return node.manager == nil })
-	node.requireIntactCopy(damaged, getRecordsName(0))
+	node.requireIntactCopy(damaged, formatRecordsName(0, 0))
 	node.fs.SetFaults(disk.Faults{})
 	node.mayFail = false
 	node.start()

@@ -20,7 +20,8 @@ func (m *ReplicaManager) createAddedReplicas(addedShards []topology.ShardID) {
 // isCreatedWithDirectory reports whether this node's first start creates a replica of shard. A shard can be added to a
 // site while one of its initial voters is down.
 func (m *ReplicaManager) isCreatedWithDirectory(shard topology.ShardID) bool {
-	return m.isFounder(shard) && shard.GetIndex() < m.config.Cluster.Sites[shard.GetSiteIndex()].GetInitialShardCount()
+	return m.isFounder(shard) && m.config.Cluster.GetRecoveryNumber(shard) == 0 &&
+		shard.GetIndex() < m.config.Cluster.Sites[shard.GetSiteIndex()].GetInitialShardCount()
 }
 
 // checkShardsAreListed refuses a configuration that is older than one of the directory's replicas, whose WAL records

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
@@ -38,7 +39,8 @@ type Leadership struct {
 	committedCount uint64
 
 	// isPaced is set while a batch waits for the next paced flush.
-	isPaced bool
+	isPaced   bool
+	isCopying bool
 }
 
 func (r *replica) beginLeadership() {
@@ -60,8 +62,8 @@ func (r *replica) endLeadership() {
 // GetShard returns the shard that is led.
 func (l *Leadership) GetShard() topology.ShardID { return l.replica.shard }
 
-// GetTerm returns the Raft term, which is higher than that of any earlier Leadership of the shard.
-func (l *Leadership) GetTerm() uint64 { return l.term }
+// GetTerm returns a number that is higher than that of any earlier Leadership of the shard, in any incarnation.
+func (l *Leadership) GetTerm() uint64 { return protocol.MakeTerm(l.replica.recoveryNumber, l.term) }
 
 // GetRows returns the committed rows, which change as batches commit. The caller must not modify them.
 func (l *Leadership) GetRows() *rowtable.Table { return l.replica.state.rows.Table }
@@ -136,7 +138,7 @@ func (l *Leadership) Propose() {
 	if l.isBlocked() {
 		return
 	}
-	if len(l.open.data) > 0 && !failpoint.IsEnabled("rows_without_digest") {
+	if len(l.open.data) > 0 && !l.isCopying && !failpoint.IsEnabled("rows_without_digest") {
 		l.open.putDigest()
 	}
 	if err := r.raft.Propose(l.open.data); err != nil { // The library copies the data.

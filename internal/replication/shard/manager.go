@@ -41,6 +41,7 @@ type ReplicaManager struct {
 	preferences leaderPreferences
 	quarantine  quarantine
 	compactor   compactor
+	retiredLogs []*retiredLog
 	replicas    []*replica // Ordered by shard. Includes the tombstones of removed replicas.
 	leaderships []*Leadership
 	counters    Counters
@@ -88,6 +89,9 @@ func NewReplicaManager(config Config) (*ReplicaManager, error) {
 	if err := m.loadDirectory(); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
+	if err := errors.Join(m.dropRetiredWitnessRecords(), m.loadRetiredLogs()); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
 	for _, r := range m.replicas {
 		r.beginRecovery()
 	}
@@ -119,6 +123,7 @@ func (m *ReplicaManager) Receive(now time.Duration, from topology.NodeID, messag
 func (m *ReplicaManager) routeEnvelope(from topology.NodeID, received *envelope) {
 	switch {
 	case m.err != nil:
+	case !m.isOfCurrentIncarnation(received) && received.Bootstrap == nil && !received.IsPing && !received.IsPong:
 	case received.Witness != nil:
 		m.receiveWitnessMessage(from, received.Shard, received.Witness)
 	case received.Bootstrap != nil:
@@ -256,12 +261,13 @@ func (m *ReplicaManager) refreshLeaderships() {
 
 // SetCluster adopts a legal successor of the current layout.
 func (m *ReplicaManager) SetCluster(cluster *topology.Cluster) {
-	addedShards := slices.DeleteFunc(cluster.ListShards(), m.config.Cluster.HasShard)
+	previous := m.config.Cluster
+	addedShards := slices.DeleteFunc(cluster.ListShards(), previous.HasShard)
 	m.config.Cluster, m.preferences = cluster, newLeaderPreferences(cluster, m.config.Node)
 	if m.setError(m.openWatermarkFiles()) {
 		return
 	}
-	m.createAddedReplicas(addedShards)
+	m.createAddedReplicas(append(m.forgetRetiredIncarnations(previous), addedShards...))
 	m.checkWitnessWatermarks(addedShards) // The node may have started on an old configuration.
 	m.saveWitnessRecords(m.planSuccessions())
 	for _, r := range m.replicas {
@@ -294,6 +300,9 @@ func (m *ReplicaManager) Close() error {
 			errs = append(errs, r.state.records.Close())
 		}
 	}
+	for _, retired := range m.retiredLogs {
+		errs = append(errs, retired.closeRecords())
+	}
 	if m.log.wal != nil {
 		errs = append(errs, m.log.wal.Close())
 	}
@@ -310,6 +319,7 @@ func (m *ReplicaManager) setError(err error) (hasStopped bool) {
 
 func (m *ReplicaManager) sendEnvelope(to topology.NodeID, message *envelope) {
 	if m.err == nil && m.config.Cluster.GetNode(to) != nil {
+		message.RecoveryNumber = m.config.Cluster.GetRecoveryNumber(message.Shard)
 		m.outbox.add(to, message)
 	}
 }

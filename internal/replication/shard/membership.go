@@ -25,7 +25,7 @@ func (id memberID) getGeneration() uint32    { return uint32(id >> 32) }
 func (id memberID) isValid() bool { return uint32(id) != 0 && id.getGeneration() != math.MaxUint32 }
 
 func getFoundingMembership(cluster *topology.Cluster, shard topology.ShardID) (founding membership) {
-	for _, node := range cluster.GetInitialReplicas(shard) {
+	for _, node := range cluster.GetFoundingReplicas(shard) {
 		founding.Voters = insertMember(founding.Voters, makeMemberID(0, node))
 	}
 	return founding

@@ -53,6 +53,9 @@ type envelope struct {
 	Chunk        *chunk
 
 	FragmentRequest *fragmentRequest
+
+	// RecoveryNumber names the incarnation of Shard in the sender's configuration.
+	RecoveryNumber uint32
 }
 
 // raftMessage holds the fields of raftpb.Message that peers exchange. Three uses are this package's:

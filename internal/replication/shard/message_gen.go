@@ -477,8 +477,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendBool(o, z.IsPing)
 	o = msgp.AppendBool(o, z.IsPong)
 	if z.Witness == nil {
@@ -578,6 +578,7 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, z.RecoveryNumber)
 	return
 }
 
@@ -966,6 +967,14 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecoveryNumber, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1028,6 +1037,7 @@ func (z *envelope) Msgsize() (s int) {
 	} else {
 		s += z.FragmentRequest.Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 

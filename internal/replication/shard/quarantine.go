@@ -22,7 +22,7 @@ func getMergedName(shard topology.ShardID) string {
 }
 
 // getRepairedName returns the name under which an operator, or recordlog.Salvage, supplies that record log.
-func getRepairedName(shard topology.ShardID) string { return getRecordsName(shard) + ".repaired" }
+func getRepairedName(shard topology.ShardID) string { return formatRecordsName(shard, 0) + ".repaired" }
 
 // replicaDamage is the reason why a replica cannot be loaded.
 type replicaDamage struct {
@@ -55,11 +55,15 @@ func (m *ReplicaManager) quarantineReplica(shard topology.ShardID, damage replic
 	if err := storage.QuarantineFiles(fs, getCheckpointName(shard)); err != nil {
 		return err
 	}
-	if err := recordlog.Quarantine(fs, getRecordsName(shard)); err != nil || r == nil {
+	name := m.getRecordsName(shard)
+	if r != nil {
+		name = formatRecordsName(shard, r.recoveryNumber)
+	}
+	if err := recordlog.Quarantine(fs, name); err != nil || r == nil {
 		return err
 	}
 	empty := m.newCheckpoint(shard, r.id)
-	empty.Newest = r.newest
+	empty.Newest, empty.RecoveryNumber = r.newest, r.recoveryNumber
 	return m.createReplica(empty)
 }
 
@@ -90,7 +94,7 @@ func (m *ReplicaManager) restoreRepairedReplica(shard topology.ShardID) error {
 	if err := m.saveMarks(); err != nil {
 		return err
 	}
-	if err := recordlog.Rename(fs, getRepairedName(shard), getRecordsName(shard)); err != nil {
+	if err := recordlog.Rename(fs, getRepairedName(shard), m.getRecordsName(shard)); err != nil {
 		return err
 	}
 	m.config.Logger.Info("restored the replica from a repaired record log", "shard", m.config.Cluster.FormatShard(shard))
@@ -105,7 +109,7 @@ func (m *ReplicaManager) checkRepairedRecords(shard topology.ShardID) (merged *c
 		return nil, err
 	}
 	options := m.makeRecordOptions(merged)
-	if err := recordlog.Salvage(m.config.FS, getRecordsName(shard), getRepairedName(shard), options); err != nil {
+	if err := recordlog.Salvage(m.config.FS, m.getRecordsName(shard), getRepairedName(shard), options); err != nil {
 		return nil, err
 	}
 	records, err := recordlog.Open(m.config.FS, m.config.Executor, getRepairedName(shard), options)

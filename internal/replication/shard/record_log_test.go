@@ -23,7 +23,7 @@ func TestLeaderRebuildsAfterAnUnreadableRecord(t *testing.T) {
 	s := startSiteWithLongLog(t)
 	leader := s.nodes[0]
 	leader.mayFail = true
-	leader.fs.FailReadsAt(getRecordsName(0), 100)
+	leader.fs.FailReadsAt(formatRecordsName(0, 0), 100)
 	if found, err := leader.readFirstRecord(); !errors.Is(err, syscall.EIO) || !errors.Is(err, storage.ErrCorrupt) {
 		t.Fatalf("found=%t err=%v, expected EIO as ErrCorrupt", found, err)
 	}

@@ -51,10 +51,16 @@ type recovery struct {
 	// foreignSender is the last sender of another incarnation, and divergence the reason for phaseDiverged.
 	foreignSender memberID
 	divergence    string
+	// isSuperseded is set if that reason is a later incarnation.
+	isSuperseded bool
 }
 
 // beginRecovery compares the replayed disk with the watermark.
 func (r *replica) beginRecovery() {
+	if r.isRetired() {
+		r.beginRetirement()
+		return
+	}
 	if r.phase == phaseRemoved {
 		return
 	}

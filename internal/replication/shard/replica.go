@@ -50,6 +50,8 @@ type replica struct {
 	shard   topology.ShardID
 	id      memberID
 	phase   phase
+	// recoveryNumber names the incarnation: see retirement.go.
+	recoveryNumber uint32
 
 	state     state
 	log       entryLog
@@ -98,15 +100,16 @@ type replica struct {
 // newReplica returns a replica with the identity of source and no state.
 func newReplica(m *ReplicaManager, source *checkpoint) *replica {
 	return &replica{
-		manager:     m,
-		logger:      m.config.Logger.With("shard", m.config.Cluster.FormatShard(source.Shard)),
-		shard:       source.Shard,
-		id:          source.Member,
-		newest:      source.Newest,
-		incarnation: source.Newest.Incarnation,
-		epoch:       source.Log.Epoch,
-		witnesses:   selectWitnesses(m.config.Cluster, source.Shard, m.config.Node),
-		recovery:    recovery{witnessRecords: map[topology.NodeID]evidence{}, isUnwitnessed: true},
+		manager:        m,
+		logger:         m.config.Logger.With("shard", m.config.Cluster.FormatShard(source.Shard)),
+		shard:          source.Shard,
+		id:             source.Member,
+		recoveryNumber: source.RecoveryNumber,
+		newest:         source.Newest,
+		incarnation:    source.Newest.Incarnation,
+		epoch:          source.Log.Epoch,
+		witnesses:      selectWitnesses(m.config.Cluster, source.Shard, m.config.Node),
+		recovery:       recovery{witnessRecords: map[topology.NodeID]evidence{}, isUnwitnessed: true},
 	}
 }
 

@@ -79,5 +79,5 @@ func startCompactedSite(t *testing.T, seed uint64) *testSite {
 
 // listSegments returns the segments of shard 0, in the order of their offsets.
 func (n *testNode) listSegments() []string {
-	return slices.DeleteFunc(n.listFiles(getRecordsName(0)+".0"), func(name string) bool { return strings.Count(name, ".") > 2 })
+	return slices.DeleteFunc(n.listFiles(formatRecordsName(0, 0)+".0"), func(name string) bool { return strings.Count(name, ".") > 2 })
 }

@@ -456,7 +456,7 @@ func (s *testSite) hasConverged(shard topology.ShardID) bool {
 			if node.manager.findReplica(shard).state.applied != last {
 				return false
 			}
-		} else if recordlog.ContainsStore(names, getRecordsName(shard)) {
+		} else if recordlog.ContainsStore(names, formatRecordsName(shard, 0)) {
 			return false
 		}
 	}

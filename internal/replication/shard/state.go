@@ -27,6 +27,8 @@ func (s *state) applyBatch(data []byte) error {
 			s.rows.Put(key, value)
 		case operationDeleteRow:
 			s.rows.Delete(string(key))
+		case operationAppendChunk:
+			return s.applyChunk(value)
 		case operationPutRecord:
 			lacksDigest = string(key) != recordlog.DigestKey
 			s.recordLength += int64(len(key) + len(value) + recordlog.RecordOverhead)

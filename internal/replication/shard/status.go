@@ -74,7 +74,7 @@ func (m *ReplicaManager) GetCounters() Counters {
 // GetLeader returns the leader that this node's replica of shard follows or is, and its term.
 func (m *ReplicaManager) GetLeader(shard topology.ShardID) (leader topology.NodeID, term uint64, found bool) {
 	if r := m.findReplica(shard); r != nil && r.leader != 0 {
-		return r.leader.getNode(), r.hardState.Term, true
+		return r.leader.getNode(), protocol.MakeTerm(r.recoveryNumber, r.hardState.Term), true
 	}
 	return 0, 0, false
 }
@@ -202,6 +202,9 @@ func (r *replica) describeProblem() string {
 	last := r.log.getLast()
 	switch {
 	case r.phase == phaseDiverged:
+		if r.recovery.isSuperseded {
+			return r.recovery.divergence
+		}
 		return "diverged: " + r.recovery.divergence + "; keep a copy of the data directory, then start this node with an empty one"
 	case r.manager.isDiskStalled():
 		return fmt.Sprintf("stalled: the disk has completed no write for timeout=%v", stallTimeout)

@@ -86,7 +86,7 @@ func checkDivergedReplica(t *testing.T, downtime time.Duration) {
 	s.waitForCommit(time.Second, 0)
 	s.runFor(2 * time.Second) // Node 1 recovers the other shards.
 	node.restartWith(node.fs)
-	if names, _ := node.fs.List(); !slices.Contains(names, getRecordsName(0)) || node.manager.findReplica(0).state.recordLength < recordLength {
+	if names, _ := node.fs.List(); !slices.Contains(names, formatRecordsName(0, 0)) || node.manager.findReplica(0).state.recordLength < recordLength {
 		t.Errorf("the diverged replica lost records: names=%q", names)
 	}
 	node.restartWith(disk.NewMemoryFS())

@@ -32,7 +32,7 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 			return nil
 		}
 		index := slices.IndexFunc(m.replicas, func(r *replica) bool { return r.epoch == record.Epoch && r.phase != phaseRemoved })
-		if index < 0 && m.isReplicated() {
+		if index < 0 && (m.isReplicated() || m.config.Cluster.CountRecoveries() > 0) {
 			return nil // The replica has been replaced.
 		} else if index < 0 {
 			return newGapError(&record)

@@ -16,6 +16,8 @@ type WatermarkFile struct {
 	isAddition                 bool
 	siteIndex, firstShardIndex int
 	slotCount                  int
+	// recoveryNumber, unless it is 0, selects the file of the incarnations that one recovery began.
+	recoveryNumber uint32
 }
 
 // GetSize returns the number of bytes of the slots.
@@ -29,11 +31,19 @@ func (file WatermarkFile) FormatSuffix() (suffix string) {
 	if file.isAddition {
 		suffix += fmt.Sprintf(" site=%d first=%d count=%d", file.siteIndex, file.firstShardIndex, file.slotCount)
 	}
+	if file.recoveryNumber > 0 {
+		suffix += fmt.Sprintf(" recovery=%d count=%d", file.recoveryNumber, file.slotCount)
+	}
 	return suffix
 }
 
 // locateWatermark returns the slot of a shard that cluster lists. Only the shards of a node's site have one without isWitness.
 func locateWatermark(cluster *topology.Cluster, shard topology.ShardID, isWitness bool) (file WatermarkFile, slotIndex int) {
+	if number := cluster.GetRecoveryNumber(shard); number > 0 {
+		shards := cluster.Recoveries[number-1].Shards
+		slotIndex = slices.IndexFunc(shards, func(recovered topology.RecoveredShard) bool { return recovered.Shard == shard })
+		return WatermarkFile{isWitness: isWitness, slotCount: len(shards), recoveryNumber: number}, slotIndex
+	}
 	initialCount := cluster.Sites[shard.GetSiteIndex()].GetInitialShardCount()
 	file, slotIndex = WatermarkFile{isWitness: isWitness, slotCount: initialCount}, shard.GetIndex()
 	switch {

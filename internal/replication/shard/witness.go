@@ -108,6 +108,7 @@ func (m *ReplicaManager) isDeselected(shard topology.ShardID) bool {
 }
 
 func (m *ReplicaManager) replaceWitnessRecord(record witnessRecord) {
+	record.RecoveryNumber = m.config.Cluster.GetRecoveryNumber(record.Shard)
 	changed := []witnessRecord{record}
 	m.witness.restoreRecords(changed)
 	m.saveWitnessRecords(changed)

@@ -21,7 +21,7 @@ type Audit struct {
 	// Complete is set if every shard responded, unless the pool changed too fast for a consistent reading, or
 	// the units of a completed release may still count as allocated.
 	Complete bool
-	// Balanced is set if the audit is complete, free + in flight + allocated = limit with no negative
+	// Balanced is set if the audit is complete, free + in flight + allocated + quarantined = limit with no negative
 	// term, each shard's counters are valid, and no shard has received more than its peer sent.
 	Balanced bool
 	// Shards is set only by AuditPool.
@@ -160,7 +160,7 @@ func makeAudit(sum *poolSum) Audit {
 	audit.Complete = audit.Complete && !totals.HasDetachedHandoff
 	totals.Held = min(totals.Held, max(totals.Allocated, 0)) // A hold's home counts it until it learns that another shard has freed its units.
 	// These conditions hold at whichever instant each shard is read.
-	isConserved := !sum.HasInvalidShard && totals.Free+audit.InFlight+totals.Allocated == totals.Limit
+	isConserved := !sum.HasInvalidShard && totals.Free+audit.InFlight+totals.Allocated+totals.Quarantined == totals.Limit
 	audit.Balanced = audit.Complete && isConserved && !sum.hasNegativeTerm()
 	if isConserved && sum.hasNegativeTerm() && sum.hasChanged {
 		audit.Complete = false

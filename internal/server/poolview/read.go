@@ -124,6 +124,7 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		Allocated:   sum.Allocated + counters.Allocated,
 		Held:        sum.Held + counters.Held,
 		Free:        sum.Free + counters.Free,
+		Quarantined: sum.Quarantined + counters.Quarantined,
 		Deleted:     sum.Deleted || counters.Deleted,
 		Sale:        sum.Sale.Merge(counters.Sale),
 		AttemptRate: sum.AttemptRate + counters.AttemptRate,

@@ -1,0 +1,303 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// "Import" in spec/settlement.md.
+
+// maxLostClaims bounds the search for a raise's decision under a claim number that its home has lost.
+const maxLostClaims = 16
+
+// conflictError says why a call contradicts the records.
+type conflictError string
+
+func (conflict conflictError) Error() string { return string(conflict) }
+
+const errOtherOutcome conflictError = "the id was decided with other parameters or another outcome"
+
+// scratchStore discards its rows, and keeps its records to itself.
+type scratchStore struct {
+	Store
+	records map[string][]byte
+}
+
+func (*scratchStore) PutRow(string, []byte) {}
+func (*scratchStore) DeleteRow(string)      {}
+
+func (store *scratchStore) PutRecord(key string, value []byte) {
+	store.records[key] = slices.Clone(value)
+}
+
+func (store *scratchStore) GetRecord(key string) (value []byte, found bool, err error) {
+	if value, found = store.records[key]; found {
+		return value, true, nil
+	}
+	return store.Store.GetRecord(key)
+}
+
+// NewScratch returns a Ledger on the committed rows whose changes are never saved.
+func (ledger *Ledger) NewScratch() (*Ledger, error) {
+	scratch, err := Load(&scratchStore{ledger.store, map[string][]byte{}})
+	if err == nil {
+		scratch.wallMillis, scratch.clock = ledger.wallMillis, ledger.clock
+	}
+	return scratch, err
+}
+
+// importer applies the calls on one id.
+type importer struct {
+	*Ledger
+	placement Placement
+	id        string
+	record    Record
+	found     bool
+	result    protocol.ImportResult
+}
+
+// ApplyImport saves the calls that the records lack. It changes neither free units nor counts. After a conflict some
+// calls may be saved, so the caller must first try it on a scratch Ledger.
+func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import) (_ protocol.ImportResult, err error) {
+	current := importer{Ledger: ledger, placement: placement, id: imported.ID}
+	if imported.ID != "" {
+		current.record, current.found, err = ledger.GetRecord(imported.ID)
+	}
+	for index := 0; err == nil && index < len(imported.Calls); index++ {
+		var isAdded bool
+		if isAdded, err = current.applyCall(&imported.Calls[index]); isAdded {
+			current.result.AddedCount++
+		}
+		if conflict, isConflict := errors.AsType[conflictError](err); isConflict {
+			return protocol.ImportResult{Conflict: string(conflict), CallIndex: index}, nil
+		}
+	}
+	if err == nil && current.record.State == protocol.StateHeld {
+		current.resolveHold(imported.HoldAction)
+	}
+	return current.result, err
+}
+
+// changePools is changeQuarantine for several pools, and adds the effect to the result.
+func (current *importer) changePools(items []Item, change func()) {
+	if len(items) == 0 {
+		change()
+		return
+	}
+	pool := current.openPool(items[0].Pool)
+	previousUnits := pool.row.RetiredUnits
+	pool.changeQuarantine(func() { current.changePools(items[1:], change) })
+	results := &current.result.Items
+	index := slices.IndexFunc(*results, func(item protocol.Item) bool { return item.Pool == pool.Name })
+	if index < 0 {
+		index, *results = len(*results), append(*results, protocol.Item{Pool: pool.Name})
+	}
+	item, _ := current.record.FindItem(pool.Name)
+	(*results)[index].Quantity += pool.row.RetiredUnits - previousUnits
+	(*results)[index].Remaining = item.Remaining
+}
+
+func (current *importer) changeRecord(change func()) {
+	current.changePools(slices.Collect(current.record.RangeItems), change)
+}
+
+func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, err error) {
+	switch request, operation := &call.Request, call.Request.Operation; {
+	case operation == protocol.OperationCreatePool:
+		return current.importCreation(request)
+	case operation == protocol.OperationIncreaseLimit:
+		return current.importIncrease(request)
+	case operation == protocol.OperationGrant || operation == protocol.OperationAdjust:
+		return current.importDecision(call)
+	case current.record.IsAdjustment:
+		return false, errOtherOutcome
+	case operation == protocol.OperationCancel:
+		return current.importCancel(request), nil
+	case !current.found:
+		return false, conflictError("neither the shard nor the file has the grant")
+	case operation == protocol.OperationConfirm:
+		return current.importConfirm()
+	case operation == protocol.OperationExtend:
+		return current.importExtension(call)
+	case operation == protocol.OperationRelease:
+		return current.importRelease(request)
+	default:
+		return false, conflictError(fmt.Sprintf("operation=%d cannot be imported", operation))
+	}
+}
+
+// HasCreation reports whether this shard, as the origin, has a record of the pool's creation.
+func (ledger *Ledger) HasCreation(pool string) (found bool, err error) {
+	_, found, err = ledger.store.GetRecord(limitRecordPrefix + pool)
+	return found, err
+}
+
+func (current *importer) importCreation(request *protocol.Request) (isAdded bool, err error) {
+	if found, err := current.HasCreation(request.Pool); found || err != nil {
+		return false, err
+	}
+	current.changePools([]Item{{Pool: request.Pool}}, func() {
+		pool := current.AddPool(request.Pool, request.Quantity)
+		pool.AdjustLimit(request.Quantity)
+		pool.SaveLimitRecord()
+	})
+	return true, nil
+}
+
+func getImportedClaim(request *protocol.Request) uint32 {
+	return cmp.Or(request.Query, &protocol.Query{}).Claim
+}
+
+func (current *importer) importIncrease(request *protocol.Request) (isAdded bool, err error) {
+	current.result.Claim = getImportedClaim(request)
+	for claim := range current.result.Claim + maxLostClaims {
+		switch isApplied, found, err := current.GetIncreaseDecision(request.ID, claim); {
+		case isApplied || err != nil:
+			current.result.Claim = claim
+			return false, err
+		case found:
+			current.result.Claim = max(current.result.Claim, claim+1)
+		}
+	}
+	current.changePools([]Item{{Pool: request.Pool}}, func() {
+		current.GetPool(request.Pool).IncreaseLimit(request.ID, current.result.Claim, request.Quantity)
+	})
+	return true, nil
+}
+
+func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bool, err error) {
+	request, record, outcome := &call.Request, &current.record, protocol.OutcomeGranted
+	if call.IsSoldOut {
+		outcome = protocol.OutcomeSoldOut
+	}
+	if request.Operation == protocol.OperationAdjust {
+		current.result.Claim, err = current.GetClaim(current.id)
+	}
+	if current.found && (!record.MatchesRequest(request) || record.Outcome != outcome) {
+		return false, errOtherOutcome
+	} else if current.found || err != nil {
+		return false, err
+	}
+	*record, current.found = NewRecord(request), true
+	switch record.Outcome = outcome; {
+	case call.IsSoldOut || record.IsAdjustment && record.Quantity > 0:
+		if claim := getImportedClaim(request); claim > current.result.Claim {
+			current.Unclaim(current.id, claim-1)
+		}
+		current.PutRecord(current.id, record)
+	case record.IsAdjustment:
+		current.changeRecord(func() { current.GetPool(record.Pool).decreaseLimit(current.placement, -record.Quantity) })
+		current.SaveDecrease(current.id, record)
+	default:
+		if record.TTLMillis > 0 {
+			record.ExpiresAtMillis = current.getExpiry(call)
+		}
+		current.changeRecord(func() {
+			if record.IsCart() {
+				current.GrantCart(current.id, record)
+			} else {
+				current.GetPool(record.Pool).Grant(current.id, record)
+			}
+		})
+	}
+	return true, nil
+}
+
+func (current *importer) getExpiry(call *protocol.ImportedCall) int64 {
+	return cmp.Or(call.ExpiresAtMillis, current.wallMillis+call.Request.TTLMillis)
+}
+
+func (current *importer) importConfirm() (isAdded bool, err error) {
+	switch record := &current.record; {
+	case record.ConfirmedUnits > 0:
+		return false, nil
+	case record.Remaining == 0:
+		return false, conflictError("the id had no units left to confirm")
+	default:
+		current.changeRecord(func() { current.Confirm(current.id, record) })
+		return true, nil
+	}
+}
+
+func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded bool, err error) {
+	request, record := &call.Request, &current.record
+	if _, found, err := current.GetExtension(current.id, request.ReleaseID, record); found || err != nil || record.State != protocol.StateHeld {
+		return false, err
+	}
+	current.Extend(current.id, request.ReleaseID, record, current.getExpiry(call), 0)
+	extension := ExtensionRecord{TTLMillis: request.TTLMillis, Code: protocol.CodeOK, ExpiresAtMillis: current.getExpiry(call)}
+	for item := range record.RangeItems {
+		extension.Remaining = append(extension.Remaining, item.Remaining)
+	}
+	current.PutExtension(current.id, request.ReleaseID, record, extension)
+	return true, nil
+}
+
+func (current *importer) importRelease(request *protocol.Request) (isAdded bool, err error) {
+	record := &current.record
+	itemPool, remaining, code := record.SelectReleasedItem(request)
+	if code != protocol.CodeOK {
+		return false, conflictError("the release must name one of the grant's pools")
+	}
+	releaseID := GetReleaseID(request.ReleaseID, itemPool)
+	switch saved, found, err := current.GetRelease(current.id, releaseID, record); {
+	case found && (saved.Quantity != request.Quantity || saved.Pool != itemPool):
+		return false, conflictError("the release id was used with other parameters")
+	case found || err != nil:
+		return false, err
+	case request.Quantity > remaining:
+		return false, conflictError(fmt.Sprintf("quantity=%d exceeds remaining=%d", request.Quantity, remaining))
+	}
+	units := cmp.Or(request.Quantity, remaining)
+	current.returnItems(protocol.EventReleased, request.ReleaseID, itemPool, request.Quantity)
+	current.PutRelease(current.id, releaseID, record, ReleaseRecord{Quantity: request.Quantity, Released: units, Remaining: remaining - units, Pool: itemPool})
+	return true, nil
+}
+
+// returnItems returns quantity of itemPool. Their zero values stand for all.
+func (current *importer) returnItems(eventType protocol.EventType, releaseID, itemPool string, quantity int64) {
+	for _, item := range slices.Collect(current.record.RangeItems) {
+		if item.Remaining > 0 && (itemPool == "" || itemPool == item.Pool) {
+			current.changePools([]Item{item}, func() {
+				current.GetPool(item.Pool).Release(current.id, &current.record, cmp.Or(quantity, item.Remaining), eventType, releaseID)
+			})
+		}
+	}
+}
+
+func (current *importer) importCancel(request *protocol.Request) (isAdded bool) {
+	record := &current.record
+	if record.HasCancelResult || request.IfHeld && record.State == protocol.StateConfirmed {
+		return false
+	}
+	record.Outcome, record.HasCancelResult, current.found = cmp.Or(record.Outcome, protocol.OutcomeCancelled), true, true
+	if record.IsCancelled = record.Remaining > 0; record.IsCancelled {
+		current.returnItems(protocol.EventCancelled, "", "", 0)
+	} else {
+		current.PutRecord(current.id, record)
+	}
+	return true
+}
+
+// resolveHold uses the wall clock, because the shard time of the hold's deadline ended with its incarnation.
+func (current *importer) resolveHold(action protocol.HoldAction) {
+	record := &current.record
+	current.result.HeldUntilMillis = record.GetExpiryMillis()
+	switch remainingMillis := record.GetExpiryMillis() - current.wallMillis; {
+	case action == protocol.HoldConfirm:
+		current.changeRecord(func() { current.Confirm(current.id, record) })
+	case action == protocol.HoldExpire || remainingMillis < 0:
+		current.returnItems(protocol.EventExpired, "", "", 0)
+	default:
+		current.changeRecord(func() {
+			current.RemoveHold(current.id, record)
+			record.DeadlineMillis = current.clock.Time.Milliseconds() + remainingMillis + 1
+			current.AddHold(current.id, record)
+			current.PutRecord(current.id, record)
+		})
+	}
+}

@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
+)
+
+// "Inherit" in spec/settlement.md: the records from which a new incarnation derives its rows.
+
+// GetPhase returns Identity.Phase.
+func (ledger *Ledger) GetPhase() protocol.RecoveryPhase { return ledger.identity.Phase }
+
+// IsFrozen reports whether the shard is a new incarnation that has not been activated.
+func (ledger *Ledger) IsFrozen() bool { return ledger.identity.Phase != protocol.PhaseActive }
+
+// IsFrozen is that of the pool's Ledger.
+func (pool *Pool) IsFrozen() bool { return pool.ledger.IsFrozen() }
+
+// NeedsScan reports whether a recovery waits for InheritPage or FenceUncountedHandoffs.
+func (ledger *Ledger) NeedsScan() bool {
+	return ledger.identity.Phase == protocol.PhaseIndexing || ledger.identity.RecoveryCount > 0 && ledger.identity.UncountedLength > 0
+}
+
+// SetPhase saves Identity.Phase.
+func (ledger *Ledger) SetPhase(phase protocol.RecoveryPhase) {
+	ledger.identity.Phase = phase
+	ledger.SetIdentity(ledger.identity)
+}
+
+// SaveLimitRecord must follow each mint, at the origin.
+func (pool *Pool) SaveLimitRecord() {
+	record := LimitRecord{CreatedLimit: pool.row.CreatedLimit, NetUnits: pool.GetCounters(false).Limit}
+	pool.ledger.putPoolRecord(limitRecordPrefix+pool.Name, pool.Name, pool.ledger.encode(&record))
+}
+
+// saveSaleRecord saves the part that is in force. Earlier calls matter only to their repeats, and other shards have them.
+func (pool *Pool) saveSaleRecord() {
+	sale := *pool.GetSale()
+	sale.Calls = sale.Calls[max(len(sale.Calls)-1, 0):]
+	pool.ledger.putPoolRecord(saleRecordPrefix+pool.Name, pool.Name, pool.ledger.encode(&sale))
+}
+
+// FinishCopy ends protocol.PhaseCopying with the first record of this incarnation.
+func (ledger *Ledger) FinishCopy(recoveryNumber uint32) {
+	ledger.store.PutRecord(startRecordPrefix, msgp.AppendUint32(nil, recoveryNumber))
+	ledger.SetPhase(protocol.PhaseIndexing)
+}
+
+// InheritedPage holds what consecutive inherited records say about the rows. Filling it needs no event loop.
+type InheritedPage struct {
+	entries          []inheritedEntry
+	knownUntilMillis int64
+}
+
+// inheritedEntry has one of its pointers set.
+type inheritedEntry struct {
+	key    string
+	record *Record
+	limit  *LimitRecord
+	sale   *protocol.Sale
+	start  *LogStart
+	purged *string
+}
+
+// AddRecord takes the records in the order of the log.
+func (page *InheritedPage) AddRecord(stored recordlog.Record) error {
+	header, body, err := splitRecord(stored.Value)
+	entry := inheritedEntry{key: string(stored.Key)}
+	switch page.knownUntilMillis = max(page.knownUntilMillis, header.timeMillis); {
+	case err != nil:
+	case isOutcomeKey(entry.key) && len(body) > 0:
+		entry.record = &Record{}
+		if err = entry.record.decode(&header, body); entry.record.Outcome != protocol.OutcomeGranted {
+			return err
+		}
+	case strings.HasPrefix(entry.key, limitRecordPrefix):
+		entry.limit = &LimitRecord{}
+		_, err = entry.limit.UnmarshalMsg(body)
+	case strings.HasPrefix(entry.key, saleRecordPrefix):
+		entry.sale = &protocol.Sale{}
+		_, err = entry.sale.UnmarshalMsg(body)
+	case strings.HasPrefix(entry.key, purgeRecordPrefix):
+		entry.purged = new(entry.key[len(purgeRecordPrefix):])
+	case entry.key == startRecordPrefix:
+		entry.start = &LogStart{Offset: stored.Offset}
+		entry.start.RecoveryNumber, _, err = msgp.ReadUint32Bytes(body)
+	default:
+		return nil
+	}
+	page.entries = append(page.entries, entry)
+	return err
+}
+
+// InheritPage applies the records from Identity.IndexedLength to endOffset.
+func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endOffset int64) (err error) {
+	for _, entry := range page.entries {
+		switch {
+		case entry.record != nil && entry.record.IsAdjustment && entry.record.Quantity < 0:
+			pool := ledger.openPool(entry.record.Pool)
+			pool.changeQuarantine(func() { pool.decreaseLimit(placement, -entry.record.Quantity) })
+		case entry.record != nil && !entry.record.IsAdjustment:
+			err = cmp.Or(err, ledger.inheritGrant(entry.key, entry.record))
+		case entry.limit != nil:
+			pool := ledger.AddPool(entry.key[len(limitRecordPrefix):], entry.limit.CreatedLimit)
+			pool.changeQuarantine(func() { pool.row.Limit = entry.limit.NetUnits })
+		case entry.sale != nil:
+			ledger.openPool(entry.key[len(saleRecordPrefix):]).MergeSale(entry.sale)
+		case entry.purged != nil:
+			pool := ledger.openPool(*entry.purged)
+			pool.MarkAsUnused() // The inherited record is its event.
+			pool.SetDeleted(false)
+			pool.Purge()
+		case entry.start != nil:
+			ledger.identity.LogStarts = append(ledger.identity.LogStarts, *entry.start)
+		}
+	}
+	identity := &ledger.identity
+	identity.IndexedLength, identity.KnownUntilMillis = endOffset, max(identity.KnownUntilMillis, page.knownUntilMillis)
+	if endOffset > identity.InheritedLength {
+		identity.Phase = protocol.PhaseFrozen
+	}
+	ledger.SetIdentity(*identity)
+	return err
+}
+
+// openPool returns the one working copy of a pool, also of a tombstone. A new one has no CreatedLimit yet.
+func (ledger *Ledger) openPool(name string) *Pool {
+	pool := ledger.GetPool(name)
+	if pool == nil {
+		return ledger.AddPool(name, 0)
+	}
+	ledger.pools[pool.Name] = pool
+	return pool
+}
+
+// LearnCreatedLimit completes a row that was derived from records without it.
+func (pool *Pool) LearnCreatedLimit(createdLimit int64) {
+	if pool.row.CreatedLimit == 0 && createdLimit != 0 && !pool.row.IsDeleted {
+		pool.editRow().CreatedLimit = createdLimit
+	}
+}
+
+func (pool *Pool) decreaseLimit(placement Placement, units int64) {
+	if placement.isOrigin(pool.Name) {
+		pool.AdjustLimit(-units)
+	} else {
+		pool.OpenLink(placement.Cluster.GetOrigin(pool.Name)).DecreaseLimit(units)
+	}
+}
+
+// inheritGrant counts an id's latest record when it meets the first, which is the one that continues its pools' lists.
+func (ledger *Ledger) inheritGrant(id string, version *Record) error {
+	for item := range version.RangeItems {
+		pool := ledger.openPool(item.Pool)
+		if pool.row.IsDeleted || pool.row.LastGrantID != item.PreviousGrantID {
+			continue
+		}
+		latest, _, err := ledger.GetRecord(id)
+		if err != nil {
+			return err
+		}
+		item, _ = latest.FindItem(item.Pool)
+		pool.changeQuarantine(func() { pool.allocateUnits(id, item.Remaining, latest.State == protocol.StateHeld) })
+		if latest.State == protocol.StateHeld {
+			ledger.AddHold(id, &latest)
+		}
+	}
+	return nil
+}
+
+// ListHolds returns up to limit committed hold ids from startID on, and the one that follows them or "".
+func (ledger *Ledger) ListHolds(startID string, limit int) (ids []string, nextID string) {
+	for id := range ledger.rangePrefix(holdRowPrefix, startID) {
+		if len(ids) == limit {
+			return ids, id
+		}
+		ids = append(ids, id)
+	}
+	return ids, ""
+}

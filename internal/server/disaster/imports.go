@@ -1,0 +1,206 @@
+package disaster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const (
+	// maxRequestBytes is below the limit of an HTTP body, and keeps a shard's event loop responsive.
+	maxRequestBytes = 256 << 10
+	// maxListedErrors keeps an error readable.
+	maxListedErrors = 20
+)
+
+// RecordedCall is a write from the shop's records.
+type RecordedCall struct {
+	protocol.ImportedCall
+	LineNumber int
+}
+
+// plannedImport is a protocol.Import at its shard.
+type plannedImport struct {
+	protocol.Import
+	shard topology.ShardID
+	// lineNumbers has one element for each call. It is 0 for a call that no line asks for.
+	lineNumbers []int
+	result      protocol.ImportResult
+	// claim is the home's part of a raise, beside the origin's.
+	claim *plannedImport
+}
+
+func newImport(shard topology.ShardID, calls ...RecordedCall) *plannedImport {
+	planned := &plannedImport{Import: protocol.Import{ID: calls[0].Request.ID}, shard: shard}
+	for _, call := range calls {
+		planned.Calls, planned.lineNumbers = append(planned.Calls, call.ImportedCall), append(planned.lineNumbers, call.LineNumber)
+	}
+	return planned
+}
+
+// hasUnknownExpiry reports whether a hold may have expired although its record does not show that.
+func (planned *plannedImport) hasUnknownExpiry() bool {
+	return slices.ContainsFunc(planned.Calls, func(call protocol.ImportedCall) bool { return call.Request.TTLMillis > 0 && call.ExpiresAtMillis == 0 })
+}
+
+// rankCall orders the writes on an id so that each can succeed, whatever the order of the file.
+func rankCall(call RecordedCall) int {
+	switch request := &call.Request; {
+	case request.Operation == protocol.OperationGrant:
+		return 0
+	case request.Operation == protocol.OperationExtend:
+		return 1
+	case request.Operation == protocol.OperationConfirm || request.Quantity != 0:
+		return 2
+	default:
+		return 3
+	}
+}
+
+// groupCalls returns the writes on each id. It omits those that the deletion of their pools has erased, whose ids may have been used again.
+func groupCalls(calls []RecordedCall, isDeleted func(pool string) bool) (groups [][]RecordedCall) {
+	indexes, isErased := map[string]int{}, map[string]bool{}
+	for _, call := range calls {
+		request := &call.Request
+		if request.Operation == protocol.OperationGrant || request.Operation == protocol.OperationAdjust {
+			isErased[request.ID] = !slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool { return !isDeleted(item.Pool) })
+		}
+		index, found := indexes[request.ID]
+		switch {
+		case request.ID == "":
+		case isErased[request.ID] && found:
+			groups[index] = nil
+		case isErased[request.ID]:
+		case found:
+			groups[index] = append(groups[index], call)
+		default:
+			indexes[request.ID], groups = len(groups), append(groups, []RecordedCall{call})
+		}
+	}
+	for _, group := range groups {
+		slices.SortStableFunc(group, func(left, right RecordedCall) int { return cmp.Compare(rankCall(left), rankCall(right)) })
+	}
+	return slices.DeleteFunc(groups, func(group []RecordedCall) bool { return len(group) == 0 })
+}
+
+// planCalls returns the imports that the frozen shards need for calls. Every other shard has all that it has acknowledged.
+func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, err error) {
+	for _, group := range groupCalls(calls, func(pool string) bool { return s.getPool(pool).IsDeleted }) {
+		first := group[0]
+		home, err := s.Cluster.GetHomeShard(first.Request.ID)
+		if err != nil {
+			return nil, fmt.Errorf("line=%d: %w", first.LineNumber, err)
+		}
+		atHome, origin := newImport(home, group...), s.Cluster.GetOrigin(first.Request.Pool)
+		needsMint := first.Request.Operation == protocol.OperationAdjust && first.Request.Quantity > 0 && s.isFrozen(origin)
+		if !needsMint && (!s.isFrozen(home) || strings.HasPrefix(first.Request.ID, s.Cluster.FormatIDPrefix(home))) {
+			continue
+		}
+		for _, item := range first.Request.ListItems() {
+			if pool := s.getPool(item.Pool); item.Pool != "" && !pool.isKnown && !pool.IsDeleted {
+				return nil, fmt.Errorf("line=%d: no shard knows pool=%q; add its creation to the file", first.LineNumber, item.Pool)
+			}
+		}
+		if imports = append(imports, atHome); needsMint {
+			first.Request.Operation = protocol.OperationIncreaseLimit
+			imports = append(imports, newImport(origin, first))
+			imports[len(imports)-1].claim = atHome
+		}
+	}
+	return imports, nil
+}
+
+// planHolds adds an import without calls for each other inherited hold.
+func (s *settlement) planHolds(imports []*plannedImport) ([]*plannedImport, error) {
+	isPlanned := map[string]bool{}
+	for _, planned := range imports {
+		isPlanned[planned.ID] = true
+	}
+	err := s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepListHolds, func(current *task, report *protocol.RecoveryReport) error {
+		for _, id := range slices.DeleteFunc(report.HoldIDs, func(id string) bool { return isPlanned[id] }) {
+			imports = append(imports, &plannedImport{Import: protocol.Import{ID: id}, shard: current.shard})
+		}
+		current.requestNextPage(protocol.RecoveryStepListHolds, report)
+		return nil
+	}))
+	return imports, err
+}
+
+func (current *task) requestNextPage(step protocol.RecoveryStep, report *protocol.RecoveryReport) {
+	if report.NextCursor != "" {
+		current.request = protocol.RecoveryRequest{Step: step, Cursor: report.NextCursor}
+	}
+}
+
+// matchClaims gives both parts of each raise the claim number under which a repeat of the call finds the mint.
+func (s *settlement) matchClaims(imports []*plannedImport) error {
+	var mints, claims []*plannedImport
+	for _, planned := range imports {
+		if planned.claim != nil {
+			mints, claims = append(mints, planned), append(claims, planned.claim)
+		}
+	}
+	for _, parts := range [][2][]*plannedImport{{claims, mints}, {mints, claims}} {
+		if err := s.sendImports(parts[0], true); err != nil {
+			return err
+		}
+		for index, source := range parts[0] {
+			parts[1][index].Calls[0].Request.Query = &protocol.Query{Claim: source.result.Claim}
+		}
+	}
+	return nil
+}
+
+// sendImports sets the results. It fails if any has a conflict.
+func (s *settlement) sendImports(imports []*plannedImport, isDryRun bool) error {
+	byShard := map[topology.ShardID][]*plannedImport{}
+	for _, planned := range imports {
+		byShard[planned.shard] = append(byShard[planned.shard], planned)
+	}
+	err := sendInPages(s.Coordinator, byShard, func(request *protocol.RecoveryRequest, planned *plannedImport) {
+		request.Step, request.IsDryRun, request.Imports = protocol.RecoveryStepImport, isDryRun, append(request.Imports, planned.Import)
+	}, func(page []*plannedImport, report *protocol.RecoveryReport) {
+		for index, result := range report.Results {
+			page[index].result = result
+		}
+	})
+	errs := []error{err}
+	for _, planned := range imports {
+		if result := &planned.result; result.Conflict != "" && len(errs) <= maxListedErrors {
+			errs = append(errs, fmt.Errorf("line=%d id=%q: %s", planned.lineNumbers[result.CallIndex], planned.ID, result.Conflict))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// sendInPages sends each shard its items in order, in requests of about maxRequestBytes.
+func sendInPages[Item msgp.Sizer](c *Coordinator, itemsByShard map[topology.ShardID][]Item, addItem func(*protocol.RecoveryRequest, Item),
+	handlePage func([]Item, *protocol.RecoveryReport),
+) error {
+	tasks := makeTasks(slices.Sorted(maps.Keys(itemsByShard)), 0, nil)
+	for _, current := range tasks {
+		items, count := itemsByShard[current.shard], 0
+		fillRequest := func() {
+			items, count = items[count:], 0
+			for size := 0; count < len(items) && size < maxRequestBytes; count++ {
+				addItem(&current.request, items[count])
+				size += items[count].Msgsize()
+			}
+		}
+		current.handleReport = func(_ *task, report *protocol.RecoveryReport) error {
+			handlePage(items[:count], report)
+			fillRequest()
+			return nil
+		}
+		fillRequest()
+	}
+	return c.runTasks(tasks)
+}

@@ -1,0 +1,137 @@
+package disaster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// poolSum is what all shards know of one pool.
+type poolSum struct {
+	// Settlement has the counters that the origin must take.
+	protocol.Settlement
+	isKnown, hasCreation   bool
+	allocated, quarantined int64
+	// importedUnits is the planned change of quarantined.
+	importedUnits int64
+	// frozenShards have a part of the pool, and tombstoneShards its tombstone.
+	frozenShards, tombstoneShards []topology.ShardID
+}
+
+func (pool *poolSum) getSurplus() int64 {
+	if pool.IsDeleted {
+		return 0
+	}
+	return pool.quarantined + pool.importedUnits
+}
+
+func (s *settlement) getPool(name string) *poolSum {
+	if s.pools[name] == nil {
+		s.pools[name] = &poolSum{Settlement: protocol.Settlement{Pool: name}}
+	}
+	return s.pools[name]
+}
+
+func (s *settlement) listPools() (pools []*poolSum) {
+	for _, name := range slices.Sorted(maps.Keys(s.pools)) {
+		if pool := s.pools[name]; pool.isKnown || pool.IsDeleted {
+			pools = append(pools, pool)
+		}
+	}
+	return pools
+}
+
+// pollShards replaces the sums. No consistent cut is needed, because only a fence, an import and a settlement change a retired counter.
+func (s *settlement) pollShards() error {
+	s.pools = map[string]*poolSum{}
+	err := s.runTasks(makeTasks(s.Cluster.ListShards(), protocol.RecoveryStepReadPools, func(current *task, report *protocol.RecoveryReport) error {
+		for index := range report.Pools {
+			s.addPart(current.shard, report.Phase, &report.Pools[index])
+		}
+		current.requestNextPage(protocol.RecoveryStepReadPools, report)
+		return nil
+	}))
+	for _, call := range s.options.Calls {
+		switch request := &call.Request; request.Operation {
+		case protocol.OperationDeletePool:
+			s.getPool(request.Pool).IsDeleted = true
+		case protocol.OperationCreatePool:
+			pool := s.getPool(request.Pool)
+			if (pool.hasCreation || pool.CreatedLimit != 0) && !pool.IsDeleted && pool.CreatedLimit != request.Quantity {
+				err = cmp.Or(err, fmt.Errorf("line=%d: pool=%q was created with limit=%d", call.LineNumber, pool.Pool, pool.CreatedLimit))
+			}
+			if pool.isKnown, pool.CreatedLimit = true, request.Quantity; request.Query != nil && request.Query.OpensAtMillis != 0 {
+				pool.addSale(&protocol.Sale{OpensAtMillis: request.Query.OpensAtMillis})
+			}
+		default:
+		}
+	}
+	return err
+}
+
+func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhase, part *protocol.RecoveryPool) {
+	pool := s.getPool(part.Pool)
+	if part.IsDeleted {
+		pool.IsDeleted, pool.tombstoneShards = true, append(pool.tombstoneShards, shard)
+		return
+	}
+	pool.isKnown, pool.allocated, pool.quarantined = true, pool.allocated+part.Allocated, pool.quarantined+part.RetiredUnits
+	pool.CreatedLimit, pool.LimitVersion = max(pool.CreatedLimit, part.CreatedLimit), max(pool.LimitVersion, part.LimitVersion)
+	pool.OverdraftSites |= part.OverdraftSites
+	pool.addSale(part.Sale)
+	if shard == s.Cluster.GetOrigin(part.Pool) {
+		pool.hasCreation = !part.LacksCreation
+		return
+	}
+	if phase != protocol.PhaseActive {
+		pool.frozenShards, part.RetiredCount = append(pool.frozenShards, shard), max(part.RetiredCount, 0) // As after the activation.
+	}
+	pool.RetiredUnits, pool.RetiredCount = pool.RetiredUnits-part.RetiredUnits, pool.RetiredCount-part.RetiredCount
+}
+
+func (pool *poolSum) addSale(sale *protocol.Sale) {
+	if sale != nil && !slices.ContainsFunc(pool.Sales, func(known protocol.Sale) bool {
+		return known.OpensAtMillis == sale.OpensAtMillis && slices.Equal(known.Calls, sale.Calls)
+	}) {
+		pool.Sales = append(pool.Sales, *sale)
+	}
+}
+
+// planCreations mints each pool whose new origin lacks the creation that a peer or the file knows of.
+func (s *settlement) planCreations() (imports []*plannedImport) {
+	for _, pool := range s.listPools() {
+		if !pool.hasCreation && !pool.IsDeleted {
+			request := protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool.Pool, Quantity: pool.CreatedLimit}
+			if origin := s.Cluster.GetOrigin(pool.Pool); s.isFrozen(origin) {
+				imports = append(imports, newImport(origin, RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}}))
+			} else {
+				pool.isKnown = false // An origin that has lost nothing would have it.
+			}
+		}
+	}
+	return imports
+}
+
+// settlePools frees each surplus, and gives every shard the tombstones and sales that it may have missed.
+func (s *settlement) settlePools() error {
+	byShard, shards := map[topology.ShardID][]*protocol.Settlement{}, s.Cluster.ListShards()
+	for _, pool := range s.listPools() {
+		var targets []topology.ShardID
+		switch {
+		case pool.IsDeleted && len(pool.tombstoneShards) < len(shards):
+			targets = slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return slices.Contains(pool.tombstoneShards, shard) })
+		case pool.hasCreation:
+			targets = append(slices.Clip(pool.frozenShards), s.Cluster.GetOrigin(pool.Pool))
+		}
+		for _, shard := range targets {
+			byShard[shard] = append(byShard[shard], &pool.Settlement)
+		}
+	}
+	return sendInPages(s.Coordinator, byShard, func(request *protocol.RecoveryRequest, settlement *protocol.Settlement) {
+		request.Step, request.Settlements = protocol.RecoveryStepSettle, append(request.Settlements, *settlement)
+	}, func([]*protocol.Settlement, *protocol.RecoveryReport) {})
+}

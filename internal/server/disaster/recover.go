@@ -1,0 +1,158 @@
+package disaster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// stoppedShardTimeout outlasts an election, so that a shard which serves is not retired.
+const stoppedShardTimeout = 3 * time.Second
+
+// RecoverOptions are the parameters of Recover.
+type RecoverOptions struct {
+	Shards []topology.ShardID
+	// IsForced retires Shards whether or not they serve.
+	IsForced bool
+	// Sources compete with the record logs on the nodes.
+	Sources []Source
+	// IsPending says that the last recovery was saved, and that ConfirmCreation has not followed. Only then can its
+	// incarnations be created: empty disks cannot show whether they have served.
+	IsPending bool
+	// SaveRecovery writes the configuration, and makes IsPending true for a repeat.
+	SaveRecovery    func(*topology.Cluster) error
+	ConfirmCreation func() error
+}
+
+// ShardResult describes a shard after a recovery.
+type ShardResult struct {
+	Shard       string `json:"shard"`
+	Incarnation uint32 `json:"incarnation"`
+	// NeedsSettlement is false for a shard that was not retired, or has been settled.
+	NeedsSettlement bool `json:"needs_settlement"`
+	// KnownUntil is the time of the last inherited record, or zero. The shop's records are needed from then on.
+	KnownUntil time.Time `json:"known_until,omitzero"`
+}
+
+func (c *Coordinator) describeShard(shard topology.ShardID, report *protocol.RecoveryReport) ShardResult {
+	result := ShardResult{Shard: c.Cluster.FormatShard(shard), Incarnation: c.Cluster.GetRecoveryNumber(shard), NeedsSettlement: report.Phase != protocol.PhaseActive}
+	if report.KnownUntilMillis != 0 {
+		result.KnownUntil = time.UnixMilli(report.KnownUntilMillis).UTC()
+	}
+	return result
+}
+
+// Recover retires those of options.Shards that do not serve. It returns once their new incarnations have inherited their records.
+func (c *Coordinator) Recover(options RecoverOptions) ([]ShardResult, error) {
+	shards, err := c.retireShards(options)
+	if err == nil {
+		err = c.createShards(shards)
+	}
+	if err == nil {
+		err = options.ConfirmCreation()
+	}
+	if err != nil {
+		return nil, err
+	}
+	results := make([]ShardResult, len(shards))
+	tasks := makeTasks(shards, protocol.RecoveryStepDescribe, nil)
+	for index, current := range tasks {
+		current.handleReport = (&logCopier{Coordinator: c, extraSources: options.Sources, result: &results[index]}).handleReport
+	}
+	return results, c.runTasks(tasks)
+}
+
+// retireShards returns options.Shards, and the others of a pending recovery.
+func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.ShardID, err error) {
+	isPending := func(shard topology.ShardID) bool {
+		return options.IsPending && c.Cluster.CountRecoveries() > 0 && c.Cluster.GetRecoveryNumber(shard) == c.Cluster.CountRecoveries()
+	}
+	shards = slices.DeleteFunc(c.Cluster.ListShards(), func(shard topology.ShardID) bool { return !isPending(shard) && !slices.Contains(options.Shards, shard) })
+	retired := options.Shards
+	if err = c.surveyNodes(false); err == nil && !options.IsForced {
+		retired, err = c.listStoppedShards(slices.DeleteFunc(slices.Clone(shards), isPending), stoppedShardTimeout, nil)
+	}
+	if err != nil || len(retired) == 0 {
+		return shards, err
+	}
+	// A pending recovery whose shards are not all created must not be followed by another without them.
+	retired = slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return !isPending(shard) && !slices.Contains(retired, shard) })
+	next, err := c.Cluster.AppendRecovery(retired, func(node topology.NodeID) bool { return c.nodes[node] != nil })
+	if err == nil {
+		c.Cluster, err = next, options.SaveRecovery(next)
+	}
+	if err == nil {
+		err = c.surveyNodes(false)
+	}
+	return shards, err
+}
+
+// listStoppedShards returns those of shards that do not respond within timeout. Meanwhile it asks founders to create theirs.
+func (c *Coordinator) listStoppedShards(shards []topology.ShardID, timeout time.Duration, founders []topology.NodeID) (stopped []topology.ShardID, err error) {
+	tasks := makeTasks(shards, protocol.RecoveryStepDescribe, nil)
+	for startedAt := c.Environment.GetTime(); len(tasks) > 0 && c.Environment.GetTime()-startedAt < timeout; c.Environment.Sleep(retryInterval) {
+		if _, err := c.executeAtNodes(founders, protocol.RecoveryStepCreateShards); err != nil {
+			return nil, err
+		}
+		reports, err := c.executeSteps(tasks)
+		if err != nil {
+			return nil, err
+		}
+		for index, report := range slices.Backward(reports) {
+			if report != nil {
+				tasks = slices.Delete(tasks, index, index+1)
+			}
+		}
+	}
+	for _, current := range tasks {
+		stopped = append(stopped, current.shard)
+	}
+	return stopped, nil
+}
+
+func (c *Coordinator) createShards(shards []topology.ShardID) error {
+	founders := slices.DeleteFunc(c.listRespondingNodes(), func(node topology.NodeID) bool {
+		return !slices.ContainsFunc(shards, func(shard topology.ShardID) bool { return slices.Contains(c.Cluster.GetFoundingReplicas(shard), node) })
+	})
+	stopped, err := c.listStoppedShards(shards, c.Timeout, founders)
+	if len(stopped) > 0 {
+		err = fmt.Errorf("shard=%s has not started; `escrowd cluster status` names the nodes and shards that it waits for", c.Cluster.FormatShard(stopped[0]))
+	}
+	return err
+}
+
+// logCopier takes one shard through its inheriting phases.
+type logCopier struct {
+	*Coordinator
+	extraSources []Source
+	source       *Source
+	result       *ShardResult
+}
+
+func (copier *logCopier) handleReport(current *task, report *protocol.RecoveryReport) (err error) {
+	if report.Phase == protocol.PhaseCopying && copier.source == nil {
+		if copier.source, err = copier.selectSource(current.shard, copier.extraSources); err != nil {
+			return err
+		}
+	}
+	switch source, request := copier.source, &current.request; {
+	case len(report.Chunk) > 0:
+		request.Step, request.Chunk = protocol.RecoveryStepAppendLog, report.Chunk
+	case report.Phase == protocol.PhaseIndexing:
+		request.Step = protocol.RecoveryStepDescribe
+	case report.Phase != protocol.PhaseCopying:
+		*copier.result = copier.describeShard(current.shard, report)
+	case report.Log.Length >= source.Log.Length:
+		request.Step, request.Log = protocol.RecoveryStepFinishLog, source.Log
+	case source.ReadChunk != nil:
+		request.Step = protocol.RecoveryStepAppendLog
+		request.Chunk, err = source.ReadChunk(report.Log.Length, report.Log.Checksum)
+	default:
+		current.node, request.Step, request.Log = source.Node, protocol.RecoveryStepReadLog, source.Log
+		request.Log.Length, request.Log.Checksum = report.Log.Length, report.Log.Checksum
+	}
+	return err
+}

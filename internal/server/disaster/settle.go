@@ -1,0 +1,185 @@
+package disaster
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// SettleOptions are the parameters of Settle.
+type SettleOptions struct {
+	Calls []RecordedCall
+	// AssumesSold confirms every inherited hold, and grants each surplus to an id of the operator.
+	AssumesSold bool
+	IsDryRun    bool
+}
+
+// SettleResult is the plan of a settlement.
+type SettleResult struct {
+	// Shards lists those that waited for the settlement.
+	Shards []ShardResult `json:"shards"`
+	// ImportedCallCount is the number of the file's calls that the shards lacked.
+	ImportedCallCount int          `json:"imported_calls"`
+	Pools             []PoolResult `json:"pools"`
+}
+
+// PoolResult describes a pool with quarantined or imported units.
+type PoolResult struct {
+	Pool string `json:"pool"`
+	// Allocated is what the shards know to be granted, and Quarantined what the lost commits may have granted besides.
+	Allocated   int64 `json:"allocated"`
+	Quarantined int64 `json:"quarantined"`
+	// Surplus is what remains of Quarantined after the calls and the expiries. If it is negative, nothing is settled.
+	Surplus int64 `json:"surplus"`
+	// GrantID takes the surplus under AssumesSold.
+	GrantID string `json:"grant_id,omitempty"`
+}
+
+// ErrDeficit means that the records hold more units than a pool has.
+var ErrDeficit = errors.New("the grants exceed the limit; add the releases, cancels and raises that were sent, also those without a response")
+
+// settlement is one run of Settle.
+type settlement struct {
+	*Coordinator
+	options SettleOptions
+	// frozenShards is in ascending order.
+	frozenShards []topology.ShardID
+	pools        map[string]*poolSum
+	result       SettleResult
+}
+
+func (s *settlement) isFrozen(shard topology.ShardID) bool {
+	_, found := slices.BinarySearch(s.frozenShards, shard)
+	return found
+}
+
+// Settle ends the quarantine of every pool. It changes nothing until a dry run has found no conflict and no deficit.
+func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
+	s := &settlement{Coordinator: c, options: options}
+	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
+		return s.result, err
+	}
+	imports, err := s.planImports()
+	if err != nil || options.IsDryRun {
+		return s.result, err
+	}
+	for _, runStep := range []func() error{
+		func() error { return s.sendImports(imports, false) },
+		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepSeal, nil)) },
+		s.pollShards, s.checkDeficits, s.settlePools,
+		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepActivate, nil)) },
+	} {
+		if err := runStep(); err != nil {
+			return s.result, fmt.Errorf("the settlement is incomplete; repeat the command: %w", err)
+		}
+	}
+	return s.result, nil
+}
+
+func (s *settlement) findFrozenShards() error {
+	if err := s.surveyNodes(true); err != nil {
+		return err
+	}
+	reports := map[topology.ShardID]*protocol.RecoveryReport{}
+	err := s.runTasks(makeTasks(s.Cluster.ListShards(), protocol.RecoveryStepDescribe, func(current *task, report *protocol.RecoveryReport) error {
+		if reports[current.shard] = report; report.Phase.IsInheriting() {
+			return fmt.Errorf("shard=%s has not inherited its records; repeat `escrowd cluster recover`", s.Cluster.FormatShard(current.shard))
+		}
+		return nil
+	}))
+	for _, shard := range s.Cluster.ListShards() {
+		if report := reports[shard]; err == nil && report.Phase != protocol.PhaseActive {
+			s.frozenShards, s.result.Shards = append(s.frozenShards, shard), append(s.result.Shards, s.describeShard(shard, report))
+		}
+	}
+	return err
+}
+
+func (s *settlement) planImports() ([]*plannedImport, error) {
+	if err := s.pollShards(); err != nil {
+		return nil, err
+	}
+	creations := s.planCreations()
+	imports, err := s.planCalls(s.options.Calls)
+	if err == nil {
+		imports, err = s.planHolds(append(creations, imports...))
+	}
+	if s.options.AssumesSold {
+		for _, planned := range imports {
+			planned.HoldAction = protocol.HoldConfirm
+		}
+	}
+	if err == nil {
+		err = s.matchClaims(imports)
+	}
+	if err == nil {
+		err = s.sendImports(imports, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, planned := range imports {
+		if planned.ID != "" && (planned.claim == nil || planned.claim.result.AddedCount == 0) {
+			s.result.ImportedCallCount += planned.result.AddedCount
+		}
+		for _, item := range planned.result.Items {
+			s.getPool(item.Pool).importedUnits += item.Quantity
+		}
+	}
+	s.expireResoldHolds(imports)
+	return append(imports, s.planSurpluses()...), s.checkDeficits()
+}
+
+// expireResoldHolds covers deficits with the holds that may have expired in the lost commits, the earliest first.
+func (s *settlement) expireResoldHolds(imports []*plannedImport) {
+	holds := slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool {
+		return planned.result.HeldUntilMillis == 0 || !s.options.AssumesSold && !planned.hasUnknownExpiry()
+	})
+	slices.SortStableFunc(holds, func(left, right *plannedImport) int {
+		return cmp.Compare(left.result.HeldUntilMillis, right.result.HeldUntilMillis)
+	})
+	for _, hold := range holds {
+		if slices.ContainsFunc(hold.result.Items, func(item protocol.Item) bool { return item.Remaining > 0 && s.getPool(item.Pool).getSurplus() < 0 }) {
+			hold.HoldAction = protocol.HoldExpire
+			for _, item := range hold.result.Items {
+				s.getPool(item.Pool).importedUnits += item.Remaining
+			}
+		}
+	}
+}
+
+// planSurpluses completes the result, and returns the operator's grants.
+func (s *settlement) planSurpluses() (grants []*plannedImport) {
+	for _, pool := range s.listPools() {
+		result := PoolResult{Pool: pool.Pool, Allocated: pool.allocated, Quarantined: pool.quarantined, Surplus: pool.getSurplus()}
+		if s.options.AssumesSold && result.Surplus > 0 {
+			hash := sha256.Sum256([]byte(pool.Pool))
+			home := s.frozenShards[int(hash[0])%len(s.frozenShards)]
+			result.GrantID = fmt.Sprintf("@%s:assumed-sold-%d-%x", s.Cluster.FormatShard(home), s.Cluster.CountRecoveries(), hash[:12])
+			request := protocol.Request{Operation: protocol.OperationGrant, ID: result.GrantID, Pool: pool.Pool, Quantity: result.Surplus}
+			grants = append(grants, newImport(home, RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}}))
+		}
+		if !pool.IsDeleted && (result.Quarantined != 0 || result.Surplus != 0) {
+			s.result.Pools = append(s.result.Pools, result)
+		}
+	}
+	return grants
+}
+
+func (s *settlement) checkDeficits() error {
+	var errs []error
+	for _, pool := range s.listPools() {
+		if pool.getSurplus() < 0 && len(errs) < maxListedErrors {
+			errs = append(errs, fmt.Errorf("pool=%q has surplus=%d", pool.Pool, pool.getSurplus()))
+		}
+	}
+	if len(errs) > 0 {
+		errs = append(errs, ErrDeficit)
+	}
+	return errors.Join(errs...)
+}
