@@ -8,10 +8,12 @@ type Audit struct {
 	Held      int64  `json:"held"`
 	Free      int64  `json:"free"`
 	InFlight  int64  `json:"in_flight"`
+	// Quarantined is the units that retired shards may have sold. It is negative if they had freed or added units that others hold.
+	Quarantined int64 `json:"quarantined,omitzero"`
 	// Complete is set if every shard responded, no release that a cut interrupted is unsettled, and rights did not
 	// move too fast for a consistent reading.
 	Complete bool `json:"complete"`
-	// Balanced is set if the audit is complete, Free + InFlight + Allocated = Limit with no negative term, and no shard
+	// Balanced is set if the audit is complete, Free + InFlight + Allocated + Quarantined = Limit with no negative term, and no shard
 	// has received more than was sent to it.
 	Balanced bool `json:"balanced"`
 	// Shards is set only by Client.AuditPool.

@@ -44,6 +44,8 @@ type Shard struct {
 	LeaderMissing bool `json:"leader_missing"`
 	// MapVersion is the version of the cluster map that added the shard, or 0 for an initial one.
 	MapVersion uint32 `json:"map_version,omitzero"`
+	// Incarnation is the number of the last recovery of the shard, or 0.
+	Incarnation uint32 `json:"incarnation,omitzero"`
 }
 
 // Link is the path between two nodes.

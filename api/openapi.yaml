@@ -488,6 +488,19 @@ paths:
           description: not_ready, while the node starts or stops.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/cluster/recovery:
+    post:
+      operationId: runRecoveryStep
+      summary: Run one step of `escrowd cluster recover` or `escrowd cluster settle` (role admin)
+      description: The bodies are private to those commands, and may change with each release.
+      requestBody:
+        required: true
+        content: {application/vnd.msgpack: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The step's result.
+          content: {application/vnd.msgpack: {schema: {type: string, format: binary}}}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /v1/cluster/finalize-upgrade:
     post:
       operationId: finalizeUpgrade
@@ -710,7 +723,7 @@ components:
             pool_not_found, pool_exists, pool_deleted, pool_in_use, pool_closed, upgrade_incomplete, vouch_refused, unavailable, not_ready,
             invalid_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout, too_large, upgrade_required,
             http_version_not_supported]
-        reason: {type: string, enum: [rights_unreachable, home_unreachable, overloaded, timeout]}
+        reason: {type: string, enum: [rights_unreachable, home_unreachable, overloaded, timeout, recovering]}
         pool: {type: string, description: The item that made a cart fail.}
         pending_sites:
           type: array
@@ -811,6 +824,9 @@ components:
           allOf: [{$ref: "#/components/schemas/Units"}]
           description: The last known limit if complete is false.
         allocated: {$ref: "#/components/schemas/Units"}
+        quarantined:
+          allOf: [{$ref: "#/components/schemas/Units"}]
+          description: The units that retired shards may have sold, until a recovery is settled. Absent if there are none, or if a shard did not answer.
         unverified_excess:
           allOf: [{$ref: "#/components/schemas/Units"}]
           description: >-
@@ -846,8 +862,9 @@ components:
         held: {type: integer, format: int64}
         free: {type: integer, format: int64}
         in_flight: {type: integer, format: int64}
+        quarantined: {type: integer, format: int64, description: "The units that retired shards may have sold; negative if they had freed or added units that others hold. Absent if 0."}
         complete: {type: boolean, description: "Every shard answered, no release that a cut interrupted is unsettled, and rights did not move too fast for a consistent reading."}
-        balanced: {type: boolean, description: "Complete, free + in_flight + allocated = limit with no negative term, and no shard has received more than was sent to it."}
+        balanced: {type: boolean, description: "Complete, free + in_flight + allocated + quarantined = limit with no negative term, and no shard has received more than was sent to it."}
         shards:
           description: Only in the audit of a single pool.
           type: array
@@ -975,6 +992,7 @@ components:
               term: {type: integer, description: 0 if the node has heard of no leader; leader is then the preferred node.}
               leader_missing: {type: boolean, description: "This node's replica knows no leader, or the shard has ignored this node for about 1 s."}
               map_version: {type: integer, description: "The version of the cluster map that added the shard, if any. Hashed ids use the shards that have the version of their site's shard 0."}
+              incarnation: {type: integer, description: "The number of the shard's last recovery, if any. Ids that begin with @SITE/INDEX.INCARNATION: need no settlement."}
         links:
           type: array
           items:

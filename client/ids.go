@@ -21,7 +21,7 @@ func (client *Client) NewIDForPool(pool string) string {
 	if siteIndex := int32(shard.siteIndex); client.router.idSiteIndex.Load() != siteIndex {
 		client.router.idSiteIndex.Store(siteIndex)
 	}
-	return shard.idPrefix + rand.Text()
+	return *shard.idPrefix.Load() + rand.Text()
 }
 
 // NewIDForItems is NewIDForPool for a cart. Its shard holds the rights of the first item, and fetches those of the others.

@@ -32,7 +32,9 @@ type Pool struct {
 	// UnverifiedExcess is the allocated units that the shards reported beyond Allocated. They are oversold, or were counted
 	// twice while they moved, or a shard that does not respond has freed them. A complete audit tells which.
 	UnverifiedExcess int64 `json:"unverified_excess,omitzero"`
-	Open             bool  `json:"open"`
+	// Quarantined is the units that retired shards may have sold, until the settlement of a recovery.
+	Quarantined int64 `json:"quarantined,omitzero"`
+	Open        bool  `json:"open"`
 	// OpensAt is zero if the pool has none, or if a call has opened or closed it.
 	OpensAt time.Time `json:"opens_at,omitzero"`
 	// Complete is false if some shards' figures are missing or old.

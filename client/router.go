@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // siteCandidateCount is how many nodes of a site are dialled for one shard.
@@ -66,7 +68,7 @@ type hostRoute struct {
 
 type shardRoute struct {
 	siteIndex, index int
-	idPrefix         string
+	idPrefix         atomic.Pointer[string]
 	leader           atomic.Pointer[nodeRoute]
 	// term is the highest in any layout so far. Only updateNodes uses it.
 	term    uint64
@@ -138,14 +140,14 @@ func (router *router) updateNodes(cluster Cluster) error {
 	for _, status := range cluster.Shards {
 		if siteIndex, found := table.layout.FindSite(status.Site); found && status.Index >= 0 && status.Index < len(table.shards[siteIndex]) {
 			// Unless the term is new, a result may have named a later leader.
-			shard, name := table.shards[siteIndex][status.Index], status.Leader
-			if known := shard.leader.Load(); known != nil && status.Term <= shard.term {
+			shard, name, term := table.shards[siteIndex][status.Index], status.Leader, protocol.MakeTerm(status.Incarnation, status.Term)
+			if known := shard.leader.Load(); known != nil && term <= shard.term {
 				name = known.name
 			}
 			if previous.nodesByName == nil && siteIndex == router.siteIndex { // Later, the client's own results are better evidence than one node's view.
 				shard.isUnreachable.Store(status.LeaderMissing)
 			}
-			shard.term = max(shard.term, status.Term)
+			shard.term = max(shard.term, term)
 			shard.setLeader(table.nodesByName[name])
 		}
 	}

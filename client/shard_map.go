@@ -47,12 +47,21 @@ func parseLayout(cluster Cluster) (*topology.Cluster, error) {
 	if layout.GetInitialSiteCount() == 0 || !slices.IsSortedFunc(layout.Sites, func(left, right topology.Site) int { return int(left.MapVersion) - int(right.MapVersion) }) {
 		return nil, fmt.Errorf("escrowd: the sites of cluster=%q are not in the order of their map_version, from 0", cluster.ID)
 	}
+	for _, described := range cluster.Shards { // They are in ascending order.
+		if shard, found := layout.FindShard(described.Name); found && described.Incarnation > 0 && described.Incarnation <= topology.MaxRecoveryCount {
+			layout.Recoveries = append(layout.Recoveries, make([]topology.Recovery, max(int(described.Incarnation)-len(layout.Recoveries), 0))...)
+			recovery := &layout.Recoveries[described.Incarnation-1]
+			recovery.Shards = append(recovery.Shards, topology.RecoveredShard{Shard: shard})
+		}
+	}
 	return layout, nil
 }
 
 // extendMap ignores a layout that is older than the known one.
 func (router *router) extendMap(previous shardMap, layout *topology.Cluster, servingVersion uint32) shardMap {
-	if previous.layout != nil && slices.ContainsFunc(previous.layout.ListShards(), func(shard topology.ShardID) bool { return !layout.HasShard(shard) }) {
+	if previous.layout != nil && slices.ContainsFunc(previous.layout.ListShards(), func(shard topology.ShardID) bool {
+		return !layout.HasShard(shard) || layout.CountRecoveries() < previous.layout.CountRecoveries()
+	}) {
 		layout = previous.layout
 	}
 	next := shardMap{layout: layout, servingVersion: max(previous.servingVersion, servingVersion), shards: slices.Clone(previous.shards), selectors: slices.Clip(previous.selectors)}
@@ -63,9 +72,12 @@ func (router *router) extendMap(previous shardMap, layout *topology.Cluster, ser
 		}
 		shards := slices.Clip(next.shards[siteIndex])
 		for index := len(shards); index < site.ShardCount; index++ {
-			shards = append(shards, &shardRoute{siteIndex: siteIndex, index: index, idPrefix: fmt.Sprintf("@%s/%d:", site.Name, index), retries: newRetryQueue(site.ShardCount)})
+			shards = append(shards, &shardRoute{siteIndex: siteIndex, index: index, retries: newRetryQueue(site.ShardCount)})
 		}
 		next.shards[siteIndex] = shards
+		for index, shard := range shards {
+			shard.idPrefix.Store(new(layout.FormatIDPrefix(topology.MakeShardID(siteIndex, index))))
+		}
 	}
 	return next
 }

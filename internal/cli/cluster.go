@@ -8,5 +8,7 @@ func newClusterCommand() *cobra.Command {
 	flags.addCommand(group, "status", "Print the state of every site, what has stopped, and what to do", printClusterStatus)
 	addFinalizeUpgradeCommand(group, flags)
 	addVouchCommand(group, flags)
+	addRecoverCommand(group, flags)
+	addSettleCommand(group, flags)
 	return group
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/server/disaster"
 )
 
 const (
@@ -41,13 +42,13 @@ func GetExitCode(err error) int {
 	switch {
 	case err == nil:
 		return 0
-	case errors.Is(err, errNothingVouched):
+	case errors.Is(err, errNothingVouched), errors.Is(err, disaster.ErrDeficit):
 		return exitRefused
 	case errors.Is(err, client.ErrPoolClosed):
 		return exitClosed
 	case errors.Is(err, errUnbalanced):
 		return exitUnbalanced
-	case errors.Is(err, errIncomplete), errors.Is(err, errDegraded), errors.Is(err, errNodeNeeded),
+	case errors.Is(err, errIncomplete), errors.Is(err, errDegraded), errors.Is(err, errNodeNeeded), errors.Is(err, disaster.ErrOutdatedNodes),
 		errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return exitUnavailable
 	case !isProblem:

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -85,17 +84,11 @@ func adjustPool(ctx context.Context, remote *remote, adjustment client.Adjustmen
 
 func makePoolTable(pools ...client.Pool) *table {
 	table := &table{header: "POOL\tLIMIT\tALLOCATED\tHELD\tAVAILABLE\tCOMPLETE\tOPEN\tOPENS_AT"}
-	hasExcess := slices.ContainsFunc(pools, func(pool client.Pool) bool { return pool.UnverifiedExcess > 0 })
-	if hasExcess {
-		table.header += "\tUNVERIFIED_EXCESS"
-	}
 	for _, pool := range pools {
-		cells := []any{pool.Name, pool.Limit, pool.Allocated, pool.Held, pool.Available, pool.Complete, pool.Open, formatOpeningTime(pool.OpensAt)}
-		if hasExcess {
-			cells = append(cells, pool.UnverifiedExcess)
-		}
-		table.addRow(cells...)
+		table.addRow(pool.Name, pool.Limit, pool.Allocated, pool.Held, pool.Available, pool.Complete, pool.Open, formatOpeningTime(pool.OpensAt))
 	}
+	addNonZeroColumn(table, "UNVERIFIED_EXCESS", pools, func(pool client.Pool) int64 { return pool.UnverifiedExcess })
+	addNonZeroColumn(table, "QUARANTINED", pools, func(pool client.Pool) int64 { return pool.Quarantined })
 	return table
 }
 

@@ -41,6 +41,7 @@ func makeAuditTable(audits ...client.Audit) *table {
 	for _, audit := range audits {
 		totals.addRow(audit.Name, audit.Limit, audit.Allocated, audit.Held, audit.Free, audit.InFlight, audit.Complete, audit.Balanced)
 	}
+	addNonZeroColumn(totals, "QUARANTINED", audits, func(audit client.Audit) int64 { return audit.Quarantined })
 	return totals
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -31,4 +32,14 @@ func printTables(output io.Writer, tables ...*table) error {
 		}
 	}
 	return writer.Flush()
+}
+
+// addNonZeroColumn appends a column, unless all its values are 0. items has one element for each row.
+func addNonZeroColumn[Item any](table *table, name string, items []Item, getValue func(Item) int64) {
+	if slices.ContainsFunc(items, func(item Item) bool { return getValue(item) != 0 }) {
+		table.header += "\t" + name
+		for index, item := range items {
+			table.rows[index] = append(table.rows[index], getValue(item))
+		}
+	}
 }

@@ -168,9 +168,26 @@ type Import struct {
 // ImportedCall is a write, and what its response says about its effect.
 type ImportedCall struct {
 	Request Request
-	// ExpiresAtMillis is 0 if the response is unknown.
-	ExpiresAtMillis int64
-	IsSoldOut       bool
+	// Response is nil if only its success is known. A retryable code stands for a write without a response.
+	Response *Response
+}
+
+// IsUncertain reports whether the write may or may not have taken effect.
+func (call *ImportedCall) IsUncertain() bool {
+	return call.Response != nil && call.Response.Code.IsRetryable()
+}
+
+// IsSoldOut reports whether a grant or a decrease was refused.
+func (call *ImportedCall) IsSoldOut() bool {
+	return call.Response != nil && call.Response.Code == CodeSoldOut
+}
+
+// GetExpiryMillis returns the expiry that a hold or an extension was given, or 0 if that is unknown.
+func (call *ImportedCall) GetExpiryMillis() int64 {
+	if call.Response == nil {
+		return 0
+	}
+	return call.Response.Grant.ExpiresAtMillis
 }
 
 // ImportResult describes the effect of an Import.

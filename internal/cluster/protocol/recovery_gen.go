@@ -48,15 +48,22 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
 	for za0001 := range z.Calls {
-		// array header, size 3
-		o = append(o, 0x93)
+		// array header, size 2
+		o = append(o, 0x92)
 		o, err = z.Calls[za0001].Request.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Calls", za0001, "Request")
 			return
 		}
-		o = msgp.AppendInt64(o, z.Calls[za0001].ExpiresAtMillis)
-		o = msgp.AppendBool(o, z.Calls[za0001].IsSoldOut)
+		if z.Calls[za0001].Response == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Calls[za0001].Response.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Calls", za0001, "Response")
+				return
+			}
+		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.HoldAction))
 	return
@@ -110,18 +117,21 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
-				z.Calls[za0001].ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Calls", za0001, "ExpiresAtMillis")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Calls[za0001].IsSoldOut, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Calls", za0001, "IsSoldOut")
-					return
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Calls[za0001].Response = nil
+				} else {
+					if z.Calls[za0001].Response == nil {
+						z.Calls[za0001].Response = new(Response)
+					}
+					bts, err = z.Calls[za0001].Response.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Calls", za0001, "Response")
+						return
+					}
 				}
 				if zb0003--; zb0003 == 0 {
 					break
@@ -166,7 +176,12 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Import) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.ArrayHeaderSize
 	for za0001 := range z.Calls {
-		s += 1 + z.Calls[za0001].Request.Msgsize() + msgp.Int64Size + msgp.BoolSize
+		s += 1 + z.Calls[za0001].Request.Msgsize()
+		if z.Calls[za0001].Response == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Calls[za0001].Response.Msgsize()
+		}
 	}
 	s += msgp.Uint8Size
 	return
@@ -292,15 +307,22 @@ func (z *ImportResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
 		return
 	}
-	o = msgp.AppendInt64(o, z.ExpiresAtMillis)
-	o = msgp.AppendBool(o, z.IsSoldOut)
+	if z.Response == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Response.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Response")
+			return
+		}
+	}
 	return
 }
 
@@ -321,18 +343,21 @@ func (z *ImportedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ExpiresAtMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsSoldOut, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsSoldOut")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Response = nil
+		} else {
+			if z.Response == nil {
+				z.Response = new(Response)
+			}
+			bts, err = z.Response.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Response")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -351,7 +376,12 @@ func (z *ImportedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportedCall) Msgsize() (s int) {
-	s = 1 + z.Request.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Request.Msgsize()
+	if z.Response == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Response.Msgsize()
+	}
 	return
 }
 

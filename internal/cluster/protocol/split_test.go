@@ -13,10 +13,10 @@ import (
 )
 
 // collectItems appends the elements of each slice field to items, by field name. It finds the fields by
-// reflection, so a new field that Split omits fails the test.
+// reflection, so a new field that Split omits fails the test. Retirements belongs to the header of every part.
 func collectItems(items map[string][]string, container reflect.Value, header string) (itemCount int) {
 	for field, value := range container.Fields() {
-		for index := 0; value.Kind() == reflect.Slice && index < value.Len(); index++ {
+		for index := 0; value.Kind() == reflect.Slice && field.Name != "Retirements" && index < value.Len(); index++ {
 			if envelope, isEnvelope := reflect.TypeAssert[Envelope](value.Index(index)); isEnvelope {
 				itemCount += collectItems(items, value.Index(index), fmt.Sprint(envelope.From, envelope.To, envelope.Term))
 			} else {

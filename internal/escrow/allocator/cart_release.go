@@ -85,7 +85,7 @@ func (releaser *releaser) returnItem(pool *pool, decrement *decrement) {
 	cart, owner := decrement.cart, decrement.call
 	releaser.removeWaitingItem(pool, decrement)
 	if cart.pendingUnits -= decrement.units; cart.pendingUnits > 0 {
-		pool.rights.Account.ReleaseItem(owner.request.ID, &cart.record, returnEventTypes[owner.request.Operation], owner.request.ReleaseID)
+		pool.rights.Account.ReleaseItem(owner.request.ID, &cart.record, ledger.ReturnEventTypes[owner.request.Operation], owner.request.ReleaseID)
 		return
 	}
 	returnUnits(pool, &owner.request, &cart.record, decrement.units)

@@ -55,8 +55,10 @@ type decrement struct {
 	nextHandoffAt time.Duration
 }
 
+// isIncrease reports whether the decrement gives the origin units that no grant returns: those of a raise or a settlement.
 func (decrement *decrement) isIncrease() bool {
-	return decrement.call.request.Operation == protocol.OperationIncreaseLimit
+	operation := decrement.call.request.Operation
+	return operation == protocol.OperationIncreaseLimit || operation == protocol.OperationRecoverShard
 }
 
 func (decrement *decrement) isCartItem() bool {
@@ -162,6 +164,9 @@ func (releaser *releaser) applyDecrement(pool *pool, decrement *decrement, curre
 	switch decrement.stage = stageApplied; {
 	case current.request.Operation == protocol.OperationIncreaseLimit:
 		releaser.applyIncrease(pool, current)
+	case current.request.Operation == protocol.OperationRecoverShard:
+		pool.rights.Account.Settle(&current.request.Query.Recovery.Settlements[0])
+		releaser.calls.completeWithCode(current, protocol.CodeOK)
 	case decrement.foreign != nil:
 		releaser.applyHandoff(pool, decrement)
 	case decrement.cart != nil:
@@ -184,11 +189,7 @@ func returnUnits(pool *pool, request *protocol.Request, record *ledger.Record, u
 	if request.Operation == protocol.OperationCancel {
 		record.HasCancelResult, record.IsCancelled = true, true
 	}
-	pool.rights.Account.Release(request.ID, record, units, returnEventTypes[request.Operation], request.ReleaseID)
-}
-
-var returnEventTypes = [...]protocol.EventType{
-	protocol.OperationRelease: protocol.EventReleased, protocol.OperationCancel: protocol.EventCancelled, protocol.OperationExpire: protocol.EventExpired,
+	pool.rights.Account.Release(request.ID, record, units, ledger.ReturnEventTypes[request.Operation], request.ReleaseID)
 }
 
 // completeReturn responds to a release, cancel or expiry that has returned all its units.

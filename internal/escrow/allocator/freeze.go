@@ -72,7 +72,7 @@ func (leader *leader) needsSettlement(request *protocol.Request) bool {
 		return false
 	case operation.IsSaleCall():
 		return leader.ledger.GetPool(request.Pool) == nil
-	case operation.GetProperties().Executor != protocol.ExecutorHome:
+	case operation.GetProperties().Executor != protocol.ExecutorHome && operation != protocol.OperationExpire:
 		return true
 	case !leader.isIDFrozen(request.ID):
 		isDecision := operation == protocol.OperationGrant || operation == protocol.OperationAdjust

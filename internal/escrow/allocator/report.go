@@ -25,11 +25,14 @@ type reporter struct {
 }
 
 func (reporter *reporter) executeReadPools(current *call) {
-	query, report := current.request.Query, &protocol.Report{Incomplete: reporter.ledger.IsFrozen()}
+	query, report := current.request.Query, &protocol.Report{}
+	report.Incomplete = reporter.ledger.IsFrozen() && len(query.Pools) == 0 // A creation may be among the lost commits.
 	var accounts []*ledger.Pool
 	for _, name := range query.Pools {
 		if account := reporter.ledger.GetPool(name); account != nil {
 			accounts = append(accounts, account)
+		} else if reporter.ledger.IsFrozen() && reporter.Cluster.GetOrigin(name) == reporter.shard {
+			report.Incomplete = true
 		}
 	}
 	if query.SelectsBusiest {

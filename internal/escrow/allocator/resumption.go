@@ -35,7 +35,7 @@ func (pools *poolTable) resumePools() {
 
 // resumeReleases locks the ids of an earlier leader's handoffs and cart releases. Their callers' retries queue behind them.
 func (releaser *releaser) resumeReleases() {
-	if failpoint.IsEnabled("handoff_lost_at_failover") {
+	if releaser.GetPhase().IsInheriting() || failpoint.IsEnabled("handoff_lost_at_failover") {
 		return
 	}
 	for _, loaded := range releaser.ledger.GetLoadedHandoffs() {

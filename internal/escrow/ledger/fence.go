@@ -77,8 +77,7 @@ func (ledger *Ledger) Fence(cluster *topology.Cluster) (changedPools []string) {
 		delete(ledger.incarnations, peer)
 		ledger.store.DeleteRow(incarnationRowPrefix + encodePeer(peer))
 		for name := range ledger.rangePrefix(linkRowPrefix+encodePeer(peer), "") {
-			pool := ledger.GetPool(name)
-			pool.changeQuarantine(pool.FindLink(peer).reset)
+			ledger.GetPool(name).FindLink(peer).reset()
 			changedPools = append(changedPools, name)
 		}
 	}
@@ -98,14 +97,16 @@ func (ledger *Ledger) Fence(cluster *topology.Cluster) (changedPools []string) {
 // reset keeps only the decreases that this shard has made, which the new origin must subtract again. Likewise, a new
 // incarnation reports again those that the origin forgets here.
 func (link *Link) reset() {
-	pool, previous := link.pool, link.row
-	if previous.DecreasesReceived == 0 {
-		*link.editRow() = LinkRow{DecreasesSent: previous.DecreasesSent, CountedDecreases: previous.CountedDecreases}
-		return
+	pool, row := link.pool, link.editRow()
+	if units := int64(row.DecreasesReceived); units != 0 {
+		// This lowers the count, but returns no unit, so every floor stays true. It must not include them twice.
+		if pool.row.Limit -= row.getDecreased(); failpoint.IsEnabled("fence_keeps_counted_decreases") {
+			pool.row.RetiredCount -= row.getDecreased()
+		}
+		row.DecreasesReceived, row.CountedDecreases = 0, 0
+		pool.addLimitVersion(units)
 	}
-	*link.editRow() = LinkRow{}
-	pool.row.Limit -= previous.getDecreased()
-	pool.addLimitVersion(int64(previous.DecreasesReceived))
+	pool.changeQuarantine(func() { *row = LinkRow{DecreasesSent: row.DecreasesSent, CountedDecreases: row.CountedDecreases} })
 }
 
 func (pool *Pool) fenceHandoffTotals(isRetired func(topology.ShardID) bool) {

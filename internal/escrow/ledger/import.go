@@ -72,7 +72,9 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		if isAdded, err = current.applyCall(&imported.Calls[index]); isAdded {
 			current.result.AddedCount++
 		}
-		if conflict, isConflict := errors.AsType[conflictError](err); isConflict {
+		if conflict, isConflict := errors.AsType[conflictError](err); isConflict && imported.Calls[index].IsUncertain() && imported.Calls[index].Request.Operation != protocol.OperationAdjust {
+			err = nil
+		} else if isConflict {
 			return protocol.ImportResult{Conflict: string(conflict), CallIndex: index}, nil
 		}
 	}
@@ -107,6 +109,9 @@ func (current *importer) changeRecord(change func()) {
 
 func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, err error) {
 	switch request, operation := &call.Request, call.Request.Operation; {
+	case operation != protocol.OperationAdjust && slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool { return item.Quantity < 0 || item.Quantity > protocol.MaxUnits }),
+		max(request.Quantity, -request.Quantity) > protocol.MaxUnits:
+		return false, conflictError("the quantity is out of range")
 	case operation == protocol.OperationCreatePool:
 		return current.importCreation(request)
 	case operation == protocol.OperationIncreaseLimit:
@@ -116,7 +121,9 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 	case current.record.IsAdjustment:
 		return false, errOtherOutcome
 	case operation == protocol.OperationCancel:
-		return current.importCancel(request), nil
+		return current.importCancel(call), nil
+	case !current.found && operation == protocol.OperationRelease && call.Response != nil && call.Response.Released == 0:
+		return false, nil
 	case !current.found:
 		return false, conflictError("neither the shard nor the file has the grant")
 	case operation == protocol.OperationConfirm:
@@ -124,7 +131,7 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 	case operation == protocol.OperationExtend:
 		return current.importExtension(call)
 	case operation == protocol.OperationRelease:
-		return current.importRelease(request)
+		return current.importRelease(call)
 	default:
 		return false, conflictError(fmt.Sprintf("operation=%d cannot be imported", operation))
 	}
@@ -171,7 +178,7 @@ func (current *importer) importIncrease(request *protocol.Request) (isAdded bool
 
 func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bool, err error) {
 	request, record, outcome := &call.Request, &current.record, protocol.OutcomeGranted
-	if call.IsSoldOut {
+	if call.IsSoldOut() {
 		outcome = protocol.OutcomeSoldOut
 	}
 	if request.Operation == protocol.OperationAdjust {
@@ -184,7 +191,12 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 	}
 	*record, current.found = NewRecord(request), true
 	switch record.Outcome = outcome; {
-	case call.IsSoldOut || record.IsAdjustment && record.Quantity > 0:
+	case call.IsSoldOut():
+		if record.IsCart() {
+			record.ShortPool = call.Response.Grant.Pool
+		}
+		current.PutRecord(current.id, record)
+	case record.IsAdjustment && record.Quantity > 0:
 		if claim := getImportedClaim(request); claim > current.result.Claim {
 			current.Unclaim(current.id, claim-1)
 		}
@@ -208,7 +220,7 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 }
 
 func (current *importer) getExpiry(call *protocol.ImportedCall) int64 {
-	return cmp.Or(call.ExpiresAtMillis, current.wallMillis+call.Request.TTLMillis)
+	return cmp.Or(call.GetExpiryMillis(), current.wallMillis+call.Request.TTLMillis)
 }
 
 func (current *importer) importConfirm() (isAdded bool, err error) {
@@ -237,8 +249,8 @@ func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded b
 	return true, nil
 }
 
-func (current *importer) importRelease(request *protocol.Request) (isAdded bool, err error) {
-	record := &current.record
+func (current *importer) importRelease(call *protocol.ImportedCall) (isAdded bool, err error) {
+	request, record := &call.Request, &current.record
 	itemPool, remaining, code := record.SelectReleasedItem(request)
 	if code != protocol.CodeOK {
 		return false, conflictError("the release must name one of the grant's pools")
@@ -252,9 +264,16 @@ func (current *importer) importRelease(request *protocol.Request) (isAdded bool,
 	case request.Quantity > remaining:
 		return false, conflictError(fmt.Sprintf("quantity=%d exceeds remaining=%d", request.Quantity, remaining))
 	}
-	units := cmp.Or(request.Quantity, remaining)
+	release := ReleaseRecord{Quantity: request.Quantity, Released: cmp.Or(request.Quantity, remaining), Pool: itemPool}
+	release.Remaining = remaining - release.Released
+	if call.Response != nil && !call.IsUncertain() {
+		release.Released, release.Remaining = call.Response.Released, call.Response.Grant.Remaining
+	}
+	if release.Released == 0 && record.State == protocol.StateHeld && itemPool == "" {
+		current.returnItems(protocol.EventExpired, "", "", 0)
+	}
 	current.returnItems(protocol.EventReleased, request.ReleaseID, itemPool, request.Quantity)
-	current.PutRelease(current.id, releaseID, record, ReleaseRecord{Quantity: request.Quantity, Released: units, Remaining: remaining - units, Pool: itemPool})
+	current.PutRelease(current.id, releaseID, record, release)
 	return true, nil
 }
 
@@ -269,10 +288,13 @@ func (current *importer) returnItems(eventType protocol.EventType, releaseID, it
 	}
 }
 
-func (current *importer) importCancel(request *protocol.Request) (isAdded bool) {
-	record := &current.record
+func (current *importer) importCancel(call *protocol.ImportedCall) (isAdded bool) {
+	request, record := &call.Request, &current.record
 	if record.HasCancelResult || request.IfHeld && record.State == protocol.StateConfirmed {
 		return false
+	}
+	if call.Response != nil && call.Response.Grant.State == protocol.StateExpired && record.State == protocol.StateHeld {
+		current.returnItems(protocol.EventExpired, "", "", 0)
 	}
 	record.Outcome, record.HasCancelResult, current.found = cmp.Or(record.Outcome, protocol.OutcomeCancelled), true, true
 	if record.IsCancelled = record.Remaining > 0; record.IsCancelled {

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/tinylib/msgp/msgp"
@@ -59,12 +61,13 @@ type InheritedPage struct {
 
 // inheritedEntry has one of its pointers set.
 type inheritedEntry struct {
-	key    string
-	record *Record
-	limit  *LimitRecord
-	sale   *protocol.Sale
-	start  *LogStart
-	purged *string
+	key          string
+	record       *Record
+	limit        *LimitRecord
+	sale         *protocol.Sale
+	start        *LogStart
+	purged       *string
+	returnedItem *protocol.Event
 }
 
 // AddRecord takes the records in the order of the log.
@@ -86,6 +89,9 @@ func (page *InheritedPage) AddRecord(stored recordlog.Record) error {
 		_, err = entry.sale.UnmarshalMsg(body)
 	case strings.HasPrefix(entry.key, purgeRecordPrefix):
 		entry.purged = new(entry.key[len(purgeRecordPrefix):])
+	case strings.HasPrefix(entry.key, itemEventRecordPrefix):
+		pool, _, _ := decodeHeaderPool(header.pools)
+		entry.returnedItem = &protocol.Event{Type: header.eventType, Pool: string(pool), GrantID: entry.key[len(itemEventRecordPrefix):], ChangeID: string(header.changeID)}
 	case entry.key == startRecordPrefix:
 		entry.start = &LogStart{Offset: stored.Offset}
 		entry.start.RecoveryNumber, _, err = msgp.ReadUint32Bytes(body)
@@ -105,6 +111,8 @@ func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endO
 			pool.changeQuarantine(func() { pool.decreaseLimit(placement, -entry.record.Quantity) })
 		case entry.record != nil && !entry.record.IsAdjustment:
 			err = cmp.Or(err, ledger.inheritGrant(entry.key, entry.record))
+		case entry.returnedItem != nil:
+			err = cmp.Or(err, ledger.inheritReturnedItem(entry.returnedItem))
 		case entry.limit != nil:
 			pool := ledger.AddPool(entry.key[len(limitRecordPrefix):], entry.limit.CreatedLimit)
 			pool.changeQuarantine(func() { pool.row.Limit = entry.limit.NetUnits })
@@ -122,7 +130,7 @@ func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endO
 	identity := &ledger.identity
 	identity.IndexedLength, identity.KnownUntilMillis = endOffset, max(identity.KnownUntilMillis, page.knownUntilMillis)
 	if endOffset > identity.InheritedLength {
-		identity.Phase = protocol.PhaseFrozen
+		identity.Phase, err = protocol.PhaseFrozen, cmp.Or(err, ledger.finishCartReleases(placement))
 	}
 	ledger.SetIdentity(*identity)
 	return err
@@ -168,6 +176,41 @@ func (ledger *Ledger) inheritGrant(id string, version *Record) error {
 		pool.changeQuarantine(func() { pool.allocateUnits(id, item.Remaining, latest.State == protocol.StateHeld) })
 		if latest.State == protocol.StateHeld {
 			ledger.AddHold(id, &latest)
+		}
+	}
+	return nil
+}
+
+// inheritReturnedItem restores the intent of a cart whose return was in progress where the log ends.
+func (ledger *Ledger) inheritReturnedItem(event *protocol.Event) error {
+	id := event.GrantID
+	record, _, err := ledger.GetRecord(id)
+	item, _ := record.FindItem(event.Pool)
+	if item.Remaining == 0 {
+		return err
+	}
+	if ledger.cartReleases[id] == nil {
+		operation := protocol.Operation(slices.Index(ReturnEventTypes[:], event.Type))
+		ledger.BeginCartRelease(id, &CartReleaseRow{Operation: operation, ReleaseID: event.ChangeID, Units: record.Remaining})
+	}
+	pool := ledger.openPool(item.Pool)
+	pool.changeQuarantine(func() { pool.returnUnits(id, &record, item.Remaining) })
+	ledger.editCartRelease(id).ReturnedItems |= 1 << record.findItemIndex(item.Pool)
+	return nil
+}
+
+func (ledger *Ledger) finishCartReleases(placement Placement) (err error) {
+	for _, id := range slices.Sorted(maps.Keys(ledger.cartReleases)) {
+		current, row := importer{Ledger: ledger, placement: placement, id: id}, ledger.cartReleases[id]
+		if current.record, current.found, err = ledger.GetRecord(id); err != nil {
+			return err
+		}
+		ledger.EndCartRelease(id)
+		if row.Operation == protocol.OperationCancel {
+			current.record.HasCancelResult, current.record.IsCancelled = true, true
+		}
+		if current.returnItems(ReturnEventTypes[row.Operation], row.ReleaseID, "", 0); current.found && row.Operation == protocol.OperationRelease {
+			ledger.PutRelease(id, row.ReleaseID, &current.record, ReleaseRecord{Released: row.Units})
 		}
 	}
 	return nil

@@ -60,3 +60,8 @@ func GetReleaseID(requestedID, itemPool string) string {
 	}
 	return requestedID
 }
+
+// ReturnEventTypes is indexed by the operations that return units.
+var ReturnEventTypes = [...]protocol.EventType{
+	protocol.OperationRelease: protocol.EventReleased, protocol.OperationCancel: protocol.EventCancelled, protocol.OperationExpire: protocol.EventExpired,
+}

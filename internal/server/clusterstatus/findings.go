@@ -12,9 +12,11 @@ import (
 
 type findingList []api.Finding
 
-// addFinding merges findings that have the same problem, and ignores one that has none.
+// addFinding merges findings that have the same problem and action, and ignores one that has none.
 func (list *findingList) addFinding(finding api.Finding) {
-	if index := slices.IndexFunc(*list, func(listed api.Finding) bool { return listed.Problem == finding.Problem }); index >= 0 {
+	if index := slices.IndexFunc(*list, func(listed api.Finding) bool {
+		return listed.Problem == finding.Problem && listed.Action == finding.Action
+	}); index >= 0 {
 		listed := &(*list)[index]
 		listed.Shards, listed.Nodes = append(listed.Shards, finding.Shards...), append(listed.Nodes, finding.Nodes...)
 	} else if finding.Problem != "" {
@@ -39,7 +41,8 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 	if !survey.respondingSites[id.GetSiteIndex()] {
 		return api.ShardUnreachable, api.Finding{
 			Problem: fmt.Sprintf("unreachable: no node of site=%s responds", survey.cluster.Sites[id.GetSiteIndex()].Name),
-			Action:  "If its nodes are down, start them all. If they run, repair the network and restart nothing.", Runbook: "unreachable-site",
+			Action:  "If its nodes are down, start them all. If they run, repair the network and restart nothing. If the site is destroyed, " + survey.formatRecovery(id),
+			Runbook: "unreachable-site",
 		}
 	}
 	missingVoters := slices.DeleteFunc(slices.Clone(newest.Voters), func(voter topology.NodeID) bool { return survey.reports[voter] != nil })
@@ -58,11 +61,20 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 	case 2*len(missingVoters) > len(newest.Voters):
 		return api.ShardStopped, api.Finding{
 			Problem: fmt.Sprintf("stopped: no quorum, because voters=%s are unreachable", missingNames),
-			Action:  "Start them, or repeat this command at one that runs. If their machines are gone, use `escrowd node replace`, and do not drain them.",
+			Action:  "Start them, or repeat this command at one that runs. If their disks are gone, " + survey.formatRecovery(id),
 			Runbook: "two-dead-machines",
 		}
 	case !isServing:
 		return api.ShardStopped, survey.diagnoseStop(id)
+	case newest.Phase.IsInheriting():
+		return api.ShardStopped, api.Finding{
+			Problem: "stopped: the new incarnation has not inherited its records", Action: "Unless it is running, " + survey.formatRecovery(id), Runbook: "recover-and-settle",
+		}
+	case newest.Phase != protocol.PhaseActive:
+		return api.ShardDegraded, api.Finding{
+			Problem: "degraded: earlier ids and quarantined units wait for the settlement",
+			Action:  "Stop the retired machines, export the shop's calls, and run `escrowd cluster settle --calls FILE`.", Runbook: "recover-and-settle",
+		}
 	case len(missingVoters) > 0:
 		return api.ShardDegraded, api.Finding{
 			Problem: "degraded: a voter is unreachable", Action: "Start it, and restart no other node of its site until then.", Runbook: "dead-node",
@@ -88,19 +100,23 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 	}):
 		return api.Finding{
 			Problem: "stopped: most of the voters' disks are damaged",
-			Action:  "Keep their data directories, and repair the damaged files.", Runbook: "damaged-disks",
+			Action:  "Keep their data directories, and repair the damaged files. If that is impossible, " + survey.formatRecovery(id),
+			Runbook: "damaged-disks",
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsHalted }):
 		return api.Finding{
 			Problem: "stopped: the voters' disks lack committed entries",
-			Action:  "Start the site's nodes on their latest data directories, one at a time.", Runbook: "halted-shard",
+			Action:  "Start the site's nodes on their latest data directories, one at a time. If those are lost, " + survey.formatRecovery(id),
+			Runbook: "halted-shard",
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsStalled }):
 		return api.Finding{Problem: "stopped: writes do not complete", Action: "Check the voters' disks and links.", Runbook: "shard-that-commits-nothing"}
 	case len(reports.witnesses) == 0 && !hasReplica(func(replica replicaReport) bool { return replica.LastIndex > 0 }):
 		return api.Finding{
 			Problem: "stopped: every responding voter has an empty disk",
-			Action:  "In a new cluster, or if they have just been added, run `escrowd cluster bootstrap`. Otherwise, mount the data directories.", Runbook: "halted-shard",
+			Action: "In a new cluster, or if they have just been added, run `escrowd cluster bootstrap`. Otherwise, mount the data directories. If those are lost, " +
+				survey.formatRecovery(id),
+			Runbook: "halted-shard",
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.CanVouch }):
 		return api.Finding{
@@ -113,4 +129,8 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 		Problem: "stopped: the voters have elected no leader",
 		Action:  "Wait a few seconds. If it lasts, act on the replicas' problems.", Runbook: "node-that-is-not-ready",
 	}
+}
+
+func (survey *survey) formatRecovery(id topology.ShardID) string {
+	return fmt.Sprintf("run `escrowd cluster recover --site %s`.", survey.cluster.Sites[id.GetSiteIndex()].Name)
 }

@@ -88,6 +88,7 @@ func (survey *survey) describeShard(id topology.ShardID) (api.ShardStatus, api.F
 	reports := survey.shards[id]
 	shard := api.ShardStatus{Shard: api.Shard{
 		Name: survey.cluster.FormatShard(id), Site: survey.cluster.Sites[id.GetSiteIndex()].Name, Index: id.GetIndex(), LeaderMissing: true,
+		Incarnation: survey.cluster.GetRecoveryNumber(id),
 	}}
 	newest := reports.findNewestReplica()
 	shard.Term, shard.Voters = newest.Term, survey.formatNodes(slices.Concat(newest.Voters, newest.TransitionVoters))

@@ -48,21 +48,57 @@ func newImport(shard topology.ShardID, calls ...RecordedCall) *plannedImport {
 
 // hasUnknownExpiry reports whether a hold may have expired although its record does not show that.
 func (planned *plannedImport) hasUnknownExpiry() bool {
-	return slices.ContainsFunc(planned.Calls, func(call protocol.ImportedCall) bool { return call.Request.TTLMillis > 0 && call.ExpiresAtMillis == 0 })
+	return slices.ContainsFunc(planned.Calls, func(call protocol.ImportedCall) bool {
+		return call.Request.TTLMillis > 0 && call.GetExpiryMillis() == 0
+	})
 }
 
 // rankCall orders the writes on an id so that each can succeed, whatever the order of the file.
 func rankCall(call RecordedCall) int {
 	switch request := &call.Request; {
-	case request.Operation == protocol.OperationGrant:
+	case isDecision(request):
 		return 0
+	case call.IsUncertain():
+		return 4
 	case request.Operation == protocol.OperationExtend:
 		return 1
 	case request.Operation == protocol.OperationConfirm || request.Quantity != 0:
 		return 2
+	case call.Response != nil && call.Response.Released == 0: // It may have followed a release of all units.
+		return 5
 	default:
 		return 3
 	}
+}
+
+func isDecision(request *protocol.Request) bool {
+	return request.Operation == protocol.OperationGrant || request.Operation == protocol.OperationAdjust
+}
+
+func isUncertainRaise(call *protocol.ImportedCall) bool {
+	return call.IsUncertain() && (call.Request.Operation == protocol.OperationAdjust || call.Request.Operation == protocol.OperationIncreaseLimit)
+}
+
+func (planned *plannedImport) isOptional() bool {
+	return len(planned.Calls) > 0 && isUncertainRaise(&planned.Calls[0])
+}
+
+// omitUncertainCalls keeps the writes without a response that may have freed or added units, and a grant that a later write proves.
+func omitUncertainCalls(group []RecordedCall) []RecordedCall {
+	hasOutcome := slices.ContainsFunc(group, func(call RecordedCall) bool { return isDecision(&call.Request) && !call.IsUncertain() })
+	isGranted := slices.ContainsFunc(group, func(call RecordedCall) bool {
+		return !call.IsUncertain() && call.Request.Operation != protocol.OperationCancel && rankCall(call) < 4
+	})
+	return slices.DeleteFunc(group, func(call RecordedCall) bool {
+		switch request := &call.Request; {
+		case !call.IsUncertain() || request.Operation == protocol.OperationRelease || request.Operation == protocol.OperationCancel:
+			return false
+		case request.Operation == protocol.OperationAdjust:
+			return hasOutcome || request.Quantity < 0
+		default:
+			return hasOutcome || !isGranted || request.Operation != protocol.OperationGrant
+		}
+	})
 }
 
 // groupCalls returns the writes on each id. It omits those that the deletion of their pools has erased, whose ids may have been used again.
@@ -70,7 +106,7 @@ func groupCalls(calls []RecordedCall, isDeleted func(pool string) bool) (groups 
 	indexes, isErased := map[string]int{}, map[string]bool{}
 	for _, call := range calls {
 		request := &call.Request
-		if request.Operation == protocol.OperationGrant || request.Operation == protocol.OperationAdjust {
+		if isDecision(request) {
 			isErased[request.ID] = !slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool { return !isDeleted(item.Pool) })
 		}
 		index, found := indexes[request.ID]
@@ -85,8 +121,9 @@ func groupCalls(calls []RecordedCall, isDeleted func(pool string) bool) (groups 
 			indexes[request.ID], groups = len(groups), append(groups, []RecordedCall{call})
 		}
 	}
-	for _, group := range groups {
+	for index, group := range groups {
 		slices.SortStableFunc(group, func(left, right RecordedCall) int { return cmp.Compare(rankCall(left), rankCall(right)) })
+		groups[index] = omitUncertainCalls(group)
 	}
 	return slices.DeleteFunc(groups, func(group []RecordedCall) bool { return len(group) == 0 })
 }
@@ -94,6 +131,12 @@ func groupCalls(calls []RecordedCall, isDeleted func(pool string) bool) (groups 
 // planCalls returns the imports that the frozen shards need for calls. Every other shard has all that it has acknowledged.
 func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, err error) {
 	for _, group := range groupCalls(calls, func(pool string) bool { return s.getPool(pool).IsDeleted }) {
+		if isUncertainRaise(&group[0].ImportedCall) && (!s.isFrozen(s.Cluster.GetOrigin(group[0].Request.Pool)) || !s.isPoolKnown(group[0].Request.Pool) ||
+			slices.ContainsFunc(group, func(call RecordedCall) bool { return !call.IsUncertain() })) {
+			if group = group[1:]; len(group) == 0 {
+				continue
+			}
+		}
 		first := group[0]
 		home, err := s.Cluster.GetHomeShard(first.Request.ID)
 		if err != nil {
@@ -104,10 +147,9 @@ func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, 
 		if !needsMint && (!s.isFrozen(home) || strings.HasPrefix(first.Request.ID, s.Cluster.FormatIDPrefix(home))) {
 			continue
 		}
-		for _, item := range first.Request.ListItems() {
-			if pool := s.getPool(item.Pool); item.Pool != "" && !pool.isKnown && !pool.IsDeleted {
-				return nil, fmt.Errorf("line=%d: no shard knows pool=%q; add its creation to the file", first.LineNumber, item.Pool)
-			}
+		items := first.Request.ListItems()
+		if index := slices.IndexFunc(items, func(item protocol.Item) bool { return !s.isPoolKnown(item.Pool) }); index >= 0 && isDecision(&first.Request) && !first.IsSoldOut() {
+			return nil, fmt.Errorf("line=%d: no shard knows pool=%q; add its creation to the file", first.LineNumber, items[index].Pool)
 		}
 		if imports = append(imports, atHome); needsMint {
 			first.Request.Operation = protocol.OperationIncreaseLimit
@@ -174,7 +216,7 @@ func (s *settlement) sendImports(imports []*plannedImport, isDryRun bool) error 
 	})
 	errs := []error{err}
 	for _, planned := range imports {
-		if result := &planned.result; result.Conflict != "" && len(errs) <= maxListedErrors {
+		if result := &planned.result; result.Conflict != "" && !planned.isOptional() && len(errs) <= maxListedErrors {
 			errs = append(errs, fmt.Errorf("line=%d id=%q: %s", planned.lineNumbers[result.CallIndex], planned.ID, result.Conflict))
 		}
 	}

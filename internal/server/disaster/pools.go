@@ -36,10 +36,14 @@ func (s *settlement) getPool(name string) *poolSum {
 	return s.pools[name]
 }
 
+func (s *settlement) isPoolKnown(name string) bool {
+	return s.getPool(name).isKnown || s.getPool(name).IsDeleted
+}
+
 func (s *settlement) listPools() (pools []*poolSum) {
 	for _, name := range slices.Sorted(maps.Keys(s.pools)) {
-		if pool := s.pools[name]; pool.isKnown || pool.IsDeleted {
-			pools = append(pools, pool)
+		if s.isPoolKnown(name) {
+			pools = append(pools, s.pools[name])
 		}
 	}
 	return pools
@@ -56,10 +60,11 @@ func (s *settlement) pollShards() error {
 		return nil
 	}))
 	for _, call := range s.options.Calls {
-		switch request := &call.Request; request.Operation {
-		case protocol.OperationDeletePool:
+		switch request := &call.Request; {
+		case call.IsUncertain():
+		case request.Operation == protocol.OperationDeletePool:
 			s.getPool(request.Pool).IsDeleted = true
-		case protocol.OperationCreatePool:
+		case request.Operation == protocol.OperationCreatePool:
 			pool := s.getPool(request.Pool)
 			if (pool.hasCreation || pool.CreatedLimit != 0) && !pool.IsDeleted && pool.CreatedLimit != request.Quantity {
 				err = cmp.Or(err, fmt.Errorf("line=%d: pool=%q was created with limit=%d", call.LineNumber, pool.Pool, pool.CreatedLimit))

@@ -123,6 +123,8 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 	if err != nil {
 		return nil, err
 	}
+	optional := slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool { return !planned.isOptional() })
+	imports = slices.DeleteFunc(imports, (*plannedImport).isOptional)
 	for _, planned := range imports {
 		if planned.ID != "" && (planned.claim == nil || planned.claim.result.AddedCount == 0) {
 			s.result.ImportedCallCount += planned.result.AddedCount
@@ -131,8 +133,20 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 			s.getPool(item.Pool).importedUnits += item.Quantity
 		}
 	}
+	imports = append(imports, s.selectSpentRaises(optional)...)
 	s.expireResoldHolds(imports)
 	return append(imports, s.planSurpluses()...), s.checkDeficits()
+}
+
+// selectSpentRaises covers deficits with the raises that had no response, and that the lost commits may have minted.
+func (s *settlement) selectSpentRaises(optional []*plannedImport) (selected []*plannedImport) {
+	for _, mint := range optional {
+		if pool := s.getPool(mint.Calls[0].Request.Pool); mint.claim != nil && mint.claim.result.Conflict == "" && mint.result.AddedCount > 0 && pool.getSurplus() < 0 {
+			pool.importedUnits += mint.Calls[0].Request.Quantity
+			selected = append(selected, mint.claim, mint)
+		}
+	}
+	return selected
 }
 
 // expireResoldHolds covers deficits with the holds that may have expired in the lost commits, the earliest first.

@@ -25,7 +25,7 @@ func makeAuditDocument(cluster *topology.Cluster, audit *poolview.Audit) api.Aud
 	totals := audit.Totals
 	document := api.Audit{
 		Name: totals.Pool, Limit: totals.Limit, Allocated: totals.Allocated, Held: totals.Held, Free: totals.Free,
-		InFlight: audit.InFlight, Complete: audit.Complete, Balanced: audit.Balanced,
+		InFlight: audit.InFlight, Quarantined: totals.Quarantined, Complete: audit.Complete, Balanced: audit.Balanced,
 	}
 	for _, part := range audit.Shards {
 		document.Shards = append(document.Shards, api.ShardAudit{

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"github.com/escrowd/escrowd/api"
@@ -62,7 +61,7 @@ func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *pro
 		document.Shards = append(document.Shards, api.Shard{
 			Name: cluster.FormatShard(shard.Shard), Site: cluster.Sites[shard.Shard.GetSiteIndex()].Name,
 			Index: shard.Shard.GetIndex(), Leader: cluster.FormatNode(shard.Leader), Term: shard.Term,
-			LeaderMissing: shard.IsLeaderMissing, MapVersion: cluster.GetShardMapVersion(shard.Shard),
+			LeaderMissing: shard.IsLeaderMissing, MapVersion: cluster.GetShardMapVersion(shard.Shard), Incarnation: cluster.GetRecoveryNumber(shard.Shard),
 		})
 	}
 	for _, link := range status.Links {
@@ -92,14 +91,12 @@ func computeSubsetOffset(nodeIndex, shardCount int, clientIndex uint32) int {
 }
 
 func (server *Server) handleVouch(exchange *Exchange) {
-	cluster := server.backend.GetCluster()
-	shards := cluster.ListShards()
-	index := slices.IndexFunc(shards, func(shard topology.ShardID) bool { return cluster.FormatShard(shard) == exchange.parameter })
-	if index < 0 {
+	shard, found := server.backend.GetCluster().FindShard(exchange.parameter)
+	if !found {
 		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("shard=%q is not in the cluster: expected SITE/INDEX", exchange.parameter))
 		return
 	}
-	if err := server.backend.Vouch(shards[index]); err != nil {
+	if err := server.backend.Vouch(shard); err != nil {
 		server.Reject(exchange, problemVouchRefused, err.Error())
 		return
 	}

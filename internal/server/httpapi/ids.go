@@ -15,12 +15,12 @@ const (
 
 // shardIDPattern matches an id in a path whose only unencoded slash precedes its shard number. Python's quote
 // leaves that slash as it is, and some proxies decode it. No route's suffix has a colon, so it is unambiguous.
-var shardIDPattern = regexp.MustCompile(`^(@|%40)[a-z0-9-]+/[0-9]+(:|%3[Aa])[^/]*$`)
+var shardIDPattern = regexp.MustCompile(`^(@|%40)[a-z0-9-]+/[0-9.]+(:|%3[Aa])[^/]*$`)
 
 func (server *Server) handleIDs(exchange *Exchange) {
 	server.WriteIDs(exchange, func(pool string, ids []string) {
 		for index, shard := range server.backend.SelectShards(pool, len(ids)) {
-			ids[index] = "@" + server.backend.GetCluster().FormatShard(shard) + ":" + rand.Text()
+			ids[index] = server.backend.GetCluster().FormatIDPrefix(shard) + rand.Text()
 		}
 	})
 }

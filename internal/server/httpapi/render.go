@@ -131,6 +131,9 @@ func appendPoolStatus(output []byte, pool *poolview.PoolStatus) []byte {
 	if pool.UnverifiedExcess > 0 {
 		output = appendInteger(output, `,"unverified_excess":`, pool.UnverifiedExcess)
 	}
+	if pool.Quarantined > 0 {
+		output = appendInteger(output, `,"quarantined":`, pool.Quarantined)
+	}
 	output = appendInteger(output, `,"held":`, pool.Held)
 	output = appendInteger(output, `,"available":`, pool.Available)
 	output = appendOpeningTime(strconv.AppendBool(append(output, `,"open":`...), !pool.IsClosed), pool.OpensAtMillis)

@@ -157,6 +157,7 @@ func makeAudit(sum *poolSum) Audit {
 	}
 	totals := &audit.Totals
 	totals.Limit = getLimit(totals, audit.Complete)
+	totals.Quarantined = getQuarantined(totals, audit.Complete)
 	audit.Complete = audit.Complete && !totals.HasDetachedHandoff
 	totals.Held = min(totals.Held, max(totals.Allocated, 0)) // A hold's home counts it until it learns that another shard has freed its units.
 	// These conditions hold at whichever instant each shard is read.

@@ -71,6 +71,9 @@ func (sources *shardSources) readParts(poolIndexes [][]int) {
 			if len(remaining) > 0 && remaining[0].Pool == sources.pools[poolIndex] {
 				part.counters, remaining = &remaining[0], remaining[1:]
 			}
+			if isReachable && response.Report.Incomplete && part.counters == nil { // A new origin cannot tell that a pool is absent.
+				part.isReachable = sources.backend.GetCluster().GetOrigin(sources.pools[poolIndex]) != requests[requestIndex].Query.Shard
+			}
 			sources.parts[poolIndex][shardIndex] = part
 		}
 	}

@@ -152,3 +152,11 @@ func listSiteShards(cluster *topology.Cluster, siteIndex int) []topology.ShardID
 	}
 	return shards
 }
+
+// getQuarantined returns 0 for a partial sum, because the shards' parts also cancel after a settlement.
+func getQuarantined(sum *protocol.PoolCounters, complete bool) int64 {
+	if complete {
+		return sum.Quarantined
+	}
+	return 0
+}

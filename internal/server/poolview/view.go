@@ -29,6 +29,8 @@ type PoolStatus struct {
 	// twice, or an unresponsive shard has freed them. An audit tells which.
 	UnverifiedExcess int64
 	Held             int64
+	// Quarantined is the units that retired shards may have sold. It is 0 unless every shard responds.
+	Quarantined int64
 	// Available is Limit - Allocated, but at least 0, if Complete is set, and otherwise the rights of the shards that respond.
 	Available int64
 	// Complete is false if some shards' figures are missing or more than one second old, or may lack a completed release.
@@ -189,7 +191,8 @@ func readCaches(readings []reading, caches []*siteCache, pool string, notBefore 
 // between their reads is counted twice. That takes a credit during readDuration, which spans all the reads.
 // currentFree is the part of sum.Free that is not stale.
 func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool, readDuration time.Duration) PoolStatus {
-	complete = complete && !sum.HadDetachedHandoff
+	quarantined := getQuarantined(&sum, complete)
+	complete = complete && !sum.HadDetachedHandoff && quarantined == 0
 	limit, allocated := max(getLimit(&sum, complete), 0), max(sum.Allocated, 0)
 	if isConsistent := complete && !sum.HasRecentCredit && readDuration < protocol.RecentCreditInterval; !isConsistent {
 		allocated = min(allocated, limit)
@@ -202,7 +205,7 @@ func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool,
 	}
 	return PoolStatus{
 		Name: sum.Pool, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete,
-		UnverifiedExcess: max(sum.Allocated-allocated, 0), AttemptRate: float64(sum.AttemptRate),
+		Quarantined: max(quarantined, 0), UnverifiedExcess: max(sum.Allocated-allocated, 0), AttemptRate: float64(sum.AttemptRate),
 		IsClosed: time.Now().UnixMilli() < sum.Sale.GetClosedUntilMillis(), OpensAtMillis: sum.Sale.OpensAtMillis,
 	}
 }

@@ -166,6 +166,9 @@ func (process *process) handleResponse(token uint64, response *protocol.Response
 	if response.Code == protocol.CodeInvalidRequest && process.engine.GetStatus().ServingMapVersion < call.servingMapVersion && process.cluster.GetMapVersion() < call.servingMapVersion {
 		call.Response.Code = protocol.CodeHomeUnreachable // The node has neither the new configuration nor a packet from a peer that has.
 	}
+	if response.Code == protocol.CodeInvalidRequest && process.cluster.CountRecoveries() < simulator.cluster.CountRecoveries() {
+		call.Response.Code = protocol.CodeHomeUnreachable // Likewise for an id that names a new incarnation.
+	}
 	if wait := simulator.now - max(call.Start, process.resumedAt); wait > maxResponseTime && process.node.processor == nil {
 		simulator.reportViolation("%v took wait=%v, more than %v", call, wait, maxResponseTime)
 	}

@@ -40,6 +40,8 @@ type committedPool struct {
 	lastAllocatedAt time.Duration
 	// deletedAt holds the time at which each shard committed the pool's tombstone.
 	deletedAt map[topology.ShardID]time.Duration
+	// hasUnknownTotals is set if a shard had dropped its counters before a settlement.
+	hasUnknownTotals bool
 }
 
 type sample struct {
@@ -252,6 +254,9 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 		if !previous.IsDeleted() {
 			pool.deletedAt[id] = simulator.now
 		}
+		return nil
+	}
+	if pool.hasUnknownTotals {
 		return nil
 	}
 	if previous != nil {

@@ -22,7 +22,11 @@ func (workload *workload) drawDelay() time.Duration {
 // scheduleArrivals runs action at Poisson times until endAt.
 func (workload *workload) scheduleArrivals(meanInterval, endAt time.Duration, action func()) {
 	for at := workload.simulator.now; at < endAt; at += drawExponential(workload.random, meanInterval) {
-		workload.simulator.Schedule(at-workload.simulator.now, action)
+		workload.simulator.Schedule(at-workload.simulator.now, func() {
+			if at < workload.endAt { // A run may have ended its workload early.
+				action()
+			}
+		})
 	}
 }
 

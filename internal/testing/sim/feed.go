@@ -74,7 +74,7 @@ func (simulator *Simulator) makeFeedRequest(id topology.ShardID, maxLimit int) p
 // consumePage ignores a page that another has overtaken.
 func (simulator *Simulator) consumePage(call *Call) {
 	query := call.Request.Query
-	if !call.IsFinal() || query.Position != simulator.feed.positions[query.Shard] {
+	if !call.IsFinal() || simulator.loss.isUnsettled || query.Position != simulator.feed.positions[query.Shard] {
 		return
 	}
 	if call.Response.Code != protocol.CodeOK {

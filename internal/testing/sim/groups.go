@@ -47,7 +47,7 @@ type replicaRecord struct {
 func (simulator *Simulator) getGroup(id topology.ShardID) *raftGroup {
 	if simulator.groups[id] == nil {
 		group := &raftGroup{joinIndexes: map[topology.NodeID]uint64{}, rowHashes: map[uint64]uint64{}, leaderships: map[uint64]leadershipKey{}}
-		group.setStatus(shard.ReplicaStatus{Voters: simulator.cluster.GetInitialReplicas(id)})
+		group.setStatus(shard.ReplicaStatus{Voters: simulator.cluster.GetFoundingReplicas(id)})
 		simulator.groups[id] = group
 	}
 	return simulator.groups[id]

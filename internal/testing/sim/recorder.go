@@ -25,6 +25,7 @@ var operationNames = map[protocol.Operation]string{
 	protocol.OperationCreatePool: "create", protocol.OperationDeletePool: "delete", protocol.OperationOpenPool: "open", protocol.OperationClosePool: "close",
 	protocol.OperationExtend: "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
 	protocol.OperationReadEvents: "read_events", protocol.OperationVerifyRaise: "verify_raise",
+	protocol.OperationRecoverShard: "recover_shard", protocol.OperationRecoverNode: "recover_node",
 }
 
 // codeNames uses the problem codes of the HTTP API, which history.ParseProblemCode reads.
@@ -36,7 +37,7 @@ var codeNames = map[protocol.Code]string{
 	protocol.CodePoolExists: "pool_exists", protocol.CodePoolDeleted: "pool_deleted", protocol.CodePoolInUse: "pool_in_use",
 	protocol.CodePoolClosed: "pool_closed", protocol.CodeTooManySaleCalls: "invalid_request",
 	protocol.CodeInvalidRequest: "invalid_request", protocol.CodeRightsUnreachable: "rights_unreachable",
-	protocol.CodeHomeUnreachable: "home_unreachable", protocol.CodeOverloaded: "overloaded", protocol.CodeTimeout: "timeout",
+	protocol.CodeHomeUnreachable: "home_unreachable", protocol.CodeOverloaded: "overloaded", protocol.CodeTimeout: "timeout", protocol.CodeRecovering: "recovering",
 }
 
 var historyOperations = map[protocol.Operation]history.Operation{
@@ -118,7 +119,7 @@ func (simulator *Simulator) convertCall(call *Call) history.Call {
 	}
 	switch {
 	case response.Code == 0:
-	case response.Code.IsRetryable() || simulator.isUseOfForgottenID(call):
+	case response.Code.IsRetryable() || simulator.isUseOfForgottenID(call) || simulator.isUnverified(call):
 		converted.Result = history.ResultUnavailable
 	case response.Code == protocol.CodePoolNotFound && request.ID != "" && simulator.hasDeletionDuring(call):
 		// Outcomes last as long as their pool, so an earlier copy of the call may have taken effect.

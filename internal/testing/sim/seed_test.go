@@ -46,7 +46,7 @@ func openTrace(t *testing.T) io.Writer {
 
 // getVariant returns the variant that -variant names, or else the one that seed selects.
 func getVariant(seed uint64) Variant {
-	for _, variant := range append(slices.Clip(Variants), mixedVariant) {
+	for _, variant := range append(slices.Clip(Variants), lossVariant) {
 		if variant.Name == *variantName {
 			return variant
 		}

@@ -23,7 +23,7 @@ type sequenceRun struct {
 	backup, move                 *siteCopy
 	endIsolation                 func()
 	// disaster is nil in tier 1.
-	disaster *disaster
+	disaster *disasterState
 	// hasOmittedAction is set if an action would have damaged a disk before the repair of another.
 	hasOmittedAction bool
 	// hasNoRemoteRecord is set while every disk outside site 0 is new, and cannot have heard of its latest history.
@@ -51,7 +51,7 @@ type siteCopy struct {
 	lastIndexes map[topology.ShardID]uint64
 }
 
-type disaster struct {
+type disasterState struct {
 	// restored is nil unless the disaster has put non-empty copies back.
 	restored *siteCopy
 	// keptIndexes holds the index above which a record of a commit contradicts the voters' disks.
@@ -225,7 +225,7 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 		return
 	}
 	var latestRestores []func()
-	run.disaster = &disaster{restored: restored, watermarkBootCounts: map[replicaKey]int{}}
+	run.disaster = &disasterState{restored: restored, watermarkBootCounts: map[replicaKey]int{}}
 	run.disaster.hadOutdatedDisk = slices.ContainsFunc(run.listSiteShards(0), func(id topology.ShardID) bool {
 		return run.countNodes(run.ListSiteNodes(0), func(node *node) bool {
 			if slices.Contains(run.getGroup(id).status.Voters, node.id) {
@@ -439,7 +439,7 @@ func (run *sequenceRun) rebootWithStaleConfig() {
 		}
 	}
 	restartWithConfig(run.Crash, run.backup.cluster)
-	run.disaster = &disaster{applyRemedy: func() {
+	run.disaster = &disasterState{applyRemedy: func() {
 		run.statistics[remedyStatistic]++
 		restartWithConfig(run.Kill, nil)
 	}}

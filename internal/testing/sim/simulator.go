@@ -60,6 +60,7 @@ type Simulator struct {
 	contacts  []*contact
 	oversell  oversellChecker
 	feed      feedConsumer
+	loss      lossState
 	recorder  recorder
 	tracer    tracer
 
@@ -82,7 +83,7 @@ func New(config Config) *Simulator {
 	simulator := &Simulator{
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), cluster: buildCluster(config),
 		nodes: map[topology.NodeID]*node{}, committed: newCommittedState(), recorder: newRecorder(),
-		groups: map[topology.ShardID]*raftGroup{}, oversell: newOversellChecker(), feed: newFeedConsumer(),
+		groups: map[topology.ShardID]*raftGroup{}, oversell: newOversellChecker(), feed: newFeedConsumer(), loss: newLossState(),
 		tracer: newTracer(config.Trace), progressFrom: deadline.Never, statistics: Statistics{},
 	}
 	simulator.network = newNetwork(simulator)

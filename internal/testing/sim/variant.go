@@ -17,6 +17,9 @@ var Variants []Variant
 // mixedVariant combines several of the others.
 var mixedVariant = Variant{"mixed", planMixedRun}
 
+// lossVariant destroys committed state. It has its own test, because no seed selects it.
+var lossVariant = Variant{"loss", planLossRun}
+
 // A variant's workload reads the length of Variants, which an initializer could not.
 func init() {
 	Variants = []Variant{

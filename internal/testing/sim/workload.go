@@ -241,7 +241,7 @@ func (workload *workload) sendDuplicate() {
 
 func (workload *workload) sendConflict() {
 	request := workload.drawClaim(false)
-	if request.Cart != nil {
+	if request.Cart != nil || workload.plan.omitsConflicts {
 		return // The history checker needs one list of items for each id.
 	}
 	request.Operation, request.Quantity = protocol.OperationGrant, drawUniform[int64](workload.random, 1, 5)

@@ -1,0 +1,70 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// ParseRecordedCall parses a line of `escrowd cluster settle --calls`. hasEffect is false for a refusal that is not an outcome.
+func ParseRecordedCall(line []byte, cluster *topology.Cluster) (call protocol.ImportedCall, hasEffect bool, err error) {
+	var decoder bodyDecoder
+	var item object
+	decoder.parseBody(line, &item)
+	switch operation := item.takeText(fieldOp); string(operation) {
+	case "adjust":
+		call.Request = parseAdjustment(&item, item.takeName(fieldPool), nil)
+	case "create":
+		call.Request = parsePoolCreation(&item, item.takeName(fieldPool), cluster)
+	case "delete":
+		call.Request = protocol.Request{Operation: protocol.OperationDeletePool, Pool: item.takeName(fieldPool)}
+	default:
+		if call.Request = parseBatchItem(&item); call.Request.Operation == 0 && len(operation) > 0 {
+			return call, false, fmt.Errorf("%w, or else adjust, create or delete", item.finish())
+		}
+	}
+	if !item.hasField(fieldResponse) {
+		return call, true, item.finish()
+	}
+	call.Response, hasEffect, err = parseRecordedResponse(item.takeValue(fieldResponse), call.Request.Operation)
+	return call, hasEffect, cmp.Or(item.finish(), err)
+}
+
+func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (response *protocol.Response, hasEffect bool, err error) {
+	var body struct {
+		Code      string    `json:"code"`
+		Pool      string    `json:"pool"`
+		State     string    `json:"state"`
+		ExpiresAt time.Time `json:"expires_at"`
+		Released  *int64    `json:"released"`
+		Remaining int64     `json:"remaining"`
+	}
+	if err := json.Unmarshal(value, &body); err != nil {
+		return nil, false, fmt.Errorf("response=%s must be the body of a response: %w", formatExcerpt(value), err)
+	}
+	response = &protocol.Response{Code: protocol.CodeOK, Grant: protocol.Grant{
+		Pool: body.Pool, Remaining: body.Remaining, State: protocol.State(max(slices.Index(stateNames[:], body.State), 0)), ExpiresAtMillis: max(body.ExpiresAt.UnixMilli(), 0),
+	}}
+	switch {
+	case body.Code == problemOverloaded.code:
+		response.Code = protocol.CodeTimeout
+	case body.Code == refusals[protocol.CodeSoldOut].problem.code && (operation == protocol.OperationGrant || operation == protocol.OperationAdjust):
+		response.Code = protocol.CodeSoldOut
+	case slices.ContainsFunc(refusals[:], func(known refusal) bool { return known.problem != nil && known.problem.code == body.Code }):
+		return nil, false, nil
+	case body.Code != "":
+		return nil, false, fmt.Errorf("response.code=%.*q is unknown", maxExcerptLength, body.Code)
+	case body.Released != nil:
+		response.Released = *body.Released
+	case operation == protocol.OperationRelease:
+		response = nil
+	}
+	return response, true, nil
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/disaster"
+)
+
+// ListRecordedCalls returns the file that a shop would give to a settlement: each write that the clients have sent, with its
+// first final response.
+func (simulator *Simulator) ListRecordedCalls() (recorded []disaster.RecordedCall) {
+	for _, call := range simulator.listDistinctWrites() {
+		response := &call.Response
+		if response.Code != protocol.CodeOK && response.Code != protocol.CodeSoldOut && call.IsFinal() || response.Code == protocol.CodeSoldOut && !isClaim(&call.Request) {
+			continue
+		}
+		recorded = append(recorded, disaster.RecordedCall{LineNumber: len(recorded) + 1, ImportedCall: protocol.ImportedCall{Request: call.Request, Response: new(*response)}})
+		if !call.IsFinal() {
+			recorded[len(recorded)-1].Response = &protocol.Response{Code: protocol.CodeTimeout}
+		}
+	}
+	return recorded
+}
+
+// listDistinctWrites returns, in the order of their responses, the first final attempt of each write, or else its first.
+func (simulator *Simulator) listDistinctWrites() []*Call {
+	writes := slices.DeleteFunc(slices.Clone(simulator.recorder.calls), func(call *Call) bool {
+		operation := call.Request.Operation
+		return historyOperations[operation] == 0 || operation == protocol.OperationGetGrant || operation.IsSaleCall()
+	})
+	slices.SortStableFunc(writes, func(left, right *Call) int { return cmp.Compare(left.End, right.End) })
+	selected := map[protocol.Request]*Call{}
+	for _, call := range writes {
+		if known := selected[call.Request]; known == nil || !known.IsFinal() && call.IsFinal() {
+			selected[call.Request] = call
+		}
+	}
+	return slices.DeleteFunc(writes, func(call *Call) bool { return selected[call.Request] != call })
+}
+
+// markUnverifiedCalls exempts from the history check what docs/guarantees.md says that a recovery can lose: the effects
+// of writes without a response, and refusals other than sold_out.
+func (simulator *Simulator) markUnverifiedCalls() {
+	isLost := func(call *Call) bool {
+		request := &call.Request
+		usesOrigin := request.ID == "" || request.Operation == protocol.OperationAdjust
+		return request.ID != "" && simulator.cluster.GetRecoveryNumber(simulator.getHome(request.ID)) > 0 ||
+			usesOrigin && simulator.cluster.GetRecoveryNumber(simulator.cluster.GetOrigin(request.Pool)) > 0
+	}
+	uncertainIDs, undecidedIDs, uncertainPools := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, call := range simulator.recorder.calls {
+		// Only a call that reached a retired incarnation can have had an effect there.
+		if call.IsFinal() || !isLost(call) || call.Response.Code == protocol.CodeRecovering || call.End == call.Start || call.Request.Operation == protocol.OperationGetGrant {
+			continue
+		}
+		if uncertainIDs[call.Request.ID] = true; isClaim(&call.Request) {
+			undecidedIDs[call.Request.ID] = true
+		}
+		for _, pool := range simulator.recorder.poolsByID[call.Request.ID] {
+			uncertainPools[pool] = true
+		}
+	}
+	for _, call := range simulator.recorder.calls {
+		switch request, code := &call.Request, call.Response.Code; {
+		case code == protocol.CodeSoldOut && isClaim(request):
+			simulator.loss.unverifiedRefusals[request.ID] = uncertainPools[call.getRefusedItem().Pool]
+		case code == protocol.CodePoolInUse && uncertainPools[request.Pool], isLost(call) && call.IsFinal() && code != protocol.CodeOK,
+			request.Operation == protocol.OperationGetGrant && isLost(call) && (uncertainIDs[request.ID] || call.Response.Grant.Outcome == protocol.OutcomeCancelled),
+			request.Operation == protocol.OperationRelease && undecidedIDs[request.ID] && call.Response.Released == 0:
+			simulator.loss.unverifiedCalls[call] = true
+		}
+	}
+}
+
+func (simulator *Simulator) isUnverified(call *Call) bool {
+	isRefusal := call.Response.Code == protocol.CodeSoldOut || call.Response.Grant.Outcome == protocol.OutcomeSoldOut
+	return simulator.loss.unverifiedCalls[call] || isRefusal && simulator.loss.unverifiedRefusals[call.Request.ID]
+}

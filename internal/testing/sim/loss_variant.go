@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/server/disaster"
+)
+
+// planLossRun ends the faults with a disaster under load, and follows the runbook.
+func planLossRun(random *rand.Rand, plan *runPlan) {
+	drawElement(random, []func(*rand.Rand, *runPlan){planLeaseRun, planResaleRun, planCartRun})(random, plan)
+	plan.hasSales, plan.hasEarlyFaults, plan.omitsConflicts, plan.permitsHalts = false, false, true, true
+	plan.faultDuration, plan.arrivalInterval = drawUniform(random, time.Second, 4*time.Second), 2*plan.arrivalInterval
+	plan.maxLimits = append(plan.maxLimits, 400, 2000)
+	run, startLoad := &lossRun{}, plan.startExtraLoad
+	plan.startExtraLoad = func(workload *workload) {
+		run.workload, workload.endAt = workload, workload.simulator.now+20*time.Second
+		startLoad(workload)
+		workload.endAt = deadline.Never
+	}
+	plan.hasOutage, plan.runOutage = true, func(*faultInjector) { run.runDisasters() }
+}
+
+type lossRun struct{ *workload }
+
+func (run *lossRun) runLoad() {
+	run.simulator.RunFor(drawLogUniform(run.random, 50*time.Millisecond, 3*time.Second))
+}
+
+func (run *lossRun) runDisasters() {
+	simulator := run.simulator
+	simulator.Heal()
+	simulator.WaitUntilReady()
+	run.runLoad()
+	returnMachines := run.loseMachines()
+	if drawBool(run.random, 0.3) {
+		if drawBool(run.random, 0.5) {
+			run.settle()
+		}
+		simulator.RunFor(witnessDelay)
+		returnMachines = run.loseMachines()
+	}
+	run.settle()
+	simulator.RunFor(witnessDelay)
+	// Nothing contradicts the old machines of a whole cluster.
+	if drawBool(run.random, 0.5) && len(simulator.cluster.Sites) > 1 {
+		simulator.beginLoss()
+		remove := returnMachines()
+		run.runLoad()
+		remove()
+		simulator.resumeStateChecks()
+	}
+	run.endAt = simulator.now
+}
+
+// loseMachines destroys two machines or a site, and recovers the shards that have stopped.
+func (run *lossRun) loseMachines() (returnMachines func() func()) {
+	simulator, siteIndex := run.simulator, run.drawSite()
+	simulator.beginLoss()
+	nodes := simulator.ListSiteNodes(siteIndex)
+	switch kind := run.random.IntN(3); {
+	case kind == 0 && len(nodes) > 2:
+		first := run.random.IntN(len(nodes) - 1)
+		nodes = nodes[first : first+2]
+		fallthrough
+	case kind == 1:
+		heal := simulator.Partition(nodes) // What they commit meanwhile is on no other disk.
+		run.runLoad()
+		heal()
+	}
+	returnMachines = simulator.Destroy(nodes...)
+	run.runLoad()
+	for _, id := range nodes {
+		simulator.Start(id)
+	}
+	run.repeatCommand(func() error {
+		_, err := simulator.Recover(disaster.RecoverOptions{Shards: simulator.listSiteShards(siteIndex)})
+		return err
+	})
+	run.runLoad()
+	return returnMachines
+}
+
+func (run *lossRun) settle() {
+	run.simulator.RunFor(maxResponseTime) // The calls in progress end.
+	calls := run.simulator.ListRecordedCalls()
+	run.repeatCommand(func() error {
+		_, err := run.simulator.Settle(disaster.SettleOptions{Calls: calls})
+		return err
+	})
+	run.runLoad()
+}
+
+// repeatCommand interrupts a command at random calls, ever less often.
+func (run *lossRun) repeatCommand(runCommand func() error) {
+	loss, err := &run.simulator.loss, errInterrupted
+	for loss.interruptProbability = drawElement(run.random, []float64{0, 0.02}); errors.Is(err, errInterrupted); loss.interruptProbability *= 0.7 {
+		err = runCommand()
+		run.simulator.statistics["event: recovery command"]++
+	}
+	if err != nil {
+		run.simulator.reportViolation("the command failed: %w", err)
+	}
+}
