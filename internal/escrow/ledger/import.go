@@ -72,7 +72,7 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		if isAdded, err = current.applyCall(&imported.Calls[index]); isAdded {
 			current.result.AddedCount++
 		}
-		if conflict, isConflict := errors.AsType[conflictError](err); isConflict && imported.Calls[index].IsUncertain() && imported.Calls[index].Request.Operation != protocol.OperationAdjust {
+		if conflict, isConflict := errors.AsType[conflictError](err); isConflict && isOptionalRelease(&imported.Calls[index]) {
 			err = nil
 		} else if isConflict {
 			return protocol.ImportResult{Conflict: string(conflict), CallIndex: index}, nil
@@ -82,6 +82,12 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		current.resolveHold(imported.HoldAction)
 	}
 	return current.result, err
+}
+
+// isOptionalRelease reports whether call is a release or a cancel that is not known to have returned a unit.
+func isOptionalRelease(call *protocol.ImportedCall) bool {
+	operation := call.Request.Operation
+	return operation == protocol.OperationCancel && call.IsUncertain() || operation == protocol.OperationRelease && call.Response != nil && call.Response.Released == 0
 }
 
 // changePools is changeQuarantine for several pools, and adds the effect to the result.
@@ -120,10 +126,10 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		return current.importDecision(call)
 	case current.record.IsAdjustment:
 		return false, errOtherOutcome
+	case call.IsUncertain() && current.record.State == protocol.StateHeld && current.record.GetExpiryMillis() < current.wallMillis:
+		return false, nil // The hold may have expired first.
 	case operation == protocol.OperationCancel:
 		return current.importCancel(call), nil
-	case !current.found && operation == protocol.OperationRelease && call.Response != nil && call.Response.Released == 0:
-		return false, nil
 	case !current.found:
 		return false, conflictError("neither the shard nor the file has the grant")
 	case operation == protocol.OperationConfirm:

@@ -59,13 +59,13 @@ func rankCall(call RecordedCall) int {
 	case isDecision(request):
 		return 0
 	case call.IsUncertain():
-		return 4
+		return 5
 	case request.Operation == protocol.OperationExtend:
 		return 1
 	case request.Operation == protocol.OperationConfirm || request.Quantity != 0:
 		return 2
 	case call.Response != nil && call.Response.Released == 0: // It may have followed a release of all units.
-		return 5
+		return 4
 	default:
 		return 3
 	}

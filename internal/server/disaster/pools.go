@@ -59,9 +59,15 @@ func (s *settlement) pollShards() error {
 		current.requestNextPage(protocol.RecoveryStepReadPools, report)
 		return nil
 	}))
+	isUsed := map[string]bool{}
+	for _, call := range s.options.Calls {
+		for _, item := range call.Request.ListItems() {
+			isUsed[item.Pool] = isUsed[item.Pool] || isDecision(&call.Request) && !call.IsUncertain() && !call.IsSoldOut()
+		}
+	}
 	for _, call := range s.options.Calls {
 		switch request := &call.Request; {
-		case call.IsUncertain():
+		case call.IsUncertain() && (request.Operation != protocol.OperationCreatePool || s.isPoolKnown(request.Pool) || !isUsed[request.Pool]):
 		case request.Operation == protocol.OperationDeletePool:
 			s.getPool(request.Pool).IsDeleted = true
 		case request.Operation == protocol.OperationCreatePool:

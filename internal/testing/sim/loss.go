@@ -34,10 +34,15 @@ type lossState struct {
 	unverifiedCalls map[*Call]bool
 	// unverifiedRefusals holds the ids that were refused while an unacknowledged, lost grant may have had the units.
 	unverifiedRefusals map[string]bool
+	// unorderedReleases holds the ids with a release and a write without a response, whose order no record shows.
+	unorderedReleases map[string]bool
 }
 
 func newLossState() lossState {
-	return lossState{retiredShards: map[protocol.Retirement]*committedShard{}, unverifiedCalls: map[*Call]bool{}, unverifiedRefusals: map[string]bool{}}
+	return lossState{
+		retiredShards: map[protocol.Retirement]*committedShard{}, unverifiedCalls: map[*Call]bool{},
+		unverifiedRefusals: map[string]bool{}, unorderedReleases: map[string]bool{},
+	}
 }
 
 // Destroy replaces machines by stopped ones with empty disks. Calling returnMachines starts the old ones instead, with the

@@ -63,6 +63,9 @@ func (simulator *Simulator) markUnverifiedCalls() {
 		}
 	}
 	for _, call := range simulator.recorder.calls {
+		if id := call.Request.ID; call.Request.Operation == protocol.OperationRelease && uncertainIDs[id] && call.Response.Code == protocol.CodeOK {
+			simulator.loss.unorderedReleases[id] = true
+		}
 		switch request, code := &call.Request, call.Response.Code; {
 		case code == protocol.CodeSoldOut && isClaim(request):
 			simulator.loss.unverifiedRefusals[request.ID] = uncertainPools[call.getRefusedItem().Pool]
@@ -76,5 +79,6 @@ func (simulator *Simulator) markUnverifiedCalls() {
 
 func (simulator *Simulator) isUnverified(call *Call) bool {
 	isRefusal := call.Response.Code == protocol.CodeSoldOut || call.Response.Grant.Outcome == protocol.OutcomeSoldOut
-	return simulator.loss.unverifiedCalls[call] || isRefusal && simulator.loss.unverifiedRefusals[call.Request.ID]
+	return simulator.loss.unverifiedCalls[call] || call.Request.Operation == protocol.OperationRelease && simulator.loss.unorderedReleases[call.Request.ID] ||
+		isRefusal && simulator.loss.unverifiedRefusals[call.Request.ID]
 }
