@@ -22,6 +22,15 @@ func (all catalog) listEntries() []entry { return slices.Concat(all.failpoints, 
 
 // failpoints lists each argument of failpoint.IsEnabled, with a test that must fail when it is enabled.
 var failpoints = []entry{
+	// Lost commits (spec/settlement.md)
+	{"fence_ignores_handoffs", "testing/sim", "TestSettlementCountsHandoffs"},
+	{"fence_keeps_counted_decreases", "testing/sim", "TestInheritedDecreaseCountsOnce"},
+	{"frozen_origin_leases", "testing/sim", "TestSiteThatWasCutOffIsRecoveredAndSettled"},
+	{"inherited_id_decided", "testing/sim", "TestSiteThatWasCutOffIsRecoveredAndSettled"},
+	{"settlement_keeps_count", "testing/sim", "TestSiteThatWasCutOffIsRecoveredAndSettled"},
+	{"retired_envelope_accepted", "testing/sim", "TestLateEnvelopesOfRetiredIncarnationsAreDropped"},
+	{"vouch_counts_empty_disk", "testing/sim", "TestTwoDestroyedMachinesAreRecoveredFromTheSurvivor"},
+
 	// Conservation and ids (spec/conservation.md)
 	{"announce_before_commit", "testing/sim", seedsTest},
 	{"response_before_commit", "testing/sim", seedsTest},
@@ -180,6 +189,7 @@ var rarePaths = []entry{
 	{"catch_up_inside_gap", "storage/recordlog", "TestCatchUpCrossesGapsOnEitherSide"},
 	{"slow_leader_yields", "replication/shard", "TestLeaderWithSlowDiskYields"},
 	{"acknowledged_entries_missing", "testing/sim", seedsTest},
+	{"handoff_quarantined", "testing/sim", "TestSettlementCountsHandoffs"},
 	{"disk_behind_watermark", "testing/sim", seedsTest},
 	{"watermark_matched", "testing/sim", seedsTest},
 	{"committed_entries_lost", "replication/shard", "TestWatermarksHaltASiteOnTheWrongDisks"},

@@ -4,61 +4,95 @@ package runbooktest
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 )
 
-const (
-	exitRefused = 2
-	exitClosed  = 7
-)
+const exitRefused = 2
 
-func TestLostSite(t *testing.T) {
-	const limit, orderUnits, cartUnits = 60000, 5, 3
-	f := startFixture(t)
-	const order, cart = "escrowd grant create show-1 5 --id @iad:order", "escrowd grant create show-1 3 parking 7 --id @sin:cart"
-	f.requireResult(f.runAsOperator("escrowd pool create parking 100;"+order+";"+cart), 0)
-	f.load.isOutage.Store(true)
-	f.powerOff(fraNodes...)
-	f.waitForSales("iad", "sin")
-	f.requireResult(f.runAsOperator("list_nodes() { echo {iad,sin}-{0,1,2}; }\n"+f.getBlock("Rolling restart")), 0)
-	f.waitForSales("iad", "sin")
-	f.load.stopWorkers()
-
-	// The application's records. Each worker may have one request without a response.
-	lostUnits, acknowledgedUnits := 2+len(idSources), 2+orderUnits+cartUnits
+// writeRecords saves the first order of the docs, the load's acknowledged grants, and extraLines.
+func (f *fixture) writeRecords(extraLines ...string) {
+	lines := []string{`{"op":"grant","id":"@fra:order-1","pool":"show-1","quantity":2}`}
 	for _, source := range idSources {
 		for _, id := range f.load.listGrantedIDs(source) {
-			if acknowledgedUnits++; strings.HasPrefix(id, "@fra") {
-				lostUnits++
-			}
+			lines = append(lines, fmt.Sprintf(`{"op":"grant","id":%q,"pool":"show-1","quantity":1}`, id))
 		}
 	}
-	functions := f.getBlock("Sell the stranded units")
-	sellStrandedUnits := fmt.Sprintf("limit=%d lost_units=%d\n", limit, lostUnits) + f.getBlock("Sell the stranded units 2")
-	f.requireResult(f.runAsOperator(functions+sellStrandedUnits+"declare -p successor surviving_units >variables.sh"), 0)
-	f.requireNoError(f.load.checkExport(f.readFile("cluster/survivors.jsonl"), "iad", "sin"))
+	f.requireNoError(os.WriteFile(filepath.Join(f.directory, "cluster/calls.jsonl"), []byte(strings.Join(append(lines, extraLines...), "\n")), 0o600))
+}
+
+func (f *fixture) settleFromRecords(extraLines ...string) {
+	f.t.Helper()
+	f.waitForSymptom("wait for the settlement", "`escrowd cluster settle --calls FILE`", "#recover-and-settle")
+	f.writeRecords(extraLines...)
+	f.runBlock("Settle", "settled every pool")
+}
+
+func (f *fixture) replaceLostSite() {
+	f.t.Helper()
+	f.load.isOutage.Store(true)
+	f.powerOff(fraNodes...)
+	f.links.HealAll()
+	f.waitForSales("iad", "sin")
+	f.waitForSymptom("`escrowd cluster recover --site fra`")
+	f.prepareHosts("4.1", "4.2", "4.3")
+	f.runBlock("Lost site")
+	f.runBlock("Recover", "fra/0 1 true", "fra/1 1 true", "fra/2 1 true")
+}
+
+func TestLostSiteThatWasCutOff(t *testing.T) {
+	f := startFixture(t)
 	requireStep := func(script string, exitCode int, fragments ...string) {
 		t.Helper()
-		f.requireResult(f.runAsOperator(functions+"source variables.sh\n"+script), exitCode, fragments...)
+		f.requireResult(f.runAsOperator(script), exitCode, fragments...)
 	}
-	requireStep("escrowd grant create show-1 1 --id @iad:closed", exitClosed)
-	requireStep(order+";"+cart, 0, "granted")
-	requireStep("escrowd grant create $successor 5 --id @iad:order", exitRefused, "id_conflict")
+	requireStep("escrowd pool create parking 90; escrowd grant create parking 7 --id @sin:order", 0)
+	f.cutOffSite()
+	const cart = "escrowd grant create show-1 3 parking 5 --id @fra:cart --ttl 1h"
+	requireStep("export ESCROWD_URL=https://127.0.1.1:7400;"+cart+"; escrowd grant confirm @fra:cart; escrowd grant create parking 2 --id @fra:hold --ttl 1h", 0)
+	f.waitForSales(proxySource, "fra")
+	f.replaceLostSite()
 
-	// Nothing is oversold, and only the requests without a response are undersold.
-	requireStep(fmt.Sprint("escrowd grant create $successor --id @sin:excess ", limit-acknowledgedUnits+1), exitRefused, "sold_out")
-	requireStep(fmt.Sprintf("rest=$((%d - surviving_units)); test $rest -ge %d; escrowd grant create $successor $rest --id @sin:rest",
-		limit-lostUnits, limit-acknowledgedUnits-2*len(idSources)), 0)
-	requireStep("escrowd grant create $successor 1 --id @iad:late", exitRefused, "sold_out")
+	f.runBlock("Recover", "fra/0 1 true")
+	requireStep("escrowd grant create parking 1 --id @fra/0.1:early", 0, "granted")
+	requireStep(cart+" --timeout 2s", exitDegraded, "recovering")
+	requireQuarantine := func() {
+		t.Helper()
+		f.waitForResult("escrowd pool audit show-1 --json; escrowd pool audit parking --json", 0, `"quarantined":`)
+	}
+	requireQuarantine()
+	f.writeRecords(`{"op":"grant","id":"@fra:cart"}`)
+	requireStep("escrowd cluster settle --calls calls.jsonl", 1, "calls.jsonl:", "pool is required")
+	f.writeRecords(`{"op":"grant","id":"@fra:cart","pool":"parking","quantity":83}`)
+	requireStep("escrowd cluster settle --calls calls.jsonl", exitRefused, `pool="parking" has surplus=-`)
+	requireQuarantine()
 
-	requireStep("escrowd grant release @iad:order; escrowd grant release @sin:cart\n"+sellStrandedUnits, 0)
-	requireStep(fmt.Sprint("escrowd grant create $successor --id @iad:resale ", orderUnits+cartUnits), 0)
-	requireStep("escrowd grant create $successor 1 --id @sin:last", exitRefused, "sold_out")
-	requireStep(sellStrandedUnits+"escrowd grant create $successor 1 --id @sin:repeated", exitRefused, "sold_out")
+	f.settleFromRecords(`{"op":"confirm","grant_id":"@fra:cart"}`, `{"op":"grant","id":"@fra:hold","pool":"parking","quantity":2,"ttl_ms":3600000}`,
+		`{"op":"grant","id":"@fra:cart","items":[{"pool":"show-1","quantity":3},{"pool":"parking","quantity":5}],"ttl_ms":3600000}`)
+	f.runBlock("Settle", "No shard waits")
+	requireStep(cart+"; escrowd grant get @fra:cart; escrowd grant confirm @fra:hold", 0, "confirmed")
+	requireStep("escrowd grant create parking 76 --id @iad:excess", exitRefused, "sold_out")
+	requireStep("escrowd grant release @fra:cart; escrowd grant create parking 80 --id @fra:rest", 0)
+	requireStep("escrowd grant create parking 1 --id @sin:late", exitRefused, "sold_out")
+	f.verifyRecovery()
+}
 
-	f.stopProcesses(syscall.SIGKILL, "sin-0", "sin-1")
-	requireStep("close_pool parking fra", 1)
-	requireStep("count_surviving_units show-1 fra", 1)
+func TestLostSiteWithoutRecords(t *testing.T) {
+	f := startFixture(t)
+	f.requireResult(f.runAsOperator("escrowd pool create parking 90; escrowd grant create parking 7 --id @sin:order"), 0)
+	f.replaceLostSite()
+	f.runBlock("Settle without records", "assumed-sold")
+	f.waitUntilHealthy()
+	f.requireResult(f.runAsOperator(`id=$(escrowd pool export parking | grep -o '@fra/[0-9]:assumed-sold\S*')
+		escrowd grant release $id; escrowd grant create parking 83 --id @fra:rest`), 0)
+	f.requireResult(f.runAsOperator("escrowd grant create parking 1 --id @sin:late"), exitRefused, "sold_out")
+}
+
+func TestRetireRegion(t *testing.T) {
+	f := startFixture(t)
+	f.prepareHosts("4.1", "4.2", "4.3")
+	f.runBlock("Retire a region")
+	f.verifyRecovery()
 }

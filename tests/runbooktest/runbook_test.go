@@ -53,16 +53,15 @@ func (f *fixture) replaceTwoMachines() {
 	f.t.Helper()
 	f.prepareHosts("1.4", "1.5")
 	f.runBlock("Two dead machines")
-	f.waitForSymptom("shards=fra/0,fra/1,fra/2 stopped: nothing confirms", "have empty disks")
-	f.runBlock("Vouch")
+	f.waitForSymptom("shards=fra/0,fra/1,fra/2 stopped: most of the voters' disks are empty", "`escrowd cluster recover --site fra`")
+	f.requireResult(f.runAsOperator("escrowd cluster vouch --site fra --accept-risk --timeout 3s"), exitDegraded)
+	f.runBlock("Recover", "fra/0 1 true 20", "fra/1 1 true 20", "fra/2 1 true 20")
+	f.settleFromRecords()
 }
 
-// loseTwoMachines lets the survivor receive every commit first. Otherwise the documented loss of the last grants could occur.
 func (f *fixture) loseTwoMachines() {
-	f.powerOff("fra-1")
-	f.waitForSales(idSources...)
 	f.load.isOutage.Store(true)
-	f.powerOff("fra-2")
+	f.powerOff("fra-1", "fra-2")
 }
 
 func TestTwoDeadMachines(t *testing.T) {
@@ -127,8 +126,7 @@ func TestPowerLossWithAVoterThatStaysDown(t *testing.T) {
 	f.verifyRecovery()
 }
 
-func TestHaltedShard(t *testing.T) {
-	f := startFixture(t)
+func (f *fixture) restoreOldDirectories() {
 	f.load.isOutage.Store(true)
 	restartSite := func(command string) {
 		f.stopProcesses(syscall.SIGKILL, fraNodes...)
@@ -138,7 +136,20 @@ func TestHaltedShard(t *testing.T) {
 	f.waitForSales(idSources...)
 	restartSite("mv $node $node.latest; mv $node.backup $node")
 	f.waitForSymptom("shards=fra/0,fra/1,fra/2 stopped: the voters' disks lack committed entries", "#halted-shard")
+}
+
+func TestHaltedShard(t *testing.T) {
+	f := startFixture(t)
+	f.restoreOldDirectories()
 	f.runBlock("Halted shard")
+	f.verifyRecovery()
+}
+
+func TestHaltedShardWithoutItsLatestDirectories(t *testing.T) {
+	f := startFixture(t)
+	f.restoreOldDirectories()
+	f.runBlock("Recover", "fra/0 1 true 20")
+	f.settleFromRecords()
 	f.verifyRecovery()
 }
 
@@ -153,13 +164,17 @@ func TestHaltRemedyWaitsForAStoppedNode(t *testing.T) {
 	f.waitForResult(`escrowd() { echo "Error: no node responds" >&2; return 4; }; `+script, 0, "waiting")
 }
 
-func TestCutOffSite(t *testing.T) {
-	f := startFixture(t)
+func (f *fixture) cutOffSite() {
 	f.load.isOutage.Store(true)
 	for _, siteIndex := range []int{1, 2} {
 		f.links.SetCut(0, siteIndex, true)
 		f.links.SetCut(siteIndex, 0, true)
 	}
+}
+
+func TestCutOffSite(t *testing.T) {
+	f := startFixture(t)
+	f.cutOffSite()
 	f.waitForResult("escrowd cluster status --url https://127.0.2.1:7400", exitDegraded, "no node of site=fra responds", "iad 3/3 3/3")
 	f.waitForResult(f.getBlock("Unreachable site"), exitDegraded, "no node of site=iad responds", "fra 3/3 3/3")
 	f.waitForReadinessStatus("fra-0", http.StatusOK)

@@ -133,7 +133,7 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 	case !current.found:
 		return false, conflictError("neither the shard nor the file has the grant")
 	case operation == protocol.OperationConfirm:
-		return current.importConfirm()
+		return current.importConfirm(call)
 	case operation == protocol.OperationExtend:
 		return current.importExtension(call)
 	case operation == protocol.OperationRelease:
@@ -229,16 +229,22 @@ func (current *importer) getExpiry(call *protocol.ImportedCall) int64 {
 	return cmp.Or(call.GetExpiryMillis(), current.wallMillis+call.Request.TTLMillis)
 }
 
-func (current *importer) importConfirm() (isAdded bool, err error) {
-	switch record := &current.record; {
+func (current *importer) importConfirm(call *protocol.ImportedCall) (isAdded bool, err error) {
+	record := &current.record
+	switch {
 	case record.ConfirmedUnits > 0:
 		return false, nil
-	case record.Remaining == 0:
-		return false, conflictError("the id had no units left to confirm")
-	default:
+	case record.Remaining > 0:
 		current.changeRecord(func() { current.Confirm(current.id, record) })
-		return true, nil
+	case record.State != protocol.StateReleased:
+		return false, conflictError("the id was refused, or its hold has expired")
 	}
+	// The file may list a release before the confirm that it followed.
+	if units := cmp.Or(cmp.Or(call.Response, &protocol.Response{}).Grant.Remaining, record.ConfirmedUnits, record.Quantity); units != record.ConfirmedUnits {
+		record.ConfirmedUnits = units
+		current.PutRecord(current.id, record)
+	}
+	return true, nil
 }
 
 func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded bool, err error) {

@@ -216,9 +216,10 @@ func (r *replica) hasProof(id memberID) bool {
 }
 
 // hasLog reports whether id is this replica or has answered, with a log that is neither empty nor marked.
-func (r *replica) hasLog(id memberID) bool {
-	isEmpty := (id != r.id || r.log.getLast().Index == 0) && (!r.hasAnswered(id) || r.recovery.answers[id].Last.Index == 0)
-	return !isEmpty && r.getMemberMark(id) == 0
+func (r *replica) hasLog(id memberID) bool { return !r.hasEmptyLog(id) && r.getMemberMark(id) == 0 }
+
+func (r *replica) hasEmptyLog(id memberID) bool {
+	return (id != r.id || r.log.getLast().Index == 0) && (!r.hasAnswered(id) || r.recovery.answers[id].Last.Index == 0)
 }
 
 // getMemberMark returns 0 for another member that has not answered.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -55,6 +56,8 @@ func (r *replica) checkVouch() error {
 		return fmt.Errorf("this node's disk %s, and has not caught up since", r.getMark().describeDisk())
 	case slices.ContainsFunc(r.listMembershipsKnownTo(r.isResponding), func(known membership) bool { return !known.hasQuorum(r.mayBeVouchedFor) }):
 		return fmt.Errorf("the other responding voters refuse a vouch: %s", r.describeMarks())
+	case slices.ContainsFunc(r.listMembershipsKnownTo(r.isResponding), func(known membership) bool { return !known.hasQuorum(r.hasVouchableLog) }):
+		return errors.New("most of the responding voters have empty disks; if their directories are lost, run `escrowd cluster recover`")
 	}
 	return nil
 }
@@ -65,4 +68,9 @@ func (r *replica) isResponding(id memberID) bool {
 
 func (r *replica) mayBeVouchedFor(id memberID) bool {
 	return r.isResponding(id) && !r.getMemberMark(id).isKnownLoss()
+}
+
+// hasVouchableLog is false for an empty disk, beside which one log may lack the last commits.
+func (r *replica) hasVouchableLog(id memberID) bool {
+	return r.mayBeVouchedFor(id) && (!r.hasEmptyLog(id) && r.getMemberMark(id)&markRefilling == 0 || failpoint.IsEnabled("vouch_counts_empty_disk"))
 }

@@ -124,6 +124,13 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 			Action:  "Start or reconnect the nodes that the replicas name. Only if that is impossible, compare the positions and run `escrowd cluster vouch`, which can oversell if a disk is old.",
 			Runbook: "stalled-shard",
 		}
+	case hasReplica(func(replica replicaReport) bool {
+		return strings.Contains(replica.Problem, "have empty disks") || strings.Contains(replica.Problem, "may have lost writes")
+	}):
+		return api.Finding{
+			Problem: "stopped: most of the voters' disks are empty or old",
+			Action:  "Start them on their latest data directories. If those are lost, " + survey.formatRecovery(id), Runbook: "two-dead-machines",
+		}
 	}
 	return api.Finding{
 		Problem: "stopped: the voters have elected no leader",

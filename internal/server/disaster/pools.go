@@ -59,29 +59,44 @@ func (s *settlement) pollShards() error {
 		current.requestNextPage(protocol.RecoveryStepReadPools, report)
 		return nil
 	}))
+	return cmp.Or(err, s.addRecordedPools())
+}
+
+// addRecordedPools applies the file's creations and deletions. A creation without a response counts only if another call proves it.
+func (s *settlement) addRecordedPools() error {
 	isUsed := map[string]bool{}
-	for _, call := range s.options.Calls {
-		for _, item := range call.Request.ListItems() {
-			isUsed[item.Pool] = isUsed[item.Pool] || isDecision(&call.Request) && !call.IsUncertain() && !call.IsSoldOut()
-		}
-	}
-	for _, call := range s.options.Calls {
-		switch request := &call.Request; {
-		case call.IsUncertain() && (request.Operation != protocol.OperationCreatePool || s.isPoolKnown(request.Pool) || !isUsed[request.Pool]):
+	var uncertainCreations []*protocol.Request
+	for index := range s.options.Calls {
+		switch call, request := &s.options.Calls[index], &s.options.Calls[index].Request; {
+		case request.Operation == protocol.OperationCreatePool && call.IsUncertain():
+			uncertainCreations = append(uncertainCreations, request)
+		case call.IsUncertain() || call.IsSoldOut():
 		case request.Operation == protocol.OperationDeletePool:
 			s.getPool(request.Pool).IsDeleted = true
 		case request.Operation == protocol.OperationCreatePool:
 			pool := s.getPool(request.Pool)
 			if (pool.hasCreation || pool.CreatedLimit != 0) && !pool.IsDeleted && pool.CreatedLimit != request.Quantity {
-				err = cmp.Or(err, fmt.Errorf("line=%d: pool=%q was created with limit=%d", call.LineNumber, pool.Pool, pool.CreatedLimit))
+				return fmt.Errorf("line=%d: pool=%q was created with limit=%d", call.LineNumber, pool.Pool, pool.CreatedLimit)
 			}
-			if pool.isKnown, pool.CreatedLimit = true, request.Quantity; request.Query != nil && request.Query.OpensAtMillis != 0 {
-				pool.addSale(&protocol.Sale{OpensAtMillis: request.Query.OpensAtMillis})
+			pool.addCreation(request)
+		case isDecision(request):
+			for _, item := range request.ListItems() {
+				isUsed[item.Pool] = true
 			}
-		default:
 		}
 	}
-	return err
+	for _, request := range uncertainCreations {
+		if isUsed[request.Pool] && !s.isPoolKnown(request.Pool) {
+			s.getPool(request.Pool).addCreation(request)
+		}
+	}
+	return nil
+}
+
+func (pool *poolSum) addCreation(request *protocol.Request) {
+	if pool.isKnown, pool.CreatedLimit = true, request.Quantity; request.Query != nil && request.Query.OpensAtMillis != 0 {
+		pool.addSale(&protocol.Sale{OpensAtMillis: request.Query.OpensAtMillis})
+	}
 }
 
 func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhase, part *protocol.RecoveryPool) {

@@ -126,7 +126,11 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 	optional := slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool { return !planned.isOptional() })
 	imports = slices.DeleteFunc(imports, (*plannedImport).isOptional)
 	for _, planned := range imports {
-		if planned.ID != "" && (planned.claim == nil || planned.claim.result.AddedCount == 0) {
+		if planned.ID == "" { // A creation is certain, although its record is lost.
+			s.getPool(planned.Calls[0].Request.Pool).quarantined += planned.Calls[0].Request.Quantity
+			continue
+		}
+		if planned.claim == nil || planned.claim.result.AddedCount == 0 {
 			s.result.ImportedCallCount += planned.result.AddedCount
 		}
 		for _, item := range planned.result.Items {

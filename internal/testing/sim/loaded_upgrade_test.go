@@ -11,6 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/shard"
+	"github.com/escrowd/escrowd/internal/server/disaster"
 )
 
 // storedResponse is what the build that wrote a fixture responded to a repeat of Request.
@@ -73,6 +74,11 @@ func upgradeAndReplay(t *testing.T, format int, seed uint64) {
 			scenario.Crash(node)
 		}
 		scenario.startNodes(nodes)
+	}
+	for siteIndex := range 2 { // The second recovery inherits what the first has left of the totals.
+		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards((siteIndex + int(seed)) % 2), IsForced: true})
+		scenario.require(err == nil, "recover: %v", err)
+		scenario.settle(disaster.SettleOptions{})
 	}
 	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeID(0), freeUnits+1))
 	scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), freeUnits))

@@ -34,7 +34,7 @@ type lossState struct {
 	unverifiedCalls map[*Call]bool
 	// unverifiedRefusals holds the ids that were refused while an unacknowledged, lost grant may have had the units.
 	unverifiedRefusals map[string]bool
-	// unorderedReleases holds the ids with a release and a write without a response, whose order no record shows.
+	// unorderedReleases holds the ids with a release or a cancel without a response. No record shows whether an expiry or another release came first.
 	unorderedReleases map[string]bool
 }
 
@@ -131,7 +131,7 @@ func (simulator *Simulator) Settle(options disaster.SettleOptions) (disaster.Set
 		simulator.sampleFreeUnits()
 	}
 	result, err := simulator.newCoordinator().Settle(options)
-	if err == nil && !options.IsDryRun {
+	if simulator.loss.isUnsettled && err == nil && !options.IsDryRun {
 		simulator.markUnverifiedCalls()
 		simulator.resumeStateChecks()
 	}

@@ -55,6 +55,9 @@ func (simulator *Simulator) markUnverifiedCalls() {
 		if call.IsFinal() || !isLost(call) || call.Response.Code == protocol.CodeRecovering || call.End == call.Start || call.Request.Operation == protocol.OperationGetGrant {
 			continue
 		}
+		if operation := call.Request.Operation; operation == protocol.OperationRelease || operation == protocol.OperationCancel {
+			simulator.loss.unorderedReleases[call.Request.ID] = true
+		}
 		if uncertainIDs[call.Request.ID] = true; isClaim(&call.Request) {
 			undecidedIDs[call.Request.ID] = true
 		}
@@ -63,9 +66,6 @@ func (simulator *Simulator) markUnverifiedCalls() {
 		}
 	}
 	for _, call := range simulator.recorder.calls {
-		if id := call.Request.ID; call.Request.Operation == protocol.OperationRelease && uncertainIDs[id] && call.Response.Code == protocol.CodeOK {
-			simulator.loss.unorderedReleases[id] = true
-		}
 		switch request, code := &call.Request, call.Response.Code; {
 		case code == protocol.CodeSoldOut && isClaim(request):
 			simulator.loss.unverifiedRefusals[request.ID] = uncertainPools[call.getRefusedItem().Pool]
@@ -78,7 +78,8 @@ func (simulator *Simulator) markUnverifiedCalls() {
 }
 
 func (simulator *Simulator) isUnverified(call *Call) bool {
+	showsOrder := call.Request.Operation == protocol.OperationRelease || call.Response.Code == protocol.CodeExpired || call.Response.Grant.State == protocol.StateExpired
 	isRefusal := call.Response.Code == protocol.CodeSoldOut || call.Response.Grant.Outcome == protocol.OutcomeSoldOut
-	return simulator.loss.unverifiedCalls[call] || call.Request.Operation == protocol.OperationRelease && simulator.loss.unorderedReleases[call.Request.ID] ||
+	return simulator.loss.unverifiedCalls[call] || showsOrder && simulator.loss.unorderedReleases[call.Request.ID] ||
 		isRefusal && simulator.loss.unverifiedRefusals[call.Request.ID]
 }

@@ -1,0 +1,294 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/disaster"
+)
+
+func TestLossSeeds(t *testing.T) {
+	runSeeds(t, 128, func(t *testing.T, seed uint64) {
+		if err := lossVariant.RunSeed(seed, openTrace(t)).GetError(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func (scenario *scenario) recoverSite(siteIndex int) []disaster.ShardResult {
+	scenario.t.Helper()
+	results, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(siteIndex)})
+	scenario.require(err == nil, "recover: %v", err)
+	return results
+}
+
+func (scenario *scenario) replaceSite(siteIndex int) {
+	scenario.t.Helper()
+	scenario.Destroy(scenario.ListSiteNodes(siteIndex)...)
+	scenario.network.faults = nil
+	scenario.startNodes(scenario.ListSiteNodes(siteIndex))
+	scenario.recoverSite(siteIndex)
+}
+
+func (scenario *scenario) settle(options disaster.SettleOptions) disaster.SettleResult {
+	scenario.t.Helper()
+	result, err := scenario.Settle(options)
+	scenario.require(err == nil, "settle: %v", err)
+	return result
+}
+
+func (scenario *scenario) settleFromHistory() disaster.SettleResult {
+	scenario.t.Helper()
+	return scenario.settle(disaster.SettleOptions{Calls: scenario.ListRecordedCalls()})
+}
+
+func (scenario *scenario) expectUnavailable(node topology.NodeID, request protocol.Request) protocol.Code {
+	scenario.t.Helper()
+	call := scenario.submitOnce(node, request)
+	scenario.require(call.Response.Code.IsRetryable(), "%v, expected a retryable code", call)
+	return call.Response.Code
+}
+
+// newCutOffSite has a pool of 90 in three sites, of which one commits what no other will learn.
+func newCutOffSite(t *testing.T, seed uint64, hasOrigin bool) (_ *scenario, lostSite, otherSite int) {
+	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 90)
+	if lostSite = scenario.cluster.GetOrigin(showPool).GetSiteIndex(); !hasOrigin {
+		lostSite = (lostSite + 1) % 3
+	}
+	scenario.RunFor(witnessDelay)
+	scenario.Partition(scenario.ListSiteNodes(lostSite))
+	return scenario, lostSite, (lostSite + 1) % 3
+}
+
+func TestSiteThatWasCutOffIsRecoveredAndSettled(t *testing.T) {
+	t.Parallel()
+	for _, hasOrigin := range []bool{true, false} {
+		scenario, lostSite, otherSite := newCutOffSite(t, 1, hasOrigin)
+		nodes := scenario.ListSiteNodes(lostSite)
+		order, hold := makeGrant(scenario.MakeID(lostSite), 10), makeHold(scenario.MakeID(lostSite), 4, time.Hour)
+		extended, refund := makeHold(scenario.MakeID(lostSite), 2, time.Second), makeRelease(order.ID, "refund", 3)
+		for _, request := range []protocol.Request{
+			order, hold, refund, makeHold(scenario.MakeID(lostSite), 5, time.Second),
+			extended, {Operation: protocol.OperationExtend, ID: extended.ID, ReleaseID: "a", TTLMillis: time.Hour.Milliseconds()},
+		} {
+			scenario.expectCode(protocol.CodeOK, lostSite, request)
+		}
+		scenario.replaceSite(lostSite)
+
+		for _, request := range []protocol.Request{order, refund, makeGrant(scenario.MakeID(lostSite), 1), {Operation: protocol.OperationGetGrant, ID: hold.ID}} {
+			scenario.require(scenario.expectUnavailable(nodes[0], request) == protocol.CodeRecovering, "request=%+v is not frozen", request)
+		}
+		scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeShardID(topology.ShardID(nodes[1])), 60))
+		scenario.expectUnavailable(scenario.ListSiteNodes(otherSite)[0], makeGrant(scenario.MakeID(otherSite), 18))
+
+		expected := []disaster.PoolResult{{Pool: showPool, Allocated: 60, Quarantined: 30, Surplus: 17}}
+		for _, isDryRun := range []bool{true, true, false} {
+			result := scenario.settle(disaster.SettleOptions{Calls: scenario.ListRecordedCalls(), IsDryRun: isDryRun})
+			scenario.require(slices.Equal(result.Pools, expected) && result.ImportedCallCount == 6, "result=%+v, expected pools=%+v", result, expected)
+		}
+		scenario.require(len(scenario.settleFromHistory().Shards) == 0, "the repeated settlement found frozen shards")
+		scenario.expectUnits(73, 6)
+		scenario.require(scenario.expectCode(protocol.CodeOK, otherSite, refund).Response.Replayed, "the refund was applied again")
+		for _, id := range []string{hold.ID, extended.ID} {
+			scenario.expectCode(protocol.CodeOK, lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: id})
+		}
+		scenario.finish()
+	}
+}
+
+func TestTwoDestroyedMachinesAreRecoveredFromTheSurvivor(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{5, 3}}, 1000)
+	inherited, lost := makeGrant(scenario.MakeShardID(0), 3), makeGrant(scenario.MakeShardID(0), 4)
+	scenario.expectCode(protocol.CodeOK, 0, inherited)
+	scenario.RunFor(witnessDelay)
+	heal := scenario.Partition([]topology.NodeID{0, 1})
+	scenario.require(scenario.submitOnce(0, lost).Response.Code == protocol.CodeOK, "two voters did not grant")
+	readEvents := func(position uint64) ([]protocol.Event, uint64) {
+		page := scenario.submitOnce(0, protocol.Request{Operation: protocol.OperationReadEvents, Query: &protocol.Query{Position: position, PageSize: 10}}).Response.Report.Events
+		events, _ := page.DecodeEvents()
+		return events, page.NextPosition
+	}
+	oldEvents, cursor := readEvents(0)
+	returnMachines := scenario.Destroy(0, 1)
+	heal()
+	scenario.startNodes([]topology.NodeID{0, 1})
+	scenario.RunFor(witnessDelay)
+	for node := range topology.NodeID(3) {
+		scenario.require(scenario.Vouch(node, 0) != nil, "node %d accepted a vouch for one log and two empty disks", node)
+	}
+
+	for range 2 {
+		results := scenario.recoverSite(0)
+		var retired []string
+		for _, result := range slices.DeleteFunc(results, func(result disaster.ShardResult) bool { return result.Incarnation == 0 }) {
+			retired = append(retired, fmt.Sprint(result.Shard, ".", result.Incarnation))
+		}
+		scenario.require(slices.Equal(retired, []string{"s0/0.1", "s0/4.1"}) && !results[0].KnownUntil.IsZero(), "results=%+v", results)
+	}
+	replay := scenario.expectCode(protocol.CodeOK, 0, inherited).Response
+	scenario.require(replay.Replayed && replay.GrantState == protocol.StateNone, "response=%+v, expected a replay without a state", replay)
+	scenario.require(scenario.settleFromHistory().ImportedCallCount == 1, "expected the import of one call")
+
+	allEvents, _ := readEvents(0)
+	newEvents, _ := readEvents(cursor)
+	lostIndex := len(oldEvents) - 1
+	scenario.require(slices.Equal(allEvents, append(oldEvents[:lostIndex:lostIndex], newEvents...)) && len(newEvents) == 1 && newEvents[0].Position > cursor,
+		"events=%+v before the loss, %+v after it, and %+v from the cursor", oldEvents, allEvents, newEvents)
+
+	scenario.RunFor(witnessDelay)
+	scenario.beginLoss()
+	removeMachines := returnMachines()
+	scenario.RunFor(progressDelay)
+	scenario.expectUnavailable(0, makeGrant("@s0/0:late", 1))
+	removeMachines()
+	scenario.resumeStateChecks()
+	scenario.finish()
+}
+
+func TestSettlementWaitsForARetiredNodeWhichStopsAtItsFirstContact(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{5, 3}}, 1000)
+	retired := []topology.NodeID{0, 1}
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant("@s0/0:first", 1))
+	heal := scenario.Partition(retired)
+	scenario.loss.hiddenNodes = retired
+	for _, id := range retired {
+		scenario.nodes[id].staleCluster = scenario.cluster
+	}
+	scenario.recoverSite(0)
+	scenario.require(scenario.submitOnce(0, makeGrant("@s0/0:behind-the-cut", 2)).Response.Code == protocol.CodeOK, "the retired incarnation does not sell")
+	heal()
+	scenario.RunFor(progressDelay)
+	status, _ := scenario.nodes[0].findReplica(0)
+	scenario.require(strings.Contains(status.Problem, "has retired"), "status=%+v, expected a retired replica", status)
+	_, err := scenario.Settle(disaster.SettleOptions{Calls: scenario.ListRecordedCalls()})
+	scenario.require(errors.Is(err, disaster.ErrOutdatedNodes) && strings.Contains(err.Error(), "s0-0,s0-1"), "err=%v", err)
+	for _, id := range retired {
+		scenario.nodes[id].staleCluster = nil
+		scenario.nodes[id].process.reloadCluster()
+	}
+	scenario.settleFromHistory()
+	scenario.expectUnits(3, 0)
+	scenario.finish()
+}
+
+func TestLateEnvelopesOfRetiredIncarnationsAreDropped(t *testing.T) {
+	t.Parallel()
+	for lostSite := range 2 {
+		scenario := newEmptyScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}})
+		var repeats []func()
+		scenario.network.observePacket = func(from, to topology.NodeID, packet *protocol.Packet) {
+			if payload, _ := (&protocol.Packet{Envelopes: packet.Envelopes}).MarshalMsg(nil); len(packet.Envelopes) > 0 {
+				repeats = append(repeats, func() { scenario.nodes[to].receivePacket(from, payload) })
+			}
+		}
+		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 20})
+		scenario.network.observePacket = nil
+		scenario.replaceSite(lostSite)
+		scenario.settleFromHistory()
+		for _, repeat := range repeats {
+			repeat()
+		}
+		scenario.finish()
+	}
+}
+
+func TestSettlementCountsHandoffs(t *testing.T) {
+	t.Parallel()
+	for bits := range 4 {
+		isApplied, losesHome := bits&1 != 0, bits&2 != 0
+		t.Run(fmt.Sprintf("isApplied=%t losesHome=%t", isApplied, losesHome), func(t *testing.T) {
+			resale := newResale(t, 1)
+			id, lostSite := resale.MakeHomedID(resale.home), resale.requestSite
+			if losesHome {
+				lostSite = resale.home.GetSiteIndex()
+			}
+			resale.expectCode(protocol.CodeOK, resale.home.GetSiteIndex(), makeHold(id, 1, 2*time.Second))
+			resale.startRequests(5 * time.Millisecond)
+			resale.waitForHandoff(isApplied)
+			resale.isStopped = true
+			resale.replaceSite(lostSite)
+			resale.settleFromHistory()
+			resale.finish()
+		})
+	}
+}
+
+func TestInheritedDecreaseCountsOnce(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 20)
+	origin := scenario.cluster.GetOrigin(showPool)
+	lostSite := 1 - origin.GetSiteIndex()
+	scenario.expectCode(protocol.CodeOK, lostSite, makeAdjustment(scenario.MakeID(lostSite), -10))
+	scenario.RunFor(time.Second)
+	_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(lostSite), IsForced: true})
+	scenario.require(err == nil, "recover: %v", err)
+	for _, shard := range scenario.listSiteShards(lostSite) {
+		scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeShardID(shard), 1))
+	}
+	scenario.RunFor(time.Second)
+	scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeShardID(origin), 7))
+	scenario.settleFromHistory()
+	scenario.require(scenario.GetTotals(showPool).Limit == 10 && scenario.committed.getShard(origin).ledger.GetPool(showPool).GetKnownLimit() == 10, "the limit has changed")
+	scenario.finish()
+}
+
+func TestRefusedSettlementChangesNothing(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 2, false)
+	order := makeGrant(scenario.MakeID(lostSite), 10)
+	scenario.expectCode(protocol.CodeOK, lostSite, order)
+	scenario.replaceSite(lostSite)
+	for expected, request := range map[string]protocol.Request{
+		`pool="show" has surplus=-1`:            makeGrant(scenario.MakeID(lostSite), 21),
+		"other parameters":                      makeGrant(order.ID, 9),
+		"quantity=11 exceeds remaining=10":      makeRelease(order.ID, "a", 11),
+		"neither the shard nor the file":        {Operation: protocol.OperationConfirm, ID: scenario.MakeID(lostSite)},
+		`line=9: no shard knows pool="unknown"`: {Operation: protocol.OperationGrant, ID: scenario.MakeID(lostSite), Pool: "unknown", Quantity: 1},
+		"was created with limit=90":             {Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 91},
+		"not in the cluster":                    makeGrant("@nowhere:a", 1),
+	} {
+		calls := append(scenario.ListRecordedCalls(), disaster.RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}, LineNumber: 9})
+		_, err := scenario.Settle(disaster.SettleOptions{Calls: calls})
+		scenario.require(err != nil && strings.Contains(err.Error(), expected), "err=%v, expected %q", err, expected)
+	}
+	scenario.require(scenario.settleFromHistory().ImportedCallCount == 1, "a refused settlement has imported the order")
+	scenario.expectUnits(10, 0)
+	scenario.finish()
+}
+
+func TestHoldWithoutAResponseExpiresOnlyIfItWasResold(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 3, false)
+	resold, open := makeHold(scenario.MakeID(lostSite), 30, time.Second), makeHold(scenario.MakeID(lostSite), 20, time.Hour)
+	scenario.expectCode(protocol.CodeOK, lostSite, resold)
+	scenario.expectCode(protocol.CodeOK, lostSite, open)
+	scenario.replaceSite(lostSite)
+	calls := scenario.ListRecordedCalls()
+	for index := range calls {
+		calls[index].Response = nil
+	}
+	scenario.settle(disaster.SettleOptions{Calls: calls})
+	scenario.expectCode(protocol.CodeExpired, lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: resold.ID})
+	scenario.expectCode(protocol.CodeOK, lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: open.ID})
+	scenario.finish()
+}
+
+func TestAssumedSalesCanBeReleased(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, otherSite := newCutOffSite(t, 4, true)
+	scenario.replaceSite(lostSite)
+	result := scenario.settle(disaster.SettleOptions{AssumesSold: true})
+	scenario.expectUnits(30, 0)
+	scenario.expectCode(protocol.CodeSoldOut, otherSite, makeGrant(scenario.MakeID(otherSite), 61))
+	scenario.expectCode(protocol.CodeOK, lostSite, makeRelease(result.Pools[0].GrantID, "unsold", 12))
+	scenario.expectCode(protocol.CodeOK, otherSite, makeGrant(scenario.MakeID(otherSite), 72))
+	scenario.expectCode(protocol.CodeSoldOut, lostSite, makeGrant(scenario.MakeID(lostSite), 1))
+}
