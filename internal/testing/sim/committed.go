@@ -42,6 +42,8 @@ type committedPool struct {
 	deletedAt map[topology.ShardID]time.Duration
 	// hasUnknownTotals is set if a shard had dropped its counters before a settlement.
 	hasUnknownTotals bool
+	// overdraftSites is the origin's, and outlives its tombstone, of which a broker learns later.
+	overdraftSites protocol.SiteSet
 }
 
 type sample struct {
@@ -279,8 +281,10 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 		}
 	}
 	origin, siteIndex := simulator.cluster.GetOrigin(current.Name), id.GetSiteIndex()
-	mayOverdraw := id == origin || id == simulator.cluster.GetBroker(current.Name, siteIndex) &&
-		simulator.committed.getShard(origin).ledger.GetPool(current.Name).HasOverdraft(siteIndex)
+	if id == origin {
+		pool.overdraftSites = current.GetRow().OverdraftSites
+	}
+	mayOverdraw := id == origin || id == simulator.cluster.GetBroker(current.Name, siteIndex) && pool.overdraftSites&protocol.MakeSiteSet(siteIndex) != 0
 	switch {
 	case counters.Free < 0 || counters.Held < 0 || (current.GetCount() < 0 && !mayOverdraw):
 		return fmt.Errorf("conservation: counters=%+v are out of range", counters)

@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // See journal/bug-release-waits-for-heal.md.
@@ -65,7 +66,7 @@ func TestKnownBugHealthySiteReleasesAfterLendingItsCount(t *testing.T) {
 }
 
 // See journal/bug-wrong-clocks.md.
-func TestKnownBugSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
+func TestAssumptionSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 	knownbug.ExpectFailure(t, "false refusal", func(t *testing.T) {
 		sale := newLeasedSellOut(t, 0)
 		sale.holder = sale.GetCluster().GetBroker(showPool, sale.holder.GetSiteIndex())
@@ -84,6 +85,7 @@ func TestKnownBugSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 
 // See journal/bug-timeouts-under-excess-demand.md. About one seed in seven fails.
 func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	knownbug.ExpectFailure(t, "expected no timeout", func(t *testing.T) {
 		for seed := range uint64(100) {
