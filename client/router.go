@@ -9,12 +9,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // siteCandidateCount is how many nodes of a site are dialled for one shard.
 const siteCandidateCount = 3
+
+// incarnationShift orders the terms of a recovered shard, which start again, after those of its earlier incarnations.
+const incarnationShift = 40
 
 // router chooses the link for each call. Any node gives the right response, because nodes forward;
 // the choice saves a hop and avoids nodes that do not respond.
@@ -140,7 +141,7 @@ func (router *router) updateNodes(cluster Cluster) error {
 	for _, status := range cluster.Shards {
 		if siteIndex, found := table.layout.FindSite(status.Site); found && status.Index >= 0 && status.Index < len(table.shards[siteIndex]) {
 			// Unless the term is new, a result may have named a later leader.
-			shard, name, term := table.shards[siteIndex][status.Index], status.Leader, protocol.MakeTerm(status.Incarnation, status.Term)
+			shard, name, term := table.shards[siteIndex][status.Index], status.Leader, uint64(status.Incarnation)<<incarnationShift|status.Term
 			if known := shard.leader.Load(); known != nil && term <= shard.term {
 				name = known.name
 			}

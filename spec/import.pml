@@ -39,7 +39,7 @@ inline grant_cart(records) {
 
 inline return_parking(records) { records.parking_event_count = records.parking_event_count + records.parking; records.parking = 0 }
 
-inline apply_if(condition, statement) { if :: condition -> statement :: else fi }
+#define apply_if(condition, statement) if :: (condition) -> statement :: else fi
 
 active proctype run_shard() {
   do

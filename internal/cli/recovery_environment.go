@@ -74,7 +74,7 @@ func (environment *nodeEnvironment) sendCall(call *disaster.Call) (decoded proto
 	}
 	response, err := environment.http.Do(request)
 	if err != nil {
-		return decoded, nil //nolint:nilerr // The node is down.
+		return decoded, nil // The node is down.
 	}
 	defer response.Body.Close()
 	if status := response.StatusCode; status == http.StatusUnauthorized || status == http.StatusForbidden {

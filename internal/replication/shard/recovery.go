@@ -160,9 +160,9 @@ func (r *replica) mayHalt() bool {
 
 // findHaltedNeighbor returns a halted replica of another shard on this node, or nil. None counts for a replica
 // that supersedes a fork, since the directories that ran later are the wrong ones for it. A damaged one does not
-// count, because its damage explains the halt.
+// count, because its damage explains the halt. Nor does any for a shard that a recovery is creating, which is newer than the directory.
 func (r *replica) findHaltedNeighbor() *replica {
-	if failpoint.IsEnabled("halted_neighbor_ignored") {
+	if failpoint.IsEnabled("halted_neighbor_ignored") || (r.recoveryNumber > 0 && !r.knowsOfCommit()) {
 		return nil
 	}
 	// If another voter has resumed, a halt that is only possible must not deny it a quorum.

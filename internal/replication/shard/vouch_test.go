@@ -73,11 +73,28 @@ func TestReplicaThatContradictsAVouchedDiskKeepsItsFiles(t *testing.T) {
 	}
 }
 
-func checkDivergedReplica(t *testing.T, downtime time.Duration) {
-	s := startSiteWithOneCopy(t)
-	s.model.shards[0] = nil // The operator accepts the loss.
-	s.model.isDivergenceAllowed = true
+// Nodes 0 and 1 acknowledge batches that node 2 lacks. The volume of node 1 is rolled back while node 0 is down.
+func startSiteAfterFalseVouch(t *testing.T) *testSite {
+	s := startTestSite(t, 3, 0)
+	s.isDropped = isolateNode(2)
+	snapshot := s.nodes[1].fs.Clone()
+	s.runFor(time.Second)
+	s.nodes[0].crash()
+	s.nodes[1].restartWith(snapshot)
+	s.isDropped = nil
+	s.runFor(3 * time.Second)
+	s.model.shards[0], s.model.isDivergenceAllowed = nil, true // The operator accepts the loss.
 	s.nodes[1].requireVouch()
+	return s
+}
+
+func TestVouchCountsNoEmptyDisk(t *testing.T) {
+	s := startSiteWithOneCopy(t)
+	s.nodes[1].requireVouchError("have empty disks")
+}
+
+func checkDivergedReplica(t *testing.T, downtime time.Duration) {
+	s := startSiteAfterFalseVouch(t)
 	s.runFor(downtime)
 	node := s.nodes[0]
 	node.start()
@@ -144,9 +161,7 @@ func TestVouchIgnoresAChangeThatOnlyAFailedVoterHeld(t *testing.T) {
 // journal/bug-halt-after-false-vouch.md explains why the evidence outlasts the disk that supplied it.
 func TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk(t *testing.T) {
 	knownbug.ExpectFailure(t, "halted: another history", func(t *testing.T) {
-		s := startSiteWithOneCopy(t)
-		s.model.shards[0], s.model.isDivergenceAllowed = nil, true // The operator accepts the loss.
-		s.nodes[1].requireVouch()
+		s := startSiteAfterFalseVouch(t)
 		s.waitForCommit(2*time.Second, 0)
 		s.runFor(time.Second)
 		for _, node := range s.nodes {

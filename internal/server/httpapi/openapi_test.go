@@ -18,20 +18,28 @@ import (
 )
 
 var exampleBodies = map[string]string{
-	"grant":      `{"id":"a","pool":"show","quantity":2,"ttl_ms":1000}`,
-	"makeIds":    `{"pool":"show","count":2}`,
-	"release":    `{"id":"r","quantity":1}`,
-	"extend":     `{"id":"e","ttl_ms":1000}`,
-	"cancel":     `{"if_state":"held"}`,
-	"createPool": `{"limit":10,"site_weights":{"fra":2}}`,
-	"openPool":   `{"id":"a"}`,
-	"closePool":  `{"id":"a"}`,
-	"applyFault": `{"action":"cut","sites":["fra","nyc"]}`,
-	"adjustPool": `{"id":"a","delta":-1}`,
+	"grant":           `{"id":"a","pool":"show","quantity":2,"ttl_ms":1000}`,
+	"makeIds":         `{"pool":"show","count":2}`,
+	"release":         `{"id":"r","quantity":1}`,
+	"extend":          `{"id":"e","ttl_ms":1000}`,
+	"cancel":          `{"if_state":"held"}`,
+	"createPool":      `{"limit":10,"site_weights":{"fra":2}}`,
+	"openPool":        `{"id":"a"}`,
+	"closePool":       `{"id":"a"}`,
+	"applyFault":      `{"action":"cut","sites":["fra","nyc"]}`,
+	"adjustPool":      `{"id":"a","delta":-1}`,
+	"runRecoveryStep": encodeRecoveryStep(),
 	"batch": `{"requests":[{"op":"grant","id":"a","pool":"show","quantity":1},{"op":"release","grant_id":"a"},` +
 		`{"op":"grant","id":"b","items":[{"pool":"show","quantity":1}]},{"op":"extend","grant_id":"b","id":"e","ttl_ms":1},` +
 		`{"op":"confirm","grant_id":"a"},{"op":"cancel","grant_id":"a"}]}`,
 }
+
+func encodeRecoveryStep() string {
+	body, _ := (&protocol.Request{Operation: protocol.OperationRecoverNode}).MarshalMsg(nil)
+	return string(body)
+}
+
+func init() { openapi3filter.RegisterBodyDecoder(recoveryContentType, openapi3filter.FileBodyDecoder) }
 
 func loadDescription(t *testing.T) *openapi3.T {
 	description, err := openapi3.NewLoader().LoadFromData(api.OpenAPIDocument)
@@ -70,8 +78,12 @@ func validateExample(fixture *fixture, description *openapi3.T, route *Route) (t
 	if route.Method == http.MethodDelete {
 		path += "?force=true"
 	}
+	contentType := "application/json"
+	if route.Pattern == RecoveryPath {
+		contentType = recoveryContentType
+	}
 	input := &openapi3filter.RequestValidationInput{
-		Request:    fixture.makeRequest(route.Method+" "+path, strings.NewReader(exampleBodies[operation.OperationID]), "Content-Type: application/json"),
+		Request:    fixture.makeRequest(route.Method+" "+path, strings.NewReader(exampleBodies[operation.OperationID]), "Content-Type: "+contentType),
 		PathParams: parameters,
 		Route:      &routers.Route{Spec: description, Path: route.Pattern, PathItem: item, Method: route.Method, Operation: operation},
 		Options:    &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, IncludeResponseStatus: true},
@@ -99,6 +111,9 @@ func TestSuccessesMatchDescription(t *testing.T) {
 func TestEveryRefusalMatchesDescriptionAndReplaysIdentically(t *testing.T) {
 	description := loadDescription(t)
 	for code := protocol.CodeOK; int(code) < len(refusals); code++ {
+		if code > protocol.CodeTooManySaleCalls && refusals[code].problem == nil { // The number is unassigned.
+			continue
+		}
 		var isReplay atomic.Bool
 		fixture := startFixture(t, func(protocol.Request) protocol.Response {
 			return protocol.Response{Code: code, Replayed: isReplay.Swap(true)}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -10,15 +11,17 @@ import (
 // protocol.Response in MessagePack.
 const RecoveryPath = "/v1/cluster/recovery"
 
+const recoveryContentType = "application/vnd.msgpack"
+
 func (server *Server) handleRecoveryStep(exchange *Exchange) {
 	requests, responses := make([]protocol.Request, 1), make([]protocol.Response, 1)
 	if _, err := requests[0].UnmarshalMsg(exchange.getBody()); err != nil ||
 		requests[0].Operation != protocol.OperationRecoverShard && requests[0].Operation != protocol.OperationRecoverNode {
-		server.Reject(exchange, problemInvalidRequest, "body is not a step of `escrowd cluster recover` or `escrowd cluster settle`")
+		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("body=%.32q is not a step of `escrowd cluster recover` or `escrowd cluster settle`", exchange.getBody()))
 		return
 	}
 	server.backend.Execute(requests, responses)
 	output, _ := responses[0].MarshalMsg(exchange.output[:0]) // Fails only for types that a response does not contain.
 	exchange.writeOutput(http.StatusOK, output)
-	exchange.http.SetContentType("application/vnd.msgpack")
+	exchange.http.SetContentType(recoveryContentType)
 }

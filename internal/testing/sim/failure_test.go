@@ -9,6 +9,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/disaster"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -152,14 +153,16 @@ func TestShardThatLostEveryCopyHalts(t *testing.T) {
 					return status.Shard == lost && strings.HasPrefix(status.Problem, "halted")
 				})
 			})
-			if replicaCount > 1 { // Two other shards have lost two disks each, and their third is current.
-				previous, next := topology.MakeShardID(0, (lost.GetIndex()+6)%7), topology.MakeShardID(0, (lost.GetIndex()+1)%7)
-				scenario.RunFor(time.Second)
-				for _, id := range []topology.ShardID{previous, next} {
-					err := scenario.Vouch(replicas[1], id)
-					scenario.require(err == nil, "the vouch failed: %v", err)
-				}
+			var neighbors []topology.ShardID
+			if replicaCount > 1 { // Two other shards have lost two disks each.
+				neighbors = []topology.ShardID{topology.MakeShardID(0, (lost.GetIndex()+6)%7), topology.MakeShardID(0, (lost.GetIndex()+1)%7)}
 			}
+			reachableUnits := scenario.GetTotals(showPool).Free
+			for _, id := range append(neighbors, lost) {
+				reachableUnits -= scenario.GetFreeUnits(id, showPool)
+			}
+			_, err := scenario.Recover(disaster.RecoverOptions{Shards: neighbors})
+			scenario.require(err == nil, "recover: %v", err)
 			scenario.pollUntil("the halted shard's leader is ready", 10*time.Second, scenario.nodes[lost.GetPreferredNode()].isReady)
 			// The last of these spares takes its readiness from the halted shard.
 			for range lost.GetIndex() + 1 {
@@ -169,7 +172,6 @@ func TestShardThatLostEveryCopyHalts(t *testing.T) {
 			retry := scenario.submitOnce(scenario.drawSiteNode(0), grant.Request)
 			scenario.require(retry.Response.Code == protocol.CodeHomeUnreachable, "%v, expected home_unreachable", retry)
 
-			reachableUnits := scenario.GetTotals(showPool).Free - scenario.GetFreeUnits(lost, showPool)
 			scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), reachableUnits))
 			excess := scenario.submitOnce(scenario.drawSiteNode(1), makeGrant(scenario.MakeID(1), 1))
 			scenario.CheckHistory()

@@ -189,6 +189,7 @@ func (simulator *Simulator) resumeStateChecks() {
 		var retiredUnits, retiredCount int64
 		for _, committed := range simulator.committed.shards {
 			if account := committed.ledger.GetPool(name); account != nil {
+				pool.overdraftSites |= account.GetRow().OverdraftSites
 				pool.totals.addCounters(new(account.GetCounters(true)), 1)
 				retiredUnits, retiredCount = retiredUnits+account.GetRow().RetiredUnits, retiredCount+account.GetRow().RetiredCount
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 func TestLossSeeds(t *testing.T) {
@@ -223,9 +224,9 @@ func TestSettlementCountsHandoffs(t *testing.T) {
 
 func TestInheritedDecreaseCountsOnce(t *testing.T) {
 	t.Parallel()
-	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 20)
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3, 3}}, 30)
 	origin := scenario.cluster.GetOrigin(showPool)
-	lostSite := 1 - origin.GetSiteIndex()
+	lostSite := (origin.GetSiteIndex() + 1) % 3
 	scenario.expectCode(protocol.CodeOK, lostSite, makeAdjustment(scenario.MakeID(lostSite), -10))
 	scenario.RunFor(time.Second)
 	_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(lostSite), IsForced: true})
@@ -234,9 +235,13 @@ func TestInheritedDecreaseCountsOnce(t *testing.T) {
 		scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeShardID(shard), 1))
 	}
 	scenario.RunFor(time.Second)
-	scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeShardID(origin), 7))
+	var freeUnits int64
+	for _, shard := range scenario.cluster.ListShards() {
+		freeUnits += scenario.GetFreeUnits(shard, showPool)
+	}
+	scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeShardID(origin), freeUnits))
 	scenario.settleFromHistory()
-	scenario.require(scenario.GetTotals(showPool).Limit == 10 && scenario.committed.getShard(origin).ledger.GetPool(showPool).GetKnownLimit() == 10, "the limit has changed")
+	scenario.require(scenario.GetTotals(showPool).Limit == 20 && scenario.committed.getShard(origin).ledger.GetPool(showPool).GetKnownLimit() == 20, "the limit has changed")
 	scenario.finish()
 }
 
@@ -291,4 +296,47 @@ func TestAssumedSalesCanBeReleased(t *testing.T) {
 	scenario.expectCode(protocol.CodeOK, lostSite, makeRelease(result.Pools[0].GrantID, "unsold", 12))
 	scenario.expectCode(protocol.CodeOK, otherSite, makeGrant(scenario.MakeID(otherSite), 72))
 	scenario.expectCode(protocol.CodeSoldOut, lostSite, makeGrant(scenario.MakeID(lostSite), 1))
+}
+
+func TestRecoveryEndsEveryKindOfHalt(t *testing.T) {
+	t.Parallel()
+	for name, causeHalt := range map[string]func(scenario *scenario, restoreOld func()){
+		"damaged WALs": func(scenario *scenario, _ func()) {
+			for _, id := range initialVoters {
+				names, _ := scenario.nodes[id].fs.List()
+				scenario.nodes[id].fs.FlipBit(names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "wal-") })], 8*disk.BlockSize+30, 0)
+			}
+		},
+		"restored volumes": func(_ *scenario, restoreOld func()) { restoreOld() },
+		"false vouch": func(scenario *scenario, restoreOld func()) {
+			restoreOld()
+			heal := scenario.Partition(initialVoters)
+			scenario.startNodes(initialVoters)
+			scenario.RunFor(time.Second)
+			for index := range 9 {
+				_ = scenario.Vouch(initialVoters[index/3], topology.ShardID(index%3)) // The grant reports a refusal.
+			}
+			scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeShardID(scenario.cluster.GetBroker(showPool, 0)), 7))
+			scenario.stopAndBackUp((*Simulator).Kill, initialVoters)
+			heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 9000)
+			scenario.RunFor(witnessDelay)
+			restoreOld := scenario.BackUpDisks(initialVoters)
+			scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeShardID(0), 5))
+			scenario.RunFor(witnessDelay)
+			scenario.beginLoss()
+			scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+			causeHalt(scenario, restoreOld)
+			scenario.startNodes(initialVoters)
+			scenario.RunFor(witnessDelay)
+			status, _ := scenario.nodes[0].findReplica(0)
+			scenario.require(status.IsHalted, "status=%+v, expected a halt", status)
+			scenario.recoverSite(0)
+			scenario.settleFromHistory()
+			scenario.finish()
+		})
+	}
 }

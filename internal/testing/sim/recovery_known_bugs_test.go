@@ -113,23 +113,6 @@ func TestAssumptionRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
 	})
 }
 
-func TestKnownBugVouchAfterTwoDeadMachines(t *testing.T) {
-	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
-		scenario.Kill(2)
-		grant := scenario.grantAtShard(0, 5)
-		for _, id := range initialVoters[:2] {
-			scenario.Crash(id)
-			scenario.WipeDisk(id)
-		}
-		scenario.startNodes(initialVoters)
-		scenario.RunFor(time.Second)
-		for _, id := range initialVoters {
-			_ = scenario.Vouch(id, 0) // A refusal would lose nothing.
-		}
-		scenario.requireNoLoss(2, grant)
-	})
-}
-
 func TestKnownBugDestroyedSiteLosesItsOutcomes(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "expected a replay", func(t *testing.T) {
@@ -345,12 +328,13 @@ func checkEmptiedVoterAfterFalseVouch(t *testing.T, stopNode func(*Simulator, to
 	scenario.RunFor(3 * time.Second)
 	scenario.Kill(3) // It must get no report of the grants, or the vouch is refused.
 	scenario.Kill(1)
+	restoreOld := scenario.BackUpDisk(0)
 	for range 20 {
 		scenario.grantAtShard(0, 5)
 	}
 	scenario.Crash(0)
 	stopNode(scenario.Simulator, 2)
-	scenario.WipeDisk(0)
+	restoreOld()
 	scenario.startNodes([]topology.NodeID{0, 1, 3})
 	scenario.RunFor(3 * time.Second)
 	for _, id := range initialVoters[:2] {
