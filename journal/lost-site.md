@@ -1,5 +1,7 @@
 # A destroyed site
 
+[Recovery and settlement](settlement.md) have replaced both the procedure and the design of this entry.
+
 ## Problem
 
 All copies of a shard are in one site. The runbook's remedy for losing one was a new cluster with smaller limits. Surviving orders then lived

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 
@@ -17,7 +18,8 @@ func (server *Server) handleRecoveryStep(exchange *Exchange) {
 	requests, responses := make([]protocol.Request, 1), make([]protocol.Response, 1)
 	if _, err := requests[0].UnmarshalMsg(exchange.getBody()); err != nil ||
 		requests[0].Operation != protocol.OperationRecoverShard && requests[0].Operation != protocol.OperationRecoverNode {
-		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("body=%.32q is not a step of `escrowd cluster recover` or `escrowd cluster settle`", exchange.getBody()))
+		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("body is not a step of `escrowd cluster recover` or `escrowd cluster settle`: %v",
+			cmp.Or(exchange.parseBody().finish(), err)))
 		return
 	}
 	server.backend.Execute(requests, responses)

@@ -113,23 +113,6 @@ func TestAssumptionRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
 	})
 }
 
-func TestKnownBugDestroyedSiteLosesItsOutcomes(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "expected a replay", func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 9000)
-		grant := scenario.grantAtShard(0, 1)
-		scenario.RunFor(witnessDelay)
-		for _, id := range initialVoters {
-			scenario.Crash(id)
-			scenario.WipeDisk(id)
-		}
-		scenario.startNodes(initialVoters)
-		scenario.RunFor(10 * time.Second)
-		retry := scenario.submitOnce(topology.MakeNodeID(1, 0), grant.Request)
-		scenario.require(retry.Response.Replayed, "%v, expected a replay", retry)
-	})
-}
-
 func TestKnownBugRebootWhileAVoterIsDown(t *testing.T) {
 	expectScenarioFailure(t, stallSymptom, []int{3, 3, 3}, func(scenario *scenario) {
 		scenario.Kill(2)

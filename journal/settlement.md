@@ -1,0 +1,32 @@
+# Recovering from lost commits
+
+## Problem
+
+Two dead machines, a destroyed site, damaged WALs and a false vouch each had a remedy that could oversell, or none. [Successor pools](lost-site.md) left the cluster degraded for good.
+All four are one case: a shard may have lost commits. [The specification](../spec/settlement.md) has the rules.
+
+## Choices
+
+| Choice | Alternative | Reason |
+| --- | --- | --- |
+| A new incarnation that owns nothing | Resume the survivor | Its free units may have been sold. Without rights, a stale or empty source and a running predecessor are all harmless |
+| Recoveries have their own sequence | Map versions | A recovery changes no route, and must work while an addition waits for the lost shard |
+| The record log is copied through Raft | Replay its calls, or install files on each voter | Offsets stay valid for feed cursors, and an interrupted copy needs no new recovery rule |
+| The command drives each step and keeps no state | A coordinator shard | That could be the lost one. Each shard's phase says how to continue |
+| A fence starts a new term | Remove the peer from each volatile structure | A new term already does so, with the takeover wait |
+| A shard is frozen and settled as a whole | Pool by pool | A cart spans pools, and an absent id has none. One deficit now delays all pools |
+| Overdue holds expire at the import | Give each its TTL again | The shop has no record of expiries, so every resold hold would be a deficit |
+| An added number in new ids | Wait for the settlement | No earlier incarnation can have decided such an id |
+
+A vouch no longer counts an empty disk, since a recovery now covers that case without a risk. It remains for disks that have lost nothing.
+
+## What the simulator found
+
+- The origin's count kept a retired shard's decreases, which the new incarnation announced again. That made a false `sold_out`.
+- A log can end between two items of a cart's release. The first item was then returned twice.
+- A release without a response, imported in the file's order, could take the units of an acknowledged one.
+- A halted replica kept its node from creating a new incarnation of another shard.
+
+## Left out
+
+An open or close has no place in the file, because its stamp is unknown to the shop. An imported call's event gets a new id, so a consumer that had read the lost one sees both.
