@@ -54,6 +54,17 @@ type ShardStatus struct {
 	Voters []string `json:"voters"`
 	// Positions lists the responding replicas and, if the shard does not serve, its witnesses.
 	Positions []LogPosition `json:"positions"`
+	// Copy is set if the shard has a serving leader, and the cluster several sites.
+	Copy *CopyStatus `json:"copy,omitzero"`
+}
+
+// CopyStatus describes a shard's off-site copy.
+type CopyStatus struct {
+	// Holder is "" while no node of another site accepts the copy.
+	Holder string `json:"holder"`
+	// LagMillis is the age of the oldest commit that the copy lacks, and LagBytes the size of all those.
+	LagMillis int64 `json:"lag_ms"`
+	LagBytes  int64 `json:"lag_bytes"`
 }
 
 // IsServing reports whether the shard is known to accept writes.

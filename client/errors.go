@@ -65,13 +65,16 @@ var ErrPoolClosed = &Error{Code: "pool_closed"}
 
 // Errors that leave the outcome unknown.
 var (
-	// ErrUnavailable matches every 503. Except for ErrRightsUnreachable the client retries them,
+	// ErrUnavailable matches every 503. Except for ErrRightsUnreachable and ErrCopyUnreachable the client retries them,
 	// and returns the last one together with the context's error. After an undecided attempt of a write, it
 	// also replaces every refusal that the attempt could contradict, and then has the Reason "timeout".
 	ErrUnavailable = &Error{Code: "unavailable"}
 	// ErrRightsUnreachable means that the reachable shards have too few units, and the others may
 	// have more. That lasts as long as a split does, so the caller decides whether to wait.
 	ErrRightsUnreachable = &Error{Code: "unavailable", Reason: "rights_unreachable"}
+	// ErrCopyUnreachable means that a write with DurabilityRemote is decided, but no other site has synced its result.
+	// That lasts as long as a split does. A repeat with DurabilityLocal returns the result.
+	ErrCopyUnreachable = &Error{Code: "unavailable", Reason: "copy_unreachable"}
 	// ErrOverloaded means that a node refused the last attempt for lack of capacity. See Config.ReturnOverload.
 	ErrOverloaded = &Error{Code: "unavailable", Reason: "overloaded"}
 	// ErrUnexpectedResponse means that a response did not come from escrowd, such as a proxy's redirect,
@@ -99,6 +102,11 @@ func (err *Error) Error() string {
 func (err *Error) Is(target error) bool {
 	other, ok := target.(*Error)
 	return ok && err.Code == other.Code && (other.Reason == "" || err.Reason == other.Reason)
+}
+
+// isSplitError reports whether err is the response of a healthy shard that cannot reach other sites.
+func isSplitError(err error) bool {
+	return errors.Is(err, ErrRightsUnreachable) || errors.Is(err, ErrCopyUnreachable)
 }
 
 func makeUnavailableError(reason, format string, arguments ...any) *Error {

@@ -39,6 +39,16 @@ const (
 	StateNone      State = "none"
 )
 
+// Durability says where a write must be saved before its response. It is no part of the request's identity.
+type Durability string
+
+const (
+	// DurabilityLocal, the default, is two machines of the id's site.
+	DurabilityLocal Durability = "local"
+	// DurabilityRemote adds one of another site, so the write survives the loss of its own. See ErrCopyUnreachable.
+	DurabilityRemote Durability = "remote"
+)
+
 // Item is a cart's part of one pool.
 type Item struct {
 	Pool     string `json:"pool"`
@@ -59,7 +69,8 @@ type GrantRequest struct {
 	Items []Item
 	// TTL, if it is not 0, makes the grant a hold that expires unless it is confirmed. It is
 	// rounded up to a millisecond.
-	TTL time.Duration
+	TTL        time.Duration
+	Durability Durability
 }
 
 // Grant describes an id. A cart has Items instead of Pool, Quantity and Remaining, except in a pool's export, where
@@ -100,7 +111,8 @@ type ReleaseRequest struct {
 	// Quantity is the number of units to release. With ID it must be positive, unless All is set.
 	Quantity int64
 	// All releases all that remains, and excludes Quantity. A request without ID implies it.
-	All bool
+	All        bool
+	Durability Durability
 }
 
 // Release is the result of a ReleaseRequest.
@@ -127,6 +139,7 @@ func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, e
 	if request.TTL != 0 {
 		item.addTTL(request.TTL)
 	}
+	item.addDurability(request.Durability)
 	grant, err := client.executeGrantItem(ctx, request.ID, item)
 	if err != nil {
 		return Grant{}, err
@@ -145,8 +158,14 @@ func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, e
 // Confirm makes a hold permanent, or returns ErrExpired. A repeat succeeds even if the grant has since been released, so
 // check CurrentState.
 func (client *Client) Confirm(ctx context.Context, id string) (Grant, error) {
+	return client.ConfirmWithDurability(ctx, id, DurabilityLocal)
+}
+
+// ConfirmWithDurability is Confirm. Use DurabilityRemote after a payment.
+func (client *Client) ConfirmWithDurability(ctx context.Context, id string, durability Durability) (Grant, error) {
 	item := startItem("confirm")
 	item.addName("grant_id", id)
+	item.addDurability(durability)
 	return client.executeHoldItem(ctx, id, item)
 }
 
@@ -200,6 +219,7 @@ func (client *Client) Release(ctx context.Context, request ReleaseRequest) (Rele
 	if request.Quantity != 0 {
 		item.addInteger("quantity", request.Quantity)
 	}
+	item.addDurability(request.Durability)
 	var release Release
 	var err error
 	release.Replayed, err = client.executeAndDecode(ctx, request.GrantID, item, &release)
@@ -270,6 +290,12 @@ func (call *itemCall) addInteger(key string, value int64) {
 
 func (call *itemCall) addTTL(ttl time.Duration) {
 	call.addInteger("ttl_ms", (ttl + time.Millisecond - 1).Milliseconds())
+}
+
+func (call *itemCall) addDurability(durability Durability) {
+	if durability != "" && durability != DurabilityLocal {
+		call.addName("durability", string(durability))
+	}
 }
 
 func (call *itemCall) addCart(items []Item) {

@@ -42,7 +42,7 @@ func (route *httpRoute) recordResult(target *httpTarget, err error) {
 	problem, isProblem := errors.AsType[*Error](err)
 	isRefused := errors.Is(err, errNodeUnavailable) || isProblem && problem.Is(ErrUnavailable)
 	hasNoRetry := client.returnsOverload && errors.Is(err, ErrOverloaded)
-	if isProblem && isRefused && !problem.Is(ErrOverloaded) && !problem.Is(ErrRightsUnreachable) {
+	if isProblem && isRefused && !problem.Is(ErrOverloaded) && !isSplitError(problem) {
 		client.closeBalancerConnections()
 	}
 	switch {

@@ -42,7 +42,7 @@ func (target *result) decodeLine(line []byte) error {
 	}
 	if target.Status == http.StatusServiceUnavailable {
 		err := decodeProblem(Response{Status: target.Status, Body: target.Body})
-		target.isFailure = !errors.Is(err, ErrRightsUnreachable)
+		target.isFailure = !isSplitError(err)
 		target.isUnreachable = target.isFailure && !errors.Is(err, ErrOverloaded)
 	}
 	return nil

@@ -114,7 +114,7 @@ func isRetryable(err error) bool {
 	}
 	if problem, ok := errors.AsType[*Error](err); ok {
 		return problem.Status == http.StatusRequestTimeout ||
-			problem.Status >= http.StatusInternalServerError && problem.Status != http.StatusHTTPVersionNotSupported && !problem.Is(ErrRightsUnreachable)
+			problem.Status >= http.StatusInternalServerError && problem.Status != http.StatusHTTPVersionNotSupported && !isSplitError(problem)
 	}
 	return !isEndpointMisconfigured(err)
 }

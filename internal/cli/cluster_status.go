@@ -90,14 +90,22 @@ func makeSiteTable(status *client.ClusterStatus) *table {
 			readyCounts[node.Site]++
 		}
 	}
+	copyLags := map[string]int64{}
 	for _, shard := range status.Shards {
 		if shard.IsServing() {
 			servingCounts[shard.Site]++
 		}
+		if shard.Copy != nil {
+			copyLags[shard.Site] = max(copyLags[shard.Site], shard.Copy.LagMillis)
+		}
 	}
-	sites := &table{header: "SITE\tNODES READY\tSHARDS SERVING"}
+	sites := &table{header: "SITE\tNODES READY\tSHARDS SERVING\tCOPY LAG"}
 	for _, site := range status.Sites {
-		sites.addRow(site.Name, fmt.Sprintf("%d/%d", readyCounts[site.Name], nodeCounts[site.Name]), fmt.Sprintf("%d/%d", servingCounts[site.Name], site.ShardCount))
+		copyLag := "-"
+		if lagMillis, isKnown := copyLags[site.Name]; isKnown {
+			copyLag = (time.Duration(lagMillis) * time.Millisecond).String()
+		}
+		sites.addRow(site.Name, fmt.Sprintf("%d/%d", readyCounts[site.Name], nodeCounts[site.Name]), fmt.Sprintf("%d/%d", servingCounts[site.Name], site.ShardCount), copyLag)
 	}
 	return sites
 }

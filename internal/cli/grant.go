@@ -70,14 +70,21 @@ func newGrantCommand() *cobra.Command {
 	})
 	cancel.Flags().StringVar(&ifState, "if-state", "", "if it is held, a confirmed grant keeps its units and the command fails")
 
-	addIDCommand := func(use, short string, call func(*client.Client, context.Context, string) (client.Grant, error)) {
-		flags.addCommand(group, use, short, func(ctx context.Context, remote *remote, arguments []string) error {
-			return remote.printGrant(call(remote.Client, ctx, arguments[0]))
-		})
-	}
-	addIDCommand("get ID", "Print an id's outcome and state", (*client.Client).GetGrant)
-	addIDCommand("confirm ID", "Make a hold permanent", (*client.Client).Confirm)
+	flags.addCommand(group, "get ID", "Print an id's outcome and state", func(ctx context.Context, remote *remote, arguments []string) error {
+		return remote.printGrant(remote.GetGrant(ctx, arguments[0]))
+	})
+	var durability client.Durability
+	confirm := flags.addCommand(group, "confirm ID", "Make a hold permanent", func(ctx context.Context, remote *remote, arguments []string) error {
+		return remote.printGrant(remote.ConfirmWithDurability(ctx, arguments[0], durability))
+	})
+	addDurabilityFlag(create, &request.Durability)
+	addDurabilityFlag(confirm, &durability)
+	addDurabilityFlag(releaseCommand, &release.Durability)
 	return group
+}
+
+func addDurabilityFlag(command *cobra.Command, target *client.Durability) {
+	command.Flags().StringVar((*string)(target), "durability", string(client.DurabilityLocal), "local, or remote to wait until another site has saved the result")
 }
 
 func parseItems(arguments []string) (items []client.Item, err error) {

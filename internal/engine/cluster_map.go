@@ -15,7 +15,7 @@ import (
 func (engine *Engine) SetCluster(cluster *topology.Cluster) {
 	// A ledger can name a shard that this node did not know, and its route has no valid node.
 	maps.DeleteFunc(engine.directory.routes, func(shard topology.ShardID, _ *route) bool { return !engine.config.Cluster.HasShard(shard) })
-	engine.config.Cluster = cluster
+	engine.config.Cluster, engine.copyConfig.Cluster = cluster, cluster
 	engine.replicas.SetCluster(cluster)
 	engine.budget.siteQueries.rate = newPacketBudget(len(cluster.Sites)).siteQueries.rate
 	engine.updateServingCluster()

@@ -3,6 +3,7 @@
 package engine
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/allocator"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/replication/offsite"
 	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
@@ -51,6 +53,9 @@ type Engine struct {
 	router    *router
 	packets   packetSet
 	budget    packetBudget
+	// copyConfig is shared by copies and the leaders' senders.
+	copyConfig offsite.Config
+	copies     *offsite.Holder
 	// servingShards holds one shard of each other site, by site index.
 	servingShards map[int]servingShard
 	// localEnvelopes are addressed to shards led by this node.
@@ -72,6 +77,9 @@ type leader struct {
 	*allocator.Allocator
 	leadership  *shard.Leadership
 	isAnnounced bool
+	// copySender is nil until the shard serves, and in a cluster of one site.
+	copySender  *offsite.Sender
+	remoteCalls remoteCalls
 }
 
 // New opens a node's state.
@@ -94,6 +102,9 @@ func New(config Config) (*Engine, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if err := engine.openCopies(); err != nil {
+		return nil, errors.Join(err, engine.replicas.Close())
 	}
 	return engine, nil
 }
@@ -160,6 +171,9 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 	for index := range packet.Requests {
 		engine.router.receiveRequest(from, &packet.Requests[index])
 	}
+	for _, message := range packet.CopyMessages {
+		engine.receiveCopyMessage(from, message)
+	}
 }
 
 // execute runs a request at this node, or redirects it if the node does not serve the shard.
@@ -173,6 +187,7 @@ func (engine *Engine) execute(shard topology.ShardID, caller allocator.Caller, r
 		engine.readEvents(leader.leadership, request.Query, engine.makeResponder(shard, caller))
 	case request.Operation == protocol.OperationVerifyRaise:
 		verifyRaise(leader.leadership, request, engine.makeResponder(shard, caller))
+	case request.IsRemote && leader.remoteCalls.isDeferred[caller]: // A repeat.
 	default:
 		leader.Execute(engine.now, caller, request)
 	}
@@ -201,6 +216,7 @@ func (engine *Engine) Advance(now Time) error {
 		hasWork = engine.hasNewLeader || len(engine.localEnvelopes) > 0 || len(engine.router.readyCalls) > 0
 	}
 	engine.replicas.FlushPacedWrites()
+	engine.copies.Advance(now.Monotonic)
 	engine.packets.flush(engine.sendVersionedPacket)
 	return engine.versionGate.err
 }
@@ -223,6 +239,8 @@ func (engine *Engine) advanceLeaders() error {
 			engine.raiseServingMapVersion(engine.config.Cluster.GetShardMapVersion(leader.leadership.GetShard()))
 			engine.directory.announceLeadership(leader.leadership.GetShard())
 		}
+		engine.advanceCopySender(leader)
+		engine.releaseRemoteResponses(leader)
 	}
 	return nil
 }
@@ -238,13 +256,14 @@ func (engine *Engine) advanceReplicas() error {
 		engine.shardClocks[shard] = clock
 	}
 	leaderships := engine.replicas.GetLeaderships()
-	engine.leaders = slices.DeleteFunc(engine.leaders, func(leader *leader) bool {
-		hasEnded := !slices.Contains(leaderships, leader.leadership)
-		if hasEnded {
+	hasEnded := func(leader *leader) bool { return !slices.Contains(leaderships, leader.leadership) }
+	for _, leader := range engine.leaders {
+		if hasEnded(leader) {
 			leader.Stop()
+			engine.redirectRemoteCalls(leader)
 		}
-		return hasEnded
-	})
+	}
+	engine.leaders = slices.DeleteFunc(engine.leaders, hasEnded)
 	for _, leadership := range leaderships {
 		if engine.findLeader(leadership.GetShard()) != nil {
 			continue
@@ -256,7 +275,7 @@ func (engine *Engine) advanceReplicas() error {
 		if err != nil {
 			return err
 		}
-		engine.leaders = append(engine.leaders, &leader{Allocator: started, leadership: leadership})
+		engine.leaders = append(engine.leaders, &leader{Allocator: started, leadership: leadership, remoteCalls: remoteCalls{isDeferred: map[allocator.Caller]bool{}}})
 		engine.hasNewLeader = true
 	}
 	return nil
@@ -273,9 +292,12 @@ func (engine *Engine) findLeader(shard topology.ShardID) *leader {
 
 // GetNextDeadline returns when Advance must next be called, if no event comes first.
 func (engine *Engine) GetNextDeadline() time.Duration {
-	earliest := min(engine.replicas.GetNextDeadline(), engine.directory.rounds.GetEarliest(), engine.router.scanAt)
+	earliest := min(engine.replicas.GetNextDeadline(), engine.directory.rounds.GetEarliest(), engine.router.scanAt, engine.copies.GetNextDeadline())
 	for _, leader := range engine.leaders {
-		earliest = min(earliest, leader.GetNextDeadline())
+		earliest = min(earliest, leader.GetNextDeadline(), leader.remoteCalls.getNextDeadline())
+		if leader.copySender != nil {
+			earliest = min(earliest, leader.copySender.GetNextDeadline())
+		}
 	}
 	return earliest
 }

@@ -57,7 +57,7 @@ func openSingleNode(t *testing.T, path string) (node *singleNode, closeNode func
 	node.engine.GetReplicaManager().Bootstrap()
 	return node, func() {
 		node.executor.Drain()
-		_, _ = node.engine.GetReplicaManager().Close(), directory.Close()
+		_, _ = node.engine.Close(), directory.Close()
 	}
 }
 

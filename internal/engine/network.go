@@ -12,6 +12,12 @@ import (
 type network struct{ *Engine }
 
 func (network network) Respond(shard topology.ShardID, caller allocator.Caller, response *protocol.Response) {
+	if caller.CallID&remoteCallFlag == 0 || !network.deferRemoteResponse(shard, caller, response) {
+		network.sendResponse(shard, caller, response)
+	}
+}
+
+func (network network) sendResponse(shard topology.ShardID, caller allocator.Caller, response *protocol.Response) {
 	if caller.Node == network.config.Node {
 		network.router.completeCall(caller.CallID, response)
 		return

@@ -119,6 +119,10 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 		engine.config.Respond(token, &protocol.Response{Code: engine.getUnknownShardCode()})
 		return
 	}
+	if request.IsRemote && len(engine.config.Cluster.Sites) == 1 {
+		engine.config.Respond(token, &protocol.Response{Code: protocol.CodeSingleSite})
+		return
+	}
 	if failpoint.IsEnabled("id_has_two_home_shards") {
 		if request.ID != "" && request.ID[0] != '@' {
 			shard = engine.config.Cluster.GetBroker(request.ID, engine.config.Node.GetSiteIndex())
@@ -138,6 +142,9 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 		router.calls = append(router.calls, call{})
 	}
 	router.calls[slot] = call{id: router.takeCallID(slot), token: token, request: *request, options: options, route: home, home: home, isMeasured: isMeasured, startedAt: now}
+	if request.IsRemote {
+		router.calls[slot].id |= remoteCallFlag
+	}
 	router.activeSlots.TakeSlot(home)
 	if isMeasured {
 		home.pendingCount++
@@ -148,7 +155,7 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 
 func (router *router) takeCallID(slot int) uint64 {
 	router.sequence++
-	return router.sequence<<slotBits | uint64(slot)
+	return router.sequence<<slotBits&^remoteCallFlag | uint64(slot)
 }
 
 func (router *router) findCall(id uint64) *call {

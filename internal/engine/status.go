@@ -15,6 +15,7 @@ func (engine *Engine) GetStatus() protocol.NodeStatus {
 	status.Counters.Compactions = replicaCounters.Compactions
 	usage := engine.replicas.MeasureStorage()
 	status.Storage = protocol.StorageUsage{RecordCount: usage.RecordCount, DiskBytes: usage.DiskBytes, IndexBytes: usage.IndexBytes, PendingCompactions: usage.PendingCompactions}
+	status.Storage.CopyBytes = engine.copies.MeasureDiskBytes()
 	for _, shard := range engine.config.Cluster.ListShards() {
 		notice := engine.directory.describeLeader(shard)
 		route := engine.directory.routes[shard]
@@ -40,6 +41,9 @@ func (engine *Engine) getReplicaStatuses() []protocol.ReplicaStatus {
 		}
 		if leader := engine.findLeader(replica.Shard); leader != nil && status.Problem == "" {
 			status.Problem, status.IsHalted = leader.GetProblem(), leader.IsHalted()
+		}
+		if leader := engine.findLeader(replica.Shard); leader != nil && leader.copySender != nil {
+			status.Copy = leader.copySender.GetStatus()
 		}
 		statuses = append(statuses, status)
 	}

@@ -34,6 +34,7 @@ type Packet struct {
 	EchoedQueryTime time.Duration
 	// ServingMapVersion is the newest version of the cluster map of which the sender knows a shard to have served.
 	ServingMapVersion uint32
+	CopyMessages      []CopyMessage
 }
 
 // Reset empties the packet and keeps its capacity. It must precede decoding, which leaves the fields that an older sender
@@ -42,6 +43,7 @@ func (packet *Packet) Reset() {
 	*packet = Packet{
 		Replication:    packet.Replication[:0], // No reader keeps a message, so the decoder reuses their memory.
 		StatusMessages: resetSlice(packet.StatusMessages),
+		CopyMessages:   resetSlice(packet.CopyMessages),
 		Requests:       resetSlice(packet.Requests),
 		Responses:      resetSlice(packet.Responses),
 		Envelopes:      resetSlice(packet.Envelopes),

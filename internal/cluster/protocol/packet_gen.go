@@ -1694,8 +1694,8 @@ func (z *LimitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replication)))
 	for za0001 := range z.Replication {
@@ -1748,6 +1748,14 @@ func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.QueriedAt)
 	o = msgp.AppendDuration(o, z.EchoedQueryTime)
 	o = msgp.AppendUint32(o, z.ServingMapVersion)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyMessages)))
+	for za0008 := range z.CopyMessages {
+		o, err = z.CopyMessages[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyMessages", za0008)
+			return
+		}
+	}
 	return
 }
 
@@ -1991,6 +1999,31 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyMessages")
+			return
+		}
+		if zb0012 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.CopyMessages) >= int(zb0012) {
+			z.CopyMessages = (z.CopyMessages)[:zb0012]
+		} else {
+			z.CopyMessages = make([]CopyMessage, zb0012)
+		}
+		for za0008 := range z.CopyMessages {
+			bts, err = z.CopyMessages[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopyMessages", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2029,7 +2062,10 @@ func (z *Packet) Msgsize() (s int) {
 	for za0007 := range z.LeaderNotices {
 		s += z.LeaderNotices[za0007].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size
+	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0008 := range z.CopyMessages {
+		s += z.CopyMessages[za0008].Msgsize()
+	}
 	return
 }
 

@@ -41,7 +41,7 @@ var operationProperties = [1 << 8]OperationProperties{
 // GetProperties returns the zero value for an operation that is unknown, or internal to a shard.
 func (operation Operation) GetProperties() OperationProperties { return operationProperties[operation] }
 
-var retryableCodes = [1 << 8]bool{CodeRightsUnreachable: true, CodeHomeUnreachable: true, CodeOverloaded: true, CodeTimeout: true}
+var retryableCodes = [1 << 8]bool{CodeCopyUnreachable: true, CodeRightsUnreachable: true, CodeHomeUnreachable: true, CodeOverloaded: true, CodeTimeout: true}
 
 // IsRetryable reports whether the request is undecided, or not known to be decided.
 func (code Code) IsRetryable() bool { return retryableCodes[code] }

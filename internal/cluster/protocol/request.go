@@ -56,6 +56,8 @@ type Request struct {
 	Cart *Cart
 	// IfHeld makes a cancel leave a confirmed grant as it is.
 	IfHeld bool
+	// IsRemote delays the response until another site has synced the result. It is no part of the request's identity.
+	IsRemote bool
 }
 
 // ListItems returns the items of a cart, or the only item of any other request.
@@ -144,6 +146,8 @@ const (
 	CodeReservedPoolName    Code = 23 // A new pool name satisfies pathname.IsReservedPoolName.
 	CodePoolClosed          Code = 24 // It is not saved, so another copy of the request can be granted later.
 	CodeTooManySaleCalls    Code = 25
+	CodeCopyUnreachable     Code = 50 // A request with IsRemote is decided, but no other site has synced its result.
+	CodeSingleSite          Code = 51 // A request has IsRemote in a cluster of one site.
 )
 
 // Response is the result of a Request. A replayed Response equals the original in every field but Replayed, Routing and GrantState.

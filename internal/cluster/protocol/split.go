@@ -33,7 +33,7 @@ func (packet *Packet) Split(maxBytes int, visit func(*Packet)) {
 
 func (packet *Packet) countElements() int {
 	return len(packet.Replication) + len(packet.LeaderNotices) + len(packet.LeaderQueries) + len(packet.StatusMessages) +
-		len(packet.Envelopes) + len(packet.Responses) + len(packet.Requests)
+		len(packet.Envelopes) + len(packet.Responses) + len(packet.Requests) + len(packet.CopyMessages)
 }
 
 // cutPacket takes two copies of a packet. It leaves the first headCount elements in head, and the others in tail.
@@ -45,6 +45,7 @@ func cutPacket(head, tail *Packet, headCount int) {
 	cutSlice(&head.Envelopes, &tail.Envelopes, &headCount)
 	cutSlice(&head.Responses, &tail.Responses, &headCount)
 	cutSlice(&head.Requests, &tail.Requests, &headCount)
+	cutSlice(&head.CopyMessages, &tail.CopyMessages, &headCount)
 }
 
 // cutEnvelope is cutPacket for an envelope. Both parts keep its header.

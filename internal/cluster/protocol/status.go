@@ -29,6 +29,8 @@ type StorageUsage struct {
 	RecordCount, DiskBytes, IndexBytes int64
 	// PendingCompactions counts the replicas that may have records of deleted pools.
 	PendingCompactions int
+	// CopyBytes is the size of the node's copies of other sites' record logs.
+	CopyBytes int64
 }
 
 // DiskSpace describes a file system.

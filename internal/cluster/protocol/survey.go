@@ -55,6 +55,8 @@ type ReplicaStatus struct {
 	IsHalted bool
 	// IsStalled is set if the replica leads but commits nothing, or its disk completes no write.
 	IsStalled bool
+	// Copy is set on a serving leader, unless the cluster has one site.
+	Copy *CopyStatus
 }
 
 // IsLeader reports whether the replica leads its shard.

@@ -190,8 +190,8 @@ func (z *NodeReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendString(o, z.Role)
 	o = msgp.AppendUint64(o, z.Term)
@@ -212,6 +212,15 @@ func (z *ReplicaStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsProven)
 	o = msgp.AppendBool(o, z.IsHalted)
 	o = msgp.AppendBool(o, z.IsStalled)
+	if z.Copy == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Copy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copy")
+			return
+		}
+	}
 	return
 }
 
@@ -382,6 +391,25 @@ func (z *ReplicaStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Copy = nil
+		} else {
+			if z.Copy == nil {
+				z.Copy = new(CopyStatus)
+			}
+			bts, err = z.Copy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copy")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -397,6 +425,11 @@ func (z *ReplicaStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicaStatus) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Role) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.TransitionVoters) * (msgp.Uint32Size)) + msgp.IntSize + msgp.StringPrefixSize + len(z.Problem) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Copy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Copy.Msgsize()
+	}
 	return
 }
 

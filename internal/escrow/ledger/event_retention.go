@@ -50,9 +50,8 @@ func getRetentionRowKey(generation uint64) string {
 
 // freedPools finds the freed pools in rows that do not change.
 type freedPools struct {
-	rows       *rowtable.Table
-	generation uint64
-	byName     map[string]knownPool
+	isPoolFreed func(name string) bool
+	byName      map[string]knownPool
 }
 
 type knownPool struct {
@@ -61,7 +60,11 @@ type knownPool struct {
 }
 
 func newFreedPools(rows *rowtable.Table) *freedPools {
-	return &freedPools{rows, readDeletionRow(rows).FreedGeneration, map[string]knownPool{}}
+	generation := readDeletionRow(rows).FreedGeneration
+	return &freedPools{byName: map[string]knownPool{}, isPoolFreed: func(name string) bool {
+		row := readPoolRow(rows, name)
+		return row.IsPurged && row.PurgeGeneration <= generation
+	}}
 }
 
 func (pools *freedPools) findPool(name []byte) knownPool {
@@ -72,9 +75,4 @@ func (pools *freedPools) findPool(name []byte) knownPool {
 		pools.byName[pool.name] = pool
 	}
 	return pool
-}
-
-func (pools *freedPools) isPoolFreed(name string) bool {
-	row := readPoolRow(pools.rows, name)
-	return row.IsPurged && row.PurgeGeneration <= pools.generation
 }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
@@ -43,6 +45,28 @@ func (Retention) GetGeneration(rows *rowtable.Table) uint64 {
 // NewFilter selects the records that have outlived their pools and the retention of their events.
 func (Retention) NewFilter(rows *rowtable.Table) recordlog.Filter {
 	return &recordFilter{freedPools: newFreedPools(rows)}
+}
+
+// ListFreedPools returns the pools whose freeing has raised the generation from fromGeneration to toGeneration.
+func (Retention) ListFreedPools(rows *rowtable.Table, fromGeneration, toGeneration uint64) (names []string) {
+	for key, value := range rows.RangeRows(poolRowPrefix) {
+		name, isPoolRow := strings.CutPrefix(key, poolRowPrefix)
+		if !isPoolRow {
+			break
+		}
+		if row, _ := decodePoolRow(value); row.IsPurged && row.PurgeGeneration >= fromGeneration && row.PurgeGeneration <= toGeneration {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// NewPoolFilter is NewFilter for a copy of the records without rows. It takes all freed pools, in ascending order.
+func (Retention) NewPoolFilter(freedNames []string) recordlog.Filter {
+	return &recordFilter{freedPools: &freedPools{byName: map[string]knownPool{}, isPoolFreed: func(name string) bool {
+		_, found := slices.BinarySearch(freedNames, name)
+		return found
+	}}}
 }
 
 type recordFilter struct {

@@ -26,6 +26,17 @@ func (l *Leadership) ScanRecords(offset int64, size int, visit func(recordlog.Re
 // GetRecordLength returns the offset at which the committed records end.
 func (l *Leadership) GetRecordLength() int64 { return l.records.GetLength() }
 
+// GetRecordChecksum is recordlog.Store.GetChecksum.
+func (l *Leadership) GetRecordChecksum(length int64) (checksum uint32, isKnown bool, err error) {
+	checksum, isKnown, err = l.records.GetChecksum(length)
+	return checksum, isKnown, l.replica.checkRead(err)
+}
+
+// ReadRecordChunk is recordlog.Store.ReadRaw.
+func (l *Leadership) ReadRecordChunk(length int64, checksum uint32, maxSize int, done func(chunk []byte, err error)) {
+	l.records.ReadRaw(length, checksum, maxSize, func(chunk []byte, err error) { done(chunk, l.replica.checkRead(err)) })
+}
+
 // checkRead returns err. It stops the ReplicaManager unless the reader asked for something that the store does not have.
 func (r *replica) checkRead(err error) error {
 	if !errors.Is(err, storage.ErrClosed) && !errors.Is(err, recordlog.ErrInvalidOffset) && !errors.Is(err, recordlog.ErrChunkMismatch) {

@@ -37,9 +37,12 @@ type survey struct {
 func Summarize(cluster *topology.Cluster, view *api.Cluster, reports Reports) api.ClusterStatus {
 	survey := indexReports(cluster, reports)
 	status := api.ClusterStatus{ID: view.ID, Node: view.Node, Sites: view.Sites, Links: view.Links, Replicas: view.Replicas}
-	var outages, warnings findingList
+	var outages, warnings, copyWarnings findingList
 	for _, id := range cluster.ListShards() {
 		shard, finding := survey.describeShard(id)
+		var copyFinding api.Finding
+		shard.Copy, copyFinding = survey.describeCopy(id)
+		copyWarnings.addFinding(copyFinding)
 		status.Shards = append(status.Shards, shard)
 		if finding.Shards = []string{shard.Name}; shard.State == api.ShardDegraded {
 			warnings.addFinding(finding)
@@ -59,7 +62,7 @@ func Summarize(cluster *topology.Cluster, view *api.Cluster, reports Reports) ap
 			warnings.addFinding(finding)
 		}
 	}
-	status.Findings = slices.Concat(outages, warnings)
+	status.Findings = slices.Concat(outages, warnings, copyWarnings)
 	return status
 }
 

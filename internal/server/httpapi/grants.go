@@ -50,6 +50,10 @@ func (exchange *Exchange) parseGrantCall() protocol.Request {
 	return parseGrant(exchange.parseBody(), exchange.getIdempotencyKey())
 }
 
+func (exchange *Exchange) parseConfirmCall() protocol.Request {
+	return parseConfirm(exchange.parseBody(), exchange.parameter)
+}
+
 func (exchange *Exchange) parseReleaseCall() protocol.Request {
 	return parseRelease(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey())
 }
@@ -62,11 +66,8 @@ func (exchange *Exchange) parseCancelCall() protocol.Request {
 	return parseCancel(exchange.parseBody(), exchange.parameter)
 }
 
-// makeIDParser returns the parser of an operation whose only parameter is the id in the path.
-func makeIDParser(operation protocol.Operation) callParser {
-	return func(exchange *Exchange) protocol.Request {
-		return protocol.Request{Operation: operation, ID: exchange.parameter}
-	}
+func (exchange *Exchange) parseGetCall() protocol.Request {
+	return protocol.Request{Operation: protocol.OperationGetGrant, ID: exchange.parameter}
 }
 
 func makeCallHandler(parseCall callParser) func(*Server, *Exchange) {

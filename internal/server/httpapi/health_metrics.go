@@ -19,6 +19,10 @@ var (
 	stallDescription        = prometheus.NewDesc("escrowd_replica_stalled", "1 if the replica leads but commits nothing, or its disk hangs.", []string{"shard"}, nil)
 	linkDescription         = prometheus.NewDesc("escrowd_links", "Peers of this node, by site and link state.", []string{"site", "state"}, nil)
 	expiryDescription       = prometheus.NewDesc("escrowd_certificate_expiry_timestamp_seconds", "Expiry of the node's certificate chain.", nil, nil)
+
+	copyLagDescription     = prometheus.NewDesc("escrowd_copy_lag_seconds", "Age of a led shard's oldest commit that no other site has.", []string{"shard"}, nil)
+	copyLagSizeDescription = prometheus.NewDesc("escrowd_copy_lag_bytes", "Size of a led shard's records that no other site has.", []string{"shard"}, nil)
+	divergenceDescription  = prometheus.NewDesc("escrowd_diverged_copies", "Off-site copies with commits that a led shard has lost.", []string{"shard"}, nil)
 )
 
 func (collector nodeCollector) collectHealth(output chan<- prometheus.Metric, cluster *topology.Cluster, status *protocol.NodeStatus) {
@@ -35,6 +39,11 @@ func (collector nodeCollector) collectHealth(output chan<- prometheus.Metric, cl
 		sendGauge(stallDescription, countTrue(replica.IsStalled), shard)
 		if replica.IsLeader() {
 			sendGauge(voterDescription, replica.HealthyVoterCount, shard)
+		}
+		if replica.Copy != nil {
+			output <- prometheus.MustNewConstMetric(copyLagDescription, prometheus.GaugeValue, replica.Copy.Lag.Seconds(), shard)
+			sendGauge(copyLagSizeDescription, int(replica.Copy.LagBytes), shard)
+			sendGauge(divergenceDescription, len(replica.Copy.DivergedHolders), shard)
 		}
 	}
 	for siteIndex, links := range dashboard.SummarizeLinks(cluster, status.Links) {

@@ -37,10 +37,11 @@ const (
 	fieldIDCount
 	fieldItems
 	fieldIfState
+	fieldDurability
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at", "timeout_ms", "count", "items", "if_state"}
+var fieldNames = [fieldCount]string{"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at", "timeout_ms", "count", "items", "if_state", "durability"}
 
 // bodyDecoder reads one request body.
 type bodyDecoder struct {

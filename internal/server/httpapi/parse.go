@@ -71,7 +71,7 @@ func parseIdempotencyKey(header []byte) (string, error) {
 }
 
 func parseGrant(body *object, idempotencyKey []byte) protocol.Request {
-	request := protocol.Request{Operation: protocol.OperationGrant, ID: body.takeID(idempotencyKey)}
+	request := protocol.Request{Operation: protocol.OperationGrant, ID: body.takeID(idempotencyKey), IsRemote: body.takeDurability()}
 	if body.hasField(fieldItems) {
 		request.Pool, request.Cart = body.takeCart()
 	} else {
@@ -83,8 +83,24 @@ func parseGrant(body *object, idempotencyKey []byte) protocol.Request {
 	return request
 }
 
+// takeDurability reads an optional member.
+func (object *object) takeDurability() (isRemote bool) {
+	if !object.hasField(fieldDurability) {
+		return false
+	}
+	durability := object.takeText(fieldDurability)
+	if isRemote = string(durability) == "remote"; !isRemote && string(durability) != "local" {
+		object.fail("durability=%q must be local or remote", formatExcerpt(durability))
+	}
+	return isRemote
+}
+
+func parseConfirm(body *object, grantID string) protocol.Request {
+	return protocol.Request{Operation: protocol.OperationConfirm, ID: grantID, IsRemote: body.takeDurability()}
+}
+
 func parseRelease(body *object, grantID string, idempotencyKey []byte) protocol.Request {
-	request := protocol.Request{Operation: protocol.OperationRelease, ID: grantID}
+	request := protocol.Request{Operation: protocol.OperationRelease, ID: grantID, IsRemote: body.takeDurability()}
 	if body.hasField(fieldID) || idempotencyKey != nil {
 		request.ReleaseID = body.takeID(idempotencyKey)
 		// A partial release whose quantity is NaN or unset is encoded like this, and must not release every unit.
@@ -184,7 +200,7 @@ func parseBatchItem(item *object) protocol.Request {
 	case "release":
 		return parseRelease(item, item.takeName(fieldGrantID), nil)
 	case "confirm":
-		return protocol.Request{Operation: protocol.OperationConfirm, ID: item.takeName(fieldGrantID)}
+		return parseConfirm(item, item.takeName(fieldGrantID))
 	case "cancel":
 		return parseCancel(item, item.takeName(fieldGrantID))
 	case "extend":

@@ -213,6 +213,9 @@ func AppendStreamCall(output []byte, request *protocol.Request) []byte {
 	if request.ReleaseID != "" {
 		output = appendString(append(output, `,"id":`...), request.ReleaseID)
 	}
+	if request.IsRemote {
+		output = append(output, `,"durability":"remote"`...)
+	}
 	if request.IfHeld {
 		output = append(output, `,"if_state":"held"`...)
 	}

@@ -50,7 +50,7 @@ func (node *Node) closeEngine() error {
 	node.executor.isStopped = true
 	node.failPendingRequests()
 	node.executor.running.Wait()
-	return node.engine.GetReplicaManager().Close()
+	return node.engine.Close()
 }
 
 // Run runs the event loop until ctx ends or the disk fails, and then closes the node. Corruption is

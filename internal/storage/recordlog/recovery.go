@@ -182,7 +182,7 @@ func (l *recordLoader) scanSegment(segment *recordSegment) error {
 			reader.Go(func() { l.nextChunk, err = readChunk(content, directFile, l.nextChunk, start+scanStride) })
 		}
 		scanRecords(l.chunk[l.position-start:], s.lastChecksum, func(current record) bool {
-			if isLastGap = current.isGap(); current.isData() {
+			if isLastGap = current.isGap(); current.isData() && !s.options.IsUnindexed {
 				l.index.addEntry(s.hashRecordKey(current.getKey()), segment.endOffset)
 			}
 			segment.addRecord(l.position, current.getLength())

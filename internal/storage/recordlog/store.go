@@ -36,6 +36,8 @@ type Options struct {
 	WriteSize int
 	// SegmentSize is the file size that starts a new segment. 0 means 64 MiB.
 	SegmentSize int64
+	// IsUnindexed saves the index's memory and time. No lookup by key then finds a record.
+	IsUnindexed bool
 }
 
 // Store is a key-value store: an append-only log of records, in segments, and an
@@ -116,7 +118,7 @@ func (s *Store) finishAppend(current record) {
 	size := s.active.content.getSize()
 	offset := s.GetLength()
 	s.active.addRecord(size-int64(len(current)), current.getLength())
-	if s.lastChecksum = getLastChecksum(current); current.isData() {
+	if s.lastChecksum = getLastChecksum(current); current.isData() && !s.options.IsUnindexed {
 		s.index.addEntry(s.hashRecordKey(current.getKey()), offset)
 	}
 	if size >= s.options.SegmentSize {

@@ -1,0 +1,110 @@
+package protocol
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+//go:generate go tool msgp -file copy.go -io=false -tests=false
+//msgp:vartuple LogPosition CopyID CopySession StoredCopy HolderRecord LogUpdate FreedPools CopyMessage CopyStatus
+//msgp:replace topology.ShardID with:uint32
+//msgp:replace topology.NodeID with:uint32
+//msgp:limit arrays:16777216
+
+// The messages of spec/off-site-copy.md.
+
+// LogPosition identifies a prefix of a record log. The Checksum of an empty prefix is ignored.
+type LogPosition struct {
+	Length   int64
+	Checksum uint32
+}
+
+// CopyID names the record log of one incarnation of a shard.
+type CopyID struct {
+	Shard          topology.ShardID
+	RecoveryNumber uint32
+}
+
+// CopySession is one leader's use of one holder.
+type CopySession struct{ Term, Sequence uint64 }
+
+// Compare orders the sessions of a shard by their start.
+func (session CopySession) Compare(other CopySession) int {
+	return cmp.Or(cmp.Compare(session.Term, other.Term), cmp.Compare(session.Sequence, other.Sequence))
+}
+
+// StoredCopy describes the synced part of a copy, which ends with a whole batch. It is stored on disk.
+type StoredCopy struct {
+	ID  CopyID
+	End LogPosition
+	// Session is the last one whose start the copy has reached.
+	Session CopySession
+}
+
+// HolderRecord says that Holder's copy has all that was acknowledged before Session. It is stored on disk.
+type HolderRecord struct {
+	ID      CopyID
+	Holder  topology.NodeID
+	Session CopySession
+}
+
+// LogUpdate continues a copy that ends at Start.
+type LogUpdate struct {
+	Start, End LogPosition
+	// Chunk is from recordlog.Store.ReadRaw, or empty.
+	Chunk     []byte
+	EndsBatch bool
+	// CommittedLength is that of the leader's log when the read began.
+	CommittedLength int64
+	// Freed is set only if the log up to End has the deletions of its pools.
+	Freed *FreedPools
+}
+
+// FreedPools names the pools whose records have become obsolete between two generations of compaction.
+type FreedPools struct {
+	FromGeneration, ToGeneration uint64
+	Names                        []string
+}
+
+// CopyMessageKind selects what a CopyMessage does.
+type CopyMessageKind uint8
+
+// The comment lists the fields that each kind has besides ID and Session.
+const (
+	CopyQuery     CopyMessageKind = 1 // To any node.
+	CopyDiscard   CopyMessageKind = 2 // To a former holder: Copies.
+	CopyInventory CopyMessageKind = 3 // The response to both: Copies.
+	CopyAppend    CopyMessageKind = 4 // To the holder: Attempt, Update, and the log's end at the session's start as Position.
+	CopyAck       CopyMessageKind = 5 // Its response: Attempt, one of Copies, the received end as Position, and the last three.
+	CopyRecord    CopyMessageKind = 6 // From the holder to a node of its site.
+	CopyRecordAck CopyMessageKind = 7
+)
+
+// CopyMessage is a message about the off-site copy of a shard.
+type CopyMessage struct {
+	Kind    CopyMessageKind
+	ID      CopyID
+	Session CopySession
+	// Attempt counts the leader's returns to an earlier position, so that one lost chunk causes only one.
+	Attempt  uint32
+	Position LogPosition
+	Update   *LogUpdate
+	Copies   []StoredCopy
+
+	IsRejected          bool
+	IsCompacting        bool
+	CompactedGeneration uint64
+}
+
+// CopyStatus is a leader's view of its shard's off-site copy.
+type CopyStatus struct {
+	HasHolder bool
+	Holder    topology.NodeID
+	// Lag is the time for which this leader has had a commit that no holder has acknowledged, and LagBytes their size.
+	Lag      time.Duration
+	LagBytes int64
+	// DivergedHolders have commits that the leader lacks.
+	DivergedHolders []topology.NodeID
+}

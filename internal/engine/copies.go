@@ -1,0 +1,53 @@
+package engine
+
+import (
+	"errors"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/replication/offsite"
+)
+
+func (engine *Engine) openCopies() (err error) {
+	config := &engine.config
+	engine.copyConfig = offsite.Config{
+		Storage: offsite.Storage{FS: config.FS, Executor: config.Executor, Retention: ledger.Retention{}, SegmentSize: config.Tuning.RecordSegmentBytes},
+		Cluster: config.Cluster, Node: config.Node, Logger: config.Logger, ChunkBytes: config.Tuning.ChunkBytes,
+		Send: func(to topology.NodeID, message protocol.CopyMessage) {
+			packet := engine.packets.getPacket(to)
+			packet.CopyMessages = append(packet.CopyMessages, message)
+		},
+	}
+	engine.copies, err = offsite.NewHolder(&engine.copyConfig)
+	return err
+}
+
+// Close closes the node's files. No work of the Executor may be in progress.
+func (engine *Engine) Close() error {
+	return errors.Join(engine.replicas.Close(), engine.copies.Close())
+}
+
+// GetCopyHolder returns the node's copies of other sites' shards.
+func (engine *Engine) GetCopyHolder() *offsite.Holder { return engine.copies }
+
+func (engine *Engine) receiveCopyMessage(from topology.NodeID, message protocol.CopyMessage) {
+	if message.Kind != protocol.CopyInventory && message.Kind != protocol.CopyAck {
+		engine.copies.Receive(engine.now.Monotonic, from, message)
+	} else if leader := engine.findLeader(message.ID.Shard); leader != nil && leader.copySender != nil {
+		leader.copySender.Receive(engine.now.Monotonic, from, message)
+	}
+}
+
+// advanceCopySender must follow the allocator's Advance, whose responses may wait for the copy.
+func (engine *Engine) advanceCopySender(leader *leader) {
+	if leader.copySender == nil {
+		if !leader.IsServing() || len(engine.config.Cluster.Sites) == 1 {
+			return
+		}
+		id := protocol.CopyID{Shard: leader.leadership.GetShard()}
+		leader.copySender = offsite.NewSender(&engine.copyConfig, id, leader.leadership.GetTerm(), leader.leadership)
+	}
+	leader.copySender.RequireLength(leader.remoteCalls.requiredLength)
+	leader.copySender.Advance(engine.now.Monotonic)
+}

@@ -1,0 +1,210 @@
+package offsite
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
+)
+
+const maxJournalSize = 4 << 20
+
+// Storage is a directory of copies.
+type Storage struct {
+	FS        disk.FS
+	Executor  disk.Executor
+	Retention Retention
+	// SegmentSize is that of recordlog.Options, and also limits the journal.
+	SegmentSize int64
+}
+
+// Copy is a prefix of a shard's record log. It only grows, and after a crash it ends with a whole batch.
+//
+// A checkpoint, which syncs the record log and then its length, takes five flushes. Most syncs instead write the new
+// chunks to a journal, with one.
+type Copy struct {
+	storage Storage
+	records *recordlog.Store
+	// current becomes durable by the next write.
+	current, durable protocol.StoredCopy
+	// unsynced is the payload of the next frames. Its first batchEndSize bytes end at current.End.
+	unsynced        []byte
+	batchEndSize    int
+	journalSize     int64
+	needsCheckpoint bool
+	// hasSkippedChunk is set while unsynced lacks a chunk of the incomplete batch.
+	hasSkippedChunk bool
+	isWriting       bool
+	callbacks       []func(error)
+	compaction      copyCompaction
+	err             error
+}
+
+// OpenCopy verifies a copy off the event loop, or creates an empty one. Damage is storage.ErrCorrupt.
+func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
+	// The journal may be readable and yet not durable, so the first Sync is a checkpoint.
+	c := &Copy{storage: s, needsCheckpoint: true}
+	var journal []byte
+	s.Executor.Submit(func() (err error) {
+		if c.current, err = readState(s.FS, id); err != nil {
+			return err
+		}
+		if journal, err = storage.ReadFile(s.FS, formatFileName(id, journalSuffix)); err != nil {
+			return err
+		}
+		end := c.current.End
+		c.records, err = recordlog.Open(s.FS, s.Executor, formatFileName(id, recordsSuffix),
+			recordlog.Options{DurableLength: end.Length, DurableChecksum: &end.Checksum, SegmentSize: s.SegmentSize, IsUnindexed: true})
+		return err
+	}, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		for _, chunk := range decodeJournal(journal) {
+			if c.records.AppendRaw(chunk) != nil { // It is from before the checkpoint.
+				break
+			}
+		}
+		c.current.End = c.GetReceivedEnd()
+		c.durable = c.current
+		done(c, nil)
+	})
+}
+
+// Close does not sync.
+func (c *Copy) Close() error {
+	c.err = cmp.Or(c.err, storage.ErrClosed)
+	return c.records.Close()
+}
+
+// GetState describes what a recovery can read.
+func (c *Copy) GetState() protocol.StoredCopy { return c.durable }
+
+// GetReceivedEnd returns the Start of the next update.
+func (c *Copy) GetReceivedEnd() protocol.LogPosition {
+	length := c.records.GetLength()
+	checksum, _, _ := c.records.GetChecksum(length) // That of the end is in memory.
+	return protocol.LogPosition{Length: length, Checksum: checksum}
+}
+
+// hasPrefix considers only whole batches.
+func (c *Copy) hasPrefix(prefix protocol.LogPosition) bool {
+	if prefix.Length > c.current.End.Length {
+		return false
+	}
+	checksum, isKnown, err := c.records.GetChecksum(prefix.Length)
+	c.recordDamage(err)
+	return isKnown && checksum == prefix.Checksum
+}
+
+func (c *Copy) recordDamage(err error) {
+	if errors.Is(err, storage.ErrCorrupt) {
+		c.err = cmp.Or(c.err, err)
+	}
+}
+
+// ApplyUpdate returns recordlog.ErrChunkMismatch, and changes nothing, unless update starts at GetReceivedEnd.
+func (c *Copy) ApplyUpdate(update *protocol.LogUpdate) error {
+	if c.err != nil || normalizePosition(update.Start) != c.GetReceivedEnd() {
+		return cmp.Or(c.err, recordlog.ErrChunkMismatch)
+	}
+	if len(update.Chunk) > 0 {
+		if err := c.records.AppendRaw(update.Chunk); err != nil {
+			if !errors.Is(err, recordlog.ErrChunkMismatch) {
+				c.err = err
+			}
+			return err
+		}
+		if c.unsynced = appendSized(c.unsynced, update.Chunk); len(c.unsynced) > maxJournalSize {
+			c.unsynced, c.batchEndSize, c.needsCheckpoint, c.hasSkippedChunk = nil, 0, true, true
+		}
+		if update.EndsBatch {
+			c.current.End, c.batchEndSize = c.GetReceivedEnd(), len(c.unsynced)
+			c.needsCheckpoint, c.hasSkippedChunk = c.needsCheckpoint || c.hasSkippedChunk, false
+		}
+	}
+	if update.Freed != nil {
+		c.startCompaction(update.Freed)
+	}
+	return nil
+}
+
+func (c *Copy) setSession(session protocol.CopySession) {
+	c.current.Session, c.needsCheckpoint = session, true
+}
+
+// Sync calls done, perhaps at once, when every whole batch so far is durable. After an error the copy must be reopened.
+func (c *Copy) Sync(done func(error)) {
+	c.callbacks = append(c.callbacks, done)
+	c.startWrite()
+}
+
+func (c *Copy) startWrite() {
+	if c.isWriting || len(c.callbacks) == 0 {
+		return
+	}
+	callbacks, state, payload := c.callbacks, c.current, c.unsynced[:c.batchEndSize]
+	c.isWriting, c.callbacks, c.unsynced, c.batchEndSize = true, nil, append([]byte(nil), c.unsynced[c.batchEndSize:]...), 0
+	finish := func(err error) {
+		if c.err = cmp.Or(c.err, err); c.err == nil {
+			c.durable = state
+		}
+		for _, done := range callbacks {
+			done(c.err)
+		}
+		c.isWriting = false
+		c.startWrite()
+	}
+	journalLimit := min(maxJournalSize, cmp.Or(c.storage.SegmentSize, maxJournalSize))
+	switch {
+	case c.err != nil, len(payload) == 0 && !c.needsCheckpoint:
+		finish(nil)
+	case c.needsCheckpoint || c.journalSize+int64(getFrameSize(len(payload))) > journalLimit:
+		c.writeCheckpoint(state, finish)
+	default:
+		c.writeFrame(payload, finish)
+	}
+}
+
+func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
+	c.needsCheckpoint, c.journalSize = false, 0
+	c.records.Sync(func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		c.storage.Executor.Submit(func() error { return cmp.Or(writeState(c.storage.FS, state), checkSpace(c.storage.FS)) }, done)
+	})
+}
+
+func (c *Copy) writeFrame(payload []byte, done func(error)) {
+	name, offset := formatFileName(c.current.ID, journalSuffix), c.journalSize
+	c.journalSize += int64(getFrameSize(len(payload)))
+	c.storage.Executor.Submit(func() error {
+		return storage.UseFile(c.storage.FS, name, func(file disk.File) error {
+			if failpoint.IsEnabled("copy_acknowledged_without_sync") {
+				_, err := file.WriteAt(encodeFrame(payload), offset)
+				return err
+			}
+			return disk.WriteAndSync(file, encodeFrame(payload), offset)
+		})
+	}, done)
+}
+
+// ReadChunk is recordlog.Store.ReadRaw for the log that GetState describes.
+func (c *Copy) ReadChunk(prefix protocol.LogPosition, maxSize int, done func(chunk []byte, err error)) {
+	length := c.durable.End.Length
+	c.records.ReadRaw(prefix.Length, normalizePosition(prefix).Checksum, maxSize, func(chunk []byte, err error) {
+		if c.recordDamage(err); err != nil || len(chunk) == 0 {
+			done(nil, err)
+			return
+		}
+		trimmed, _ := recordlog.TrimChunk(chunk, length)
+		done(trimmed.Chunk, nil)
+	})
+}
