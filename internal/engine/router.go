@@ -116,7 +116,7 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 	engine := router.engine
 	shard, isValid := selectShard(engine.config.Cluster, request)
 	if !isValid {
-		engine.config.Respond(token, &protocol.Response{Code: engine.getUnknownShardCode()})
+		engine.executeWithoutShard(token, request)
 		return
 	}
 	if request.IsRemote && len(engine.config.Cluster.Sites) == 1 {
