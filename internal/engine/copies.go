@@ -42,12 +42,35 @@ func (engine *Engine) receiveCopyMessage(from topology.NodeID, message protocol.
 // advanceCopySender must follow the allocator's Advance, whose responses may wait for the copy.
 func (engine *Engine) advanceCopySender(leader *leader) {
 	if leader.copySender == nil {
-		if !leader.IsServing() || len(engine.config.Cluster.Sites) == 1 {
+		if !leader.IsServing() || leader.GetPhase().IsInheriting() || len(engine.config.Cluster.Sites) == 1 {
 			return
 		}
-		id := protocol.CopyID{Shard: leader.leadership.GetShard()}
+		recoveryNumber, _ := protocol.SplitTerm(leader.leadership.GetTerm())
+		id := protocol.CopyID{Shard: leader.leadership.GetShard(), RecoveryNumber: recoveryNumber}
 		leader.copySender = offsite.NewSender(&engine.copyConfig, id, leader.leadership.GetTerm(), leader.leadership)
 	}
 	leader.copySender.RequireLength(leader.remoteCalls.requiredLength)
 	leader.copySender.Advance(engine.now.Monotonic)
+}
+
+func isBackupRead(request *protocol.Request) bool {
+	return request.Operation == protocol.OperationRecoverShard && request.Query.Recovery != nil && request.Query.Recovery.Step == protocol.RecoveryStepReadUpdate
+}
+
+// readForBackup executes protocol.RecoveryStepReadUpdate.
+func (engine *Engine) readForBackup(leader *leader, request *protocol.RecoveryRequest, respond func(*protocol.Response)) {
+	report := &protocol.RecoveryReport{}
+	response := &protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Recovery: report, MapVersion: leader.GetMapVersion()}}
+	if recoveryNumber, _ := protocol.SplitTerm(leader.leadership.GetTerm()); recoveryNumber != request.Log.RecoveryNumber || leader.GetPhase().IsInheriting() {
+		report.Problem = "it is being recovered, or has another incarnation than the configuration says"
+		respond(response)
+		return
+	}
+	reader := offsite.Reader{Log: leader.leadership, Retention: engine.copyConfig.Retention, Executor: engine.config.Executor}
+	reader.ReadUpdate(request.Log.GetEnd(), request.CompactedGeneration, inheritedChunkBytes, func(update *protocol.LogUpdate, err error) {
+		if report.Update, report.IsMismatch = update, offsite.IsMismatch(err); err != nil && !report.IsMismatch {
+			report.Problem = err.Error()
+		}
+		respond(response)
+	})
 }

@@ -192,6 +192,8 @@ func (engine *Engine) execute(shard topology.ShardID, caller allocator.Caller, r
 		engine.readEvents(leader.leadership, request.Query, engine.makeResponder(shard, caller))
 	case request.Operation == protocol.OperationVerifyRaise:
 		verifyRaise(leader.leadership, request, engine.makeResponder(shard, caller))
+	case isBackupRead(request):
+		engine.readForBackup(leader, request.Query.Recovery, engine.makeResponder(shard, caller))
 	case request.IsRemote && leader.remoteCalls.isDeferred[caller]: // A repeat.
 	default:
 		leader.Execute(engine.now, caller, request)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/offsite"
 	"github.com/escrowd/escrowd/internal/replication/shard"
 )
 
@@ -104,13 +105,17 @@ func (engine *Engine) executeNodeStep(token uint64, request *protocol.RecoveryRe
 	case protocol.RecoveryStepListLogs:
 		var isComplete bool
 		if report.Logs, isComplete = engine.listStoredLogs(); !isComplete {
-			report.Problem = "it is still retiring a replica"
+			report.Problem = "it is still retiring a replica, or verifying an off-site copy"
 		}
+		report.HolderRecords = engine.copies.ListHolderRecords()
 		report.OutdatedPeers = slices.DeleteFunc(slices.Sorted(maps.Keys(engine.retirements.outdatedPeers)), func(peer topology.NodeID) bool { return !engine.isPeerOutdated(peer) })
-	case protocol.RecoveryStepReadLog:
+	case protocol.RecoveryStepReadLog, protocol.RecoveryStepCompareLog:
 		engine.readStoredLog(request.Log, func(chunk []byte, err error) {
-			if report.Chunk = chunk; err != nil {
-				report.Problem, report.IsFinal = err.Error(), !errors.Is(err, shard.ErrLogIsOpening)
+			if request.Step == protocol.RecoveryStepCompareLog {
+				chunk, report.IsMismatch = nil, offsite.IsMismatch(err)
+			}
+			if report.Chunk = chunk; err != nil && !report.IsMismatch {
+				report.Problem, report.IsFinal = err.Error(), !errors.Is(err, shard.ErrLogIsOpening) && !errors.Is(err, offsite.ErrCopyIsOpening)
 			}
 			respond()
 		})
@@ -125,10 +130,19 @@ func (engine *Engine) executeNodeStep(token uint64, request *protocol.RecoveryRe
 
 // listStoredLogs returns the record logs on this node from which a new incarnation can start.
 func (engine *Engine) listStoredLogs() (logs []protocol.StoredLog, isComplete bool) {
-	return engine.replicas.ListRetiredLogs()
+	logs, isComplete = engine.replicas.ListRetiredLogs()
+	copies, hasAllCopies := engine.copies.ListCopies()
+	for _, stored := range copies {
+		logs = append(logs, stored.DescribeLog())
+	}
+	return logs, isComplete && hasAllCopies
 }
 
 // readStoredLog reads the chunk that continues prefix.
 func (engine *Engine) readStoredLog(prefix protocol.StoredLog, done func(chunk []byte, err error)) {
-	engine.replicas.ReadRetiredLog(prefix, inheritedChunkBytes, done)
+	if prefix.IsCopy {
+		engine.copies.ReadChunk(protocol.CopyID{Shard: prefix.Shard, RecoveryNumber: prefix.RecoveryNumber}, prefix.GetEnd(), inheritedChunkBytes, done)
+	} else {
+		engine.replicas.ReadRetiredLog(prefix, inheritedChunkBytes, done)
+	}
 }

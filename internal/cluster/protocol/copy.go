@@ -43,6 +43,17 @@ type StoredCopy struct {
 	Session CopySession
 }
 
+// DescribeLog returns the copy as a source for a recovery.
+func (stored StoredCopy) DescribeLog() StoredLog {
+	return StoredLog{
+		Shard: stored.ID.Shard, RecoveryNumber: stored.ID.RecoveryNumber, Length: stored.End.Length, Checksum: stored.End.Checksum,
+		IsCopy: true, Session: stored.Session,
+	}
+}
+
+// GetEnd returns Length and Checksum.
+func (log StoredLog) GetEnd() LogPosition { return LogPosition{log.Length, log.Checksum} }
+
 // HolderRecord says that Holder's copy has all that was acknowledged before Session. It is stored on disk.
 type HolderRecord struct {
 	ID      CopyID

@@ -66,6 +66,7 @@ const (
 	RecoveryStepListLogs     RecoveryStep = 1
 	RecoveryStepReadLog      RecoveryStep = 2 // Log, whose Length and Checksum are those of the prefix to continue
 	RecoveryStepCreateShards RecoveryStep = 3
+	RecoveryStepCompareLog   RecoveryStep = 4 // Log, as for RecoveryStepReadLog
 	RecoveryStepDescribe     RecoveryStep = 10
 	RecoveryStepAppendLog    RecoveryStep = 11 // Chunk
 	RecoveryStepFinishLog    RecoveryStep = 12 // Log
@@ -75,6 +76,7 @@ const (
 	RecoveryStepSeal         RecoveryStep = 16
 	RecoveryStepSettle       RecoveryStep = 17 // Settlements
 	RecoveryStepActivate     RecoveryStep = 18
+	RecoveryStepReadUpdate   RecoveryStep = 30 // Log, CompactedGeneration; executed by the shard's node, for a backup
 )
 
 // RecoveryRequest is one step of `escrowd cluster recover` or `escrowd cluster settle`.
@@ -88,6 +90,8 @@ type RecoveryRequest struct {
 	Imports        []Import
 	IsDryRun       bool
 	Settlements    []Settlement
+	// CompactedGeneration is that of the backup.
+	CompactedGeneration uint64
 }
 
 // RecoveryReport is the response to a RecoveryRequest.
@@ -110,6 +114,11 @@ type RecoveryReport struct {
 	HoldIDs          []string
 	NextCursor       string
 	Results          []ImportResult
+
+	// HolderRecords accompanies Logs. IsMismatch says that the request's Log is no prefix of the one that was read.
+	HolderRecords []HolderRecord
+	IsMismatch    bool
+	Update        *LogUpdate
 }
 
 // StoredLog describes the committed record log of one incarnation, up to the end of a batch.
@@ -120,6 +129,8 @@ type StoredLog struct {
 	Checksum       uint32
 	// IsCopy is false for the log of a retired replica.
 	IsCopy bool
+	// Session is that of StoredCopy.
+	Session CopySession
 }
 
 // RecoveryPool is what one shard contributes to the settlement of a pool.

@@ -539,8 +539,8 @@ func (z *RecoveryPool) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -582,6 +582,24 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Results[za0005].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Results", za0005)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.HolderRecords)))
+	for za0006 := range z.HolderRecords {
+		o, err = z.HolderRecords[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "HolderRecords", za0006)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsMismatch)
+	if z.Update == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Update.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Update")
 			return
 		}
 	}
@@ -810,6 +828,58 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HolderRecords")
+			return
+		}
+		if zb0010 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.HolderRecords) >= int(zb0010) {
+			z.HolderRecords = (z.HolderRecords)[:zb0010]
+		} else {
+			z.HolderRecords = make([]HolderRecord, zb0010)
+		}
+		for za0006 := range z.HolderRecords {
+			bts, err = z.HolderRecords[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HolderRecords", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsMismatch, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsMismatch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Update = nil
+		} else {
+			if z.Update == nil {
+				z.Update = new(LogUpdate)
+			}
+			bts, err = z.Update.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Update")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -824,7 +894,7 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoveryReport) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Problem) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.StringPrefixSize + len(z.Problem) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
@@ -840,14 +910,24 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	for za0005 := range z.Results {
 		s += z.Results[za0005].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.HolderRecords {
+		s += z.HolderRecords[za0006].Msgsize()
+	}
+	s += msgp.BoolSize
+	if z.Update == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Update.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
 	o, err = z.Log.MarshalMsg(o)
@@ -874,6 +954,7 @@ func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.CompactedGeneration)
 	return
 }
 
@@ -1004,6 +1085,14 @@ func (z *RecoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CompactedGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CompactedGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1026,6 +1115,7 @@ func (z *RecoveryRequest) Msgsize() (s int) {
 	for za0002 := range z.Settlements {
 		s += z.Settlements[za0002].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -1256,13 +1346,18 @@ func (z *Settlement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoredLog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint32(o, z.RecoveryNumber)
 	o = msgp.AppendInt64(o, z.Length)
 	o = msgp.AppendUint32(o, z.Checksum)
 	o = msgp.AppendBool(o, z.IsCopy)
+	o, err = z.Session.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Session")
+		return
+	}
 	return
 }
 
@@ -1319,6 +1414,14 @@ func (z *StoredLog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Session.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Session")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1333,6 +1436,6 @@ func (z *StoredLog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoredLog) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + z.Session.Msgsize()
 	return
 }

@@ -156,14 +156,21 @@ func (h *Holder) GetNextDeadline() time.Duration {
 	return deadline.Never
 }
 
-// ListCopies returns the intact copies. isComplete is false while one is being verified.
+// ListCopies returns the intact copies. isComplete is false while one is being verified, or a retired one can still grow.
 func (h *Holder) ListCopies() (copies []protocol.StoredCopy, isComplete bool) {
 	for _, held := range h.copies {
 		if held.Copy != nil {
 			copies = append(copies, held.GetState())
 		}
 	}
-	return copies, !slices.ContainsFunc(h.copies, func(held *heldCopy) bool { return held.isBusy })
+	return copies, !slices.ContainsFunc(h.copies, func(held *heldCopy) bool {
+		return held.isBusy || held.Copy != nil && held.isWriting && h.isRetired(held.id)
+	})
+}
+
+// isRetired fences an incarnation, so that no write becomes remotely durable after a recovery has listed the copies.
+func (h *Holder) isRetired(id protocol.CopyID) bool {
+	return id.RecoveryNumber < h.config.Cluster.GetRecoveryNumber(id.Shard)
 }
 
 // ListHolderRecords returns the last record of each shard that this node has received.

@@ -22,6 +22,7 @@ const (
 func (h *Holder) Receive(now time.Duration, from topology.NodeID, message protocol.CopyMessage) {
 	h.now = now
 	switch held := h.findCopy(message.ID); {
+	case h.isRetired(message.ID):
 	case message.Kind == protocol.CopyRecord:
 		h.registry.saveRecord(protocol.HolderRecord{ID: message.ID, Holder: from, Session: message.Session})
 	case message.Kind == protocol.CopyRecordAck:

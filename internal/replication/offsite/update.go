@@ -3,6 +3,7 @@
 package offsite
 
 import (
+	"errors"
 	"math"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -42,6 +43,11 @@ type Reader struct {
 	Executor  disk.Executor
 }
 
+// IsMismatch reports whether a read has failed because its start is no prefix of the log.
+func IsMismatch(err error) bool {
+	return errors.Is(err, recordlog.ErrChunkMismatch) || errors.Is(err, recordlog.ErrInvalidOffset)
+}
+
 func normalizePosition(position protocol.LogPosition) protocol.LogPosition {
 	if position.Length == 0 {
 		position.Checksum = recordlog.GetEmptyChecksum()
@@ -49,8 +55,7 @@ func normalizePosition(position protocol.LogPosition) protocol.LogPosition {
 	return position
 }
 
-// ReadUpdate reads about maxSize bytes for a copy that ends at start. It may call done at once. If start is no prefix of
-// the log, the error is recordlog.ErrChunkMismatch or recordlog.ErrInvalidOffset.
+// ReadUpdate reads about maxSize bytes for a copy that ends at start. It may call done at once.
 func (r Reader) ReadUpdate(start protocol.LogPosition, compactedGeneration uint64, maxSize int, done func(*protocol.LogUpdate, error)) {
 	start = normalizePosition(start)
 	update := &protocol.LogUpdate{Start: start, End: start, CommittedLength: r.Log.GetRecordLength()}

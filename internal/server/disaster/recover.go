@@ -19,6 +19,8 @@ type RecoverOptions struct {
 	IsForced bool
 	// Sources compete with the record logs on the nodes.
 	Sources []Source
+	// AcceptsLoss is the consent that ErrConsentRequired asks for.
+	AcceptsLoss bool
 	// IsPending says that the last recovery was saved, and that ConfirmCreation has not followed. Only then can its
 	// incarnations be created: empty disks cannot show whether they have served.
 	IsPending bool
@@ -60,7 +62,7 @@ func (c *Coordinator) Recover(options RecoverOptions) ([]ShardResult, error) {
 	results := make([]ShardResult, len(shards))
 	tasks := makeTasks(shards, protocol.RecoveryStepDescribe, nil)
 	for index, current := range tasks {
-		current.handleReport = (&logCopier{Coordinator: c, extraSources: options.Sources, result: &results[index]}).handleReport
+		current.handleReport = (&logCopier{Coordinator: c, options: &options, result: &results[index]}).handleReport
 	}
 	return results, c.runTasks(tasks)
 }
@@ -127,14 +129,14 @@ func (c *Coordinator) createShards(shards []topology.ShardID) error {
 // logCopier takes one shard through its inheriting phases.
 type logCopier struct {
 	*Coordinator
-	extraSources []Source
-	source       *Source
-	result       *ShardResult
+	options *RecoverOptions
+	source  *Source
+	result  *ShardResult
 }
 
 func (copier *logCopier) handleReport(current *task, report *protocol.RecoveryReport) (err error) {
 	if report.Phase == protocol.PhaseCopying && copier.source == nil {
-		if copier.source, err = copier.selectSource(current.shard, copier.extraSources); err != nil {
+		if copier.source, err = copier.selectSource(current.shard, copier.options); err != nil {
 			return err
 		}
 	}

@@ -123,6 +123,18 @@ func (fs *MemoryFS) Clone() *MemoryFS {
 	return clone
 }
 
+// CloneSynced returns a copy without any unsynced change.
+func (fs *MemoryFS) CloneSynced() *MemoryFS {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	clone := NewMemoryFS()
+	for name, original := range fs.durableFiles {
+		clone.files[name] = &inode{current: original.durable.clone(), durable: original.durable.clone()}
+	}
+	clone.durableFiles = maps.Clone(clone.files)
+	return clone
+}
+
 // FlipBit durably inverts one bit of the byte at offset, which must be inside
 // the existing file name.
 func (fs *MemoryFS) FlipBit(name string, offset int64, bit int) {

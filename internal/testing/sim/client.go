@@ -195,6 +195,7 @@ func (simulator *Simulator) finishCall(call *Call) {
 func (simulator *Simulator) checkCallResult(call *Call) {
 	request, code := &call.Request, call.Response.Code
 	simulator.checkMapCoverage(call)
+	simulator.checkRemoteDurability(call)
 	switch {
 	case code == protocol.CodePoolInUse:
 		first, calls := call, simulator.recorder.calls

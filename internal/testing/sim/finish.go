@@ -29,7 +29,7 @@ func (simulator *Simulator) Finish() error {
 	for _, check := range []func(){
 		simulator.waitForProgress, simulator.waitForGrowth, simulator.decideRequests, simulator.reopenPools, simulator.waitForQuiescence, simulator.gatherPools,
 		simulator.readGrants, simulator.waitForRepair, simulator.waitForCompaction, simulator.waitForQuiescence, simulator.auditPools, simulator.auditFeeds,
-		simulator.compareReplicas, simulator.checkSettledRows, simulator.WaitUntilReady, simulator.CheckHistory,
+		simulator.waitForCopies, simulator.compareReplicas, simulator.checkSettledRows, simulator.WaitUntilReady, simulator.CheckHistory,
 	} {
 		if simulator.err == nil {
 			check()

@@ -34,6 +34,7 @@ var codeNames = map[protocol.Code]string{
 	protocol.CodeConfirmed: "confirmed", protocol.CodeReleaseExceedsGrant: "release_exceeds_grant", protocol.CodeLimitTooLarge: "limit_too_large",
 	protocol.CodeGrantNotFound: "grant_not_found", protocol.CodePoolNotFound: "pool_not_found",
 	protocol.CodePoolExists: "pool_exists", protocol.CodePoolDeleted: "pool_deleted", protocol.CodePoolInUse: "pool_in_use",
+	protocol.CodeCopyUnreachable: "copy_unreachable", protocol.CodeSingleSite: "invalid_request",
 	protocol.CodePoolClosed: "pool_closed", protocol.CodeTooManySaleCalls: "invalid_request",
 	protocol.CodeInvalidRequest: "invalid_request", protocol.CodeRightsUnreachable: "rights_unreachable",
 	protocol.CodeHomeUnreachable: "home_unreachable", protocol.CodeOverloaded: "overloaded", protocol.CodeTimeout: "timeout",

@@ -111,6 +111,7 @@ func (workload *workload) drawPool() string {
 // sendRequest retries a few times, as a client with a deadline would. Some retries go to another site.
 func (workload *workload) sendRequest(siteIndex int, request protocol.Request, onFinal func(*Call)) {
 	simulator := workload.simulator
+	request.IsRemote = workload.drawDurability(request.Operation)
 	simulator.Submit(simulator.drawSiteNode(siteIndex), request, func(call *Call) {
 		delay := drawLogUniform(workload.random, minRetryDelay, time.Second)
 		switch {
