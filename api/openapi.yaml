@@ -54,6 +54,7 @@ paths:
               additionalProperties: false
               description: It has either pool and quantity, or items. A cart of items is granted whole or not at all.
               properties:
+                durability: {$ref: "#/components/schemas/Durability"}
                 id: {$ref: "#/components/schemas/Name"}
                 pool: {$ref: "#/components/schemas/Name"}
                 quantity: {$ref: "#/components/schemas/Quantity"}
@@ -87,6 +88,14 @@ paths:
     post:
       operationId: confirm
       summary: Make a hold permanent (role sell)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                durability: {$ref: "#/components/schemas/Durability"}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -134,6 +143,7 @@ paths:
                 Without quantity, all that remains is released. A quantity needs an id, which is scoped to the grant.
                 On a cart, pool selects one item, and a quantity needs it.
               properties:
+                durability: {$ref: "#/components/schemas/Durability"}
                 pool: {$ref: "#/components/schemas/Name"}
                 id: {$ref: "#/components/schemas/Name"}
                 quantity: {$ref: "#/components/schemas/Quantity"}
@@ -488,6 +498,19 @@ paths:
           description: not_ready, while the node starts or stops.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/cluster/recovery:
+    post:
+      operationId: runRecoveryStep
+      summary: Run one step of `escrowd cluster recover` or `escrowd cluster settle` (role admin)
+      description: The bodies are private to those commands, and may change with each release.
+      requestBody:
+        required: true
+        content: {application/vnd.msgpack: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The step's result.
+          content: {application/vnd.msgpack: {schema: {type: string, format: binary}}}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /v1/cluster/finalize-upgrade:
     post:
       operationId: finalizeUpgrade
@@ -683,6 +706,12 @@ components:
     Delta: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, description: Not 0.}
     TTL: {type: integer, nullable: true, format: int64, minimum: 1, maximum: 31536000000, description: Milliseconds until an unconfirmed hold expires.}
     State: {type: string, enum: [held, confirmed, released, expired, none]}
+    Durability:
+      type: string
+      enum: [local, remote]
+      description: >-
+        With remote, the response waits until another site has synced the result, and is 503 copy_unreachable after 3 s.
+        It is no part of the request's identity. The default is local.
     IfState: {type: string, enum: [held], description: A confirmed grant then gets 409 confirmed and keeps its units.}
     Items:
       type: array
@@ -710,7 +739,7 @@ components:
             pool_not_found, pool_exists, pool_deleted, pool_in_use, pool_closed, upgrade_incomplete, vouch_refused, unavailable, not_ready,
             invalid_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout, too_large, upgrade_required,
             http_version_not_supported]
-        reason: {type: string, enum: [rights_unreachable, home_unreachable, overloaded, timeout]}
+        reason: {type: string, enum: [rights_unreachable, home_unreachable, copy_unreachable, overloaded, timeout, recovering]}
         pool: {type: string, description: The item that made a cart fail.}
         pending_sites:
           type: array
@@ -766,6 +795,7 @@ components:
       description: A grant has the members of POST /v1/grants. The others have grant_id, and the members of their own calls.
       properties:
         op: {type: string, enum: [grant, release, confirm, extend, cancel]}
+        durability: {$ref: "#/components/schemas/Durability"}
         items: {$ref: "#/components/schemas/Items"}
         if_state: {$ref: "#/components/schemas/IfState"}
         id: {$ref: "#/components/schemas/Name"}
@@ -811,6 +841,9 @@ components:
           allOf: [{$ref: "#/components/schemas/Units"}]
           description: The last known limit if complete is false.
         allocated: {$ref: "#/components/schemas/Units"}
+        quarantined:
+          allOf: [{$ref: "#/components/schemas/Units"}]
+          description: The units that retired shards may have sold, until a recovery is settled. Absent if there are none, or if a shard did not answer.
         unverified_excess:
           allOf: [{$ref: "#/components/schemas/Units"}]
           description: >-
@@ -846,8 +879,9 @@ components:
         held: {type: integer, format: int64}
         free: {type: integer, format: int64}
         in_flight: {type: integer, format: int64}
+        quarantined: {type: integer, format: int64, description: "The units that retired shards may have sold; negative if they had freed or added units that others hold. Absent if 0."}
         complete: {type: boolean, description: "Every shard answered, no release that a cut interrupted is unsettled, and rights did not move too fast for a consistent reading."}
-        balanced: {type: boolean, description: "Complete, free + in_flight + allocated = limit with no negative term, and no shard has received more than was sent to it."}
+        balanced: {type: boolean, description: "Complete, free + in_flight + allocated + quarantined = limit with no negative term, and no shard has received more than was sent to it."}
         shards:
           description: Only in the audit of a single pool.
           type: array
@@ -907,6 +941,15 @@ components:
               leader_missing: {type: boolean}
               state: {type: string, enum: [serving, degraded, stopped, unreachable]}
               voters: {type: array, items: {type: string}}
+              copy:
+                type: object
+                additionalProperties: false
+                description: The off-site copy. Absent without a serving leader, and in a cluster of one site.
+                required: [holder, lag_ms, lag_bytes]
+                properties:
+                  holder: {type: string, description: Empty while no node of another site accepts the copy.}
+                  lag_ms: {type: integer, format: int64, description: The age of the oldest commit that the copy lacks.}
+                  lag_bytes: {type: integer, format: int64}
               positions:
                 type: array
                 description: The responding replicas and, if the shard does not serve, its witnesses.
@@ -975,6 +1018,7 @@ components:
               term: {type: integer, description: 0 if the node has heard of no leader; leader is then the preferred node.}
               leader_missing: {type: boolean, description: "This node's replica knows no leader, or the shard has ignored this node for about 1 s."}
               map_version: {type: integer, description: "The version of the cluster map that added the shard, if any. Hashed ids use the shards that have the version of their site's shard 0."}
+              incarnation: {type: integer, description: "The number of the shard's last recovery, if any. Ids that begin with @SITE/INDEX.INCARNATION: need no settlement."}
         links:
           type: array
           items:

@@ -33,6 +33,11 @@ var failpoints = []entry{
 	{"missing_fsync", "testing/sim", seedsTest},
 	{"checkpoint_before_records_sync", "testing/sim", seedsTest},
 
+	// Off-site copies (spec/off-site-copy.md)
+	{"copy_acknowledged_without_sync", "testing/sim", "TestRemoteConfirmWaitsOneRoundTrip"},
+	{"remote_replay_not_deferred", "testing/sim", "TestRemoteWriteDuringCut"},
+	{"copy_holder_not_recorded", "testing/sim", "TestRecoveryNeedsConsentWithoutLatestCopy"},
+
 	// The event feed and compaction
 	{"cursor_skips_rest_of_cart", "testing/sim", seedsTest},
 	{"compaction_drops_existing_pool", "testing/sim", seedsTest},

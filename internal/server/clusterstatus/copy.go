@@ -26,7 +26,7 @@ func (survey *survey) describeCopy(id topology.ShardID) (*api.CopyStatus, api.Fi
 	case len(reported.DivergedHolders) > 0:
 		return status, api.Finding{
 			Shards: shards, Problem: fmt.Sprintf("lost commits: the off-site copy on nodes=%s has writes that the shard lacks", strings.Join(survey.formatNodes(reported.DivergedHolders), ",")),
-			Action: "Keep that copy. Run `escrowd cluster recover` for the shard now, because it can oversell.", Runbook: "diverged-copy",
+			Action: "Keep that copy. Run `escrowd cluster recover --force` for the shard now, because it can oversell.", Runbook: "diverged-copy",
 		}
 	case reported.Lag > maxCopyLag:
 		return status, api.Finding{

@@ -37,11 +37,15 @@ const (
 	fieldIDCount
 	fieldItems
 	fieldIfState
+	fieldResponse
 	fieldDurability
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at", "timeout_ms", "count", "items", "if_state", "durability"}
+var fieldNames = [fieldCount]string{
+	"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at", "timeout_ms",
+	"count", "items", "if_state", "response", "durability",
+}
 
 // bodyDecoder reads one request body.
 type bodyDecoder struct {
@@ -101,7 +105,7 @@ func describeSyntaxError(err error) error {
 type object struct {
 	values [fieldCount]jsontext.Value
 	// untaken has one bit per field that is present and not yet taken.
-	untaken uint16
+	untaken uint32
 	err     error
 }
 
@@ -206,7 +210,7 @@ func (object *object) takeInteger(name field, minimum, maximum int64) int64 {
 // finish returns the first error, or rejects a member that the operation does not take.
 func (object *object) finish() error {
 	if object.untaken != 0 {
-		index := bits.TrailingZeros16(object.untaken)
+		index := bits.TrailingZeros32(object.untaken)
 		object.fail("unknown field %s=%s", fieldNames[index], formatExcerpt(object.values[index]))
 	}
 	return object.err

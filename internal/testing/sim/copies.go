@@ -102,11 +102,15 @@ func (simulator *Simulator) GetCopyStatus(shard topology.ShardID) *protocol.Copy
 	return nil
 }
 
-func (simulator *Simulator) waitForCopies() {
+func (simulator *Simulator) waitForCompleteCopies() {
+	simulator.waitForCopies(func(status *protocol.CopyStatus) bool { return status.LagBytes == 0 })
+}
+
+func (simulator *Simulator) waitForCopies(isCurrent func(*protocol.CopyStatus) bool) {
 	for _, shard := range simulator.cluster.ListShards() {
 		simulator.pollUntil("the off-site copy of shard "+formatID(shard)+" is current", repairTimeout, func() bool {
 			status := simulator.GetCopyStatus(shard)
-			return len(simulator.cluster.Sites) == 1 || status != nil && status.LagBytes == 0
+			return len(simulator.cluster.Sites) == 1 || status != nil && isCurrent(status)
 		})
 	}
 }
