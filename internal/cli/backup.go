@@ -14,23 +14,14 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
-const (
-	backupInterval = time.Second
-	// backupConfigName is the copy of the configuration in a backup.
-	backupConfigName = "cluster.toml"
-)
+const backupInterval = time.Second
 
 func addBackupCommand(group *cobra.Command, flags *remoteFlags) {
 	command := &cobra.Command{Use: "backup DIRECTORY", Short: "Copy every shard's records to a directory, while the cluster sells", Args: cobra.ExactArgs(1)}
 	command.Long = `Copy every shard's records, and --config, to a directory. A repeat adds only what is new, and is safe to interrupt.
 The backup has no keys or tokens. "escrowd cluster recover --from DIRECTORY" restores it: see docs/backups.md.`
 	follows := command.Flags().Bool("follow", false, "repeat every second until interrupted")
-	configPath := addConfigFlag(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		file, err := config.Load(*configPath)
-		if err != nil {
-			return err
-		}
+	group.AddCommand(bindConfigAction(command, func(command *cobra.Command, file *config.File, arguments []string) error {
 		coordinator, err := flags.newCoordinator(command.Context(), file)
 		if err != nil {
 			return err
@@ -46,8 +37,7 @@ The backup has no keys or tokens. "escrowd cluster recover --from DIRECTORY" res
 			}
 			return (&remote{command: command, isJSON: flags.isJSON}).printResult(result, (&table{header: "SHARDS\tADDED BYTES"}).addRow(result.ShardCount, result.AddedBytes))
 		})
-	}
-	group.AddCommand(command)
+	}))
 }
 
 // useBackup locks the directory at path while use runs.
@@ -92,7 +82,7 @@ func (run *backupRun) saveConfig() error {
 	if file.Cluster.ID != run.file.Cluster.ID {
 		return fmt.Errorf("file=%q now describes cluster=%q, expected %q", file.Path, file.Cluster.ID, run.file.Cluster.ID)
 	}
-	if err := config.ReplaceFile(filepath.Join(run.directory, backupConfigName), text, 0o644); err != nil {
+	if err := config.ReplaceFile(filepath.Join(run.directory, config.FileName), text, 0o644); err != nil {
 		return err
 	}
 	*run.file, run.coordinator.Cluster, run.savedConfig = *file, file.Cluster, string(text)

@@ -88,7 +88,7 @@ const (
 	CopyDiscard   CopyMessageKind = 2 // To a former holder: Copies.
 	CopyInventory CopyMessageKind = 3 // The response to both: Copies.
 	CopyAppend    CopyMessageKind = 4 // To the holder: Attempt, Update, and the log's end at the session's start as Position.
-	CopyAck       CopyMessageKind = 5 // Its response: Attempt, one of Copies, the received end as Position, and the last three.
+	CopyAck       CopyMessageKind = 5 // Its response: Attempt, one of Copies, the received end as Position, and the last four.
 	CopyRecord    CopyMessageKind = 6 // From the holder to a node of its site.
 	CopyRecordAck CopyMessageKind = 7
 )
@@ -104,9 +104,10 @@ type CopyMessage struct {
 	Update   *LogUpdate
 	Copies   []StoredCopy
 
-	IsRejected          bool
-	IsCompacting        bool
-	CompactedGeneration uint64
+	// IsRejected says that the copy still lacks the update, and IsMismatch that it does although it ends at its Start.
+	IsRejected, IsMismatch bool
+	IsCompacting           bool
+	CompactedGeneration    uint64
 }
 
 // CopyStatus is a leader's view of its shard's off-site copy.

@@ -72,8 +72,8 @@ func (z CopyID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -106,6 +106,7 @@ func (z *CopyMessage) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsRejected)
+	o = msgp.AppendBool(o, z.IsMismatch)
 	o = msgp.AppendBool(o, z.IsCompacting)
 	o = msgp.AppendUint64(o, z.CompactedGeneration)
 	return
@@ -298,6 +299,14 @@ func (z *CopyMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsMismatch, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsMismatch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.IsCompacting, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsCompacting")
@@ -338,7 +347,7 @@ func (z *CopyMessage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

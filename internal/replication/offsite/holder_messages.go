@@ -75,12 +75,13 @@ func (h *Holder) receiveForOpenCopy(held *heldCopy, from topology.NodeID, messag
 			held.latestSession = message.Session
 		}
 		isRejected := held.ApplyUpdate(update) != nil && update.End.Length > held.records.GetLength()
+		isMismatch := isRejected && update.Start == held.GetReceivedEnd()
 		if message.Session.Compare(held.current.Session) > 0 && held.hasPrefix(message.Position) {
 			held.setSession(message.Session)
 		}
 		h.respondWhenDurable(held, func() {
 			h.config.Send(from, protocol.CopyMessage{
-				Kind: protocol.CopyAck, ID: held.id, Session: message.Session, Attempt: message.Attempt, IsRejected: isRejected,
+				Kind: protocol.CopyAck, ID: held.id, Session: message.Session, Attempt: message.Attempt, IsRejected: isRejected, IsMismatch: isMismatch,
 				Position: held.GetReceivedEnd(), Copies: []protocol.StoredCopy{held.GetState()},
 				IsCompacting: held.isCompacting(), CompactedGeneration: held.GetCompactedGeneration(),
 			})

@@ -18,6 +18,8 @@ const (
 	minCleanupInterval = time.Second
 	// A copy that lacks at most maxResumeBytes is selected without waiting for other responses.
 	maxResumeBytes = 1 << 20
+	// divergedMismatchCount rounds outlast a leader that has been replaced, and whose successor has extended the copy.
+	divergedMismatchCount = 4
 )
 
 // selection finds a holder while a Sender has no session. During one, it finds and removes the copies of former holders.
@@ -40,10 +42,11 @@ type peer struct {
 	node topology.NodeID
 	// mayHaveCopy is set until the node is known to have no copy that the current one will replace.
 	mayHaveCopy bool
-	isDiverged  bool
-	// proofCount, unless it is 0, is the first batch proposed after the node reported a longer copy. Its commit proves
-	// that no later leader wrote that copy.
-	proofCount uint64
+	// unusableEnd, unless nil, is the end of a copy that a session could not continue.
+	unusableEnd *protocol.LogPosition
+	// mismatchCount counts the rounds in a row in which the node's copy was no prefix of the log.
+	mismatchCount  int
+	nextMismatchAt time.Duration
 }
 
 // listUndrainedNodes returns the nodes of a site around its ring, from firstIndex on.
@@ -161,16 +164,17 @@ func (s *Sender) receiveInventory(sender *peer, copies []protocol.StoredCopy) {
 
 // checkPrefix reports whether this leader can continue a copy that ends at end, and records a divergence.
 func (s *Sender) checkPrefix(holder *peer, end protocol.LogPosition) bool {
-	if s.mayHavePrefix(end) {
-		holder.isDiverged, holder.proofCount = false, 0
+	if s.mayHavePrefix(end) && (holder.unusableEnd == nil || *holder.unusableEnd != end) {
+		holder.mismatchCount = 0
 		return true
 	}
-	log := s.reader.Log
-	holder.proofCount = cmp.Or(holder.proofCount, log.GetProposedCount()+1)
-	if !holder.isDiverged && (end.Length <= log.GetRecordLength() || log.GetCommittedCount() >= holder.proofCount) {
-		holder.isDiverged = true
+	if s.now < holder.nextMismatchAt {
+		return false
+	}
+	holder.nextMismatchAt = s.now + minCleanupInterval/2
+	if holder.mismatchCount++; holder.mismatchCount == divergedMismatchCount {
 		s.config.Logger.Error("an off-site copy has commits that the shard has lost; keeping it", "shard", s.config.Cluster.FormatShard(s.id.Shard),
-			"holder", s.config.Cluster.GetNode(holder.node).Name, "copy_length", end.Length, "log_length", log.GetRecordLength())
+			"holder", s.config.Cluster.GetNode(holder.node).Name, "copy_length", end.Length, "log_length", s.reader.Log.GetRecordLength())
 	}
 	return false
 }

@@ -82,7 +82,7 @@ func (s *Sender) GetStatus() *protocol.CopyStatus {
 		status.HasHolder, status.Holder = true, s.session.holder
 	}
 	for _, known := range s.peers {
-		if known.isDiverged {
+		if known.mismatchCount >= divergedMismatchCount {
 			status.DivergedHolders = append(status.DivergedHolders, known.node)
 		}
 	}
@@ -204,7 +204,8 @@ func (s *Sender) Receive(now time.Duration, from topology.NodeID, message protoc
 
 func (s *Sender) receiveAck(ack protocol.CopyMessage, stored protocol.StoredCopy) {
 	current := s.session
-	if !s.mayHavePrefix(ack.Position) {
+	if ack.IsMismatch || !s.mayHavePrefix(ack.Position) {
+		s.getPeer(current.holder).unusableEnd = &stored.End
 		s.endSession()
 		return
 	}
@@ -245,7 +246,7 @@ func (s *Sender) scheduleCompaction(ack protocol.CopyMessage) {
 	current.probeAt = min(current.probeAt, current.compactAt)
 }
 
-// mayHavePrefix also holds for a position inside a gap, where only a log from before batches had digests can end.
+// mayHavePrefix also holds for a position inside a gap, which only the holder can check.
 func (s *Sender) mayHavePrefix(position protocol.LogPosition) bool {
 	checksum, isKnown, err := s.reader.Log.GetRecordChecksum(position.Length)
 	return err == nil && (!isKnown || checksum == normalizePosition(position).Checksum)

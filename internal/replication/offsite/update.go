@@ -25,8 +25,6 @@ type Log interface {
 	GetRecordLength() int64
 	GetRecordChecksum(length int64) (checksum uint32, isKnown bool, err error)
 	ReadRecordChunk(length int64, checksum uint32, maxSize int, done func(chunk []byte, err error))
-	GetProposedCount() uint64
-	GetCommittedCount() uint64
 }
 
 // Retention lets a copy, which has no rows, drop the records that the replicas drop. ledger.Retention implements it.

@@ -49,7 +49,9 @@ func measureReplicationCost(tb testing.TB, shardsPerSite int, writeRate float64,
 
 func TestReplicationCost(t *testing.T) {
 	t.Parallel()
-	for writeRate, limit := range map[float64]replicationCost{0: {packets: 59, wakeups: 54}, 30: {packets: 171, wakeups: 412, fsyncs: 195}} {
+	// The off-site copy has two updates a second. Each has a timer, a read, a packet, a write and an acknowledgement.
+	const copyPackets, copyWakeups = 2 * 2, 2 * 5
+	for writeRate, limit := range map[float64]replicationCost{0: {packets: 59, wakeups: 54}, 30: {packets: 171 + copyPackets, wakeups: 412 + copyWakeups, fsyncs: 195}} {
 		cost := measureReplicationCost(t, 10, writeRate, 4*time.Second)
 		if cost.packets > limit.packets || cost.wakeups > limit.wakeups || cost.fsyncs > limit.fsyncs {
 			t.Errorf("writeRate=%v: %v, expected at most %v", writeRate, cost, limit)
