@@ -12,6 +12,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/testing/bench"
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 	"github.com/escrowd/escrowd/internal/testing/workload"
 )
 
@@ -44,6 +45,7 @@ func writeWorkload(t *testing.T, seconds int, faults string) {
 }
 
 func TestPromisesHoldUnderEveryFault(t *testing.T) {
+	longtest.SkipByDefault(t)
 	writeWorkload(t, 10, `
 		{"at_s": 1, "for_s": 2, "action": "pause", "site": 0, "nodes": [1]},
 		{"at_s": 1, "for_s": 1, "action": "wipe", "site": 1, "nodes": [0]},
@@ -60,6 +62,7 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 }
 
 func TestSplitRun(t *testing.T) {
+	longtest.SkipByDefault(t)
 	writeWorkload(t, 2, "")
 	cluster, err := bench.StartCluster(t.Context(), &workload.Cluster{SiteCount: 3, NodesPerSite: 3}, ".", devcluster.Options{})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // startInProcessNode runs a `serve` command line until stop is called.
@@ -31,6 +32,7 @@ func startInProcessNode(t *testing.T, line string) (stop func()) {
 }
 
 func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
+	longtest.SkipByDefault(t)
 	clientListener, peerListener := occupyPort(t), occupyPort(t)
 	serveLine := writeSingleNodeConfig(t, clientListener.Addr().String(), peerListener.Addr().String())
 	urlFlag := " --url http://" + clientListener.Addr().String()
@@ -96,6 +98,7 @@ func TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap(t *testing.T) {
 }
 
 func TestRecordedBootstrapCreatesOnlyAddedShards(t *testing.T) {
+	longtest.SkipByDefault(t)
 	basePort, err := devcluster.FindFreePorts(4)
 	requireNoError(t, err)
 	firstLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))

@@ -22,6 +22,15 @@ func (all catalog) listEntries() []entry { return slices.Concat(all.failpoints, 
 
 // failpoints lists each argument of failpoint.IsEnabled, with a test that must fail when it is enabled.
 var failpoints = []entry{
+	// Lost commits (spec/settlement.md)
+	{"fence_ignores_handoffs", "testing/sim", "TestSettlementCountsHandoffs"},
+	{"fence_keeps_counted_decreases", "testing/sim", "TestInheritedDecreaseCountsOnce"},
+	{"frozen_origin_leases", "testing/sim", "TestSiteThatWasCutOffIsRecoveredAndSettled"},
+	{"inherited_id_decided", "testing/sim", "TestSiteThatWasCutOffIsRecoveredAndSettled"},
+	{"settlement_keeps_count", "testing/sim", "TestSiteThatWasCutOffIsRecoveredAndSettled"},
+	{"retired_envelope_accepted", "testing/sim", "TestLateEnvelopesOfRetiredIncarnationsAreDropped"},
+	{"vouch_counts_empty_disk", "testing/sim", "TestTwoDestroyedMachinesAreRecoveredFromTheSurvivor"},
+
 	// Conservation and ids (spec/conservation.md)
 	{"announce_before_commit", "testing/sim", seedsTest},
 	{"response_before_commit", "testing/sim", seedsTest},
@@ -128,7 +137,7 @@ var failpoints = []entry{
 	{"later_run_ignored", "replication/shard", "TestWatermarkOfAFormerMachineIsNoProof"},
 	{"membership_without_runs", "replication/shard", "TestMembershipNamesTheRunsOfItsMembers"},
 	{"evidence_ignored", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
-	{"recovery_without_witnesses", "replication/shard", "TestFormerFoundersFormNoSecondGroup"},
+	{"recovery_without_witnesses", "replication/shard", "TestFormerVotersFormNoSecondGroup"},
 	{"witnesses_not_awaited", "testing/sim", "TestRestoredSiteWithStaleWitnesses"},
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},
 	{"empty_witness_counted", "testing/sim", "TestSiteRestoredAfterWitnessReplacementSellsNothing"},
@@ -182,9 +191,10 @@ var rarePaths = []entry{
 	{"unforced_deletion_acquired_all_units", "testing/sim", seedsTest},
 	{"call_waits_for_its_record", "testing/sim", seedsTest},
 	{"compaction_finished", "testing/sim", seedsTest},
-	{"catch_up_inside_gap", "testing/sim", "TestDeletionFreesOnlyItsOwnRecords"},
+	{"catch_up_inside_gap", "storage/recordlog", "TestCatchUpCrossesGapsOnEitherSide"},
 	{"slow_leader_yields", "replication/shard", "TestLeaderWithSlowDiskYields"},
 	{"acknowledged_entries_missing", "testing/sim", seedsTest},
+	{"handoff_quarantined", "testing/sim", "TestSettlementCountsHandoffs"},
 	{"disk_behind_watermark", "testing/sim", seedsTest},
 	{"watermark_matched", "testing/sim", seedsTest},
 	{"committed_entries_lost", "replication/shard", "TestWatermarksHaltASiteOnTheWrongDisks"},

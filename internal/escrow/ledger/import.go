@@ -72,7 +72,7 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		if isAdded, err = current.applyCall(&imported.Calls[index]); isAdded {
 			current.result.AddedCount++
 		}
-		if conflict, isConflict := errors.AsType[conflictError](err); isConflict && imported.Calls[index].IsUncertain() && imported.Calls[index].Request.Operation != protocol.OperationAdjust {
+		if conflict, isConflict := errors.AsType[conflictError](err); isConflict && isOptionalRelease(&imported.Calls[index]) {
 			err = nil
 		} else if isConflict {
 			return protocol.ImportResult{Conflict: string(conflict), CallIndex: index}, nil
@@ -82,6 +82,12 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		current.resolveHold(imported.HoldAction)
 	}
 	return current.result, err
+}
+
+// isOptionalRelease reports whether call is a release or a cancel that is not known to have returned a unit.
+func isOptionalRelease(call *protocol.ImportedCall) bool {
+	operation := call.Request.Operation
+	return operation == protocol.OperationCancel && call.IsUncertain() || operation == protocol.OperationRelease && call.Response != nil && call.Response.Released == 0
 }
 
 // changePools is changeQuarantine for several pools, and adds the effect to the result.
@@ -120,14 +126,14 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		return current.importDecision(call)
 	case current.record.IsAdjustment:
 		return false, errOtherOutcome
+	case call.IsUncertain() && current.record.State == protocol.StateHeld && current.record.GetExpiryMillis() < current.wallMillis:
+		return false, nil // The hold may have expired first.
 	case operation == protocol.OperationCancel:
 		return current.importCancel(call), nil
-	case !current.found && operation == protocol.OperationRelease && call.Response != nil && call.Response.Released == 0:
-		return false, nil
 	case !current.found:
 		return false, conflictError("neither the shard nor the file has the grant")
 	case operation == protocol.OperationConfirm:
-		return current.importConfirm()
+		return current.importConfirm(call)
 	case operation == protocol.OperationExtend:
 		return current.importExtension(call)
 	case operation == protocol.OperationRelease:
@@ -223,16 +229,22 @@ func (current *importer) getExpiry(call *protocol.ImportedCall) int64 {
 	return cmp.Or(call.GetExpiryMillis(), current.wallMillis+call.Request.TTLMillis)
 }
 
-func (current *importer) importConfirm() (isAdded bool, err error) {
-	switch record := &current.record; {
+func (current *importer) importConfirm(call *protocol.ImportedCall) (isAdded bool, err error) {
+	record := &current.record
+	switch {
 	case record.ConfirmedUnits > 0:
 		return false, nil
-	case record.Remaining == 0:
-		return false, conflictError("the id had no units left to confirm")
-	default:
+	case record.Remaining > 0:
 		current.changeRecord(func() { current.Confirm(current.id, record) })
-		return true, nil
+	case record.State != protocol.StateReleased:
+		return false, conflictError("the id was refused, or its hold has expired")
 	}
+	// The file may list a release before the confirm that it followed.
+	if units := cmp.Or(cmp.Or(call.Response, &protocol.Response{}).Grant.Remaining, record.ConfirmedUnits, record.Quantity); units != record.ConfirmedUnits {
+		record.ConfirmedUnits = units
+		current.PutRecord(current.id, record)
+	}
+	return true, nil
 }
 
 func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded bool, err error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // replaceFounders moves every replica from nodes 0 to 2 to the first three spares.
@@ -46,7 +47,8 @@ func (s *testSite) requireOneGroup() {
 	s.waitForCommit(2*time.Second, 0)
 }
 
-func TestFormerFoundersFormNoSecondGroup(t *testing.T) {
+func TestFormerVotersFormNoSecondGroup(t *testing.T) {
+	longtest.SkipByDefault(t)
 	// Node 0 is killed (k) or paused (p) before the move. The others are wiped (w) or restored (r), and rebooted.
 	for _, states := range []string{"www", "rrr", "rww", "kww", "krr", "krw", "pww", "prr"} {
 		t.Run(states, func(t *testing.T) {
@@ -93,7 +95,7 @@ func TestOnlyWitnessOfAFourNodeSiteIsRequired(t *testing.T) {
 	s.requireNoLeader(3 * time.Second)
 }
 
-func TestWipedFoundersWaitForDrainedWitnesses(t *testing.T) {
+func TestWipedInitialVotersWaitForDrainedWitnesses(t *testing.T) {
 	s := startTestSite(t, 3, 3)
 	s.replaceFounders()
 	for index, node := range s.nodes[:3] {

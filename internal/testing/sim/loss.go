@@ -34,10 +34,15 @@ type lossState struct {
 	unverifiedCalls map[*Call]bool
 	// unverifiedRefusals holds the ids that were refused while an unacknowledged, lost grant may have had the units.
 	unverifiedRefusals map[string]bool
+	// unorderedReleases holds the ids with a release or a cancel without a response. No record shows whether an expiry or another release came first.
+	unorderedReleases map[string]bool
 }
 
 func newLossState() lossState {
-	return lossState{retiredShards: map[protocol.Retirement]*committedShard{}, unverifiedCalls: map[*Call]bool{}, unverifiedRefusals: map[string]bool{}}
+	return lossState{
+		retiredShards: map[protocol.Retirement]*committedShard{}, unverifiedCalls: map[*Call]bool{},
+		unverifiedRefusals: map[string]bool{}, unorderedReleases: map[string]bool{},
+	}
 }
 
 // Destroy replaces machines by stopped ones with empty disks. Calling returnMachines starts the old ones instead, with the
@@ -126,7 +131,7 @@ func (simulator *Simulator) Settle(options disaster.SettleOptions) (disaster.Set
 		simulator.sampleFreeUnits()
 	}
 	result, err := simulator.newCoordinator().Settle(options)
-	if err == nil && !options.IsDryRun {
+	if simulator.loss.isUnsettled && err == nil && !options.IsDryRun {
 		simulator.markUnverifiedCalls()
 		simulator.resumeStateChecks()
 	}
@@ -184,6 +189,7 @@ func (simulator *Simulator) resumeStateChecks() {
 		var retiredUnits, retiredCount int64
 		for _, committed := range simulator.committed.shards {
 			if account := committed.ledger.GetPool(name); account != nil {
+				pool.overdraftSites |= account.GetRow().OverdraftSites
 				pool.totals.addCounters(new(account.GetCounters(true)), 1)
 				retiredUnits, retiredCount = retiredUnits+account.GetRow().RetiredUnits, retiredCount+account.GetRow().RetiredCount
 			}

@@ -10,7 +10,8 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-// Each TestKnownBug here is one of the README's known issues. journal/bug-undetectable-losses.md and journal/bug-necessary-stalls.md
+// Each TestKnownBug here is a known issue, and each TestAssumption breaks an assumption of docs/guarantees.md.
+// journal/bug-undetectable-losses.md and journal/bug-necessary-stalls.md
 // have the executions that no node can tell apart from these.
 
 const (
@@ -35,7 +36,7 @@ func expectScenarioFailure(t *testing.T, symptom string, shardCounts []int, run 
 	})
 }
 
-func TestKnownBugVolumeRestoreAfterACut(t *testing.T) {
+func TestAssumptionVolumeRestoreAfterACut(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3, 3}, func(scenario *scenario) {
 		restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(initialVoters)
 		grant := scenario.grantAtShard(0, 5)
@@ -47,7 +48,7 @@ func TestKnownBugVolumeRestoreAfterACut(t *testing.T) {
 	})
 }
 
-func TestKnownBugVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
+func TestAssumptionVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		restoreOld, heal := scenario.BackUpDisk(0), scenario.Partition(initialVoters[2:])
 		grant := scenario.grantAtShard(0, 5)
@@ -61,7 +62,7 @@ func TestKnownBugVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
 }
 
 // Two voters are replaced because they are down, and the remote witnesses have not heard of it.
-func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
+func TestAssumptionFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
 		scenario.AddSpare(0)
 		scenario.AddSpare(0)
@@ -81,7 +82,7 @@ func TestKnownBugFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
 }
 
 // A snapshot of the memory restores the watermark with the disk.
-func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
+func TestAssumptionMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
 		restoreOld, watermarks := scenario.BackUpDisk(1), scenario.nodes[1].watermarks.Clone()
 		scenario.Partition(initialVoters)
@@ -96,7 +97,7 @@ func TestKnownBugMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	})
 }
 
-func TestKnownBugRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
+func TestAssumptionRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		var moveBacks []func()
 		for _, id := range initialVoters {
@@ -109,23 +110,6 @@ func TestKnownBugRevertedMoveOfASiteWithoutWitnesses(t *testing.T) {
 		}
 		scenario.startNodes(initialVoters)
 		scenario.requireNoLoss(0, grant)
-	})
-}
-
-func TestKnownBugVouchAfterTwoDeadMachines(t *testing.T) {
-	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
-		scenario.Kill(2)
-		grant := scenario.grantAtShard(0, 5)
-		for _, id := range initialVoters[:2] {
-			scenario.Crash(id)
-			scenario.WipeDisk(id)
-		}
-		scenario.startNodes(initialVoters)
-		scenario.RunFor(time.Second)
-		for _, id := range initialVoters {
-			_ = scenario.Vouch(id, 0) // A refusal would lose nothing.
-		}
-		scenario.requireNoLoss(2, grant)
 	})
 }
 
@@ -189,7 +173,7 @@ func (scenario *scenario) crashSecondVoterAfterPromotion(delay time.Duration) {
 }
 
 // Only the record beside the operator's configuration stops this, and a command that runs elsewhere lacks it.
-func TestKnownBugSecondBootstrapOnEmptyDirectories(t *testing.T) {
+func TestAssumptionSecondBootstrapOnEmptyDirectories(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		grant := scenario.grantAtShard(0, 5)
 		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
@@ -260,6 +244,15 @@ func TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact(t *testing.T) 
 	t.Parallel()
 	knownbug.ExpectFailure(t, "expected no vouch", func(t *testing.T) {
 		checkRemedyWithoutVouch(t, "cut-site,wipe-0,REBOOT-AND-WIPE-CLUSTER", 0, 5, 3, 1, 2, 4)
+	})
+}
+
+// Shard 1 serves on the restored directories until the restart, after which the halt of shard 0 holds it back. Neither
+// returned directory can then catch up. journal/fault-sequences.md has the details.
+func TestKnownBugRemedyAfterARestartLeavesTwoOldDisks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "most voters have lost writes", func(t *testing.T) {
+		checkDetectedDisaster(t, "9", "power-off-2,reboot-0,drain-0,REBOOT-AND-RESTORE-THREE,restart-site")
 	})
 }
 
@@ -335,12 +328,13 @@ func checkEmptiedVoterAfterFalseVouch(t *testing.T, stopNode func(*Simulator, to
 	scenario.RunFor(3 * time.Second)
 	scenario.Kill(3) // It must get no report of the grants, or the vouch is refused.
 	scenario.Kill(1)
+	restoreOld := scenario.BackUpDisk(0)
 	for range 20 {
 		scenario.grantAtShard(0, 5)
 	}
 	scenario.Crash(0)
 	stopNode(scenario.Simulator, 2)
-	scenario.WipeDisk(0)
+	restoreOld()
 	scenario.startNodes([]topology.NodeID{0, 1, 3})
 	scenario.RunFor(3 * time.Second)
 	for _, id := range initialVoters[:2] {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // replicationCost is per shard and second.
@@ -48,6 +49,7 @@ func measureReplicationCost(tb testing.TB, shardsPerSite int, writeRate float64,
 }
 
 func TestReplicationCost(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	// The off-site copy has two updates a second. Each has a timer, a read, a packet, a write and an acknowledgement.
 	const copyPackets, copyWakeups = 2 * 2, 2 * 5
