@@ -45,6 +45,7 @@ func loadBlocks(path string) {
 func TestMain(m *testing.M) {
 	loadBlocks("../../docs/deployment.md")
 	loadBlocks("../../docs/runbook.md")
+	loadBlocks("../../docs/backups.md")
 	if exitCode := m.Run(); exitCode != 0 || flag.Lookup("test.run").Value.String() != "" {
 		os.Exit(exitCode)
 	}

@@ -99,7 +99,9 @@ func (run *lossRun) settle() {
 	run.simulator.RunFor(maxResponseTime) // The calls in progress end.
 	calls := run.simulator.ListRecordedCalls()
 	if !run.mayLackCopy { // The final checks then find a remotely durable write only if a copy has kept it.
-		calls = slices.DeleteFunc(calls, func(call disaster.RecordedCall) bool { return call.Request.IsRemote && !call.IsUncertain() })
+		calls = slices.DeleteFunc(calls, func(call disaster.RecordedCall) bool {
+			return call.Request.IsRemote && !call.IsUncertain() && !run.simulator.mayHaveForgotten(call.Request.ID, run.simulator.now)
+		})
 	}
 	run.repeatCommand(func() error {
 		_, err := run.simulator.Settle(disaster.SettleOptions{Calls: calls})
